@@ -1,0 +1,44 @@
+//! The counts and sums that every cell, subtree and result group carries.
+
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+/// The totals of a set of rows.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// The number of rows.
+    pub count: u64,
+    /// One total for each measure of the view, in the view's order.
+    pub measures: SmallVec<[MeasureTotal; 2]>,
+}
+
+/// The total of one numeric attribute over a set of rows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MeasureTotal {
+    /// The number of rows in which the attribute is not NULL.
+    pub non_null_count: u64,
+    /// The sum of the stored integers.
+    pub sum: i128,
+}
+
+impl Aggregate {
+    /// The totals of no rows.
+    pub fn zero(measure_count: usize) -> Self {
+        Self { count: 0, measures: smallvec![MeasureTotal::default(); measure_count] }
+    }
+
+    /// Returns the sum, or `None` on overflow or if the measure counts differ.
+    pub fn checked_add(&self, other: &Self) -> Option<Self> {
+        if self.measures.len() != other.measures.len() {
+            return None;
+        }
+        let measures = self.measures.iter().zip(&other.measures).map(|(left, right)| {
+            Some(MeasureTotal {
+                non_null_count: left.non_null_count.checked_add(right.non_null_count)?,
+                sum: left.sum.checked_add(right.sum)?,
+            })
+        });
+        let measures = measures.collect::<Option<_>>()?;
+        Some(Self { count: self.count.checked_add(other.count)?, measures })
+    }
+}

@@ -1,0 +1,218 @@
+//! Ed25519 keys and signed structures.
+//!
+//! Verification follows ZIP 215, under which batch and single verification accept the same
+//! signatures. Otherwise a crafted signature could be admitted by the registry and then rejected
+//! by clients.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_chacha_03::ChaCha20Rng;
+use rand_chacha_03::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::hex_or_raw;
+use crate::hash::{Hash, hash_value};
+use crate::ids::NetworkId;
+
+/// A signature does not verify under the expected key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("invalid signature")]
+pub struct SignatureError;
+
+/// An Ed25519 signing key. `Debug` shows only its public key.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// Derives the key from an RFC 8032 `seed`.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// Returns the RFC 8032 seed.
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the matching public key.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    /// Signs `message` as it is. Structures use [`Signed::sign`], which separates domains.
+    pub fn sign_bytes(&self, message: &[u8]) -> Signature {
+        Signature::from_bytes(self.0.sign(message).to_bytes())
+    }
+}
+
+/// An Ed25519 public key. Text formats show it in hexadecimal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "hex_or_raw")] pub [u8; 32]);
+
+impl PublicKey {
+    /// Verifies a `signature` made by [`SecretKey::sign_bytes`].
+    pub fn verify_bytes(
+        &self,
+        message: &[u8],
+        signature: &Signature,
+    ) -> Result<(), SignatureError> {
+        VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.to_bytes().into(), message))
+            .map_err(|_| SignatureError)
+    }
+}
+
+/// An Ed25519 signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signature {
+    #[serde(with = "hex_or_raw")]
+    r: [u8; 32],
+    #[serde(with = "hex_or_raw")]
+    s: [u8; 32],
+}
+
+impl Signature {
+    /// Wraps the RFC 8032 encoding.
+    pub fn from_bytes(bytes: [u8; 64]) -> Self {
+        let signature = ed25519_zebra::Signature::from_bytes(&bytes);
+        Self { r: *signature.r_bytes(), s: *signature.s_bytes() }
+    }
+
+    /// Returns the RFC 8032 encoding.
+    pub fn to_bytes(self) -> [u8; 64] {
+        ed25519_zebra::Signature::from_components(self.r, self.s).to_bytes()
+    }
+}
+
+/// A structure that can be signed.
+pub trait Signable: Serialize {
+    /// Names the structure and its format version, such as `vfq/owner-root/v1`.
+    const DOMAIN: &'static str;
+
+    /// Returns the digest that a signature covers. It binds `DOMAIN`, `network` and every field.
+    fn compute_digest(&self, network: NetworkId) -> Hash {
+        hash_value(Self::DOMAIN, &(network, self))
+    }
+}
+
+/// A structure with a signature that has not necessarily been verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signed<T> {
+    /// The signed structure.
+    pub body: T,
+    /// The signature of the digest of `body`.
+    pub signature: Signature,
+}
+
+impl<T: Signable> Signed<T> {
+    /// Signs `body` for `network`.
+    pub fn sign(body: T, network: NetworkId, key: &SecretKey) -> Self {
+        Self { signature: key.sign_bytes(&body.compute_digest(network).0), body }
+    }
+
+    /// Checks that `key` signed the body for `network`.
+    pub fn verify(&self, network: NetworkId, key: &PublicKey) -> Result<(), SignatureError> {
+        key.verify_bytes(&self.body.compute_digest(network).0, &self.signature)
+    }
+}
+
+/// Verifies many signatures at about half the cost of verifying each by itself.
+#[derive(Default)]
+pub struct SignatureBatch {
+    verifier: batch::Verifier,
+    transcript: blake3::Hasher,
+}
+
+impl SignatureBatch {
+    /// Creates an empty batch.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Adds the check that [`Signed::verify`] makes.
+    pub fn add<T: Signable>(&mut self, signed: &Signed<T>, network: NetworkId, key: &PublicKey) {
+        self.add_bytes(&signed.body.compute_digest(network).0, &signed.signature, key);
+    }
+
+    /// Adds the check that [`PublicKey::verify_bytes`] makes.
+    pub fn add_bytes(&mut self, message: &[u8], signature: &Signature, key: &PublicKey) {
+        let signature = signature.to_bytes();
+        self.transcript.update(&key.0).update(&signature);
+        self.transcript.update(&(message.len() as u64).to_le_bytes()).update(message);
+        self.verifier.queue((VerificationKeyBytes::from(key.0), signature.into(), message));
+    }
+
+    /// Succeeds only if every signature in the batch is valid.
+    pub fn verify(self) -> Result<(), SignatureError> {
+        if self.transcript.count() == 0 {
+            return Ok(());
+        }
+        // The coefficients depend on every input (Fiat-Shamir), so a signer cannot choose
+        // signatures that cancel, and verification needs no entropy source.
+        let coefficients = ChaCha20Rng::from_seed(self.transcript.finalize().into());
+        self.verifier.verify(coefficients).map_err(|_| SignatureError)
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "SecretKey(for {})", self.public_key())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "PublicKey({self})")
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
+
+    impl Signable for u8 {
+        const DOMAIN: &'static str = "vfq/test/v1";
+    }
+
+    #[test]
+    fn signature_binds_body_key_and_network() {
+        let key = SecretKey::from_seed([1; 32]);
+        let signed = Signed::sign(7u8, NETWORK, &key);
+        assert_eq!(signed.verify(NETWORK, &key.public_key()), Ok(()));
+        assert!(signed.verify(NetworkId(Hash::ZERO), &key.public_key()).is_err());
+        assert!(signed.verify(NETWORK, &SecretKey::from_seed([2; 32]).public_key()).is_err());
+        assert!(Signed { body: 8, ..signed }.verify(NETWORK, &key.public_key()).is_err());
+    }
+
+    #[test]
+    fn batch_rejects_any_single_forgery() {
+        for forged_index in [None, Some(0), Some(3), Some(7)] {
+            let mut batch = SignatureBatch::new();
+            for index in 0..8u8 {
+                let key = SecretKey::from_seed([index; 32]);
+                let mut signed = Signed::sign(index, NETWORK, &key);
+                signed.body += u8::from(forged_index == Some(index));
+                batch.add(&signed, NETWORK, &key.public_key());
+            }
+            assert_eq!(batch.verify().is_ok(), forged_index.is_none());
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Levels: monotonic maps from an attribute's raw values to coarser keys.
+//!
+//! Because every map is monotonic, a range of keys stands for a range of raw values, and a range
+//! lies within one coarser group exactly if its two ends do. NULL maps to NULL at every level.
+
+use chrono::Datelike;
+use serde::{Deserialize, Serialize};
+
+use crate::schema::{Domain, MAX_MAGNITUDE, ValueType};
+use crate::value::{Value, decode_date};
+
+/// The granularity at which a view or a query distinguishes an attribute's values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Level {
+    /// The key is the raw value.
+    Exact,
+    /// The key is this many leading characters of a code.
+    Prefix(u8),
+    /// The key is the calendar year.
+    Year,
+    /// The key is `year * 4 + quarter`, with quarters counted from 0.
+    Quarter,
+    /// The key is `year * 12 + month`, with months counted from 0.
+    Month,
+    /// The key is the stored integer divided by this width, rounded down.
+    Bucket(i64),
+}
+
+impl Level {
+    /// Returns whether the level applies to `value_type`.
+    ///
+    /// A level that distinguishes all values must be written `Exact`, so each has one spelling.
+    /// The other methods require a valid level.
+    pub fn is_valid_for(self, value_type: &ValueType) -> bool {
+        match (self, value_type) {
+            (Self::Exact, _) | (Self::Year | Self::Quarter | Self::Month, ValueType::Date) => true,
+            (Self::Prefix(length), ValueType::Code { max_length, .. }) => {
+                (1..*max_length).contains(&length)
+            }
+            (Self::Bucket(width), ValueType::Integer { .. } | ValueType::Decimal { .. }) => {
+                (2..=2 * MAX_MAGNITUDE).contains(&width)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether a key at this level determines the key at `coarser`.
+    pub fn refines(self, coarser: Self) -> bool {
+        match (self, coarser) {
+            (Self::Exact, _) | (Self::Month, Self::Quarter | Self::Year) => true,
+            (Self::Quarter, Self::Year) => true,
+            (Self::Prefix(fine), Self::Prefix(coarse)) => fine >= coarse,
+            (Self::Bucket(fine), Self::Bucket(coarse)) => coarse.checked_rem(fine) == Some(0),
+            _ => self == coarser,
+        }
+    }
+
+    /// Returns the key of the `raw` value.
+    pub fn apply(self, raw: &Value) -> Value {
+        Self::Exact.coarsen(raw, self)
+    }
+
+    /// Returns the key of the non-NULL `raw` integer.
+    #[inline]
+    pub fn apply_integer(self, raw: i64) -> i64 {
+        Self::Exact.coarsen_integer(raw, self)
+    }
+
+    /// Maps a `key` of this level to the level `coarser`, which this level must refine.
+    pub fn coarsen(self, key: &Value, coarser: Self) -> Value {
+        match (key, coarser) {
+            (Value::Integer(key), _) => Value::Integer(self.coarsen_integer(*key, coarser)),
+            (Value::Text(text), Self::Prefix(length)) => {
+                text[..text.floor_char_boundary(length.into())].into()
+            }
+            _ => key.clone(),
+        }
+    }
+
+    /// [`Level::coarsen`] for a non-NULL integer key.
+    #[inline]
+    pub fn coarsen_integer(self, key: i64, coarser: Self) -> i64 {
+        match (self, coarser) {
+            (Self::Exact, Self::Year | Self::Quarter | Self::Month) => {
+                let date = decode_date(key);
+                let month = i64::from(date.year()) * 12 + i64::from(date.month0());
+                month.div_euclid(coarser.width())
+            }
+            _ if self == coarser => key,
+            _ => key.div_euclid(coarser.width() / self.width()),
+        }
+    }
+
+    /// Returns the keys that the raw values in `domain` map to.
+    pub fn apply_domain(self, domain: Domain) -> Domain {
+        match (self, domain) {
+            (_, Domain::Integers { min, max }) => {
+                Domain::Integers { min: self.apply_integer(min), max: self.apply_integer(max) }
+            }
+            (Self::Prefix(max_length), _) => Domain::Texts { max_length },
+            (_, domain) => domain,
+        }
+    }
+
+    /// Returns the months in a calendar level, or the stored integers in a bucket.
+    fn width(self) -> i64 {
+        match self {
+            Self::Year => 12,
+            Self::Quarter => 3,
+            Self::Bucket(width) => width,
+            Self::Exact | Self::Month | Self::Prefix(_) => 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn maps_raw_values_to_keys() {
+        assert_eq!(Level::Year.apply_integer(-1), 1969);
+        assert_eq!(Level::Quarter.apply_integer(90), 1970 * 4 + 1);
+        assert_eq!(Level::Month.apply_integer(31), 1970 * 12 + 1);
+        assert_eq!(Level::Bucket(10).apply_integer(-1), -1);
+        assert_eq!(Level::Prefix(3).apply(&"E11.9".into()), "E11".into());
+        assert_eq!(Level::Prefix(3).apply(&"E1".into()), "E1".into());
+        assert_eq!(Level::Year.apply(&Value::Null), Value::Null);
+    }
+
+    #[test]
+    fn coarsening_a_key_equals_mapping_the_raw_value() {
+        use Level::*;
+        let pairs = [(Month, Quarter), (Month, Year), (Quarter, Year), (Bucket(5), Bucket(30))];
+        for (fine, coarse) in pairs {
+            assert!(fine.refines(coarse) && !coarse.refines(fine));
+            for raw in -800..800 {
+                let key = fine.apply_integer(raw);
+                assert_eq!(fine.coarsen_integer(key, coarse), coarse.apply_integer(raw));
+            }
+        }
+    }
+}

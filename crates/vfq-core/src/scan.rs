@@ -1,0 +1,83 @@
+//! Scans: what one owner proves about one view.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::aggregate::Aggregate;
+use crate::ids::ViewId;
+use crate::level::Level;
+use crate::predicate::Predicate;
+use crate::value::Value;
+use crate::view::View;
+
+/// Selects cells of a view and adds them up by group.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    /// The view to read.
+    pub view: ViewId,
+    /// The condition on cell keys. Columns are indexes into the view's dimensions.
+    pub filter: Predicate<u8>,
+    /// The grouping keys, each on a different dimension.
+    pub groups: Vec<Grouping>,
+}
+
+/// One grouping key of a scan.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Grouping {
+    /// The index into the view's dimensions.
+    pub dimension: u8,
+    /// The level of the group key, which the dimension's level must refine.
+    pub level: Level,
+}
+
+/// Identifies one result group of a scan.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupKey {
+    /// The caller's group of owners.
+    pub partition: u32,
+    /// One key for each of [`Scan::groups`], at that grouping's level.
+    pub values: Vec<Value>,
+}
+
+/// The totals of every group that has at least one row.
+pub type GroupTotals = BTreeMap<GroupKey, Aggregate>;
+
+/// The reason that a scan does not apply to a view.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ScanError {
+    /// The scan names the first view but was applied to the second.
+    #[error("the scan reads view {0}, not view {1}")]
+    WrongView(ViewId, ViewId),
+    /// The view has no dimension with this index.
+    #[error("the view has no dimension with index {0}")]
+    UnknownDimension(u8),
+    /// The grouping repeats a dimension or has a level that the dimension does not determine.
+    #[error("the view does not support {0:?}")]
+    InvalidGrouping(Grouping),
+}
+
+impl Scan {
+    /// Checks that every index and level applies to `view`. Call this on any scan received.
+    pub fn validate(&self, view: &View) -> Result<(), ScanError> {
+        if self.view != view.id {
+            return Err(ScanError::WrongView(self.view, view.id));
+        }
+        let dimensions = &view.definition.dimensions;
+        let mut max_index = self.groups.iter().map(|grouping| grouping.dimension).max();
+        self.filter.visit_sets(&mut |index, _| max_index = max_index.max(Some(index)));
+        if let Some(index) = max_index.filter(|&index| usize::from(index) >= dimensions.len()) {
+            return Err(ScanError::UnknownDimension(index));
+        }
+        for (position, grouping) in self.groups.iter().enumerate() {
+            let index = usize::from(grouping.dimension);
+            if !grouping.level.is_valid_for(&view.dimension_types[index])
+                || !dimensions[index].level.refines(grouping.level)
+                || self.groups[..position].iter().any(|other| other.dimension == grouping.dimension)
+            {
+                return Err(ScanError::InvalidGrouping(*grouping));
+            }
+        }
+        Ok(())
+    }
+}
