@@ -1,0 +1,40 @@
+//! Process-wide set-up that commands share: logging, limits, the runtime and signals.
+
+use std::io::{self, IsTerminal};
+
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::exit::CommandResult;
+
+/// Sends logs to standard error, filtered by `VFQ_LOG`, and raises the open file limit.
+pub fn initialize_process() {
+    let filter = EnvFilter::try_from_env("VFQ_LOG").unwrap_or_else(|_| "warn,vfq=info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed log write would panic when the log's disk is full.
+        .log_internal_errors(false)
+        .init();
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "cannot raise the open file limit");
+    }
+}
+
+/// Runs `command` on a multi-threaded runtime, and abandons its background tasks afterwards.
+pub fn block_on<T>(command: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+/// Returns when the process receives SIGINT or SIGTERM.
+pub async fn wait_for_shutdown_signal() -> io::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => result,
+        _ = terminate.recv() => Ok(()),
+    }
+}
