@@ -1,0 +1,264 @@
+//! Seeded synthetic rows for simulated owners.
+//!
+//! A row is a function of the seed, the owner and the row's index, so a simulated owner can
+//! regenerate its history instead of storing it.
+
+mod codes;
+mod model;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE, build_base_schema};
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::rows::{Column, RowBatch, RowSource};
+use vfq_core::schema::{Domain, MAX_ROW_COUNT};
+use vfq_core::value::Value;
+
+pub use self::codes::CodeList;
+use self::model::{Model, OwnerProfile};
+
+/// The first year of the history.
+pub const FIRST_YEAR: i32 = 2017;
+/// The last year of the history.
+pub const LAST_YEAR: i32 = 2026;
+
+const BATCH_ROW_COUNT: usize = 16_384;
+/// Rows are transposed into columns in blocks that fit the first-level cache.
+const BLOCK_ROW_COUNT: usize = 256;
+
+/// Everything that determines a dataset.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatasetConfig {
+    /// The seed of every owner's rows.
+    pub seed: u64,
+    /// The fewest rows in an owner's history.
+    pub min_rows: u64,
+    /// The most rows in an owner's history.
+    pub max_rows: u64,
+    /// A `code,weight` file that replaces the synthetic diagnosis codes.
+    pub diagnosis_codes: Option<PathBuf>,
+    /// A `code,weight` file that replaces the synthetic drug codes.
+    pub drug_codes: Option<PathBuf>,
+}
+
+/// The rows of any number of simulated owners. Clones share their tables.
+#[derive(Clone)]
+pub struct Dataset {
+    config: Arc<DatasetConfig>,
+    model: Arc<Model>,
+    /// An empty column for each base attribute, which holds the shared dictionary if it is text.
+    empty_columns: Arc<[(AttributeId, Column)]>,
+}
+
+/// One simulated owner. As a [`RowSource`] it yields the owner's history.
+#[derive(Clone)]
+pub struct OwnerData {
+    dataset: Dataset,
+    profile: OwnerProfile,
+    region_index: usize,
+    history_row_count: u64,
+}
+
+impl Dataset {
+    /// Reads the code lists that `config` names and builds the shared tables.
+    pub fn new(config: DatasetConfig) -> anyhow::Result<Self> {
+        let DatasetConfig { min_rows, max_rows, .. } = config;
+        ensure!(
+            min_rows <= max_rows && max_rows <= MAX_ROW_COUNT,
+            "rows {min_rows}..{max_rows} must be in order and at most {MAX_ROW_COUNT}"
+        );
+        let schema = build_base_schema();
+        let load_codes =
+            |path: &Option<PathBuf>, id: AttributeId, generate: fn() -> CodeList| match path {
+                Some(path) => CodeList::read_file(path, &schema[id.index()].value_type),
+                None => Ok(generate()),
+            };
+        let model = Model::new(
+            load_codes(&config.diagnosis_codes, DIAGNOSIS_CODE, CodeList::generate_diagnoses)?,
+            load_codes(&config.drug_codes, DRUG_CODE, CodeList::generate_drugs)?,
+            config.seed,
+        );
+        let empty_columns = (0..).map(AttributeId).zip(&schema).map(|(id, attribute)| {
+            let dictionary = match (id, attribute.value_type.domain()) {
+                (DIAGNOSIS_CODE, _) => model.diagnoses.dictionary().clone(),
+                (DRUG_CODE, _) => model.drugs.dictionary().clone(),
+                (_, Domain::Enumerated(values)) => values.into_iter().map(Value::Text).collect(),
+                _ => return (id, Column::Integers(Vec::new())),
+            };
+            (id, Column::Texts { dictionary, indexes: Vec::new() })
+        });
+        Ok(Self {
+            empty_columns: empty_columns.collect(),
+            config: config.into(),
+            model: model.into(),
+        })
+    }
+
+    /// Returns the configuration.
+    pub fn config(&self) -> &DatasetConfig {
+        &self.config
+    }
+
+    /// Returns the diagnosis codes.
+    pub fn diagnoses(&self) -> &CodeList {
+        &self.model.diagnoses
+    }
+
+    /// Returns the drug codes.
+    pub fn drugs(&self) -> &CodeList {
+        &self.model.drugs
+    }
+
+    /// Returns the data of `owner`.
+    pub fn owner(&self, owner: OwnerId) -> OwnerData {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.config.seed);
+        rng.set_stream(1 + u64::from(owner.0));
+        OwnerData {
+            dataset: self.clone(),
+            profile: self.model.sample_owner(&mut rng),
+            region_index: rng.random_range(0..4),
+            history_row_count: rng.random_range(self.config.min_rows..=self.config.max_rows),
+        }
+    }
+}
+
+impl OwnerData {
+    /// Returns whether the owner is a pharmacy rather than a clinic.
+    pub fn is_pharmacy(&self) -> bool {
+        self.profile.is_pharmacy
+    }
+
+    /// Returns the index of the owner's region, from 0 to 3.
+    pub fn region_index(&self) -> usize {
+        self.region_index
+    }
+
+    /// Generates `row_count` rows to append at `first_row_index`: mostly recent, some late.
+    pub fn generate_appended_rows(&self, first_row_index: u64, row_count: usize) -> RowBatch {
+        self.generate_batch(first_row_index..first_row_index + row_count as u64, None, true)
+    }
+
+    fn generate_batch(
+        &self,
+        rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        is_appended: bool,
+    ) -> RowBatch {
+        let columns = self.dataset.empty_columns.iter();
+        let columns = columns.filter(|(id, _)| attributes.is_none_or(|set| set.contains(id)));
+        let row_count = (rows.end - rows.start) as usize;
+        let mut batch = RowBatch { row_count, columns: columns.cloned().collect() };
+        let mut block = Vec::new();
+        for block_rows in split_range(rows, BLOCK_ROW_COUNT) {
+            block.clear();
+            block.extend(
+                block_rows.map(|index| {
+                    self.dataset.model.generate_row(&self.profile, index, is_appended)
+                }),
+            );
+            for (id, column) in &mut batch.columns {
+                let values = block.iter().map(|row| row[id.index()]);
+                match column {
+                    Column::Integers(integers) => extend_column(integers, row_count, values),
+                    Column::Texts { indexes, .. } => {
+                        extend_column(indexes, row_count, values.map(|index| index as u32))
+                    }
+                }
+            }
+        }
+        batch
+    }
+}
+
+impl RowSource for OwnerData {
+    fn row_count(&self) -> u64 {
+        self.history_row_count
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        if rows.end > self.history_row_count {
+            let message = format!("rows {rows:?} exceed row_count {}", self.history_row_count);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        for batch_rows in split_range(rows, BATCH_ROW_COUNT) {
+            visit(&self.generate_batch(batch_rows, attributes, false));
+        }
+        Ok(())
+    }
+}
+
+fn split_range(range: Range<u64>, max_length: usize) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(max_length).map(move |start| start..end.min(start + max_length as u64))
+}
+
+fn extend_column<T>(column: &mut Vec<T>, final_length: usize, values: impl Iterator<Item = T>) {
+    column.reserve_exact(final_length - column.len());
+    column.extend(values);
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::{AGE, PAYER, SERVICE_DATE};
+    use vfq_core::value::decode_date;
+
+    use super::*;
+
+    fn build_owner(seed: u64, owner: u32) -> OwnerData {
+        let config =
+            DatasetConfig { seed, min_rows: 30_000, max_rows: 40_000, ..Default::default() };
+        Dataset::new(config).unwrap().owner(OwnerId(owner))
+    }
+
+    #[test]
+    fn rows_depend_only_on_seed_owner_and_index() {
+        let generate =
+            |seed, owner, rows| build_owner(seed, owner).generate_batch(rows, None, false);
+        let expected = generate(1, 0, 0..1_000).slice(300..700);
+        assert!(generate(1, 0, 300..700) == expected);
+        assert!(generate(1, 1, 300..700) != expected);
+        assert!(generate(2, 0, 300..700) != expected);
+    }
+
+    #[test]
+    fn history_matches_the_schema_and_spans_ten_years() {
+        let owner = build_owner(1, 0);
+        let mut dates = Vec::new();
+        let mut visit = |batch: &RowBatch| {
+            assert_eq!(batch.validate(&build_base_schema()), Ok(()));
+            dates.extend(
+                (0..batch.row_count)
+                    .flat_map(|index| batch.get_value(SERVICE_DATE, index).as_integer()),
+            );
+        };
+        owner.scan_rows(0..owner.row_count(), None, &mut visit).unwrap();
+        assert_eq!(dates.len() as u64, owner.row_count());
+        assert_eq!(decode_date(*dates.iter().min().unwrap()).to_string(), "2017-01-01");
+        assert_eq!(decode_date(*dates.iter().max().unwrap()).to_string(), "2026-12-31");
+    }
+
+    #[test]
+    fn payer_correlates_with_age() {
+        let batch = build_owner(1, 0).generate_appended_rows(0, 10_000);
+        let mut counts = [[0; 2]; 2];
+        for index in 0..batch.row_count {
+            let is_senior = batch.get_value(AGE, index) >= 65.into();
+            let is_medicare = batch.get_value(PAYER, index) == "medicare".into();
+            counts[usize::from(is_senior)][usize::from(is_medicare)] += 1;
+        }
+        assert!(counts[1][1] > counts[1][0] && counts[0][0] > 5 * counts[0][1], "{counts:?}");
+    }
+}

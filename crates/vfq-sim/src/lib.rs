@@ -1,0 +1,3 @@
+//! Synthetic data, local clusters, load generation, fault injection and history checking.
+
+pub mod data;
