@@ -1,3 +1,4 @@
 //! Synthetic data, local clusters, load generation, fault injection and history checking.
 
 pub mod data;
+pub mod workload;
