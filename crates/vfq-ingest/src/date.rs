@@ -1,0 +1,119 @@
+//! Parses dates. A text with two possible meanings is an error, never a guess.
+
+use chrono::format::{Parsed, StrftimeItems};
+use chrono::{Datelike, NaiveDate, NaiveTime};
+
+use crate::error::ValueError;
+use crate::notation::{Interpretations, Notation};
+
+/// Formats in which the order of day and month cannot be mistaken. `%B` also matches `Jan`.
+const UNAMBIGUOUS_FORMATS: [&str; 11] = [
+    "%Y-%m-%d",
+    "%Y/%m/%d",
+    "%Y.%m.%d",
+    "%Y-%B-%d",
+    "%d-%B-%Y",
+    "%d/%B/%Y",
+    "%d %B %Y",
+    "%d %B, %Y",
+    "%B %d, %Y",
+    "%B %d %Y",
+    "%A, %B %d, %Y",
+];
+const MONTH_FIRST_FORMATS: [&str; 3] = ["%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"];
+const DAY_FIRST_FORMATS: [&str; 3] = ["%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"];
+const MONTH_FORMATS: [&str; 5] = ["%Y-%m", "%Y/%m", "%m/%Y", "%B %Y", "%B-%Y"];
+const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
+
+/// `%Y` also matches one to three digits. Such a year has no known century.
+const MIN_FOUR_DIGIT_YEAR: i32 = 1000;
+
+/// The finest unit that a text states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Precision {
+    Month,
+    Day,
+    Time,
+}
+
+/// A calendar date as written, without conversion between time zones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ParsedDate {
+    pub date: NaiveDate,
+    pub precision: Precision,
+}
+
+/// Parses `text` in any recognized spelling. `notation` is the column's order of day and month.
+pub(crate) fn parse_date(text: &str, notation: Option<Notation>) -> Result<ParsedDate, ValueError> {
+    let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
+    if digit_count == 6 && text.len() == 6 {
+        return parse_six_digits(text);
+    }
+    let formats: &[&str] = if digit_count == 8 { &["%Y%m%d"] } else { &UNAMBIGUOUS_FORMATS };
+    if let Some(parsed) = parse_first_match(text, formats) {
+        return Ok(parsed);
+    }
+    if let Some(parsed) = interpret_date(text).resolve(notation, ValueError::AmbiguousDate)? {
+        return Ok(parsed);
+    }
+    MONTH_FORMATS
+        .iter()
+        .filter_map(|format| parse_date_with_format(text, format).ok())
+        .find(|parsed| parsed.date.year() >= MIN_FOUR_DIGIT_YEAR)
+        .ok_or(ValueError::InvalidDate)
+}
+
+/// Parses `text` with the strftime `format`. A format without a day gives the first of the month.
+pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedDate, ValueError> {
+    let parse = || {
+        let mut fields = Parsed::new();
+        chrono::format::parse(&mut fields, text, StrftimeItems::new(format))?;
+        if let Some(time) = fields.timestamp().and_then(chrono::DateTime::from_timestamp_secs) {
+            return Ok(ParsedDate { date: time.date_naive(), precision: Precision::Time });
+        }
+        let precision = if fields.month().is_some() && fields.day().is_none() {
+            fields.set_day(1)?;
+            Precision::Month
+        } else if fields.hour_mod_12().is_some() {
+            Precision::Time
+        } else {
+            Precision::Day
+        };
+        Ok(ParsedDate { date: fields.to_naive_date()?, precision })
+    };
+    parse().map_err(|cause| ValueError::DateFormatMismatch { format: format.to_owned(), cause })
+}
+
+/// Returns the month-first and day-first meanings of `text`.
+pub(crate) fn interpret_date(text: &str) -> Interpretations<ParsedDate> {
+    Interpretations {
+        american: parse_first_match(text, &MONTH_FIRST_FORMATS),
+        european: parse_first_match(text, &DAY_FIRST_FORMATS),
+    }
+}
+
+/// Parses a month such as `201410`, unless the digits are also a date with a two-digit year.
+fn parse_six_digits(text: &str) -> Result<ParsedDate, ValueError> {
+    let is_valid_as = |format| NaiveDate::parse_from_str(text, format).is_ok();
+    if ["%y%m%d", "%d%m%y", "%m%d%y"].into_iter().any(is_valid_as) {
+        return Err(ValueError::AmbiguousDate);
+    }
+    parse_date_with_format(text, "%Y%m").map_err(|_| ValueError::InvalidDate)
+}
+
+/// Parses a date in one of `formats`, optionally followed by a time of day.
+fn parse_first_match(text: &str, formats: &[&str]) -> Option<ParsedDate> {
+    formats.iter().find_map(|format| {
+        let (date, remainder) = NaiveDate::parse_and_remainder(text, format).ok()?;
+        let precision = if remainder.is_empty() { Precision::Day } else { Precision::Time };
+        (date.year() >= MIN_FOUR_DIGIT_YEAR && (remainder.is_empty() || is_time_suffix(remainder)))
+            .then_some(ParsedDate { date, precision })
+    })
+}
+
+/// Whether `text` starts with a separator and a time. `PM` or a zone cannot change the written date.
+fn is_time_suffix(text: &str) -> bool {
+    text.strip_prefix([' ', 'T', ',', ':']).is_some_and(|time| {
+        TIME_FORMATS.iter().any(|format| NaiveTime::parse_and_remainder(time, format).is_ok())
+    })
+}

@@ -1,0 +1,55 @@
+//! Counts the input that was skipped or converted, so that none of it happens silently.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// A way in which a field is accepted but not stored literally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Conversion {
+    NullMarker,
+    TimestampToDate,
+    MonthToFirstDay,
+}
+
+/// A kind of input that the user is told about.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Notice {
+    TitleRow,
+    BlankRow,
+    RepeatedHeader,
+    Converted { column: String, conversion: Conversion },
+}
+
+/// The number of rows to which each notice applies.
+#[derive(Debug, Default)]
+pub(crate) struct Notices(BTreeMap<Notice, u64>);
+
+impl Notices {
+    pub fn add_rows(&mut self, notice: Notice, row_count: u64) {
+        if row_count > 0 {
+            *self.0.entry(notice).or_default() += row_count;
+        }
+    }
+
+    pub fn format_messages(&self) -> Vec<String> {
+        self.0.iter().map(|(notice, row_count)| format!("{notice}: {row_count}")).collect()
+    }
+}
+
+impl fmt::Display for Notice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::TitleRow => write!(formatter, "rows skipped above the header"),
+            Self::BlankRow => write!(formatter, "blank rows skipped"),
+            Self::RepeatedHeader => write!(formatter, "repeated header rows skipped"),
+            Self::Converted { column, conversion } => {
+                let description = match conversion {
+                    Conversion::NullMarker => "markers such as N/A stored as NULL",
+                    Conversion::TimestampToDate => "timestamps stored as their written date",
+                    Conversion::MonthToFirstDay => "months stored as their first day",
+                };
+                write!(formatter, "column {column:?}: {description}")
+            }
+        }
+    }
+}
