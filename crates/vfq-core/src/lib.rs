@@ -2,16 +2,25 @@
 
 pub mod aggregate;
 pub mod base_schema;
+pub mod checkpoint;
+pub mod default_catalog;
+pub mod disclosure;
 pub mod encoding;
+pub mod entry;
 pub mod hash;
 pub mod ids;
 pub mod keys;
 pub mod level;
+pub mod merkle;
 pub mod predicate;
 pub mod root;
 pub mod rows;
 pub mod scan;
 pub mod schema;
+pub mod state;
+pub mod sync;
+#[cfg(any(test, feature = "testing"))]
+pub mod testing;
 pub mod value;
 pub mod value_set;
 pub mod view;

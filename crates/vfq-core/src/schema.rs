@@ -299,7 +299,7 @@ impl fmt::Display for ValueType {
     }
 }
 
-fn is_valid_text(text: &str, max_bytes: usize) -> bool {
+pub(crate) fn is_valid_text(text: &str, max_bytes: usize) -> bool {
     (1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control)
 }
 

@@ -1,0 +1,95 @@
+//! The steward's statements of who belongs to the network.
+//!
+//! A later enrollment of the same identifier, with the next `sequence`, replaces the earlier one.
+//! That is how keys rotate and how members are revoked.
+
+use compact_str::CompactString;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{MemberId, OwnerId};
+use crate::keys::{PublicKey, Signable};
+
+/// Admits a data owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerEnrollment {
+    /// The owner. A new owner takes the lowest unused identifier.
+    pub owner: OwnerId,
+    /// The number of earlier enrollments of this owner.
+    pub sequence: u32,
+    /// The key that signs the owner's writes and authenticates its connections.
+    pub public_key: PublicKey,
+    /// The value of the `owner_kind` column.
+    pub kind: CompactString,
+    /// The value of the `owner_region` column.
+    pub region: CompactString,
+    /// The greatest `row_count` that a root may claim.
+    pub max_rows: u64,
+    /// Whether the owner has left the network.
+    pub is_revoked: bool,
+}
+
+/// Admits an analyst or a coordinator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberEnrollment {
+    /// The member. A new member takes the lowest unused identifier.
+    pub member: MemberId,
+    /// The number of earlier enrollments of this member.
+    pub sequence: u32,
+    /// The key that signs the member's requests and authenticates its connections.
+    pub public_key: PublicKey,
+    /// A name for people to read.
+    pub name: String,
+    /// The role. An analyst cannot become a coordinator, nor the reverse.
+    pub role: Role,
+    /// Whether the member has left the network.
+    pub is_revoked: bool,
+}
+
+/// What a member does. The steward is identified by its key and needs no enrollment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Runs queries and audits.
+    Analyst,
+    /// Relays queries and mirrors the registry.
+    Coordinator {
+        /// The `host:port` that owners and analysts dial.
+        address: String,
+    },
+}
+
+impl OwnerEnrollment {
+    /// Creates the first enrollment of `owner`.
+    pub fn new(
+        owner: OwnerId,
+        public_key: PublicKey,
+        kind: &str,
+        region: &str,
+        max_rows: u64,
+    ) -> Self {
+        let (kind, region) = (kind.into(), region.into());
+        Self { owner, sequence: 0, public_key, kind, region, max_rows, is_revoked: false }
+    }
+}
+
+impl MemberEnrollment {
+    /// Creates the first enrollment of `member`.
+    pub fn new(member: MemberId, public_key: PublicKey, name: &str, role: Role) -> Self {
+        Self { member, sequence: 0, public_key, name: name.to_owned(), role, is_revoked: false }
+    }
+
+    /// Returns the address if the member is a coordinator.
+    pub fn address(&self) -> Option<&str> {
+        match &self.role {
+            Role::Analyst => None,
+            Role::Coordinator { address } => Some(address),
+        }
+    }
+}
+
+impl Signable for OwnerEnrollment {
+    const DOMAIN: &'static str = "vfq/owner-enrollment/v1";
+}
+
+impl Signable for MemberEnrollment {
+    const DOMAIN: &'static str = "vfq/member-enrollment/v1";
+}

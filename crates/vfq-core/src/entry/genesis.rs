@@ -1,0 +1,111 @@
+//! The first entry of the log: everything that a network needs to start.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, MemberEnrollment, OwnerEnrollment};
+use crate::base_schema::build_base_schema;
+use crate::checkpoint::{RegistryKeySet, VerifierKey, compute_network_id};
+use crate::default_catalog::build_default_views;
+use crate::disclosure::DisclosureLimit;
+use crate::ids::NetworkId;
+use crate::keys::{PublicKey, SecretKey, Signable, Signed};
+use crate::schema::Attribute;
+use crate::state::StandingView;
+
+/// The initial state of a network, signed by its steward.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// The name of the log. A steward must not use one origin for two networks.
+    pub origin: String,
+    /// The key that admits members and registry keys.
+    pub steward_key: PublicKey,
+    /// The registry's first keys.
+    pub key_set: Signed<RegistryKeySet>,
+    /// The quotas and timeouts of the admission rules.
+    pub limits: Limits,
+    /// The attributes that every owner holds.
+    pub attributes: Vec<Attribute>,
+    /// The first standing views.
+    pub views: Vec<StandingView>,
+    /// The first coordinators and analysts, in order of their identifiers.
+    pub members: Vec<Signed<MemberEnrollment>>,
+    /// The first owners, in order of their identifiers.
+    pub owners: Vec<Signed<OwnerEnrollment>>,
+}
+
+/// The quotas and timeouts of a network. Durations are measured on the registry clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The most on-demand views that one analyst can create in a minute.
+    pub new_views_per_minute: u32,
+    /// The most other requests, such as renewals and challenges, of one analyst in a minute.
+    pub requests_per_minute: u32,
+    /// The most on-demand views at one time.
+    pub max_on_demand_views: u32,
+    /// The storage budget of an owner: the most estimated cells in all on-demand views.
+    pub max_on_demand_cells: u64,
+    /// The time after its last renewal at which an on-demand view expires.
+    pub view_lifetime_ms: u64,
+    /// The time after its last renewal during which an on-demand view cannot be evicted.
+    pub min_view_lifetime_ms: u64,
+    /// The time that an owner has to answer a challenge.
+    pub challenge_timeout_ms: u64,
+    /// The finest views that can be declared.
+    pub disclosure: DisclosureLimit,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            new_views_per_minute: 20,
+            requests_per_minute: 600,
+            max_on_demand_views: 512,
+            max_on_demand_cells: 16_000_000,
+            view_lifetime_ms: 30 * 60_000,
+            min_view_lifetime_ms: 30_000,
+            challenge_timeout_ms: 30_000,
+            disclosure: DisclosureLimit::default(),
+        }
+    }
+}
+
+impl Genesis {
+    /// Creates a genesis with the base schema, the default catalog and limits, and no members.
+    pub fn new(origin: &str, steward_key: &SecretKey, registry_keys: Vec<VerifierKey>) -> Self {
+        let network = compute_network_id(origin, &steward_key.public_key());
+        let key_set = RegistryKeySet { sequence: 0, first_index: 0, keys: registry_keys };
+        Self {
+            origin: origin.to_owned(),
+            steward_key: steward_key.public_key(),
+            key_set: Signed::sign(key_set, network, steward_key),
+            limits: Limits::default(),
+            attributes: build_base_schema(),
+            views: build_default_views(),
+            members: Vec::new(),
+            owners: Vec::new(),
+        }
+    }
+
+    /// Returns the identifier of the network.
+    pub fn network(&self) -> NetworkId {
+        compute_network_id(&self.origin, &self.steward_key)
+    }
+
+    /// Signs the genesis.
+    pub fn sign(self, steward_key: &SecretKey) -> Signed<Self> {
+        let network = self.network();
+        Signed::sign(self, network, steward_key)
+    }
+}
+
+impl Signed<Genesis> {
+    /// Returns the first leaves of the log.
+    pub fn to_leaves(&self) -> Vec<Vec<u8>> {
+        Entry::Genesis(Box::new(self.clone())).to_leaves()
+    }
+}
+
+impl Signable for Genesis {
+    const DOMAIN: &'static str = "vfq/genesis/v1";
+}

@@ -1,0 +1,221 @@
+//! Writes: signed changes to the registry state.
+//!
+//! Each write names the key that signed it, so its signature can be checked without the state, in
+//! batches and off the consensus thread. The admission rules then check that key's authority.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, MemberEnrollment, OwnerEnrollment};
+use crate::checkpoint::RegistryKeySet;
+use crate::hash::Hash;
+use crate::ids::{NetworkId, OwnerId, ViewId};
+use crate::keys::{
+    PublicKey, SecretKey, Signable, Signature, SignatureBatch, SignatureError, Signed,
+};
+use crate::root::OwnerRoot;
+use crate::schema::Attribute;
+use crate::state::{Catalog, StandingView};
+use crate::value::Value;
+use crate::view::ViewDefinition;
+
+/// A change that anyone may relay. Submitting it again changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    /// The steward admits, changes or revokes an owner.
+    EnrollOwner(Signed<OwnerEnrollment>),
+    /// The steward admits, changes or revokes an analyst or a coordinator.
+    EnrollMember(Signed<MemberEnrollment>),
+    /// The steward replaces the registry's keys, from the next seal on.
+    InstallKeySet(Signed<RegistryKeySet>),
+    /// An owner publishes its next version.
+    UpdateRoot(Box<RootUpdate>),
+    /// An owner defines or adopts an attribute.
+    AnnounceAttribute(Signed<Announcement>),
+    /// An owner opens the cells that a challenge names.
+    AnswerChallenge(Signed<ChallengeAnswer>),
+    /// An analyst or the steward asks for an [`Action`].
+    Request(Signed<Request>),
+}
+
+/// An owner's next root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RootUpdate {
+    /// The root.
+    pub root: Signed<OwnerRoot>,
+    /// The key that signed `root`.
+    pub public_key: PublicKey,
+    /// The consistency proof from the previous root's row log to this one's.
+    pub row_log_proof: Vec<Hash>,
+}
+
+/// States that an owner holds an attribute from now on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's key.
+    pub public_key: PublicKey,
+    /// The definition, which must equal any earlier one with its name.
+    pub attribute: Attribute,
+}
+
+/// An owner's answer to a [`Challenge`](crate::state::Challenge).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeAnswer {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's key.
+    pub public_key: PublicKey,
+    /// The log index of the challenge.
+    pub challenge_index: u64,
+    /// The owner's current version, which `proof` opens.
+    pub version: u64,
+    /// The first cell key that is not opened, or `None` if the rest of the view is.
+    pub end_key: Option<Vec<Value>>,
+    /// The scan proof of the cells from the challenge's start key to `end_key`.
+    pub proof: Vec<u8>,
+}
+
+/// An action with its author. It expires after [`REQUEST_LIFETIME_MS`], which bounds the time
+/// for which the registry must remember it to detect a replay.
+///
+/// [`REQUEST_LIFETIME_MS`]: crate::state::REQUEST_LIFETIME_MS
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The key of an analyst or of the steward.
+    pub author: PublicKey,
+    /// The registry clock in the latest state that the author has seen.
+    pub issued_at_ms: u64,
+    /// What to do.
+    pub action: Action,
+}
+
+/// What an analyst or the steward can request.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Creates an on-demand view, or renews the view that has this definition.
+    DeclareView {
+        /// The definition.
+        definition: ViewDefinition,
+        /// The expected number of cells at one owner.
+        estimated_cell_count: u64,
+    },
+    /// Postpones the expiry and eviction of an on-demand view.
+    RenewView(ViewId),
+    /// Requires an owner to open a page of a view's cells in the log.
+    Challenge {
+        /// The owner.
+        owner: OwnerId,
+        /// The view.
+        view: ViewId,
+        /// The lowest cell key of the page, or a prefix of it.
+        start_key: Vec<Value>,
+    },
+    /// Suspends an owner whose logged roots contradict each other.
+    ReportFraud {
+        /// The owner.
+        owner: OwnerId,
+        /// The owner's number of resets in the contradicting records.
+        reset_count: u32,
+        /// An encoded `vfq_verify::fraud::FraudProof`.
+        evidence: Vec<u8>,
+    },
+    /// Steward only: creates a standing view, or makes the view with this definition standing.
+    DeclareStandingView(StandingView),
+    /// Steward only: removes a view.
+    RetireView(ViewId),
+    /// Steward only: lets an owner restart from an empty row log, and lifts its suspension.
+    ResetOwner(OwnerId),
+}
+
+impl Write {
+    /// Signs `root` as its owner's next version.
+    pub fn sign_root(
+        root: OwnerRoot,
+        row_log_proof: Vec<Hash>,
+        network: NetworkId,
+        key: &SecretKey,
+    ) -> Self {
+        let (root, public_key) = (Signed::sign(root, network, key), key.public_key());
+        Self::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof }))
+    }
+
+    /// Signs the announcement of `attribute` by `owner`.
+    pub fn sign_announcement(
+        owner: OwnerId,
+        attribute: Attribute,
+        network: NetworkId,
+        key: &SecretKey,
+    ) -> Self {
+        let announcement = Announcement { owner, public_key: key.public_key(), attribute };
+        Self::AnnounceAttribute(Signed::sign(announcement, network, key))
+    }
+
+    /// Signs a request for `action`. It expires relative to the clock of `catalog`.
+    pub fn sign_request(action: Action, catalog: &Catalog, key: &SecretKey) -> Self {
+        let request =
+            Request { author: key.public_key(), issued_at_ms: catalog.clock_ms(), action };
+        Self::Request(Signed::sign(request, catalog.network(), key))
+    }
+
+    /// Returns the leaves that hold the write.
+    pub fn to_leaves(&self) -> Vec<Vec<u8>> {
+        Entry::Write(self.clone()).to_leaves()
+    }
+
+    /// Checks the signature under the key that the write names, or under `steward_key`.
+    pub fn verify_signature(
+        &self,
+        network: NetworkId,
+        steward_key: &PublicKey,
+    ) -> Result<(), SignatureError> {
+        let ((digest, signature), key) = self.get_signature(network, steward_key);
+        key.verify_bytes(&digest.0, &signature)
+    }
+
+    /// Adds the check of [`Self::verify_signature`] to `batch`.
+    pub fn queue_signature(
+        &self,
+        batch: &mut SignatureBatch,
+        network: NetworkId,
+        steward_key: &PublicKey,
+    ) {
+        let ((digest, signature), key) = self.get_signature(network, steward_key);
+        batch.add_bytes(&digest.0, &signature, &key);
+    }
+
+    fn get_signature(
+        &self,
+        network: NetworkId,
+        steward_key: &PublicKey,
+    ) -> ((Hash, Signature), PublicKey) {
+        fn split_signed<T: Signable>(signed: &Signed<T>, network: NetworkId) -> (Hash, Signature) {
+            (signed.body.compute_digest(network), signed.signature)
+        }
+        match self {
+            Self::EnrollOwner(signed) => (split_signed(signed, network), *steward_key),
+            Self::EnrollMember(signed) => (split_signed(signed, network), *steward_key),
+            Self::InstallKeySet(signed) => (split_signed(signed, network), *steward_key),
+            Self::UpdateRoot(update) => (split_signed(&update.root, network), update.public_key),
+            Self::AnnounceAttribute(signed) => {
+                (split_signed(signed, network), signed.body.public_key)
+            }
+            Self::AnswerChallenge(signed) => {
+                (split_signed(signed, network), signed.body.public_key)
+            }
+            Self::Request(signed) => (split_signed(signed, network), signed.body.author),
+        }
+    }
+}
+
+impl Signable for Announcement {
+    const DOMAIN: &'static str = "vfq/announcement/v1";
+}
+
+impl Signable for ChallengeAnswer {
+    const DOMAIN: &'static str = "vfq/challenge-answer/v1";
+}
+
+impl Signable for Request {
+    const DOMAIN: &'static str = "vfq/request/v1";
+}

@@ -1,0 +1,384 @@
+//! The part of the registry state that every party holds: settings, attributes, views and
+//! coordinators.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::DeltaError;
+use super::table::{Row, Table};
+use crate::checkpoint::{RegistryKeySet, compute_network_id};
+use crate::entry::{Limits, MemberEnrollment};
+use crate::hash::{Hash, hash_value};
+use crate::ids::{AttributeId, MemberId, NetworkId, ViewId};
+use crate::keys::{PublicKey, Signed};
+use crate::schema::Attribute;
+use crate::view::{View, ViewDefinition};
+
+/// A client renews a view that it uses once this fraction of the view's lifetime has passed.
+const RENEWAL_DIVISOR: u64 = 30;
+
+/// The settings, attributes, views and coordinators of a network. Clones share their content.
+#[derive(Debug, Clone)]
+pub struct Catalog {
+    pub(super) counters: Counters,
+    network: NetworkId,
+    settings: Table<Settings>,
+    attribute_table: Table<Attribute>,
+    /// A removed view's row is reused, so the table does not grow with the log.
+    view_table: Table<Option<StoredView>>,
+    /// The renewal time of the view in the same row. It is a separate table so that a renewal
+    /// does not send the definition to every session again.
+    renewal_table: Table<u64>,
+    coordinator_table: Table<Signed<MemberEnrollment>>,
+    /// The content of `attribute_table`.
+    attributes: Arc<Vec<Attribute>>,
+    /// The resolved content of `view_table` and `renewal_table`, by ascending identifier.
+    views: Arc<Vec<ViewRecord>>,
+}
+
+/// A standing view before the registry has assigned its identifier.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandingView {
+    /// The definition.
+    pub definition: ViewDefinition,
+    /// The slot in owner roots. A view that is alone in its slot has the shortest proofs.
+    pub slot: u8,
+    /// The expected number of cells at one owner.
+    pub estimated_cell_count: u64,
+}
+
+/// Why a view exists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ViewKind {
+    /// The steward or an announcement declared it. It stays until the steward retires it.
+    Standing,
+    /// An analyst declared it for a query. It expires when unused.
+    OnDemand,
+}
+
+/// A view in the catalog.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ViewRecord {
+    /// The resolved definition.
+    pub view: Arc<View>,
+    /// Why the view exists.
+    pub kind: ViewKind,
+    /// The declarer's estimate of the number of cells at one owner.
+    pub estimated_cell_count: u64,
+    /// The registry clock at the declaration.
+    pub declared_at_ms: u64,
+    /// The registry clock at the declaration or the latest renewal.
+    pub renewed_at_ms: u64,
+    row_index: u32,
+}
+
+/// A coordinator that has not been revoked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Coordinator<'a> {
+    /// The identifier.
+    pub member: MemberId,
+    /// The `host:port` to dial.
+    pub address: &'a str,
+    /// The key that authenticates the connection.
+    pub public_key: PublicKey,
+}
+
+/// The rows of a [`Catalog`] that changed since some tree size.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogDelta {
+    counters: Counters,
+    settings: Vec<Row<Settings>>,
+    attributes: Vec<Row<Attribute>>,
+    views: Vec<Row<Option<StoredView>>>,
+    renewals: Vec<Row<u64>>,
+    /// The changed enrollments of coordinators.
+    pub coordinators: Vec<Row<Signed<MemberEnrollment>>>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Counters {
+    pub tree_size: u64,
+    pub clock_ms: u64,
+    pub timestamp_ms: u64,
+    pub view_count: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Settings {
+    pub origin: String,
+    pub steward_key: PublicKey,
+    pub key_set: Signed<RegistryKeySet>,
+    pub limits: Limits,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct StoredView {
+    id: ViewId,
+    slot: u8,
+    definition: Arc<ViewDefinition>,
+    kind: ViewKind,
+    estimated_cell_count: u64,
+    declared_at_ms: u64,
+}
+
+impl Catalog {
+    /// Returns the identifier that every signature binds.
+    pub fn network(&self) -> NetworkId {
+        self.network
+    }
+
+    /// Returns the name of the log.
+    pub fn origin(&self) -> &str {
+        &self.settings().origin
+    }
+
+    /// Returns the steward's key.
+    pub fn steward_key(&self) -> &PublicKey {
+        &self.settings().steward_key
+    }
+
+    /// Returns the keys that sign a checkpoint of this state.
+    pub fn key_set(&self) -> &Signed<RegistryKeySet> {
+        &self.settings().key_set
+    }
+
+    /// Returns the quotas and timeouts.
+    pub fn limits(&self) -> &Limits {
+        &self.settings().limits
+    }
+
+    /// Returns the registry clock: the sum of the clamped intervals between seals.
+    pub fn clock_ms(&self) -> u64 {
+        self.counters.clock_ms
+    }
+
+    /// Returns the log index of the latest change other than a renewal.
+    pub fn changed_at(&self) -> u64 {
+        (self.settings.changed_at())
+            .max(self.attribute_table.changed_at())
+            .max(self.view_table.changed_at())
+            .max(self.coordinator_table.changed_at())
+    }
+
+    /// Returns the schema.
+    pub fn attributes(&self) -> &[Attribute] {
+        &self.attributes
+    }
+
+    /// Returns the views that have not expired or been retired, by ascending identifier.
+    pub fn views(&self) -> &[ViewRecord] {
+        &self.views
+    }
+
+    /// Returns the number of views ever declared, which is also the next identifier.
+    pub fn view_count(&self) -> u32 {
+        self.counters.view_count
+    }
+
+    /// Returns the view with identifier `id`.
+    pub fn get_view(&self, id: ViewId) -> Option<&ViewRecord> {
+        self.search_view(id).ok().map(|index| &self.views[index])
+    }
+
+    /// Returns the view with `definition`. There is at most one.
+    pub fn find_view(&self, definition: &ViewDefinition) -> Option<&ViewRecord> {
+        self.views.iter().find(|record| record.view.definition == *definition)
+    }
+
+    /// Returns whether a client that uses the view `id` should renew it.
+    pub fn needs_renewal(&self, id: ViewId) -> bool {
+        self.get_view(id).is_some_and(|record| {
+            record.kind == ViewKind::OnDemand
+                && self.get_idle_ms(record) >= self.limits().view_lifetime_ms / RENEWAL_DIVISOR
+        })
+    }
+
+    /// Returns the time since the latest renewal of `record`.
+    pub fn get_idle_ms(&self, record: &ViewRecord) -> u64 {
+        self.clock_ms().saturating_sub(record.renewed_at_ms)
+    }
+
+    /// Iterates over the coordinators that have not been revoked, by ascending identifier.
+    pub fn coordinators(&self) -> impl Iterator<Item = Coordinator<'_>> + Clone {
+        self.coordinator_table.iter().filter_map(|Signed { body, .. }| {
+            let address = body.address().filter(|_| !body.is_revoked)?;
+            Some(Coordinator { member: body.member, address, public_key: body.public_key })
+        })
+    }
+}
+
+/// Hashing and synchronization.
+impl Catalog {
+    pub(super) fn new(settings: Settings) -> Self {
+        let mut catalog = Self {
+            counters: Counters::default(),
+            network: compute_network_id(&settings.origin, &settings.steward_key),
+            settings: Table::default(),
+            attribute_table: Table::default(),
+            view_table: Table::default(),
+            renewal_table: Table::default(),
+            coordinator_table: Table::default(),
+            attributes: Arc::default(),
+            views: Arc::default(),
+        };
+        catalog.settings.set(0, 0, settings);
+        catalog
+    }
+
+    pub(super) fn root(&self) -> Hash {
+        let table_roots = [
+            self.settings.root(),
+            self.attribute_table.root(),
+            self.view_table.root(),
+            self.renewal_table.root(),
+            self.coordinator_table.root(),
+        ];
+        hash_value("vfq/catalog/v1", &(self.counters, table_roots))
+    }
+
+    pub(super) fn delta_since(&self, tree_size: u64) -> CatalogDelta {
+        CatalogDelta {
+            counters: self.counters,
+            settings: self.settings.copy_changes(tree_size),
+            attributes: self.attribute_table.copy_changes(tree_size),
+            views: self.view_table.copy_changes(tree_size),
+            renewals: self.renewal_table.copy_changes(tree_size),
+            coordinators: self.coordinator_table.copy_changes(tree_size),
+        }
+    }
+
+    pub(super) fn apply_delta(
+        previous: Option<&Self>,
+        delta: &CatalogDelta,
+    ) -> Result<Self, DeltaError> {
+        let mut catalog = match previous {
+            Some(previous) => previous.clone(),
+            None => {
+                Self::new(delta.settings.first().ok_or(DeltaError::MissingSettings)?.value.clone())
+            }
+        };
+        catalog.counters = delta.counters;
+        catalog.settings.apply_changes(&delta.settings)?;
+        catalog.attribute_table.apply_changes(&delta.attributes)?;
+        catalog.view_table.apply_changes(&delta.views)?;
+        catalog.renewal_table.apply_changes(&delta.renewals)?;
+        catalog.coordinator_table.apply_changes(&delta.coordinators)?;
+        catalog.network = compute_network_id(catalog.origin(), catalog.steward_key());
+        if !delta.attributes.is_empty() {
+            delta.attributes.iter().try_for_each(|row| row.value.validate())?;
+            catalog.attributes = Arc::new(catalog.attribute_table.iter().cloned().collect());
+        }
+        if !delta.views.is_empty() || !delta.renewals.is_empty() {
+            catalog.resolve_views(&delta.views)?;
+        }
+        Ok(catalog)
+    }
+
+    /// Updates `views` after `changed_rows`, which are ascending, were written to `view_table`.
+    fn resolve_views(
+        &mut self,
+        changed_rows: &[Row<Option<StoredView>>],
+    ) -> Result<(), DeltaError> {
+        let views = Arc::make_mut(&mut self.views);
+        views.retain(|record| {
+            changed_rows.binary_search_by_key(&record.row_index, |row| row.index).is_err()
+        });
+        for row in changed_rows {
+            let Some(stored) = &row.value else { continue };
+            let definition = ViewDefinition::clone(&stored.definition);
+            let view = View::new(stored.id, stored.slot, definition, &self.attributes)?;
+            views.push(stored.to_record(Arc::new(view), row.index));
+        }
+        for record in views.iter_mut() {
+            record.renewed_at_ms = self.renewal_table.get(record.row_index).copied().unwrap_or(0);
+        }
+        views.sort_by_key(|record| record.view.id);
+        match views.windows(2).find(|pair| pair[0].view.id == pair[1].view.id) {
+            Some(pair) => Err(DeltaError::DuplicateView(pair[0].view.id)),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Changes, made by the entry at log index `counters.tree_size`. The caller checks the rules.
+impl Catalog {
+    pub(super) fn key_set_index(&self) -> u64 {
+        self.settings.changed_at()
+    }
+
+    pub(super) fn set_key_set(&mut self, key_set: Signed<RegistryKeySet>) {
+        let settings = Settings { key_set, ..self.settings().clone() };
+        self.settings.set(0, self.counters.tree_size, settings);
+    }
+
+    pub(super) fn set_coordinator(&mut self, enrollment: Signed<MemberEnrollment>) {
+        let table = &mut self.coordinator_table;
+        let index =
+            table.iter().take_while(|other| other.body.member != enrollment.body.member).count();
+        table.set(index as u32, self.counters.tree_size, enrollment);
+    }
+
+    pub(super) fn push_attribute(&mut self, attribute: Attribute) -> AttributeId {
+        let index = self.attribute_table.len();
+        self.attribute_table.set(index, self.counters.tree_size, attribute.clone());
+        Arc::make_mut(&mut self.attributes).push(attribute);
+        AttributeId(index as u16)
+    }
+
+    /// Adds `view`, or replaces the record with its identifier.
+    pub(super) fn set_view(&mut self, view: Arc<View>, kind: ViewKind, estimated_cell_count: u64) {
+        let id = view.id;
+        self.remove_view(id);
+        let stored = StoredView {
+            id,
+            slot: view.slot,
+            definition: Arc::new(view.definition.clone()),
+            kind,
+            estimated_cell_count,
+            declared_at_ms: self.clock_ms(),
+        };
+        let row_index = self.view_table.iter().take_while(|row| row.is_some()).count() as u32;
+        let (Ok(index) | Err(index)) = self.search_view(id);
+        Arc::make_mut(&mut self.views).insert(index, stored.to_record(view, row_index));
+        self.view_table.set(row_index, self.counters.tree_size, Some(stored));
+        self.counters.view_count = self.counters.view_count.max(id.0 + 1);
+        self.renew_view(id);
+    }
+
+    pub(super) fn renew_view(&mut self, id: ViewId) {
+        let Ok(index) = self.search_view(id) else { return };
+        let record = &mut Arc::make_mut(&mut self.views)[index];
+        record.renewed_at_ms = self.counters.clock_ms;
+        self.renewal_table.set(record.row_index, self.counters.tree_size, record.renewed_at_ms);
+    }
+
+    pub(super) fn remove_view(&mut self, id: ViewId) {
+        let Ok(index) = self.search_view(id) else { return };
+        let record = Arc::make_mut(&mut self.views).remove(index);
+        self.view_table.set(record.row_index, self.counters.tree_size, None);
+    }
+
+    fn search_view(&self, id: ViewId) -> Result<usize, usize> {
+        self.views.binary_search_by_key(&id, |record| record.view.id)
+    }
+
+    fn settings(&self) -> &Settings {
+        self.settings.get(0).expect("Catalog::new stores the settings")
+    }
+}
+
+impl StoredView {
+    fn to_record(&self, view: Arc<View>, row_index: u32) -> ViewRecord {
+        let Self { kind, estimated_cell_count, declared_at_ms, .. } = *self;
+        ViewRecord {
+            view,
+            kind,
+            estimated_cell_count,
+            declared_at_ms,
+            renewed_at_ms: declared_at_ms,
+            row_index,
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! The admission rules for attributes and views, with expiry and eviction.
+//!
+//! A function that returns a [`Rejection`] leaves the catalog unchanged.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::error::check_limit;
+use super::{Catalog, Rejection, StandingView, ViewKind, ViewRecord};
+use crate::default_catalog::build_attribute_views;
+use crate::encoding::encode;
+use crate::ids::{AttributeId, ViewId};
+use crate::root::VIEW_SLOT_COUNT;
+use crate::schema::{Attribute, find_attribute};
+use crate::view::{View, ViewDefinition};
+
+/// The slot of the views that an announcement creates.
+pub const ATTRIBUTE_VIEW_SLOT: u8 = 11;
+/// The slots of on-demand views. The steward chooses among the lower ones.
+pub const ON_DEMAND_SLOTS: Range<u8> = 12..VIEW_SLOT_COUNT as u8;
+/// The most attributes of a network.
+pub const MAX_ATTRIBUTES: u64 = 4_096;
+/// The most views in the catalog.
+pub const MAX_VIEWS: u64 = 32_768;
+/// The longest encoded view definition. It holds 5,000 literals of the greatest length.
+pub const MAX_DEFINITION_BYTES: u64 = 700_000;
+
+impl Catalog {
+    /// Returns the identifier of `attribute`, which is added with its standing views if it is new.
+    pub(super) fn adopt_attribute(
+        &mut self,
+        attribute: &Attribute,
+    ) -> Result<AttributeId, Rejection> {
+        attribute.validate().map_err(|error| Rejection::Malformed(error.to_string()))?;
+        if let Some(id) = find_attribute(self.attributes(), &attribute.name) {
+            let existing = &self.attributes()[id.index()];
+            if existing != attribute {
+                let (existing, announced) = (existing.clone().into(), attribute.clone().into());
+                return Err(Rejection::AttributeConflict { existing, announced });
+            }
+            return Ok(id);
+        }
+        check_limit("attribute_count", self.attributes().len() as u64 + 1, MAX_ATTRIBUTES)?;
+        let mut catalog = self.clone();
+        let id = catalog.push_attribute(attribute.clone());
+        for view in build_attribute_views(id, attribute) {
+            catalog.declare_standing_view(&view)?;
+        }
+        *self = catalog;
+        Ok(id)
+    }
+
+    pub(super) fn declare_standing_view(
+        &mut self,
+        declaration: &StandingView,
+    ) -> Result<(), Rejection> {
+        check_limit("slot", declaration.slot.into(), (ON_DEMAND_SLOTS.start - 1).into())?;
+        // An existing view keeps its identifier and slot, because owners have committed to both.
+        let view = match self.find_view(&declaration.definition) {
+            Some(existing) => existing.view.clone(),
+            None => self.resolve_new_view(&declaration.definition, declaration.slot)?,
+        };
+        self.set_view(view, ViewKind::Standing, declaration.estimated_cell_count);
+        Ok(())
+    }
+
+    /// Adds a view with a `definition` that is not in the catalog.
+    pub(super) fn declare_on_demand_view(
+        &mut self,
+        definition: &ViewDefinition,
+        estimated_cell_count: u64,
+    ) -> Result<(), Rejection> {
+        let slot =
+            ON_DEMAND_SLOTS.start + (self.view_count() as usize % ON_DEMAND_SLOTS.len()) as u8;
+        let view = self.resolve_new_view(definition, slot)?;
+        for id in self.select_evictions(estimated_cell_count)? {
+            self.remove_view(id);
+        }
+        self.set_view(view, ViewKind::OnDemand, estimated_cell_count);
+        Ok(())
+    }
+
+    pub(super) fn require_view(&self, id: ViewId) -> Result<&ViewRecord, Rejection> {
+        self.get_view(id).ok_or(Rejection::UnknownView(id))
+    }
+
+    pub(super) fn expire_views(&mut self) {
+        let expired_ids: Vec<_> = (self.list_on_demand_views())
+            .filter(|record| self.get_idle_ms(record) >= self.limits().view_lifetime_ms)
+            .map(|record| record.view.id)
+            .collect();
+        expired_ids.into_iter().for_each(|id| self.remove_view(id));
+    }
+
+    fn resolve_new_view(
+        &self,
+        definition: &ViewDefinition,
+        slot: u8,
+    ) -> Result<Arc<View>, Rejection> {
+        check_limit("view count", self.views().len() as u64 + 1, MAX_VIEWS)?;
+        check_limit("view identifier", self.view_count().into(), (u32::MAX - 1).into())?;
+        let view =
+            View::new(ViewId(self.view_count()), slot, definition.clone(), self.attributes())
+                .map_err(|error| Rejection::Malformed(error.to_string()))?;
+        check_limit(
+            "definition size in bytes",
+            encode(definition).len() as u64,
+            MAX_DEFINITION_BYTES,
+        )?;
+        self.limits().disclosure.check(definition, self.attributes())?;
+        Ok(Arc::new(view))
+    }
+
+    /// Returns the least recently renewed views whose removal admits one of `new_cell_count` cells.
+    fn select_evictions(&self, new_cell_count: u64) -> Result<Vec<ViewId>, Rejection> {
+        let limits = self.limits();
+        check_limit("on-demand view count", 1, limits.max_on_demand_views.into())?;
+        check_limit("estimated_cell_count", new_cell_count, limits.max_on_demand_cells)?;
+        let mut records: Vec<_> = self.list_on_demand_views().collect();
+        records.sort_by_key(|record| record.renewed_at_ms);
+        let retained_count = (records.iter().rev().take(limits.max_on_demand_views as usize - 1))
+            .scan(limits.max_on_demand_cells - new_cell_count, |free_cell_count, record| {
+                *free_cell_count = free_cell_count.checked_sub(record.estimated_cell_count)?;
+                Some(())
+            })
+            .count();
+        let evicted = &records[..records.len() - retained_count];
+        match evicted.last().map(|newest| self.get_idle_ms(newest)) {
+            Some(idle_ms) if idle_ms < limits.min_view_lifetime_ms => Err(Rejection::CatalogFull {
+                retry_after_ms: limits.min_view_lifetime_ms - idle_ms,
+            }),
+            _ => Ok(evicted.iter().map(|record| record.view.id).collect()),
+        }
+    }
+
+    fn list_on_demand_views(&self) -> impl Iterator<Item = &ViewRecord> {
+        self.views().iter().filter(|record| record.kind == ViewKind::OnDemand)
+    }
+}

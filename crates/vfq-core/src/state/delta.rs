@@ -1,0 +1,152 @@
+//! Deltas and snapshots of the state.
+//!
+//! Applying a delta checks only its structure. The receiver must compare the resulting root with
+//! the one in a verified seal.
+
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{
+    Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Row,
+    RowProof, hash_state,
+};
+use crate::hash::Hash;
+use crate::ids::{MemberId, OwnerId};
+
+/// The changes to the state since some tree size.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateDelta {
+    /// The changes to the catalog.
+    pub catalog: CatalogDelta,
+    /// The changes to members and owners.
+    pub records: RecordsDelta,
+}
+
+/// The member and owner records in a [`StateDelta`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordsDelta {
+    /// Every changed record.
+    Full {
+        /// The changed members, ascending.
+        members: Vec<Row<MemberRecord>>,
+        /// The changed owners, ascending.
+        owners: Vec<Row<OwnerRecord>>,
+    },
+    /// One owner's record, whether or not it changed.
+    Owner {
+        /// The root of the member table.
+        members_root: Hash,
+        /// The record and its path in the owner table.
+        proof: Box<RowProof<OwnerRecord>>,
+    },
+}
+
+/// The catalog and one owner's record.
+#[derive(Debug, Clone)]
+pub struct OwnerState {
+    catalog: Catalog,
+    record: OwnerRecord,
+    owner_count: u32,
+    root: Hash,
+}
+
+impl RegistryState {
+    /// Returns the changes made by the entries from `tree_size` on. With 0, that is everything.
+    pub fn delta_since(&self, tree_size: u64) -> StateDelta {
+        let (members, owners) =
+            (self.members.copy_changes(tree_size), self.owners.copy_changes(tree_size));
+        StateDelta {
+            catalog: self.catalog.delta_since(tree_size),
+            records: RecordsDelta::Full { members, owners },
+        }
+    }
+
+    /// Returns the delta for the [`OwnerState`] of `owner`, or `None` if it is not enrolled.
+    pub fn owner_delta_since(&self, owner: OwnerId, tree_size: u64) -> Option<StateDelta> {
+        let proof = Box::new(self.owners.prove_row(owner.0)?);
+        let records = RecordsDelta::Owner { members_root: self.members.root(), proof };
+        Some(StateDelta { catalog: self.catalog.delta_since(tree_size), records })
+    }
+
+    /// Returns the state that `delta` leads to from `previous`, or from nothing.
+    pub fn apply_delta(previous: Option<&Self>, delta: &StateDelta) -> Result<Self, DeltaError> {
+        let RecordsDelta::Full { members, owners } = &delta.records else {
+            return Err(DeltaError::WrongScope);
+        };
+        let catalog = Catalog::apply_delta(previous.map(Self::catalog), &delta.catalog)?;
+        let mut state = match previous {
+            Some(previous) => Self { catalog, ..previous.clone() },
+            None => Self::with_catalog(catalog),
+        };
+        for &Row { index, value: MemberRecord { ref enrollment, .. }, .. } in members {
+            if enrollment.body.member != MemberId(index) {
+                return Err(DeltaError::WrongIdentifier { index });
+            }
+            state.index_key(KeyHolder::Member(MemberId(index)), enrollment.body.public_key);
+        }
+        for row in owners {
+            state.index_key(
+                KeyHolder::Owner(check_owner_row(row)?),
+                row.value.enrollment.body.public_key,
+            );
+        }
+        state.members.apply_changes(members)?;
+        state.owners.apply_changes(owners)?;
+        Ok(state)
+    }
+}
+
+impl OwnerState {
+    /// Returns the state that `delta` leads to from `previous`, or from nothing.
+    pub fn apply_delta(previous: Option<&Self>, delta: &StateDelta) -> Result<Self, DeltaError> {
+        let RecordsDelta::Owner { members_root, proof } = &delta.records else {
+            return Err(DeltaError::WrongScope);
+        };
+        check_owner_row(&proof.row)?;
+        let catalog = Catalog::apply_delta(previous.map(Self::catalog), &delta.catalog)?;
+        let root = hash_state(&catalog, members_root, &proof.compute_root()?);
+        Ok(Self { catalog, record: proof.row.value.clone(), owner_count: proof.row_count, root })
+    }
+
+    /// Returns the catalog.
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns the owner's record.
+    pub fn record(&self) -> &OwnerRecord {
+        &self.record
+    }
+
+    /// Returns the number of owners ever enrolled in the network.
+    pub fn owner_count(&self) -> u32 {
+        self.owner_count
+    }
+
+    /// Returns the root of the whole state.
+    pub fn root(&self) -> Hash {
+        self.root
+    }
+}
+
+/// A snapshot for a registry node: the whole state, with the recent requests.
+impl Serialize for RegistryState {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.delta_since(0), &self.recent_requests).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for RegistryState {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (delta, recent_requests) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { recent_requests, ..Self::apply_delta(None, &delta).map_err(D::Error::custom)? })
+    }
+}
+
+fn check_owner_row(row: &Row<OwnerRecord>) -> Result<OwnerId, DeltaError> {
+    let owner = OwnerId(row.index);
+    row.value
+        .belongs_to(owner)
+        .then_some(owner)
+        .ok_or(DeltaError::WrongIdentifier { index: row.index })
+}

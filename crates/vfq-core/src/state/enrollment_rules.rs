@@ -1,0 +1,180 @@
+//! The admission rules for the steward's enrollments and key sets.
+
+use std::sync::Arc;
+
+use super::error::{check_limit, check_sequence};
+use super::{Admission, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Rejection};
+use crate::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
+use crate::entry::{MemberEnrollment, OwnerEnrollment};
+use crate::keys::{PublicKey, Signed};
+use crate::schema::MAX_ROW_COUNT;
+use crate::value::MAX_TEXT_BYTES;
+
+/// The most owners of a network, and the most members.
+pub const MAX_ENROLLMENTS: u64 = 65_536;
+
+const MAX_ADDRESS_BYTES: usize = 260;
+
+impl RegistryState {
+    pub(super) fn enroll_owner(
+        &mut self,
+        enrollment: &Signed<OwnerEnrollment>,
+    ) -> Result<Admission, Rejection> {
+        let body = &enrollment.body;
+        let existing = self.get_owner(body.owner);
+        if let Some(record) = existing.filter(|record| record.enrollment == *enrollment) {
+            return Ok(Admission::Repeated(record.enrollment_index));
+        }
+        let previous_sequence = existing.map(|record| record.enrollment.body.sequence);
+        check_order(body.owner.0, self.owners.len(), body.sequence, previous_sequence)?;
+        check_text("kind", &body.kind, MAX_TEXT_BYTES)?;
+        check_text("region", &body.region, MAX_TEXT_BYTES)?;
+        check_limit("max_rows", body.max_rows, MAX_ROW_COUNT)?;
+        check_limit("logged row_count", existing.map_or(0, OwnerRecord::row_count), body.max_rows)?;
+        self.check_key_available(&body.public_key, KeyHolder::Owner(body.owner))?;
+
+        let record = match existing.cloned() {
+            None => OwnerRecord::new(enrollment.clone(), self.tree_size()),
+            Some(mut record) => {
+                let replaced = std::mem::replace(&mut record.enrollment, enrollment.clone());
+                record.enrollment_index = self.tree_size();
+                if record.root.is_some() {
+                    record.root_enrollment.get_or_insert(Box::new(replaced));
+                }
+                record
+            }
+        };
+        self.index_key(KeyHolder::Owner(body.owner), body.public_key);
+        self.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    pub(super) fn enroll_member(
+        &mut self,
+        enrollment: &Signed<MemberEnrollment>,
+    ) -> Result<Admission, Rejection> {
+        let body = &enrollment.body;
+        let existing = self.get_member(body.member);
+        if let Some(record) = existing.filter(|record| record.enrollment == *enrollment) {
+            return Ok(Admission::Repeated(record.enrollment_index));
+        }
+        let previous = existing.map(|record| &record.enrollment.body);
+        check_order(
+            body.member.0,
+            self.members.len(),
+            body.sequence,
+            previous.map(|previous| previous.sequence),
+        )?;
+        check_text("name", &body.name, MAX_TEXT_BYTES)?;
+        if previous.is_some_and(|previous| previous.address().is_some() != body.address().is_some())
+        {
+            return Err(Rejection::Malformed(format!(
+                "member {} cannot change its role",
+                body.member
+            )));
+        }
+        self.check_key_available(&body.public_key, KeyHolder::Member(body.member))?;
+        if let Some(address) = body.address() {
+            check_text("address", address, MAX_ADDRESS_BYTES)?;
+            self.catalog.set_coordinator(enrollment.clone());
+        }
+        self.index_key(KeyHolder::Member(body.member), body.public_key);
+        let record =
+            MemberRecord { enrollment: enrollment.clone(), enrollment_index: self.tree_size() };
+        self.members.set(body.member.0, self.tree_size(), record);
+        Ok(Admission::New)
+    }
+
+    pub(super) fn install_key_set(
+        &mut self,
+        key_set: &Signed<RegistryKeySet>,
+    ) -> Result<Admission, Rejection> {
+        if self.catalog.key_set() == key_set {
+            return Ok(Admission::Repeated(self.catalog.key_set_index()));
+        }
+        let (current, next) = (&self.catalog.key_set().body, &key_set.body);
+        self.check_key_set(next, u64::from(current.sequence) + 1)?;
+        // A key's index is its node's identifier in consensus, whose membership is fixed.
+        check_sequence("key count", next.keys.len() as u64, current.keys.len() as u64)?;
+        self.catalog.set_key_set(key_set.clone());
+        Ok(Admission::New)
+    }
+
+    pub(super) fn check_key_set(
+        &self,
+        key_set: &RegistryKeySet,
+        expected_sequence: u64,
+    ) -> Result<(), Rejection> {
+        check_sequence("key set sequence", key_set.sequence.into(), expected_sequence)?;
+        check_limit("first_index", key_set.first_index, self.tree_size())?;
+        if !key_set.is_valid() {
+            return Err(Rejection::Malformed(format!(
+                "a key set has 1 to {MAX_REGISTRY_KEYS} distinct keys, named in ASCII without spaces or '+'"
+            )));
+        }
+        let mut keys = key_set.keys.iter().map(|key| key.public_key);
+        let used_key = keys
+            .find(|key| key == self.catalog.steward_key() || self.key_holders.contains_key(key));
+        used_key.map_or(Ok(()), |key| Err(Rejection::KeyInUse(key)))
+    }
+
+    /// Makes `public_key` the key of `holder`. Call this before replacing the holder's record.
+    pub(super) fn index_key(&mut self, holder: KeyHolder, public_key: PublicKey) {
+        let previous_key = match holder {
+            KeyHolder::Owner(id) => {
+                self.get_owner(id).map(|record| record.enrollment.body.public_key)
+            }
+            KeyHolder::Member(id) => {
+                self.get_member(id).map(|record| record.enrollment.body.public_key)
+            }
+        };
+        if previous_key == Some(public_key) {
+            return;
+        }
+        let key_holders = Arc::make_mut(&mut self.key_holders);
+        // Within one delta, another holder may already have taken over the previous key.
+        if let Some(previous_key) = previous_key.filter(|key| key_holders.get(key) == Some(&holder))
+        {
+            key_holders.remove(&previous_key);
+        }
+        key_holders.insert(public_key, holder);
+    }
+
+    fn check_key_available(
+        &self,
+        public_key: &PublicKey,
+        holder: KeyHolder,
+    ) -> Result<(), Rejection> {
+        if public_key == self.catalog.steward_key()
+            || self.catalog.key_set().body.find_key(public_key).is_some()
+            || self.key_holders.get(public_key).is_some_and(|other| *other != holder)
+        {
+            return Err(Rejection::KeyInUse(*public_key));
+        }
+        Ok(())
+    }
+}
+
+/// Checks that an enrollment either follows `previous_sequence` or takes the identifier `next_id`.
+fn check_order(
+    id: u32,
+    next_id: u32,
+    sequence: u32,
+    previous_sequence: Option<u32>,
+) -> Result<(), Rejection> {
+    if previous_sequence.is_none() {
+        check_sequence("new identifier", id.into(), next_id.into())?;
+        check_limit("enrollment count", u64::from(next_id) + 1, MAX_ENROLLMENTS)?;
+    }
+    let expected = previous_sequence.map_or(0, |previous| u64::from(previous) + 1);
+    check_sequence("enrollment sequence", sequence.into(), expected)
+}
+
+fn check_text(name: &str, text: &str, max_bytes: usize) -> Result<(), Rejection> {
+    if !crate::schema::is_valid_text(text, max_bytes) {
+        return Err(Rejection::Malformed(format!(
+            "{name} must have 1 to {max_bytes} bytes and no control characters"
+        )));
+    }
+    Ok(())
+}

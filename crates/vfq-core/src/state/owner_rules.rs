@@ -1,0 +1,234 @@
+//! The admission rules for roots, announcements, resets, suspensions and challenges.
+
+use super::error::{check_limit, check_sequence};
+use super::{
+    Admission, AnnouncedAttribute, Challenge, ChallengeStatus, OwnerRecord, RegistryState,
+    Rejection, Suspension,
+};
+use crate::base_schema::BASE_ATTRIBUTE_COUNT;
+use crate::entry::{Announcement, ChallengeAnswer, RootUpdate};
+use crate::ids::{OwnerId, ViewId};
+use crate::keys::PublicKey;
+use crate::merkle::{Blake3Hasher, verify_consistency};
+use crate::value::Value;
+
+/// An owner that publishes nothing may be offline, so its challenge becomes overdue only after
+/// this many timeouts. Without that bound, an owner could avoid exclusion by not publishing.
+const SILENT_OWNER_TIMEOUT_FACTOR: u64 = 10;
+
+impl RegistryState {
+    pub(super) fn update_root(&mut self, update: &RootUpdate) -> Result<Admission, Rejection> {
+        let root = &update.root.body;
+        let record = self.require_owner(root.owner)?;
+        if record.root.as_ref() == Some(&update.root) && !record.is_reset {
+            return Ok(Admission::Repeated(record.root_index));
+        }
+        authorize_owner(record, &update.public_key)?;
+        let next = record.get_next_root(self.network());
+        if (root.version, root.previous_root) != (next.version, next.previous_root) {
+            return Err(Rejection::RootConflict {
+                current_version: next.version - 1,
+                current_root: next.previous_root,
+            });
+        }
+        check_limit("row_count", root.row_count, record.enrollment.body.max_rows)?;
+        check_limit("view_count", root.view_count.into(), self.catalog.view_count().into())?;
+        check_limit(
+            "attribute_count",
+            root.attribute_count.into(),
+            record.attributes.len() as u64,
+        )?;
+        if let Some(current) = record.current_root() {
+            check_no_decrease("view_count", current.view_count, root.view_count)?;
+            check_no_decrease("attribute_count", current.attribute_count, root.attribute_count)?;
+        }
+        let (logged_row_count, row_count) = (next.base_row_count, root.row_count);
+        verify_consistency::<Blake3Hasher>(
+            logged_row_count,
+            &next.base_row_log_root,
+            row_count,
+            &root.row_log_root,
+            &update.row_log_proof,
+        )
+        .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
+
+        let mut record = record.clone();
+        record.root = Some(update.root.clone());
+        record.root_index = self.tree_size();
+        record.root_enrollment = None;
+        record.is_reset = false;
+        for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
+            uncommitted.first_row_index = row_count;
+        }
+        if let Some(challenge) =
+            record.challenge.as_mut().filter(|challenge| self.has_timed_out(challenge, 1))
+        {
+            challenge.status = ChallengeStatus::Overdue;
+        }
+        self.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    pub(super) fn announce_attribute(
+        &mut self,
+        announcement: &Announcement,
+    ) -> Result<Admission, Rejection> {
+        let mut record = self.require_owner(announcement.owner)?.clone();
+        authorize_owner(&record, &announcement.public_key)?;
+        let attribute = self.catalog.adopt_attribute(&announcement.attribute)?;
+        if attribute.index() < BASE_ATTRIBUTE_COUNT {
+            return Err(Rejection::BaseAttribute(announcement.attribute.name.clone()));
+        }
+        let (entry_index, first_row_index) = (self.tree_size(), record.row_count());
+        match record.attributes.iter_mut().find(|announced| announced.attribute == attribute) {
+            Some(announced) if announced.entry_index > record.enrollment_index => {
+                return Ok(Admission::Repeated(announced.entry_index));
+            }
+            // The original entry may name a replaced key, so it is no receipt for this write.
+            Some(announced) => announced.entry_index = entry_index,
+            None => record.attributes.push(AnnouncedAttribute {
+                attribute,
+                first_row_index,
+                entry_index,
+            }),
+        }
+        self.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    pub(super) fn reset_owner(&mut self, owner: OwnerId) -> Result<(), Rejection> {
+        let mut record = self.require_owner(owner)?.clone();
+        record.reset_count += 1;
+        record.is_reset = true;
+        record.challenge = None;
+        record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
+        self.set_owner(record);
+        Ok(())
+    }
+
+    pub(super) fn suspend_owner(
+        &mut self,
+        owner: OwnerId,
+        reset_count: u32,
+    ) -> Result<(), Rejection> {
+        let mut record = self.require_owner(owner)?.clone();
+        check_not_suspended(&record)?;
+        check_sequence("reset_count", reset_count.into(), record.reset_count.into())?;
+        record.suspensions.push(Suspension { entry_index: self.tree_size(), reset_count });
+        record.challenge = None;
+        self.set_owner(record);
+        Ok(())
+    }
+
+    /// An owner has one open challenge at a time, which bounds the work that analysts can demand.
+    pub(super) fn challenge_owner(
+        &mut self,
+        owner: OwnerId,
+        view_id: ViewId,
+        start_key: &[Value],
+    ) -> Result<(), Rejection> {
+        let mut record = self.require_owner(owner)?.clone();
+        check_not_suspended(&record)?;
+        if let Some(challenge) = record.open_challenge() {
+            return Err(Rejection::ChallengeOpen { owner, entry_index: challenge.entry_index });
+        }
+        let view = &self.catalog.require_view(view_id)?.view;
+        if !record.has_view(view) {
+            return Err(Rejection::ViewNotCommitted { owner, view: view_id });
+        }
+        if start_key.len() > view.domains.len()
+            || !view.domains.iter().zip(start_key).all(|(domain, value)| domain.contains(value))
+        {
+            return Err(Rejection::Malformed(format!("start_key is not a key of view {view_id}")));
+        }
+        record.challenge = Some(Box::new(Challenge {
+            entry_index: self.tree_size(),
+            view: view_id,
+            start_key: start_key.to_vec(),
+            issued_at_ms: self.catalog.clock_ms(),
+            status: ChallengeStatus::Pending,
+        }));
+        self.set_owner(record);
+        Ok(())
+    }
+
+    pub(super) fn answer_challenge(
+        &mut self,
+        answer: &ChallengeAnswer,
+    ) -> Result<Admission, Rejection> {
+        let mut record = self.require_owner(answer.owner)?.clone();
+        authorize_owner(&record, &answer.public_key)?;
+        check_sequence(
+            "version",
+            answer.version,
+            record.current_root().map_or(0, |root| root.version),
+        )?;
+        let unknown_challenge = Rejection::UnknownChallenge(answer.challenge_index);
+        let Some(challenge) = record
+            .challenge
+            .as_mut()
+            .filter(|challenge| challenge.entry_index == answer.challenge_index)
+        else {
+            return Err(unknown_challenge);
+        };
+        if let ChallengeStatus::Answered(entry_index) = challenge.status {
+            // An answer from before the current root or enrollment differs from this one.
+            let is_repeated = entry_index > record.root_index.max(record.enrollment_index);
+            return is_repeated
+                .then_some(Admission::Repeated(entry_index))
+                .ok_or(unknown_challenge);
+        }
+        challenge.status = ChallengeStatus::Answered(self.tree_size());
+        self.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    /// Drops the open challenges whose view was removed, and marks silent owners' as overdue.
+    pub(super) fn expire_challenges(&mut self) {
+        for record in self.owners.clone().iter() {
+            let Some(challenge) = record.open_challenge() else { continue };
+            let challenge = if self.catalog.get_view(challenge.view).is_none() {
+                None
+            } else if self.has_timed_out(challenge, SILENT_OWNER_TIMEOUT_FACTOR) {
+                Some(Box::new(Challenge { status: ChallengeStatus::Overdue, ..challenge.clone() }))
+            } else {
+                continue;
+            };
+            self.set_owner(OwnerRecord { challenge, ..record.clone() });
+        }
+    }
+
+    fn has_timed_out(&self, challenge: &Challenge, timeout_factor: u64) -> bool {
+        let timeout_ms = self.catalog.limits().challenge_timeout_ms.saturating_mul(timeout_factor);
+        challenge.status == ChallengeStatus::Pending
+            && self.catalog.clock_ms().saturating_sub(challenge.issued_at_ms) > timeout_ms
+    }
+
+    fn require_owner(&self, owner: OwnerId) -> Result<&OwnerRecord, Rejection> {
+        self.get_owner(owner).ok_or(Rejection::UnknownOwner(owner))
+    }
+}
+
+fn authorize_owner(record: &OwnerRecord, public_key: &PublicKey) -> Result<(), Rejection> {
+    let enrollment = &record.enrollment.body;
+    if enrollment.is_revoked || enrollment.public_key != *public_key {
+        return Err(Rejection::Unauthorized(*public_key));
+    }
+    check_not_suspended(record)
+}
+
+fn check_not_suspended(record: &OwnerRecord) -> Result<(), Rejection> {
+    match record.find_suspension(record.reset_count) {
+        Some(&Suspension { entry_index, .. }) => {
+            Err(Rejection::OwnerSuspended { owner: record.id(), entry_index })
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_no_decrease(name: &str, logged: u32, next: u32) -> Result<(), Rejection> {
+    if next < logged {
+        return Err(Rejection::Malformed(format!("{name} {next} is below the logged {logged}")));
+    }
+    Ok(())
+}

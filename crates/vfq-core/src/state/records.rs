@@ -1,0 +1,254 @@
+//! What the registry records about each owner and member.
+
+use serde::{Deserialize, Serialize};
+
+use crate::base_schema::BASE_ATTRIBUTE_COUNT;
+use crate::entry::{MemberEnrollment, OwnerEnrollment};
+use crate::hash::Hash;
+use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
+use crate::keys::{Signable, Signed};
+use crate::merkle::{Blake3Hasher, TreeHasher};
+use crate::root::OwnerRoot;
+use crate::value::Value;
+use crate::view::View;
+
+/// The holder of a key that is currently valid.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Principal {
+    /// The steward.
+    Steward,
+    /// The registry node with this index in the key set.
+    RegistryNode(u8),
+    /// An analyst.
+    Analyst(MemberId),
+    /// A coordinator.
+    Coordinator(MemberId),
+    /// An owner, which may be suspended.
+    Owner(OwnerId),
+}
+
+/// An analyst or a coordinator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRecord {
+    /// The latest enrollment.
+    pub enrollment: Signed<MemberEnrollment>,
+    /// The log index of `enrollment`.
+    pub enrollment_index: u64,
+}
+
+/// An owner. The log indexes let the registry answer a retried write with its original entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerRecord {
+    /// The latest enrollment.
+    pub enrollment: Signed<OwnerEnrollment>,
+    /// The log index of `enrollment`.
+    pub enrollment_index: u64,
+    /// The latest root. Answers use only [`Self::active_root`].
+    pub root: Option<Signed<OwnerRoot>>,
+    /// The log index of `root`.
+    pub root_index: u64,
+    /// The enrollment under which `root` was admitted, if it has since been replaced.
+    pub root_enrollment: Option<Box<Signed<OwnerEnrollment>>>,
+    /// The attributes beyond the base schema, in order of announcement.
+    pub attributes: Vec<AnnouncedAttribute>,
+    /// The number of times that the steward has reset the owner.
+    pub reset_count: u32,
+    /// Whether the steward has reset the owner since `root`.
+    pub is_reset: bool,
+    /// Every fraud proof against the owner, oldest first. A reset does not erase them.
+    pub suspensions: Vec<Suspension>,
+    /// The latest challenge.
+    pub challenge: Option<Box<Challenge>>,
+}
+
+/// An attribute that an owner has announced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnnouncedAttribute {
+    /// The attribute.
+    pub attribute: AttributeId,
+    /// The `row_count` of the last root without the attribute. Those rows predate it.
+    pub first_row_index: u64,
+    /// The log index of the announcement.
+    pub entry_index: u64,
+}
+
+/// An admitted fraud proof.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspension {
+    /// The log index of the fraud proof.
+    pub entry_index: u64,
+    /// The owner's `reset_count` at that time. The proof discredits the roots with this count.
+    pub reset_count: u32,
+}
+
+/// A logged demand that an owner open a page of a view's cells.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Challenge {
+    /// The log index of the challenge.
+    pub entry_index: u64,
+    /// The view.
+    pub view: ViewId,
+    /// The lowest cell key of the page, or a prefix of it.
+    pub start_key: Vec<Value>,
+    /// The registry clock when the challenge was logged.
+    pub issued_at_ms: u64,
+    /// Whether the owner has answered.
+    pub status: ChallengeStatus,
+}
+
+/// The progress of a [`Challenge`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChallengeStatus {
+    /// The owner still has time to answer.
+    Pending,
+    /// The owner is excluded until it answers.
+    Overdue,
+    /// The answer is at this log index.
+    Answered(u64),
+}
+
+/// Whether answers can include an owner. Only `Active` owners contribute.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OwnerStatus {
+    /// The owner has a usable root.
+    Active,
+    /// The owner has published no root since its enrollment or its last reset.
+    NoRoot,
+    /// The owner has ignored a challenge.
+    ChallengeOverdue,
+    /// A fraud proof discredits the owner's roots.
+    Suspended,
+    /// The steward has revoked the enrollment.
+    Revoked,
+}
+
+/// What an owner's next root must continue from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct NextRoot {
+    /// The required `version`.
+    pub version: u64,
+    /// The required `previous_root`.
+    pub previous_root: Hash,
+    /// The size of the row log to extend.
+    pub base_row_count: u64,
+    /// The root of the row log to extend.
+    pub base_row_log_root: Hash,
+}
+
+impl OwnerRecord {
+    pub(super) fn new(enrollment: Signed<OwnerEnrollment>, enrollment_index: u64) -> Self {
+        Self {
+            enrollment,
+            enrollment_index,
+            root: None,
+            root_index: 0,
+            root_enrollment: None,
+            attributes: Vec::new(),
+            reset_count: 0,
+            is_reset: false,
+            suspensions: Vec::new(),
+            challenge: None,
+        }
+    }
+
+    /// Returns the owner's identifier.
+    pub fn id(&self) -> OwnerId {
+        self.enrollment.body.owner
+    }
+
+    /// Returns whether answers can include the owner.
+    pub fn get_status(&self) -> OwnerStatus {
+        if self.enrollment.body.is_revoked {
+            OwnerStatus::Revoked
+        } else if self.find_suspension(self.reset_count).is_some() {
+            OwnerStatus::Suspended
+        } else if self
+            .open_challenge()
+            .is_some_and(|challenge| challenge.status == ChallengeStatus::Overdue)
+        {
+            OwnerStatus::ChallengeOverdue
+        } else if self.current_root().is_none() {
+            OwnerStatus::NoRoot
+        } else {
+            OwnerStatus::Active
+        }
+    }
+
+    /// Returns the latest root, unless a reset has discarded it.
+    pub fn current_root(&self) -> Option<&OwnerRoot> {
+        self.root.as_ref().filter(|_| !self.is_reset).map(|root| &root.body)
+    }
+
+    /// Returns the root that answers use, if the owner is [`OwnerStatus::Active`].
+    pub fn active_root(&self) -> Option<&OwnerRoot> {
+        self.current_root().filter(|_| self.get_status() == OwnerStatus::Active)
+    }
+
+    /// Returns the `row_count` of the current root, or 0.
+    pub fn row_count(&self) -> u64 {
+        self.current_root().map_or(0, |root| root.row_count)
+    }
+
+    /// Returns whether the current root holds `attribute`.
+    pub fn has_attribute(&self, attribute: AttributeId) -> bool {
+        self.count_predating_rows(attribute).is_some()
+    }
+
+    /// Returns how many rows predate `attribute`, or `None` if the current root lacks it.
+    pub fn count_predating_rows(&self, attribute: AttributeId) -> Option<u64> {
+        if attribute.index() < BASE_ATTRIBUTE_COUNT {
+            return Some(0);
+        }
+        let mut committed =
+            self.attributes.iter().take(self.current_root()?.attribute_count as usize);
+        committed
+            .find(|announced| announced.attribute == attribute)
+            .map(|announced| announced.first_row_index)
+    }
+
+    /// Returns whether the current root has processed `view` and holds all of its attributes.
+    pub fn has_view(&self, view: &View) -> bool {
+        let definition = &view.definition;
+        let mut has_view = self.current_root().is_some_and(|root| view.id.0 < root.view_count)
+            && definition
+                .dimensions
+                .iter()
+                .all(|dimension| self.has_attribute(dimension.attribute))
+            && definition.measures.iter().all(|&measure| self.has_attribute(measure));
+        definition.filter.visit_sets(&mut |attribute, _| has_view &= self.has_attribute(attribute));
+        has_view
+    }
+
+    /// Returns the fraud proof that discredits the roots published after `reset_count` resets.
+    pub fn find_suspension(&self, reset_count: u32) -> Option<&Suspension> {
+        self.suspensions.iter().find(|suspension| suspension.reset_count == reset_count)
+    }
+
+    /// Returns the challenge that the owner has to answer.
+    pub fn open_challenge(&self) -> Option<&Challenge> {
+        self.challenge
+            .as_deref()
+            .filter(|challenge| !matches!(challenge.status, ChallengeStatus::Answered(_)))
+    }
+
+    /// Returns what the next root must continue from. Versions keep rising across a reset.
+    pub fn get_next_root(&self, network: NetworkId) -> NextRoot {
+        let latest = self.root.as_ref().map(|root| &root.body);
+        NextRoot {
+            version: latest.map_or(1, |root| root.version.saturating_add(1)),
+            previous_root: latest.map_or(Hash::ZERO, |root| root.compute_digest(network)),
+            base_row_count: self.row_count(),
+            base_row_log_root: self
+                .current_root()
+                .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
+        }
+    }
+
+    /// Returns whether the enrollment and the root both belong to `owner`.
+    pub(super) fn belongs_to(&self, owner: OwnerId) -> bool {
+        self.id() == owner
+            && self.root.as_ref().is_none_or(|root| root.body.owner == owner)
+            && self.root_enrollment.as_ref().is_none_or(|enrollment| enrollment.body.owner == owner)
+    }
+}

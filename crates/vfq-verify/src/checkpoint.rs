@@ -1,0 +1,162 @@
+//! Verification of checkpoints and receipts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
+use vfq_core::entry::Write;
+use vfq_core::hash::Hash;
+use vfq_core::keys::SignatureBatch;
+use vfq_core::merkle::{LogHasher, MerkleError, TreeHasher, verify_inclusion};
+use vfq_core::sync::Receipt;
+
+use crate::Trust;
+
+/// A checkpoint that a quorum of one steward-signed key set has signed.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedCheckpoint(Arc<SignedCheckpoint>);
+
+/// A write that a [`VerifiedCheckpoint`] includes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedReceipt {
+    checkpoint: VerifiedCheckpoint,
+    index: u64,
+}
+
+/// The reason that a checkpoint is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum CheckpointError {
+    #[error("checkpoint has origin {actual:?}, expected {expected:?}")]
+    WrongOrigin { expected: String, actual: String },
+    #[error("checkpoint has a malformed key set")]
+    MalformedKeySet,
+    #[error("key set {sequence} is not valid at tree size {size}")]
+    KeySetOutOfRange { sequence: u32, size: u64 },
+    #[error("checkpoint has a signature with the unknown or repeated key_index {0}")]
+    InvalidKeyIndex(u8),
+    #[error("checkpoint has {signature_count} signatures, expected at least {threshold}")]
+    TooFewSignatures { signature_count: usize, threshold: usize },
+    #[error("checkpoint or its key set has an invalid signature")]
+    InvalidSignature,
+}
+
+/// The reason that a receipt is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum ReceiptError {
+    #[error(transparent)]
+    Checkpoint(#[from] CheckpointError),
+    #[error("receipt has {proof_count} inclusion proofs for {leaf_count} leaves")]
+    ProofCount { proof_count: usize, leaf_count: usize },
+    #[error("receipt does not prove the write: {0}")]
+    Inclusion(#[from] MerkleError),
+}
+
+impl VerifiedCheckpoint {
+    /// Verifies the key set and every signature of `checkpoint`.
+    pub fn verify(trust: &Trust, checkpoint: &SignedCheckpoint) -> Result<Self, CheckpointError> {
+        let SignedCheckpoint { body, key_set, signatures } = checkpoint;
+        if body.origin != trust.origin {
+            return Err(CheckpointError::WrongOrigin {
+                expected: trust.origin.clone(),
+                actual: body.origin.clone(),
+            });
+        }
+        if !key_set.body.is_valid() {
+            return Err(CheckpointError::MalformedKeySet);
+        }
+        let (sequence, size) = (key_set.body.sequence, body.size);
+        let end_index = trust.key_set_end_indexes.get(sequence as usize);
+        if size <= key_set.body.first_index || end_index.is_some_and(|&end_index| size > end_index)
+        {
+            return Err(CheckpointError::KeySetOutOfRange { sequence, size });
+        }
+        let threshold = key_set.body.quorum_size().max(trust.min_signatures);
+        if signatures.len() < threshold {
+            return Err(CheckpointError::TooFewSignatures {
+                signature_count: signatures.len(),
+                threshold,
+            });
+        }
+
+        let mut batch = SignatureBatch::new();
+        batch.add(key_set, trust.network(), &trust.steward_key);
+        let (text, mut seen_indexes) = (body.to_text(), BTreeSet::new());
+        for signature in signatures {
+            let key = (key_set.body.keys.get(usize::from(signature.key_index)))
+                .filter(|_| seen_indexes.insert(signature.key_index))
+                .ok_or(CheckpointError::InvalidKeyIndex(signature.key_index))?;
+            batch.add_bytes(text.as_bytes(), &signature.signature, &key.public_key);
+        }
+        batch.verify().map_err(|_| CheckpointError::InvalidSignature)?;
+        Ok(Self(Arc::new(checkpoint.clone())))
+    }
+
+    /// Returns the number of leaves.
+    pub fn size(&self) -> u64 {
+        self.0.body.size
+    }
+
+    /// Returns the root of the log.
+    pub fn root(&self) -> Hash {
+        self.0.body.root
+    }
+
+    /// Returns the signed statement.
+    pub fn body(&self) -> &Checkpoint {
+        &self.0.body
+    }
+
+    /// Returns the checkpoint with its signatures.
+    pub fn signed(&self) -> &SignedCheckpoint {
+        &self.0
+    }
+
+    pub(crate) fn verify_leaf(
+        &self,
+        leaf: &[u8],
+        index: u64,
+        proof: &[Hash],
+    ) -> Result<(), MerkleError> {
+        verify_inclusion::<LogHasher>(
+            &LogHasher::hash_leaf(leaf),
+            index,
+            self.size(),
+            proof,
+            &self.root(),
+        )
+    }
+}
+
+impl VerifiedReceipt {
+    /// Returns the checkpoint that includes the write.
+    pub fn checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    /// Returns the log index of the write.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+}
+
+/// Verifies that the checkpoint in `receipt` is valid and includes `write`.
+pub fn verify_receipt(
+    trust: &Trust,
+    write: &Write,
+    receipt: &Receipt,
+) -> Result<VerifiedReceipt, ReceiptError> {
+    let checkpoint = VerifiedCheckpoint::verify(trust, &receipt.checkpoint)?;
+    let leaves = write.to_leaves();
+    if receipt.proofs.len() != leaves.len() {
+        return Err(ReceiptError::ProofCount {
+            proof_count: receipt.proofs.len(),
+            leaf_count: leaves.len(),
+        });
+    }
+    for (offset, (leaf, proof)) in (0..).zip(leaves.iter().zip(&receipt.proofs)) {
+        checkpoint.verify_leaf(leaf, receipt.index.saturating_add(offset), proof)?;
+    }
+    Ok(VerifiedReceipt { checkpoint, index: receipt.index })
+}

@@ -1,0 +1,315 @@
+//! Verification of state updates.
+//!
+//! The registry quorum is trusted for one history and for which records are current. It is not
+//! trusted for the records: the steward's signature on each enrollment and the owner's signature
+//! on each root are checked here.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use vfq_core::entry::Seal;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::keys::{PublicKey, Signable, SignatureBatch, Signed};
+use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
+use vfq_core::state::{
+    Catalog, DeltaError, OwnerRecord, OwnerState, RecordsDelta, RegistryState, StateDelta,
+};
+use vfq_core::sync::{Nonce, NonceProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope};
+
+use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint};
+
+/// The whole registry state at a verified checkpoint. Clones share their content.
+#[derive(Debug, Clone)]
+pub struct VerifiedState {
+    checkpoint: VerifiedCheckpoint,
+    sealed: Arc<SealedState>,
+}
+
+/// The catalog and one owner's record at a verified checkpoint. Clones share their content.
+#[derive(Debug, Clone)]
+pub struct VerifiedOwnerState {
+    checkpoint: VerifiedCheckpoint,
+    seal: Arc<Seal>,
+    state: Arc<OwnerState>,
+}
+
+/// The reason that a state update is not accepted. Only `Fork` implicates the registry for
+/// certain; after any other error, another coordinator may send a valid update.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum SyncError {
+    #[error("the registry has forked: {0}")]
+    Fork(Box<ForkEvidence>),
+    #[error("checkpoint size {size} is below the known size {known_size}")]
+    Stale { size: u64, known_size: u64 },
+    #[error(transparent)]
+    Checkpoint(#[from] CheckpointError),
+    #[error(transparent)]
+    Consistency(#[from] ForkError),
+    #[error("checkpoint uses key set {sequence}, which key set {known_sequence} has replaced")]
+    ReplacedKeySet { sequence: u32, known_sequence: u32 },
+    #[error("the seal is not the last leaf of the checkpoint of size {size}")]
+    SealNotLast { size: u64 },
+    #[error("invalid state delta: {0}")]
+    Delta(#[from] DeltaError),
+    #[error("the delta yields state root {computed}, but the seal has {sealed}")]
+    StateRootMismatch { sealed: Hash, computed: Hash },
+    #[error("the sealed state names another network or key set than its checkpoint")]
+    SettingsMismatch,
+    #[error("an enrollment or an owner root in the state has an invalid signature")]
+    InvalidRecordSignature,
+    #[error("the record of owner {0} has been rolled back")]
+    RolledBack(OwnerId),
+    #[error("the root of owner {owner} has row_count {row_count}, above max_rows {max_rows}")]
+    TooManyRows { owner: OwnerId, row_count: u64, max_rows: u64 },
+    #[error("the seal does not include the nonce")]
+    MissingNonce,
+}
+
+impl VerifiedState {
+    /// Verifies that `update` continues the history of `previous`, and returns the later state.
+    pub fn advance(
+        trust: &Trust,
+        previous: Option<&Self>,
+        update: &StateUpdate,
+    ) -> Result<Self, SyncError> {
+        let next = Self::apply_update(trust, previous, update)?;
+        verify_records(trust, &update.delta, |owner| previous?.get_owner(owner))?;
+        Ok(next)
+    }
+
+    /// Restores a state from the result of [`Self::to_update`] that the caller stored itself.
+    ///
+    /// This skips the signatures on records, which were verified before they were stored.
+    pub fn restore(trust: &Trust, update: &StateUpdate) -> Result<Self, SyncError> {
+        Self::apply_update(trust, None, update)
+    }
+
+    /// Returns an update from which [`Self::advance`] builds this state without a previous one.
+    pub fn to_update(&self) -> StateUpdate {
+        self.sealed
+            .build_update(SyncScope::Full, None, None)
+            .expect("the full scope names no owner")
+    }
+
+    /// Returns the checkpoint.
+    pub fn checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    /// Returns the checkpoint's last entry.
+    pub fn seal(&self) -> &Seal {
+        &self.sealed.checkpoint.seal
+    }
+
+    /// Returns the state.
+    pub fn state(&self) -> &RegistryState {
+        &self.sealed.state
+    }
+
+    /// Returns the state with the proof that the checkpoint seals it.
+    pub fn sealed(&self) -> &SealedState {
+        &self.sealed
+    }
+
+    /// Verifies that the checkpoint was sealed after `nonce` was generated.
+    pub fn verify_nonce(&self, nonce: &Nonce, proof: Option<&NonceProof>) -> Result<(), SyncError> {
+        verify_nonce(self.seal(), nonce, proof)
+    }
+
+    fn apply_update(
+        trust: &Trust,
+        previous: Option<&Self>,
+        update: &StateUpdate,
+    ) -> Result<Self, SyncError> {
+        let checkpoint = verify_history(trust, previous.map(Self::checkpoint), update)?;
+        let state = RegistryState::apply_delta(previous.map(Self::state), &update.delta)?;
+        check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
+        Ok(Self {
+            checkpoint,
+            sealed: Arc::new(SealedState { checkpoint: update.checkpoint.clone(), state }),
+        })
+    }
+}
+
+impl VerifiedOwnerState {
+    /// Verifies that `update` continues the history of `previous` and holds the record of `owner`.
+    pub fn advance(
+        trust: &Trust,
+        owner: OwnerId,
+        previous: Option<&Self>,
+        update: &StateUpdate,
+    ) -> Result<Self, SyncError> {
+        let checkpoint = verify_history(trust, previous.map(Self::checkpoint), update)?;
+        let state = OwnerState::apply_delta(previous.map(Deref::deref), &update.delta)?;
+        check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
+        if state.record().id() != owner {
+            return Err(DeltaError::WrongScope.into());
+        }
+        verify_records(trust, &update.delta, |_| Some(previous?.record()))?;
+        Ok(Self {
+            checkpoint,
+            seal: Arc::new(update.checkpoint.seal.clone()),
+            state: Arc::new(state),
+        })
+    }
+
+    /// Returns the checkpoint.
+    pub fn checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.checkpoint
+    }
+
+    /// Verifies that the checkpoint was sealed after `nonce` was generated.
+    pub fn verify_nonce(&self, nonce: &Nonce, proof: Option<&NonceProof>) -> Result<(), SyncError> {
+        verify_nonce(&self.seal, nonce, proof)
+    }
+}
+
+impl Deref for VerifiedState {
+    type Target = RegistryState;
+
+    fn deref(&self) -> &RegistryState {
+        self.state()
+    }
+}
+
+impl Deref for VerifiedOwnerState {
+    type Target = OwnerState;
+
+    fn deref(&self) -> &OwnerState {
+        &self.state
+    }
+}
+
+/// Verifies the signatures of `sealed`, and that its seal is its last leaf.
+pub fn verify_sealed_checkpoint(
+    trust: &Trust,
+    sealed: &SealedCheckpoint,
+) -> Result<VerifiedCheckpoint, SyncError> {
+    let checkpoint = VerifiedCheckpoint::verify(trust, &sealed.signed)?;
+    let size = checkpoint.size();
+    match sealed.seal.to_leaves().as_slice() {
+        [leaf] if checkpoint.verify_leaf(leaf, size - 1, &sealed.seal_proof).is_ok() => {
+            Ok(checkpoint)
+        }
+        _ => Err(SyncError::SealNotLast { size }),
+    }
+}
+
+fn verify_history(
+    trust: &Trust,
+    known: Option<&VerifiedCheckpoint>,
+    update: &StateUpdate,
+) -> Result<VerifiedCheckpoint, SyncError> {
+    let checkpoint = verify_sealed_checkpoint(trust, &update.checkpoint)?;
+    let Some(known) = known else { return Ok(checkpoint) };
+    if checkpoint.size() < known.size() {
+        return Err(SyncError::Stale { size: checkpoint.size(), known_size: known.size() });
+    }
+    let missing_proof = ForkError::WrongPrefixSize { expected: known.size(), actual: 0 };
+    let prefix_proof = update.prefix_proof.as_ref().ok_or(missing_proof)?;
+    // Replaced keys are checked first, so that whoever obtains them cannot halt a session.
+    let [sequence, known_sequence] =
+        [&checkpoint, known].map(|checkpoint| checkpoint.signed().key_set.body.sequence);
+    if sequence < known_sequence {
+        return Err(SyncError::ReplacedKeySet { sequence, known_sequence });
+    }
+    match ForkEvidence::detect(known, &checkpoint, prefix_proof)? {
+        Some(evidence) => Err(SyncError::Fork(Box::new(evidence))),
+        None => Ok(checkpoint),
+    }
+}
+
+fn check_sealed_state(
+    trust: &Trust,
+    checkpoint: &SealedCheckpoint,
+    computed: Hash,
+    catalog: &Catalog,
+) -> Result<(), SyncError> {
+    if computed != checkpoint.seal.state_root {
+        return Err(SyncError::StateRootMismatch { sealed: checkpoint.seal.state_root, computed });
+    }
+    if catalog.network() != trust.network() || *catalog.key_set() != checkpoint.signed.key_set {
+        return Err(SyncError::SettingsMismatch);
+    }
+    Ok(())
+}
+
+fn verify_nonce(seal: &Seal, nonce: &Nonce, proof: Option<&NonceProof>) -> Result<(), SyncError> {
+    let NonceProof { index, nonce_count, proof } = proof.ok_or(SyncError::MissingNonce)?;
+    match compute_root_from_inclusion::<Blake3Hasher>(
+        &nonce.hash_leaf(),
+        *index,
+        *nonce_count,
+        proof,
+    ) {
+        Ok(root) if seal.nonce_roots.contains(&root) => Ok(()),
+        _ => Err(SyncError::MissingNonce),
+    }
+}
+
+/// Verifies every signature in `delta` that is not also in the owner's known record.
+fn verify_records<'a>(
+    trust: &Trust,
+    delta: &StateDelta,
+    get_known_record: impl Fn(OwnerId) -> Option<&'a OwnerRecord>,
+) -> Result<(), SyncError> {
+    let mut verifier = RecordVerifier {
+        batch: SignatureBatch::new(),
+        network: trust.network(),
+        steward_key: trust.steward_key,
+    };
+    delta.catalog.coordinators.iter().for_each(|row| verifier.add_enrollment(&row.value));
+    let owners = match &delta.records {
+        RecordsDelta::Full { members, owners } => {
+            members.iter().for_each(|row| verifier.add_enrollment(&row.value.enrollment));
+            owners
+        }
+        RecordsDelta::Owner { proof, .. } => std::slice::from_ref(&proof.row),
+    };
+    for row in owners {
+        verifier.add_owner(&row.value, get_known_record(row.value.id()))?;
+    }
+    verifier.batch.verify().map_err(|_| SyncError::InvalidRecordSignature)
+}
+
+struct RecordVerifier {
+    batch: SignatureBatch,
+    network: NetworkId,
+    steward_key: PublicKey,
+}
+
+impl RecordVerifier {
+    fn add_enrollment<T: Signable>(&mut self, enrollment: &Signed<T>) {
+        self.batch.add(enrollment, self.network, &self.steward_key);
+    }
+
+    fn add_owner(
+        &mut self,
+        record: &OwnerRecord,
+        known: Option<&OwnerRecord>,
+    ) -> Result<(), SyncError> {
+        let get_version = |record: &OwnerRecord| record.root.as_ref().map(|root| root.body.version);
+        let is_root_new = known.is_none_or(|known| known.root != record.root);
+        if known.is_some_and(|known| {
+            record.enrollment.body.sequence < known.enrollment.body.sequence
+                || (is_root_new && get_version(record) <= get_version(known))
+        }) {
+            return Err(SyncError::RolledBack(record.id()));
+        }
+        if known.is_none_or(|known| known.enrollment != record.enrollment) {
+            self.add_enrollment(&record.enrollment);
+        }
+        let Some(root) = record.root.as_ref().filter(|_| is_root_new) else { return Ok(()) };
+        let replaced =
+            record.root_enrollment.as_deref().inspect(|replaced| self.add_enrollment(replaced));
+        let enrollment = &replaced.unwrap_or(&record.enrollment).body;
+        let (row_count, max_rows) = (root.body.row_count, enrollment.max_rows);
+        if row_count > max_rows {
+            return Err(SyncError::TooManyRows { owner: record.id(), row_count, max_rows });
+        }
+        self.batch.add(root, self.network, &enrollment.public_key);
+        Ok(())
+    }
+}
