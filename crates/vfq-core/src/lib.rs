@@ -2,6 +2,7 @@
 
 pub mod aggregate;
 pub mod base_schema;
+pub mod batch_hash;
 pub mod checkpoint;
 pub mod default_catalog;
 pub mod disclosure;
@@ -21,6 +22,7 @@ pub mod state;
 pub mod sync;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
+pub mod tree_format;
 pub mod value;
 pub mod value_set;
 pub mod view;

@@ -7,6 +7,7 @@
 mod admission;
 mod checkpoint;
 mod fork;
+pub mod proof;
 mod state;
 mod trust;
 

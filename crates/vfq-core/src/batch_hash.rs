@@ -1,0 +1,257 @@
+//! Keyed BLAKE3 over many short inputs at once.
+//!
+//! One short input cannot fill a SIMD register, but 16 independent inputs can. The result for each
+//! input is the standard keyed hash of that input, padded with zeros to whole 64-byte blocks. So
+//! callers must use encodings that stay injective under zero padding.
+
+use blake3::IncrementCounter;
+use blake3::platform::Platform;
+
+use crate::hash::Hash;
+
+/// The size of a BLAKE3 block. Inputs are padded to a positive multiple of it.
+pub const BLOCK_BYTES: usize = blake3::BLOCK_LEN;
+/// The size of a digest.
+pub const HASH_BYTES: usize = blake3::OUT_LEN;
+
+/// The number of inputs that the widest instruction set, AVX-512, hashes at once.
+const LANE_COUNT: usize = 16;
+
+// Flags of the compression function, from section 2.2 of the BLAKE3 specification.
+const CHUNK_START: u8 = 1 << 0;
+const CHUNK_END: u8 = 1 << 1;
+const ROOT: u8 = 1 << 3;
+const KEYED_HASH: u8 = 1 << 4;
+
+/// A BLAKE3 key, which separates one use of the hash function from all others.
+#[derive(Clone, Copy)]
+pub struct HashKey(pub [u8; 32]);
+
+/// Returns the size of an input of `size_bytes` after padding.
+pub fn compute_padded_size(size_bytes: usize) -> usize {
+    size_bytes.max(1).next_multiple_of(BLOCK_BYTES)
+}
+
+impl HashKey {
+    /// Derives the public key of the domain named `context`.
+    pub fn derive(context: &str) -> Self {
+        Self(blake3::derive_key(context, &[]))
+    }
+
+    /// Returns the hash of the concatenation of `parts`, padded.
+    pub fn hash_parts(&self, parts: &[&[u8]]) -> Hash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        for part in parts {
+            hasher.update(part);
+        }
+        let size_bytes = hasher.count() as usize;
+        hasher.update(&[0; BLOCK_BYTES][..compute_padded_size(size_bytes) - size_bytes]);
+        Hash(hasher.finalize().into())
+    }
+
+    /// Appends to `hashes` the hash of each consecutive `input_size` bytes of `inputs`.
+    ///
+    /// # Panics
+    /// If `input_size` is not a padded size or does not divide `inputs.len()`.
+    pub fn hash_many(&self, inputs: &[u8], input_size: usize, hashes: &mut Vec<Hash>) {
+        assert_eq!(input_size, compute_padded_size(input_size));
+        assert_eq!(inputs.len() % input_size, 0);
+        for group in inputs.chunks(input_size * LANE_COUNT) {
+            let digests = self.hash_lanes(group.chunks_exact(input_size), input_size);
+            hashes.extend(digests[..group.len() / input_size].iter().copied().map(Hash));
+        }
+    }
+
+    /// Hashes the first `input_size` bytes of each of up to `LANE_COUNT` inputs.
+    fn hash_lanes<'a>(
+        &self,
+        inputs: impl ExactSizeIterator<Item = &'a [u8]>,
+        input_size: usize,
+    ) -> [[u8; HASH_BYTES]; LANE_COUNT] {
+        let mut digests = [[0; HASH_BYTES]; LANE_COUNT];
+        macro_rules! dispatch {
+            ($($size:literal)*) => {
+                match input_size {
+                    $($size => self.hash_chunks::<$size>(inputs, digests.as_flattened_mut()),)*
+                    // An input of several chunks is a tree, which the library parallelizes itself.
+                    _ => for (digest, input) in digests.iter_mut().zip(inputs) {
+                        *digest = blake3::keyed_hash(&self.0, &input[..input_size]).into();
+                    },
+                }
+            };
+        }
+        dispatch!(64 128 192 256 320 384 448 512 576 640 704 768 832 896 960 1024);
+        digests
+    }
+
+    fn hash_chunks<'a, const SIZE: usize>(
+        &self,
+        inputs: impl ExactSizeIterator<Item = &'a [u8]>,
+        digests: &mut [u8],
+    ) {
+        let input_count = inputs.len();
+        let mut lanes = [const { &[0; SIZE] }; LANE_COUNT];
+        for (lane, input) in lanes.iter_mut().zip(inputs) {
+            *lane = input.first_chunk().expect("each input has at least SIZE bytes");
+        }
+        let key_bytes = self.0.as_chunks().0;
+        // `Platform` is outside blake3's stable API. The tests compare it with `keyed_hash`.
+        Platform::detect().hash_many(
+            &lanes[..input_count],
+            &std::array::from_fn(|index| u32::from_le_bytes(key_bytes[index])),
+            0,
+            IncrementCounter::No,
+            KEYED_HASH,
+            CHUNK_START,
+            CHUNK_END | ROOT,
+            digests,
+        );
+    }
+}
+
+/// Hashes many Merkle trees together, from their deepest level to their roots.
+///
+/// Inputs lie in one buffer. Each input's digest is written to an offset in the same buffer, which
+/// is usually inside the input of its parent.
+pub struct ForestHasher {
+    key: HashKey,
+    buffer: Vec<u8>,
+    /// Pending inputs by level, then by number of blocks.
+    queues: Vec<Vec<Vec<Job>>>,
+}
+
+#[derive(Clone, Copy)]
+struct Job {
+    input_offset: usize,
+    digest_offset: usize,
+}
+
+impl ForestHasher {
+    /// Creates a hasher without inputs.
+    pub fn new(key: HashKey) -> Self {
+        Self { key, buffer: Vec::new(), queues: Vec::new() }
+    }
+
+    /// Reserves space for the digest of a root, and returns its offset.
+    pub fn add_root(&mut self) -> usize {
+        self.allocate(HASH_BYTES)
+    }
+
+    /// Adds an input of `size_bytes` zeros and returns its offset, for use with [`Self::write`].
+    ///
+    /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
+    /// depth of every input whose `digest_offset` lies inside this one.
+    #[inline]
+    pub fn add_input(
+        &mut self,
+        size_bytes: usize,
+        depth: Option<usize>,
+        digest_offset: usize,
+    ) -> usize {
+        let padded_size = compute_padded_size(size_bytes);
+        let input_offset = self.allocate(padded_size);
+        let level = get_or_extend(&mut self.queues, depth.map_or(0, |depth| depth + 1));
+        get_or_extend(level, padded_size / BLOCK_BYTES).push(Job { input_offset, digest_offset });
+        input_offset
+    }
+
+    /// Copies `bytes` into the buffer at `offset`.
+    #[inline]
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
+        self.buffer[offset..offset + bytes.len()].copy_from_slice(bytes);
+    }
+
+    /// Hashes every pending input.
+    pub fn hash_inputs(&mut self) {
+        let Some((leaves, levels)) = self.queues.split_first_mut() else { return };
+        for level in [leaves].into_iter().chain(levels.iter_mut().rev()) {
+            for (block_count, jobs) in level.iter_mut().enumerate() {
+                for group in jobs.chunks(LANE_COUNT) {
+                    let inputs = group.iter().map(|job| &self.buffer[job.input_offset..]);
+                    let digests = self.key.hash_lanes(inputs, block_count * BLOCK_BYTES);
+                    for (job, digest) in group.iter().zip(&digests) {
+                        self.buffer[job.digest_offset..][..HASH_BYTES].copy_from_slice(digest);
+                    }
+                }
+                jobs.clear();
+            }
+        }
+    }
+
+    /// Returns the digest at `offset`, after [`Self::hash_inputs`].
+    pub fn get_digest(&self, offset: usize) -> Hash {
+        Hash(*self.buffer[offset..].first_chunk().expect("offset comes from add_root"))
+    }
+
+    /// Returns the size of all inputs since the last [`Self::clear`].
+    pub fn size_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Discards all inputs and digests, and keeps the allocations.
+    pub fn clear(&mut self) {
+        self.buffer.clear();
+        self.queues.iter_mut().flatten().for_each(Vec::clear);
+    }
+
+    #[inline]
+    fn allocate(&mut self, size_bytes: usize) -> usize {
+        let offset = self.buffer.len();
+        self.buffer.resize(offset + size_bytes, 0);
+        offset
+    }
+}
+
+#[inline]
+fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= items.len() {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngCore, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    const KEY: HashKey = HashKey(*b"0123456789abcdefghijklmnopqrstuv");
+
+    #[test]
+    fn matches_standard_keyed_hash_for_every_size_and_lane_count() {
+        let mut bytes = vec![0; 35 * 18 * BLOCK_BYTES];
+        ChaCha8Rng::seed_from_u64(1).fill_bytes(&mut bytes);
+        for input_size in (1..=18).map(|block_count| block_count * BLOCK_BYTES) {
+            for input_count in 0..=35 {
+                let inputs = &bytes[..input_size * input_count];
+                let mut hashes = Vec::new();
+                KEY.hash_many(inputs, input_size, &mut hashes);
+                let hash_input = |input| Hash(blake3::keyed_hash(&KEY.0, input).into());
+                assert_eq!(hashes, inputs.chunks(input_size).map(hash_input).collect::<Vec<_>>());
+            }
+        }
+    }
+
+    #[test]
+    fn hashes_chains_of_different_depths_together() {
+        let mut hasher = ForestHasher::new(KEY);
+        let mut expected_by_offset = Vec::new();
+        for length in 0..40 {
+            let root_offset = hasher.add_root();
+            let leaf = vec![length as u8; length * 7];
+            let parent_offset = (0..length)
+                .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset));
+            let leaf_offset = hasher.add_input(leaf.len(), None, parent_offset);
+            hasher.write(leaf_offset, &leaf);
+            let expected =
+                (0..length).fold(KEY.hash_parts(&[&leaf]), |hash, _| KEY.hash_parts(&[&hash.0]));
+            expected_by_offset.push((root_offset, expected));
+        }
+        hasher.hash_inputs();
+        for (offset, expected) in expected_by_offset {
+            assert_eq!(hasher.get_digest(offset), expected);
+        }
+    }
+}
