@@ -15,6 +15,8 @@ mod owner_rules;
 mod records;
 mod request_rules;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;

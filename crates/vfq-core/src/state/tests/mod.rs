@@ -1,0 +1,107 @@
+mod challenges;
+mod enrollments;
+mod replay;
+mod roots;
+mod views;
+
+use super::*;
+use crate::base_schema::{AGE, DAYS_SUPPLY, SERVICE_DATE, SEX};
+use crate::encoding::{decode, encode};
+use crate::entry::{Action, Limits, MemberEnrollment, OwnerEnrollment};
+use crate::ids::{AttributeId, ViewId};
+use crate::keys::{SecretKey, Signable};
+use crate::level::Level;
+use crate::predicate::Predicate;
+use crate::root::{OwnerRoot, VIEW_SLOT_COUNT};
+use crate::schema::{Attribute, ValueType};
+use crate::testing::{TestRegistry, build_genesis, derive_key};
+use crate::value_set::ValueSet;
+use crate::view::{Dimension, ViewDefinition};
+
+const OWNER: OwnerId = OwnerId(0);
+const SLOTS: [Hash; VIEW_SLOT_COUNT] = [Hash::ZERO; VIEW_SLOT_COUNT];
+
+/// Asserts that the registry rejects a write as `$pattern`, and that nothing changes.
+macro_rules! assert_rejected {
+    ($registry:expr, $write:expr, $pattern:pat) => {{
+        let (write, snapshot) = ($write, encode($registry.state()));
+        let result = $registry.submit(&write);
+        assert!(
+            matches!(result, Err($pattern)),
+            "unexpected result {:?}",
+            result.map(|receipt| receipt.index)
+        );
+        assert!(encode($registry.state()) == snapshot, "a rejected write changed the state");
+    }};
+}
+use assert_rejected;
+
+impl TestRegistry {
+    fn with_limits(limits: Limits) -> Self {
+        Self::from_genesis(Genesis { limits, ..build_genesis(2) })
+    }
+
+    fn get_record(&self) -> &OwnerRecord {
+        self.state().get_owner(OWNER).unwrap()
+    }
+
+    fn sign_as_steward<T: Signable>(&self, body: T) -> Signed<T> {
+        Signed::sign(body, self.state().network(), &derive_key("steward", 0))
+    }
+
+    fn sign_action(&self, role: &str, action: Action) -> Write {
+        Write::sign_request(action, self.state().catalog(), &derive_key(role, 0))
+    }
+
+    fn sign_root(
+        &self,
+        row_count: u64,
+        key: &SecretKey,
+        edit: impl FnOnce(&mut OwnerRoot),
+    ) -> Write {
+        let (mut root, proof) = self.build_root(OWNER, row_count, SLOTS);
+        edit(&mut root);
+        Write::sign_root(root, proof, self.state().network(), key)
+    }
+
+    fn sign_owner_change(&self, edit: impl FnOnce(&mut OwnerEnrollment)) -> Write {
+        let mut enrollment = self.get_record().enrollment.body.clone();
+        enrollment.sequence += 1;
+        edit(&mut enrollment);
+        Write::EnrollOwner(self.sign_as_steward(enrollment))
+    }
+
+    fn sign_member_change(&self, member: u32, edit: impl FnOnce(&mut MemberEnrollment)) -> Write {
+        let mut enrollment =
+            self.state().get_member(MemberId(member)).unwrap().enrollment.body.clone();
+        enrollment.sequence += 1;
+        edit(&mut enrollment);
+        Write::EnrollMember(self.sign_as_steward(enrollment))
+    }
+
+    /// Submits `write` twice, and asserts that the retry appends nothing but its seal.
+    fn submit_with_retry(&mut self, write: Write) -> u64 {
+        let receipt = self.submit(&write).unwrap();
+        let retry_receipt = self.submit(&write).unwrap();
+        assert_eq!(retry_receipt.index, receipt.index);
+        assert_eq!(retry_receipt.checkpoint.body.size, receipt.checkpoint.body.size + 1);
+        receipt.index
+    }
+}
+
+/// Returns a different definition for each `variant`.
+fn build_definition(variant: i64) -> ViewDefinition {
+    ViewDefinition {
+        dimensions: vec![Dimension::new(SEX, Level::Exact)],
+        measures: Vec::new(),
+        filter: Predicate::In(DAYS_SUPPLY, ValueSet::single(variant.into())),
+    }
+}
+
+fn build_declaration(variant: i64) -> Action {
+    Action::DeclareView { definition: build_definition(variant), estimated_cell_count: 10 }
+}
+
+fn build_attribute(name: &str, max: i64) -> Attribute {
+    Attribute::new(name, ValueType::Integer { min: 0, max })
+}

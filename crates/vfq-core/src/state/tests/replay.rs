@@ -1,0 +1,136 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::base_schema::DIAGNOSIS_CODE;
+use crate::entry::{LeafError, MAX_LEAF_BYTES};
+
+/// Submits a random write, which the registry may reject, or advances the clock.
+fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
+    let owner = OwnerId(rng.random_range(0..2));
+    let view = ViewId(registry.state().catalog().view_count() - rng.random_range(0..5));
+    let new_key = derive_key("new", rng.random_range(0..3)).public_key();
+    let row_count = registry.state().tree_size();
+    let _ = match rng.random_range(0..12) {
+        0 | 1 => registry.publish_root(owner, row_count, SLOTS),
+        2 => registry
+            .announce_attribute(owner, build_attribute(&format!("a{}", rng.random_range(0..4)), 9)),
+        3 | 4 => registry
+            .submit(&registry.sign_action("analyst", build_declaration(rng.random_range(0..9)))),
+        5 => registry.submit(&registry.sign_action("steward", Action::RetireView(view))),
+        6 => registry.submit(&registry.sign_action("steward", Action::ResetOwner(owner))),
+        7 => registry.submit(
+            &registry
+                .sign_action("analyst", Action::Challenge { owner, view, start_key: Vec::new() }),
+        ),
+        8 | 9 => registry.submit(
+            &registry.sign_member_change(rng.random_range(1..3), |body| body.public_key = new_key),
+        ),
+        _ => return registry.advance_clock(3_000),
+    };
+}
+
+fn assert_same_state(actual: &RegistryState, expected: &RegistryState) {
+    assert_eq!(actual.root(), expected.root());
+    assert_eq!(actual.catalog().views(), expected.catalog().views());
+    assert_eq!(actual.catalog().attributes(), expected.catalog().attributes());
+    assert_eq!(actual.key_holders, expected.key_holders);
+}
+
+#[test]
+fn replay_deltas_and_snapshots_all_reproduce_state() {
+    for seed in 0..4 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut registry = TestRegistry::with_limits(Limits {
+            max_on_demand_views: 4,
+            view_lifetime_ms: 20_000,
+            min_view_lifetime_ms: 1_000,
+            challenge_timeout_ms: 500,
+            ..Limits::default()
+        });
+        let mut history =
+            vec![RegistryState::apply_delta(None, &registry.state().delta_since(0)).unwrap()];
+        let mut owner_state = None;
+        for _ in 0..300 {
+            let previous_size = registry.state().tree_size() * u64::from(owner_state.is_some());
+            run_random_step(&mut registry, &mut rng);
+            let expected = registry.state();
+            assert_eq!(expected.tree_size(), registry.log().size());
+
+            let known = &history[history.len().saturating_sub(rng.random_range(1..30))];
+            let mut replayed = known.clone();
+            for leaf in &registry.leaves()[known.tree_size() as usize..] {
+                replayed.replay_leaf(leaf).unwrap();
+            }
+            assert_same_state(&replayed, expected);
+            let restored: RegistryState = decode(&encode(expected)).unwrap();
+            assert_same_state(&restored, expected);
+            assert_eq!(encode(&restored), encode(expected));
+
+            let owner_delta = expected.owner_delta_since(OWNER, previous_size).unwrap();
+            let next_owner_state =
+                OwnerState::apply_delta(owner_state.as_ref(), &owner_delta).unwrap();
+            assert_eq!(owner_state.insert(next_owner_state).root(), expected.root());
+            let synced =
+                RegistryState::apply_delta(Some(known), &expected.delta_since(known.tree_size()))
+                    .unwrap();
+            assert_same_state(&synced, expected);
+            history.push(synced);
+        }
+    }
+}
+
+#[test]
+fn long_definition_spans_leaves() {
+    let mut registry = TestRegistry::new(0);
+    let mut follower = registry.state().clone();
+    let declare_literals = |literal_count| {
+        let codes =
+            (0..literal_count).map(|index| format!("{index:063}").as_str().into()).collect();
+        let definition =
+            ViewDefinition { filter: Predicate::In(DIAGNOSIS_CODE, codes), ..build_definition(0) };
+        Action::DeclareView { definition, estimated_cell_count: 1 }
+    };
+    assert_rejected!(
+        registry,
+        registry.sign_action("analyst", declare_literals(9_000)),
+        Rejection::LimitExceeded { .. }
+    );
+    let write = registry.sign_action("analyst", declare_literals(5_000));
+    let leaves = registry.apply_write(&write).unwrap().leaves;
+    assert!(leaves.len() > 1 && leaves.iter().all(|leaf| leaf.len() <= MAX_LEAF_BYTES));
+    let entries: Vec<_> =
+        leaves.iter().filter_map(|leaf| follower.replay_leaf(leaf).unwrap()).collect();
+    assert_eq!(entries, [Entry::Write(write)]);
+    assert_same_state(&follower, registry.state());
+}
+
+#[test]
+fn largest_seal_fits_one_leaf() {
+    let seal =
+        TestRegistry::new(0).state().clone().seal(vec![Hash::ZERO; MAX_NONCE_ROOTS], u64::MAX);
+    assert_eq!(seal.to_leaves().len(), 1);
+}
+
+#[test]
+fn replay_rejects_leaves_that_no_correct_registry_appends() {
+    let mut registry = TestRegistry::new(1);
+    let index = registry.publish_root(OWNER, 1, SLOTS).unwrap().index;
+    let replay_leaf = |leaf: &[u8]| registry.state().clone().replay_leaf(leaf).unwrap_err();
+    let (root_leaf, seal_leaf) =
+        (&registry.leaves()[index as usize], registry.leaves().last().unwrap());
+
+    assert_eq!(replay_leaf(&registry.leaves()[0]), ReplayError::Repeated(0));
+    assert_eq!(replay_leaf(root_leaf), ReplayError::Repeated(index));
+    assert!(matches!(replay_leaf(seal_leaf), ReplayError::StateRootMismatch { .. }));
+    let unauthorized = registry.sign_action("analyst", Action::ResetOwner(OWNER));
+    assert!(matches!(replay_leaf(&unauthorized.to_leaves()[0]), ReplayError::Rejected(_)));
+    assert_eq!(
+        replay_leaf(&[&[2], &seal_leaf[1..]].concat()),
+        LeafError::UnsupportedVersion(2).into()
+    );
+    let padded_varint = [&[1, 0, seal_leaf[2] | 0x80, 0], &seal_leaf[3..]].concat();
+    for leaf in [&[][..], &[1, 0], &[1, 1, 0], &[1, 2, 0], &padded_varint] {
+        assert_eq!(replay_leaf(leaf), LeafError::NotCanonical.into());
+    }
+}

@@ -1,0 +1,265 @@
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
+use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
+use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, VerifiedState};
+
+use crate::{OWNER, SLOTS, start_session};
+
+fn get_owner_rows(update: &mut StateUpdate) -> &mut Vec<Row<OwnerRecord>> {
+    match &mut update.delta.records {
+        RecordsDelta::Full { owners, .. } => owners,
+        RecordsDelta::Owner { .. } => panic!("expected the full scope"),
+    }
+}
+
+/// Returns an update in which every registry node has signed a state with an edited record.
+fn sign_false_state(
+    registry: &TestRegistry,
+    known: &VerifiedState,
+    edit: impl FnOnce(&mut OwnerRecord),
+) -> StateUpdate {
+    let mut update = registry.build_update(SyncScope::Full, known.tree_size());
+    let mut value = registry.state().get_owner(OWNER).unwrap().clone();
+    edit(&mut value);
+    *get_owner_rows(&mut update) =
+        vec![Row { index: OWNER.0, changed_at: known.tree_size(), value }];
+    let SealedCheckpoint { mut signed, mut seal, .. } = update.checkpoint;
+    if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
+        seal.state_root = state.root();
+    }
+    let mut log = registry.log().clone();
+    log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
+    (signed.body.size, signed.body.root) = (log.size(), log.root());
+    for (signature, key) in signed.signatures.iter_mut().zip(&registry.node_keys) {
+        signature.signature = signed.body.sign(key);
+    }
+    update.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
+    update.prefix_proof = Some(PrefixProof::build(&log, known.tree_size(), log.size()).unwrap());
+    update
+}
+
+#[test]
+fn update_carries_only_changed_records() {
+    let (mut registry, trust, known) = start_session();
+    registry.publish_root(OwnerId(2), 7, SLOTS).unwrap();
+    let mut update = registry.build_update(SyncScope::Full, known.tree_size());
+    assert_eq!(get_owner_rows(&mut update).len(), 1);
+    let next = VerifiedState::advance(&trust, Some(&known), &update).unwrap();
+    assert!(next.owners().map(OwnerRecord::row_count).eq([10, 0, 7]));
+    assert!(known.owners().map(OwnerRecord::row_count).eq([10, 0, 0]));
+    assert_eq!(VerifiedState::restore(&trust, &next.to_update()).unwrap().root(), next.root());
+
+    let unchanged = registry.build_update(SyncScope::Full, next.tree_size());
+    assert_eq!(
+        VerifiedState::advance(&trust, Some(&next), &unchanged).unwrap().root(),
+        next.root()
+    );
+    get_owner_rows(&mut update).clear();
+    let result = VerifiedState::advance(&trust, Some(&known), &update);
+    assert!(matches!(result, Err(SyncError::StateRootMismatch { .. })));
+}
+
+#[test]
+fn rejects_every_altered_byte_without_reporting_fork() {
+    let (mut registry, trust, known) = start_session();
+    let owner_scope = SyncScope::Owner(OWNER);
+    let known_to_owner =
+        VerifiedOwnerState::advance(&trust, OWNER, None, &registry.build_update(owner_scope, 0))
+            .unwrap();
+    let attribute =
+        vfq_core::schema::Attribute::new("smoker", vfq_core::schema::ValueType::Boolean);
+    registry.announce_attribute(OWNER, attribute).unwrap();
+    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    for scope in [SyncScope::Full, owner_scope] {
+        let advance_state = |update: &StateUpdate| match scope {
+            SyncScope::Full => VerifiedState::advance(&trust, Some(&known), update).map(drop),
+            SyncScope::Owner(owner) => {
+                VerifiedOwnerState::advance(&trust, owner, Some(&known_to_owner), update).map(drop)
+            }
+        };
+        let update = registry.build_update(scope, known.tree_size());
+        assert_eq!(advance_state(&update), Ok(()));
+        let bytes = encode(&update);
+        for index in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[index] ^= 1 << (index % 8);
+            let Ok(altered) = decode(&altered) else { continue };
+            let result = advance_state(&altered);
+            assert!(
+                !matches!(result, Ok(()) | Err(SyncError::Fork(_))),
+                "byte {index} of {scope:?}: {result:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn rejects_stale_checkpoint_and_missing_consistency_proof() {
+    let (mut registry, trust, old) = start_session();
+    registry.seal(Vec::new());
+    let new =
+        VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
+    assert!(matches!(
+        VerifiedState::advance(&trust, Some(&new), &old.to_update()),
+        Err(SyncError::Stale { .. })
+    ));
+    assert!(matches!(
+        VerifiedState::advance(&trust, Some(&old), &new.to_update()),
+        Err(SyncError::Consistency(_))
+    ));
+}
+
+#[test]
+fn rejects_current_checkpoint_with_earlier_seal() {
+    let (mut registry, trust, old) = start_session();
+    let signed = registry.publish_root(OWNER, 11, SLOTS).unwrap().checkpoint;
+    let mut update = old.to_update();
+    update.checkpoint.seal_proof =
+        registry.log().prove_inclusion(old.tree_size() - 1, signed.body.size).unwrap();
+    update.checkpoint.signed = signed;
+    assert!(matches!(
+        VerifiedState::advance(&trust, None, &update),
+        Err(SyncError::SealNotLast { .. })
+    ));
+}
+
+#[test]
+fn accepts_nonce_only_in_its_own_seal() {
+    let (mut registry, trust, old) = start_session();
+    let (nonce, other_nonce) = (Nonce([1; 32]), Nonce([2; 32]));
+    let update = registry.build_fresh_update(SyncScope::Full, old.tree_size(), nonce);
+    let fresh = VerifiedState::advance(&trust, Some(&old), &update).unwrap();
+    let proof = update.nonce_proof.as_ref();
+    assert_eq!(fresh.verify_nonce(&nonce, proof), Ok(()));
+    assert_eq!(fresh.verify_nonce(&other_nonce, proof), Err(SyncError::MissingNonce));
+    assert_eq!(fresh.verify_nonce(&nonce, None), Err(SyncError::MissingNonce));
+    assert_eq!(old.verify_nonce(&nonce, proof), Err(SyncError::MissingNonce));
+}
+
+#[test]
+fn fork_yields_evidence_at_every_pair_of_sizes() {
+    let (registry, trust, _) = start_session();
+    let build_branch = |row_count, seal_count: u64| {
+        let mut branch = registry.clone();
+        branch.publish_root(OWNER, row_count, SLOTS).unwrap();
+        branch.advance_clock(seal_count * 2_000);
+        branch
+    };
+    for known_seal_count in 0..6 {
+        let update = build_branch(11, known_seal_count).build_update(SyncScope::Full, 0);
+        let known = VerifiedState::advance(&trust, None, &update).unwrap();
+        for seal_count in known_seal_count..6 {
+            let update =
+                build_branch(12, seal_count).build_update(SyncScope::Full, known.tree_size());
+            let Err(SyncError::Fork(evidence)) =
+                VerifiedState::advance(&trust, Some(&known), &update)
+            else {
+                panic!("no fork reported for seal counts {known_seal_count} and {seal_count}");
+            };
+            assert_eq!(evidence.verify(&trust).unwrap().len(), 5);
+
+            let honest =
+                build_branch(11, seal_count).build_update(SyncScope::Full, known.tree_size());
+            let mut fabricated = ForkEvidence { longer: honest.checkpoint.signed, ..*evidence };
+            assert!(matches!(fabricated.verify(&trust), Err(ForkError::InvalidProof(_))));
+            fabricated.prefix_proof = honest.prefix_proof.unwrap();
+            assert_eq!(fabricated.verify(&trust), Err(ForkError::NoFork));
+        }
+    }
+}
+
+#[test]
+fn registry_quorum_cannot_forge_or_roll_back_records() {
+    let (mut registry, trust, first) = start_session();
+    registry.publish_root(OWNER, 11, SLOTS).unwrap();
+    registry.publish_root(OwnerId(1), 5, SLOTS).unwrap();
+    let known =
+        VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
+    let advance_edited = |edit: &dyn Fn(&mut OwnerRecord)| {
+        VerifiedState::advance(&trust, Some(&known), &sign_false_state(&registry, &known, edit))
+            .err()
+    };
+    let sign_root = |row_count, role| {
+        Some(Signed::sign(
+            registry.build_root(OWNER, row_count, SLOTS).0,
+            trust.network(),
+            &derive_key(role, 0),
+        ))
+    };
+    let mut forged_enrollment = known.get_owner(OWNER).unwrap().enrollment.clone();
+    forged_enrollment.body.public_key = derive_key("registry", 0).public_key();
+    let invalid_signature = Some(SyncError::InvalidRecordSignature);
+
+    assert_eq!(advance_edited(&|record| record.root = sign_root(12, "owner")), None);
+    assert_eq!(
+        advance_edited(&|record| record.root = sign_root(12, "registry")),
+        invalid_signature
+    );
+    assert_eq!(
+        advance_edited(&|record| record.enrollment = forged_enrollment.clone()),
+        invalid_signature
+    );
+    let forge_replaced_enrollment = |record: &mut OwnerRecord| {
+        (record.root, record.root_enrollment) =
+            (sign_root(12, "registry"), Some(forged_enrollment.clone().into()));
+    };
+    assert_eq!(advance_edited(&forge_replaced_enrollment), invalid_signature);
+    assert!(matches!(
+        advance_edited(&|record| record.root = sign_root(u64::MAX, "owner")),
+        Some(SyncError::TooManyRows { .. })
+    ));
+    for root in [None, first.get_owner(OWNER).unwrap().root.clone()] {
+        assert_eq!(
+            advance_edited(&|record| record.root = root.clone()),
+            Some(SyncError::RolledBack(OWNER))
+        );
+    }
+    assert_eq!(
+        advance_edited(&|record| *record = known.get_owner(OwnerId(1)).unwrap().clone()),
+        Some(DeltaError::WrongIdentifier { index: 0 }.into())
+    );
+}
+
+#[test]
+fn root_verifies_under_key_that_admitted_it() {
+    let (mut registry, trust, known) = start_session();
+    for sequence in 1..=2 {
+        let public_key = derive_key("new", sequence).public_key();
+        let enrollment = OwnerEnrollment {
+            sequence,
+            public_key,
+            ..known.get_owner(OWNER).unwrap().enrollment.body.clone()
+        };
+        registry
+            .submit(&Write::EnrollOwner(Signed::sign(
+                enrollment,
+                trust.network(),
+                &derive_key("steward", 0),
+            )))
+            .unwrap();
+        let state =
+            VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0))
+                .unwrap();
+        assert_eq!(state.get_owner(OWNER).unwrap().active_root().unwrap().row_count, 10);
+    }
+}
+
+#[test]
+fn rejects_update_of_another_scope() {
+    let (registry, trust, _) = start_session();
+    let wrong_scope = SyncError::Delta(DeltaError::WrongScope);
+    for scope in [SyncScope::Full, SyncScope::Owner(OwnerId(1))] {
+        let update = registry.build_update(scope, 0);
+        assert_eq!(
+            VerifiedOwnerState::advance(&trust, OWNER, None, &update).unwrap_err(),
+            wrong_scope
+        );
+    }
+    let update = registry.build_update(SyncScope::Owner(OWNER), 0);
+    assert_eq!(VerifiedState::advance(&trust, None, &update).unwrap_err(), wrong_scope);
+}
