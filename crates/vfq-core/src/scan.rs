@@ -9,6 +9,7 @@ use crate::ids::ViewId;
 use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::value::Value;
+use crate::value_set::ValueSet;
 use crate::view::View;
 
 /// Selects cells of a view and adds them up by group.
@@ -58,6 +59,22 @@ pub enum ScanError {
 }
 
 impl Scan {
+    /// Returns the scan that has one group for each cell of `view` that matches `filter`.
+    pub fn select_cells(view: &View, filter: Predicate<u8>) -> Self {
+        let dimensions = (0..).zip(&view.definition.dimensions);
+        let groups = dimensions
+            .map(|(index, dimension)| Grouping { dimension: index, level: dimension.level });
+        Self { view: view.id, filter, groups: groups.collect() }
+    }
+
+    /// Returns the scan of the cells with `keys`, each of which has one value for every dimension.
+    pub fn select_keys(view: &View, keys: &[Vec<Value>]) -> Self {
+        let select_value =
+            |(index, value): (u8, &Value)| Predicate::In(index, ValueSet::single(value.clone()));
+        let filters = keys.iter().map(|key| Predicate::and((0..).zip(key).map(select_value)));
+        Self::select_cells(view, Predicate::or(filters))
+    }
+
     /// Checks that every index and level applies to `view`. Call this on any scan received.
     pub fn validate(&self, view: &View) -> Result<(), ScanError> {
         if self.view != view.id {

@@ -14,7 +14,7 @@ use crate::keys::{
 };
 use crate::root::OwnerRoot;
 use crate::schema::Attribute;
-use crate::state::{Catalog, StandingView};
+use crate::state::{Catalog, OwnerRecord, StandingView};
 use crate::value::Value;
 use crate::view::ViewDefinition;
 
@@ -68,12 +68,11 @@ pub struct ChallengeAnswer {
     pub public_key: PublicKey,
     /// The log index of the challenge.
     pub challenge_index: u64,
-    /// The owner's current version, which `proof` opens.
-    pub version: u64,
-    /// The first cell key that is not opened, or `None` if the rest of the view is.
-    pub end_key: Option<Vec<Value>>,
-    /// The scan proof of the cells from the challenge's start key to `end_key`.
-    pub proof: Vec<u8>,
+    /// The owner's current root.
+    pub root: Box<Signed<OwnerRoot>>,
+    /// The proof of the challenge's scan against `root`. `None` withdraws the view instead, after
+    /// which no answer from that view includes the owner.
+    pub proof: Option<Vec<u8>>,
 }
 
 /// An action with its author. It expires after [`REQUEST_LIFETIME_MS`], which bounds the time
@@ -102,14 +101,14 @@ pub enum Action {
     },
     /// Postpones the expiry and eviction of an on-demand view.
     RenewView(ViewId),
-    /// Requires an owner to open a page of a view's cells in the log.
+    /// Requires an owner to open some cells of a view in the log.
     Challenge {
         /// The owner.
         owner: OwnerId,
         /// The view.
         view: ViewId,
-        /// The lowest cell key of the page, or a prefix of it.
-        start_key: Vec<Value>,
+        /// The keys of the cells, each with one value for every dimension.
+        keys: Vec<Vec<Value>>,
     },
     /// Suspends an owner whose logged roots contradict each other.
     ReportFraud {
@@ -149,6 +148,26 @@ impl Write {
     ) -> Self {
         let announcement = Announcement { owner, public_key: key.public_key(), attribute };
         Self::AnnounceAttribute(Signed::sign(announcement, network, key))
+    }
+
+    /// Signs the answer to the open challenge in `record`, or returns `None` if there is none.
+    ///
+    /// `proof` is the proof of the challenge's scan at the root in `record`, or `None` if that
+    /// root lacks the view.
+    pub fn sign_challenge_answer(
+        record: &OwnerRecord,
+        proof: Option<Vec<u8>>,
+        network: NetworkId,
+        key: &SecretKey,
+    ) -> Option<Self> {
+        let answer = ChallengeAnswer {
+            owner: record.id(),
+            public_key: key.public_key(),
+            challenge_index: record.open_challenge()?.entry_index,
+            root: Box::new(record.root.clone()?),
+            proof,
+        };
+        Some(Self::AnswerChallenge(Signed::sign(answer, network, key)))
     }
 
     /// Signs a request for `action`. It expires relative to the clock of `catalog`.

@@ -28,6 +28,7 @@ pub use catalog_rules::{
 pub use delta::{OwnerState, RecordsDelta, StateDelta};
 pub use enrollment_rules::MAX_ENROLLMENTS;
 pub use error::{DeltaError, Rejection, ReplayError};
+pub use owner_rules::MAX_CHALLENGE_KEYS;
 pub use records::{
     AnnouncedAttribute, Challenge, ChallengeStatus, MemberRecord, NextRoot, OwnerRecord,
     OwnerStatus, Principal, Suspension,

@@ -2,15 +2,23 @@
 
 use super::error::{check_limit, check_sequence};
 use super::{
-    Admission, AnnouncedAttribute, Challenge, ChallengeStatus, OwnerRecord, RegistryState,
-    Rejection, Suspension,
+    Admission, AnnouncedAttribute, Challenge, ChallengeStatus, NextRoot, OwnerRecord,
+    RegistryState, Rejection, Suspension,
 };
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
+use crate::encoding::encode;
 use crate::entry::{Announcement, ChallengeAnswer, RootUpdate};
 use crate::ids::{OwnerId, ViewId};
-use crate::keys::PublicKey;
+use crate::keys::{PublicKey, Signable};
 use crate::merkle::{Blake3Hasher, verify_consistency};
+use crate::scan::Scan;
 use crate::value::Value;
+
+/// The most cells in a challenge. Each costs one leaf and its path, whatever the size of the view,
+/// so the answer of an honest owner always fits a write.
+pub const MAX_CHALLENGE_KEYS: usize = 16;
+/// The longest encoding of a challenge's keys, which every session downloads.
+const MAX_CHALLENGE_BYTES: u64 = 8_192;
 
 /// An owner that publishes nothing may be offline, so its challenge becomes overdue only after
 /// this many timeouts. Without that bound, an owner could avoid exclusion by not publishing.
@@ -26,10 +34,7 @@ impl RegistryState {
         authorize_owner(record, &update.public_key)?;
         let next = record.get_next_root(self.network());
         if (root.version, root.previous_root) != (next.version, next.previous_root) {
-            return Err(Rejection::RootConflict {
-                current_version: next.version - 1,
-                current_root: next.previous_root,
-            });
+            return Err(build_root_conflict(&next));
         }
         check_limit("row_count", root.row_count, record.enrollment.body.max_rows)?;
         check_limit("view_count", root.view_count.into(), self.catalog.view_count().into())?;
@@ -100,6 +105,7 @@ impl RegistryState {
         let mut record = self.require_owner(owner)?.clone();
         record.reset_count += 1;
         record.is_reset = true;
+        record.withdrawn_views.clear();
         record.challenge = None;
         record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
         self.set_owner(record);
@@ -125,7 +131,7 @@ impl RegistryState {
         &mut self,
         owner: OwnerId,
         view_id: ViewId,
-        start_key: &[Value],
+        keys: &[Vec<Value>],
     ) -> Result<(), Rejection> {
         let mut record = self.require_owner(owner)?.clone();
         check_not_suspended(&record)?;
@@ -136,15 +142,17 @@ impl RegistryState {
         if !record.has_view(view) {
             return Err(Rejection::ViewNotCommitted { owner, view: view_id });
         }
-        if start_key.len() > view.domains.len()
-            || !view.domains.iter().zip(start_key).all(|(domain, value)| domain.contains(value))
-        {
-            return Err(Rejection::Malformed(format!("start_key is not a key of view {view_id}")));
+        check_limit("key count", keys.len() as u64, MAX_CHALLENGE_KEYS as u64)?;
+        check_limit("key size in bytes", encode(keys).len() as u64, MAX_CHALLENGE_BYTES)?;
+        if keys.iter().any(|key| key.len() != view.domains.len()) {
+            return Err(Rejection::Malformed(format!(
+                "a key of view {view_id} has {} values",
+                view.domains.len()
+            )));
         }
         record.challenge = Some(Box::new(Challenge {
             entry_index: self.tree_size(),
-            view: view_id,
-            start_key: start_key.to_vec(),
+            scan: Scan::select_keys(view, keys),
             issued_at_ms: self.catalog.clock_ms(),
             status: ChallengeStatus::Pending,
         }));
@@ -157,28 +165,33 @@ impl RegistryState {
         answer: &ChallengeAnswer,
     ) -> Result<Admission, Rejection> {
         let mut record = self.require_owner(answer.owner)?.clone();
-        authorize_owner(&record, &answer.public_key)?;
-        check_sequence(
-            "version",
-            answer.version,
-            record.current_root().map_or(0, |root| root.version),
-        )?;
-        let unknown_challenge = Rejection::UnknownChallenge(answer.challenge_index);
-        let Some(challenge) = record
-            .challenge
-            .as_mut()
-            .filter(|challenge| challenge.entry_index == answer.challenge_index)
-        else {
-            return Err(unknown_challenge);
-        };
-        if let ChallengeStatus::Answered(entry_index) = challenge.status {
-            // An answer from before the current root or enrollment differs from this one.
-            let is_repeated = entry_index > record.root_index.max(record.enrollment_index);
-            return is_repeated
-                .then_some(Admission::Repeated(entry_index))
-                .ok_or(unknown_challenge);
+        let digest = answer.compute_digest(self.network());
+        if let Some(&Challenge {
+            status: ChallengeStatus::Answered { entry_index, answer_digest, .. },
+            ..
+        }) = record.challenge.as_deref()
+            && answer_digest == digest
+        {
+            return Ok(Admission::Repeated(entry_index));
         }
-        challenge.status = ChallengeStatus::Answered(self.tree_size());
+        authorize_owner(&record, &answer.public_key)?;
+        let mut challenge = (record.open_challenge().cloned())
+            .filter(|challenge| challenge.entry_index == answer.challenge_index)
+            .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
+        let next = record.get_next_root(self.network());
+        if record.root.as_ref() != Some(&answer.root) {
+            return Err(build_root_conflict(&next));
+        }
+        if answer.proof.is_none() {
+            record.withdrawn_views.retain(|&id| self.catalog.get_view(id).is_some());
+            record.withdrawn_views.push(challenge.scan.view);
+        }
+        challenge.status = ChallengeStatus::Answered {
+            entry_index: self.tree_size(),
+            answer_digest: digest,
+            root_digest: next.previous_root,
+        };
+        record.challenge = Some(Box::new(challenge));
         self.set_owner(record);
         Ok(Admission::New)
     }
@@ -187,7 +200,7 @@ impl RegistryState {
     pub(super) fn expire_challenges(&mut self) {
         for record in self.owners.clone().iter() {
             let Some(challenge) = record.open_challenge() else { continue };
-            let challenge = if self.catalog.get_view(challenge.view).is_none() {
+            let challenge = if self.catalog.get_view(challenge.scan.view).is_none() {
                 None
             } else if self.has_timed_out(challenge, SILENT_OWNER_TIMEOUT_FACTOR) {
                 Some(Box::new(Challenge { status: ChallengeStatus::Overdue, ..challenge.clone() }))
@@ -215,6 +228,10 @@ fn authorize_owner(record: &OwnerRecord, public_key: &PublicKey) -> Result<(), R
         return Err(Rejection::Unauthorized(*public_key));
     }
     check_not_suspended(record)
+}
+
+fn build_root_conflict(next: &NextRoot) -> Rejection {
+    Rejection::RootConflict { current_version: next.version - 1, current_root: next.previous_root }
 }
 
 fn check_not_suspended(record: &OwnerRecord) -> Result<(), Rejection> {

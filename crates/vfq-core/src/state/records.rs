@@ -9,7 +9,7 @@ use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
 use crate::keys::{Signable, Signed};
 use crate::merkle::{Blake3Hasher, TreeHasher};
 use crate::root::OwnerRoot;
-use crate::value::Value;
+use crate::scan::Scan;
 use crate::view::View;
 
 /// The holder of a key that is currently valid.
@@ -59,6 +59,8 @@ pub struct OwnerRecord {
     pub suspensions: Vec<Suspension>,
     /// The latest challenge.
     pub challenge: Option<Box<Challenge>>,
+    /// The views that the owner has withdrawn in answer to challenges since its last reset.
+    pub withdrawn_views: Vec<ViewId>,
 }
 
 /// An attribute that an owner has announced.
@@ -81,15 +83,13 @@ pub struct Suspension {
     pub reset_count: u32,
 }
 
-/// A logged demand that an owner open a page of a view's cells.
+/// A logged demand that an owner open some cells of a view.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge {
     /// The log index of the challenge.
     pub entry_index: u64,
-    /// The view.
-    pub view: ViewId,
-    /// The lowest cell key of the page, or a prefix of it.
-    pub start_key: Vec<Value>,
+    /// The scan to prove.
+    pub scan: Scan,
     /// The registry clock when the challenge was logged.
     pub issued_at_ms: u64,
     /// Whether the owner has answered.
@@ -103,8 +103,15 @@ pub enum ChallengeStatus {
     Pending,
     /// The owner is excluded until it answers.
     Overdue,
-    /// The answer is at this log index.
-    Answered(u64),
+    /// The owner has opened the cells or withdrawn the view.
+    Answered {
+        /// The log index of the answer.
+        entry_index: u64,
+        /// The digest of the answer.
+        answer_digest: Hash,
+        /// The digest of the root that the answer opens. It shows that this root was logged.
+        root_digest: Hash,
+    },
 }
 
 /// Whether answers can include an owner. Only `Active` owners contribute.
@@ -149,6 +156,7 @@ impl OwnerRecord {
             is_reset: false,
             suspensions: Vec::new(),
             challenge: None,
+            withdrawn_views: Vec::new(),
         }
     }
 
@@ -207,10 +215,12 @@ impl OwnerRecord {
             .map(|announced| announced.first_row_index)
     }
 
-    /// Returns whether the current root has processed `view` and holds all of its attributes.
+    /// Returns whether the current root has processed `view` and holds all of its attributes, and
+    /// the owner has not withdrawn it.
     pub fn has_view(&self, view: &View) -> bool {
         let definition = &view.definition;
         let mut has_view = self.current_root().is_some_and(|root| view.id.0 < root.view_count)
+            && !self.withdrawn_views.contains(&view.id)
             && definition
                 .dimensions
                 .iter()
@@ -229,7 +239,7 @@ impl OwnerRecord {
     pub fn open_challenge(&self) -> Option<&Challenge> {
         self.challenge
             .as_deref()
-            .filter(|challenge| !matches!(challenge.status, ChallengeStatus::Answered(_)))
+            .filter(|challenge| !matches!(challenge.status, ChallengeStatus::Answered { .. }))
     }
 
     /// Returns what the next root must continue from. Versions keep rising across a reset.

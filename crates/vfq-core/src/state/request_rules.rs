@@ -99,9 +99,7 @@ impl RegistryState {
             Action::RenewView(id) => catalog.renew_view(catalog.require_view(*id)?.view.id),
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
-            Action::Challenge { owner, view, start_key } => {
-                self.challenge_owner(*owner, *view, start_key)?
-            }
+            Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
             Action::ReportFraud { owner, reset_count, .. } => {
                 self.suspend_owner(*owner, *reset_count)?
             }

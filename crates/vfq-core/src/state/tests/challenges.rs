@@ -1,27 +1,17 @@
 use super::*;
-use crate::entry::ChallengeAnswer;
 use crate::value::Value;
 
-fn sign_challenge(registry: &TestRegistry, start_key: Vec<Value>) -> Write {
-    registry.sign_action("analyst", Action::Challenge { owner: OWNER, view: ViewId(0), start_key })
+fn sign_challenge(registry: &TestRegistry, keys: Vec<Vec<Value>>) -> Write {
+    registry.sign_action("analyst", Action::Challenge { owner: OWNER, view: ViewId(0), keys })
 }
 
-fn sign_answer(registry: &TestRegistry, challenge_index: u64, version: u64) -> Write {
-    let key = derive_key("owner", 0);
-    let (public_key, proof) = (key.public_key(), Vec::new());
-    let answer = ChallengeAnswer {
-        owner: OWNER,
-        public_key,
-        challenge_index,
-        version,
-        end_key: None,
-        proof,
-    };
-    Write::AnswerChallenge(Signed::sign(answer, registry.state().network(), &key))
+fn sign_answer(registry: &TestRegistry, proof: Option<Vec<u8>>) -> Write {
+    let (network, key) = (registry.state().network(), derive_key("owner", 0));
+    Write::sign_challenge_answer(registry.get_record(), proof, network, &key).unwrap()
 }
 
-/// Returns a registry in which `OWNER` has a pending challenge, and that challenge's log index.
-fn start_challenge() -> (TestRegistry, u64) {
+/// Returns a registry in which `OWNER` has a pending challenge.
+fn start_challenge() -> TestRegistry {
     let mut registry =
         TestRegistry::with_limits(Limits { challenge_timeout_ms: 5_000, ..Limits::default() });
     assert_rejected!(
@@ -30,34 +20,39 @@ fn start_challenge() -> (TestRegistry, u64) {
         Rejection::ViewNotCommitted { .. }
     );
     registry.publish_root(OWNER, 1, SLOTS).unwrap();
-    for start_key in [vec![Value::Null; 9], vec![i64::MAX.into()]] {
-        assert_rejected!(registry, sign_challenge(&registry, start_key), Rejection::Malformed(_));
-    }
-    let index = registry.submit_with_retry(sign_challenge(&registry, Vec::new()));
-    (registry, index)
+    assert_rejected!(
+        registry,
+        sign_challenge(&registry, vec![vec![Value::Null; 9]]),
+        Rejection::Malformed(_)
+    );
+    let too_many_keys = vec![vec![Value::Null]; MAX_CHALLENGE_KEYS + 1];
+    assert_rejected!(
+        registry,
+        sign_challenge(&registry, too_many_keys),
+        Rejection::LimitExceeded { .. }
+    );
+    registry.submit_with_retry(sign_challenge(&registry, Vec::new()));
+    registry
 }
 
 #[test]
 fn publishing_after_timeout_excludes_owner_until_it_answers() {
-    let (mut registry, index) = start_challenge();
+    let mut registry = start_challenge();
     assert_rejected!(
         registry,
         sign_challenge(&registry, Vec::new()),
         Rejection::ChallengeOpen { .. }
     );
     registry.publish_root(OWNER, 2, SLOTS).unwrap();
+    let stale_answer = sign_answer(&registry, Some(Vec::new()));
     registry.advance_clock(6_000);
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
     registry.publish_root(OWNER, 3, SLOTS).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::ChallengeOverdue);
 
-    assert_rejected!(registry, sign_answer(&registry, index, 2), Rejection::OutOfSequence { .. });
-    assert_rejected!(
-        registry,
-        sign_answer(&registry, index + 1, 3),
-        Rejection::UnknownChallenge(_)
-    );
-    registry.submit_with_retry(sign_answer(&registry, index, 3));
+    assert_rejected!(registry, stale_answer.clone(), Rejection::RootConflict { .. });
+    registry.submit_with_retry(sign_answer(&registry, Some(Vec::new())));
+    assert_rejected!(registry, stale_answer, Rejection::UnknownChallenge(_));
     registry.advance_clock(60_000);
     registry.publish_root(OWNER, 4, SLOTS).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
@@ -65,7 +60,7 @@ fn publishing_after_timeout_excludes_owner_until_it_answers() {
 
 #[test]
 fn silent_owner_is_excluded_later_and_released_when_view_is_retired() {
-    let (mut registry, _) = start_challenge();
+    let mut registry = start_challenge();
     registry.advance_clock(49_000);
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
     registry.advance_clock(3_000);
@@ -77,7 +72,7 @@ fn silent_owner_is_excluded_later_and_released_when_view_is_retired() {
 
 #[test]
 fn suspension_lasts_until_reset_and_stays_on_record() {
-    let (mut registry, _) = start_challenge();
+    let mut registry = start_challenge();
     let report = Action::ReportFraud { owner: OWNER, reset_count: 0, evidence: Vec::new() };
     let entry_index = registry.submit_with_retry(registry.sign_action("analyst", report.clone()));
     registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
@@ -97,4 +92,14 @@ fn suspension_lasts_until_reset_and_stays_on_record() {
     );
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
     assert_eq!(registry.get_record().suspensions, [Suspension { entry_index, reset_count: 0 }]);
+}
+
+#[test]
+fn withdrawn_view_stays_withdrawn_in_later_roots() {
+    let mut registry = start_challenge();
+    registry.submit_with_retry(sign_answer(&registry, None));
+    registry.publish_root(OWNER, 2, SLOTS).unwrap();
+    let (record, views) = (registry.get_record(), registry.state().catalog().views());
+    assert_eq!(record.get_status(), OwnerStatus::Active);
+    assert!(!record.has_view(&views[0].view) && record.has_view(&views[1].view));
 }

@@ -20,8 +20,7 @@ fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
         5 => registry.submit(&registry.sign_action("steward", Action::RetireView(view))),
         6 => registry.submit(&registry.sign_action("steward", Action::ResetOwner(owner))),
         7 => registry.submit(
-            &registry
-                .sign_action("analyst", Action::Challenge { owner, view, start_key: Vec::new() }),
+            &registry.sign_action("analyst", Action::Challenge { owner, view, keys: Vec::new() }),
         ),
         8 | 9 => registry.submit(
             &registry.sign_member_change(rng.random_range(1..3), |body| body.public_key = new_key),
