@@ -1,0 +1,26 @@
+//! TLS, framing, the wire protocol and connection management.
+//!
+//! A [`Link`] is the dialing side of the protocol and [`serve_connection`] the accepting side.
+//! This crate authenticates peers but verifies no payload: callers check every checkpoint, receipt
+//! and proof that it delivers. `docs/protocol.md` specifies the protocol.
+
+pub mod assignment;
+mod connection;
+pub mod frame;
+pub mod limits;
+mod link;
+mod listener;
+pub mod proofs;
+pub mod protocol;
+mod registry_client;
+mod server;
+mod shape;
+mod socket;
+mod tls;
+
+pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect};
+pub use link::{Link, LinkError, LinkOptions, LinkStatus, ProofStream, Prover, ResponseStream};
+pub use listener::Listener;
+pub use registry_client::RegistryClient;
+pub use server::{Responder, Service, serve_connection, serve_requests};
+pub use shape::LinkShape;

@@ -1,0 +1,307 @@
+//! The task behind a link: connects, detects a dead peer, and routes messages.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+use vfq_core::encoding::decode;
+use vfq_core::keys::SecretKey;
+
+use super::stream::ResponseSink;
+use super::{LinkError, LinkOptions, LinkStatus, Prover};
+use crate::connection::{ConnectError, Connection, Endpoint, connect_with_shape};
+use crate::frame::{FrameError, FrameWriter};
+use crate::limits::{
+    BUSY_PING_INTERVAL, CONNECT_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES, MAX_RECONNECT_DELAY,
+    MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT, SERVER_IDLE_TIMEOUT,
+};
+use crate::proofs::{MissingReason, Outcome, append_item, decode_items};
+use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
+
+/// An owner sends its outcomes once they reach this size, and otherwise at the end of a batch.
+const OUTCOME_FRAME_BYTES: usize = 16 << 10;
+
+/// An owner stops proving while more than this waits for the socket.
+const MAX_UNSENT_OUTCOME_BYTES: usize = 64 << 10;
+
+pub enum Command {
+    Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
+    Cancel(RequestId),
+    SetServing(bool),
+}
+
+pub struct Driver {
+    pub status: watch::Sender<LinkStatus>,
+    pub state_changes: watch::Sender<()>,
+    endpoint: Endpoint,
+    options: LinkOptions,
+    commands: mpsc::UnboundedReceiver<Command>,
+    open_requests: FxHashMap<RequestId, (ResponseSink, OwnedSemaphorePermit)>,
+    is_serving: Option<bool>,
+}
+
+impl Driver {
+    pub fn new(
+        endpoint: Endpoint,
+        options: LinkOptions,
+        commands: mpsc::UnboundedReceiver<Command>,
+    ) -> Self {
+        Self {
+            status: watch::Sender::new(LinkStatus::Connecting),
+            state_changes: watch::Sender::new(()),
+            endpoint,
+            options,
+            commands,
+            open_requests: FxHashMap::default(),
+            is_serving: None,
+        }
+    }
+
+    /// Maintains the connection, except while `is_stalled` is true.
+    pub async fn run(mut self, key: SecretKey, mut is_stalled: watch::Receiver<bool>) {
+        let mut connection_loop = pin!(self.maintain_connection(&key));
+        while is_stalled.wait_for(|is_stalled| !is_stalled).await.is_ok() {
+            tokio::select! {
+                biased;
+                result = is_stalled.changed() => if result.is_err() { return },
+                () = &mut connection_loop => return,
+            }
+        }
+    }
+
+    async fn maintain_connection(&mut self, key: &SecretKey) {
+        let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        loop {
+            let error = match self.connect(key).await {
+                Ok(connection) => {
+                    let start_time = Instant::now();
+                    let Err(error) = self.run_connection(connection).await;
+                    if start_time.elapsed() > MAX_RECONNECT_DELAY {
+                        reconnect_delay = MIN_RECONNECT_DELAY;
+                    }
+                    self.build_disconnection_error(error)
+                }
+                Err(ConnectError::Refused(refusal)) => LinkError::Refused(refusal),
+                Err(ConnectError::Io(error)) => self.build_disconnection_error(error),
+            };
+            tracing::debug!(address = self.endpoint.address, %error, "link is down");
+            self.status.send_replace(LinkStatus::Disconnected(error.clone()));
+            for (_, (sink, _)) in self.open_requests.drain() {
+                sink.finish(Err(error.clone()), 0);
+            }
+            let jittered_delay = reconnect_delay.mul_f64(rand::random_range(0.25..1.0));
+            self.fail_requests_during(sleep(jittered_delay), &error).await;
+            reconnect_delay = (reconnect_delay * 2).min(MAX_RECONNECT_DELAY);
+        }
+    }
+
+    async fn connect(&mut self, key: &SecretKey) -> Result<Connection, ConnectError> {
+        let endpoint = self.endpoint.clone();
+        let mut attempt = pin!(connect_with_shape(&endpoint, key, self.options.shape.clone()));
+        let status = self.status.borrow().clone();
+        let error = if let LinkStatus::Disconnected(error) = status {
+            error
+        } else if let Ok(result) = timeout(CONNECT_TIMEOUT, &mut attempt).await {
+            return result;
+        } else {
+            let error = self.build_disconnection_error(FrameError::Unresponsive);
+            self.status.send_replace(LinkStatus::Disconnected(error.clone()));
+            error
+        };
+        self.fail_requests_during(attempt, &error).await
+    }
+
+    async fn fail_requests_during<F: Future>(&mut self, future: F, error: &LinkError) -> F::Output {
+        let mut future = pin!(future);
+        loop {
+            tokio::select! {
+                biased;
+                output = &mut future => return output,
+                Some(command) = self.commands.recv() => match command {
+                    Command::Start(_, _, sink, _) => sink.finish(Err(error.clone()), 0),
+                    Command::Cancel(_) => {}
+                    Command::SetServing(is_serving) => self.is_serving = Some(is_serving),
+                },
+            }
+        }
+    }
+
+    async fn run_connection(&mut self, connection: Connection) -> Result<Infallible, FrameError> {
+        let (mut reader, mut writer) = connection.into_split();
+        if let Some(is_serving) = self.is_serving.take() {
+            self.handle_command(Command::SetServing(is_serving), &mut writer);
+        }
+        self.status.send_replace(LinkStatus::Connected);
+        self.state_changes.send_replace(());
+        let mut heartbeat = Heartbeat::default();
+        let mut timer = pin!(sleep(BUSY_PING_INTERVAL));
+        loop {
+            // Leaving commands queued keeps their slots, which refuses further requests.
+            let accepts_commands = writer.queued_bytes() < MAX_PROOF_BYTES;
+            tokio::select! {
+                biased;
+                Some(command) = self.commands.recv(), if accepts_commands => {
+                    self.handle_command(command, &mut writer);
+                }
+                result = writer.flush(), if writer.needs_flush() => {
+                    result?;
+                    heartbeat.send_silence = Duration::ZERO;
+                }
+                () = &mut timer => {
+                    if heartbeat.advance(reader.take_progress(), !self.open_requests.is_empty())? {
+                        writer.queue_message(&ClientMessage::Ping);
+                    }
+                    timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
+                }
+                frame = reader.read_frame(MAX_SERVER_FRAME_BYTES) => {
+                    self.handle_frame(&frame?, &mut writer).await?;
+                }
+            }
+        }
+    }
+
+    fn handle_command(&mut self, command: Command, writer: &mut FrameWriter) {
+        match command {
+            Command::Start(id, request, sink, slot) => {
+                self.open_requests.insert(id, (sink, slot));
+                writer.queue_message(&ClientMessage::Request(id, *request));
+            }
+            Command::Cancel(id) => {
+                if self.open_requests.remove(&id).is_some() {
+                    writer.queue_message(&ClientMessage::Cancel(id));
+                }
+            }
+            Command::SetServing(is_serving) => {
+                if self.is_serving.replace(is_serving) != Some(is_serving) {
+                    let message = OwnerMessage::SetServing(is_serving);
+                    writer.queue_message(&ClientMessage::Owner(message));
+                }
+            }
+        }
+    }
+
+    /// Responses to unknown ids are ignored, since they can cross a cancellation.
+    async fn handle_frame(
+        &mut self,
+        frame: &[u8],
+        writer: &mut FrameWriter,
+    ) -> Result<(), FrameError> {
+        match decode(frame)? {
+            ServerMessage::Pong => {}
+            ServerMessage::StateChanged => self.state_changes.send_replace(()),
+            ServerMessage::Partial(id, response) => {
+                if let Some((sink, _)) = self.open_requests.get(&id)
+                    && let Err(error) = sink.push(response, frame.len())
+                    && let Some((sink, _)) = self.open_requests.remove(&id)
+                {
+                    sink.finish(Err(error), 0);
+                    writer.queue_message(&ClientMessage::Cancel(id));
+                }
+            }
+            ServerMessage::Final(id, result) => {
+                if let Some((sink, _)) = self.open_requests.remove(&id) {
+                    sink.finish(result.map_err(LinkError::from), frame.len());
+                }
+            }
+            ServerMessage::ProofRequests(batch) => {
+                let violation = FrameError::ProtocolViolation("the link has no prover");
+                answer_batch(self.options.prover.as_deref().ok_or(violation)?, &batch, writer)
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn build_disconnection_error(&self, reason: impl ToString) -> LinkError {
+        let address = self.endpoint.address.clone();
+        LinkError::Disconnected { address, reason: reason.to_string() }
+    }
+}
+
+async fn answer_batch(
+    prover: &dyn Prover,
+    batch: &[u8],
+    writer: &mut FrameWriter,
+) -> Result<(), FrameError> {
+    let mut requests = decode_items(batch).peekable();
+    let mut proof = Vec::with_capacity(OUTCOME_FRAME_BYTES);
+    while requests.peek().is_some() {
+        let mut outcomes = Vec::with_capacity(OUTCOME_FRAME_BYTES);
+        while outcomes.len() < OUTCOME_FRAME_BYTES
+            && let Some(request) = requests.next()
+        {
+            proof.clear();
+            let outcome = match prover.prove(request?, &mut proof) {
+                Ok(()) if proof.len() <= MAX_PROOF_BYTES => Outcome::Proof(&proof),
+                Ok(()) => Outcome::Missing(MissingReason::TooLarge),
+                Err(reason) => Outcome::Missing(reason),
+            };
+            append_item(&mut outcomes, &outcome);
+        }
+        writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
+        if writer.queued_bytes() > MAX_UNSENT_OUTCOME_BYTES {
+            let flush = timeout(SERVER_IDLE_TIMEOUT, writer.flush());
+            flush.await.map_err(|_| FrameError::Unresponsive)??;
+        }
+    }
+    Ok(())
+}
+
+/// Dead-peer detection. It counts timer periods, not elapsed time, so that a pause of this process
+/// is not attributed to the peer.
+#[derive(Default)]
+struct Heartbeat {
+    receive_silence: Duration,
+    send_silence: Duration,
+    /// The age of the first ping since anything was received.
+    ping_age: Option<Duration>,
+}
+
+impl Heartbeat {
+    /// Accounts for one [`BUSY_PING_INTERVAL`] and returns whether to send a ping.
+    fn advance(&mut self, has_received: bool, is_busy: bool) -> Result<bool, FrameError> {
+        self.send_silence += BUSY_PING_INTERVAL;
+        if has_received {
+            (self.receive_silence, self.ping_age) = (Duration::ZERO, None);
+            // The server closes a connection that only receives.
+            return Ok(self.send_silence >= IDLE_PING_INTERVAL);
+        }
+        self.receive_silence += BUSY_PING_INTERVAL;
+        if let Some(ping_age) = &mut self.ping_age {
+            *ping_age += BUSY_PING_INTERVAL;
+            return if *ping_age < PING_TIMEOUT {
+                Ok(false)
+            } else {
+                Err(FrameError::Unresponsive)
+            };
+        }
+        let sends_ping = is_busy || self.receive_silence >= IDLE_PING_INTERVAL;
+        self.ping_age = sends_ping.then_some(Duration::ZERO);
+        Ok(sends_ping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list_pings_until_timeout(has_received: bool, is_busy: bool) -> Vec<u8> {
+        let mut heartbeat = Heartbeat::default();
+        (0..12).map_while(|_| heartbeat.advance(has_received, is_busy).ok().map(u8::from)).collect()
+    }
+
+    #[test]
+    fn silent_peer_is_pinged_once_and_then_declared_dead() {
+        assert_eq!(list_pings_until_timeout(false, true), [1, 0, 0, 0, 0, 0]);
+        assert_eq!(list_pings_until_timeout(false, false), [0, 0, 0, 1, 0, 0, 0, 0, 0]);
+    }
+
+    #[test]
+    fn link_that_only_receives_sends_pings_and_never_times_out() {
+        let pings = list_pings_until_timeout(true, true);
+        assert_eq!((&pings[..4], pings.len()), (&[0, 0, 0, 1][..], 12));
+    }
+}

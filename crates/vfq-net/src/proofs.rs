@@ -1,0 +1,133 @@
+//! The messages of the fan-out: a request for proofs, its batches to owners, and their outcomes.
+//!
+//! A batch is a concatenation of encoded items. It is built in one buffer and read without
+//! allocation, since a coordinator handles about a million items a second.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+use vfq_core::encoding::DecodeError;
+use vfq_core::ids::{MemberId, OwnerId};
+
+/// An analyst's request for one proof from each of several owners.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProveRequest {
+    /// An encoded [`Scan`](vfq_core::scan::Scan), which the coordinator does not parse.
+    pub scan: Bytes,
+    /// Distinct owners, each with the version of its root to prove against.
+    pub targets: Vec<(OwnerId, u64)>,
+    /// The estimated mean size of one proof. It only affects scheduling.
+    pub expected_proof_bytes: u32,
+    /// The size above which the coordinator reports [`MissingReason::TooLarge`] instead of
+    /// forwarding a proof, so that one owner cannot saturate the analyst's link.
+    pub max_proof_bytes: u32,
+}
+
+/// One item of a coordinator's batch to an owner. The owner answers items in order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofRequest<'a> {
+    /// The member that asked, according to the coordinator.
+    pub analyst: MemberId,
+    /// The version of the owner's root to prove against.
+    pub version: u64,
+    /// An encoded [`Scan`](vfq_core::scan::Scan), not yet validated.
+    #[serde(serialize_with = "serialize_bytes")]
+    pub scan: &'a [u8],
+}
+
+/// What a coordinator or an owner reports for one [`ProofRequest`]. Nothing in it is verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome<'a> {
+    /// The owner's proof. Final.
+    Proof(#[serde(serialize_with = "serialize_bytes")] &'a [u8]),
+    /// There will be no proof through this coordinator. Final.
+    Missing(MissingReason),
+    /// The reply is overdue by the owner's own round-trip times. A final outcome follows.
+    Late,
+}
+
+/// The reported reason that an owner supplies no proof.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum MissingReason {
+    /// The owner has no connection to this coordinator.
+    Offline,
+    /// The owner is connected but has stopped replying.
+    Stalled,
+    /// The owner does not hold the requested version.
+    UnknownVersion,
+    /// The requested version does not hold the scan's view.
+    MissingView,
+    /// The owner's policy does not allow the scan.
+    Declined,
+    /// The owner does not hold the rows that it has committed.
+    DataLost,
+    /// The scan is malformed or does not apply to its view.
+    InvalidScan,
+    /// The proof exceeds the size limit.
+    TooLarge,
+}
+
+/// The outcomes for some of the targets of one [`ProveRequest`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofChunk(
+    /// A batch of `(OwnerId, Outcome)` items. [`Bytes::slice_ref`] shares a proof without a copy.
+    pub Bytes,
+);
+
+impl ProofChunk {
+    /// Decodes the items. The iterator ends after the first error.
+    pub fn iter(&self) -> impl Iterator<Item = Result<(OwnerId, Outcome<'_>), DecodeError>> {
+        decode_items(&self.0)
+    }
+}
+
+impl<'a> FromIterator<(OwnerId, Outcome<'a>)> for ProofChunk {
+    fn from_iter<I: IntoIterator<Item = (OwnerId, Outcome<'a>)>>(items: I) -> Self {
+        let mut batch = Vec::new();
+        items.into_iter().for_each(|item| append_item(&mut batch, &item));
+        Self(batch.into())
+    }
+}
+
+/// Appends `item` to `batch`.
+pub fn append_item(batch: &mut Vec<u8>, item: &impl Serialize) {
+    crate::frame::append_encoding(batch, item);
+}
+
+/// Decodes the items of `batch`. The iterator ends after the first error.
+pub fn decode_items<'a, T: Deserialize<'a>>(
+    mut batch: &'a [u8],
+) -> impl Iterator<Item = Result<T, DecodeError>> {
+    std::iter::from_fn(move || {
+        (!batch.is_empty()).then(|| {
+            let (item, remainder) = postcard::take_from_bytes(std::mem::take(&mut batch))?;
+            batch = remainder;
+            Ok(item)
+        })
+    })
+}
+
+/// Serde's default for a slice encodes the same bytes, but one at a time.
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunk_has_a_stable_encoding_and_ends_at_the_first_error() {
+        let items = [
+            (OwnerId(1), Outcome::Late),
+            (OwnerId(2), Outcome::Missing(MissingReason::Stalled)),
+            (OwnerId(300), Outcome::Proof(b"abc")),
+        ];
+        let chunk = ProofChunk::from_iter(items);
+        assert_eq!(&chunk.0[..], b"\x01\x02\x02\x01\x01\xac\x02\x00\x03abc");
+        assert_eq!(chunk.iter().collect::<Vec<_>>(), items.map(Ok));
+
+        let truncated = ProofChunk(chunk.0.slice(..chunk.0.len() - 1));
+        let validity: Vec<bool> = truncated.iter().map(|item| item.is_ok()).collect();
+        assert_eq!(validity, [true, true, false]);
+    }
+}

@@ -1,0 +1,152 @@
+//! The messages between a [`Link`](crate::Link) and a coordinator or registry node.
+//!
+//! Each frame holds one message. Requests are multiplexed by id. A request receives any number of
+//! partial responses and then one final result.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::entry::Write;
+use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
+use vfq_core::merkle::{Frontier, LogHasher};
+use vfq_core::state::{RegistryState, Rejection};
+use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
+
+use crate::proofs::{ProofChunk, ProveRequest};
+
+/// Identifies an unfinished request on one connection. The dialer chooses it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// A message from the dialer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// Asks for a [`ServerMessage::Pong`].
+    Ping,
+    /// Starts a request.
+    Request(RequestId, Request),
+    /// Abandons a request. A submitted write may still take effect.
+    Cancel(RequestId),
+    /// A message that only an owner may send, to a coordinator.
+    Owner(OwnerMessage),
+}
+
+/// An owner's part in the fan-out.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum OwnerMessage {
+    /// States whether this connection answers proof requests. It does not until it says so.
+    SetServing(bool),
+    /// A batch of final [`Outcome`](crate::proofs::Outcome) items for the oldest unanswered
+    /// proof requests, in order.
+    Outcomes(Bytes),
+}
+
+/// A message from the server.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ServerMessage {
+    /// Answers a [`ClientMessage::Ping`].
+    Pong,
+    /// One of the responses that precede a request's result.
+    Partial(RequestId, Response),
+    /// Ends a request.
+    Final(RequestId, Result<Response, RequestError>),
+    /// To an owner: a batch of [`ProofRequest`](crate::proofs::ProofRequest) items.
+    ProofRequests(Bytes),
+    /// To an owner: the catalog, the coordinators or its own record changed.
+    StateChanged,
+}
+
+/// An operation that a server performs for the dialer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Request {
+    /// To a coordinator. The result is [`Response::State`].
+    Sync(SyncRequest),
+    /// To a coordinator or the registry's leader. The result is [`Response::Receipt`].
+    Submit(Box<Write>),
+    /// To a coordinator. Yields [`Response::Proofs`] until every target has a final outcome, and
+    /// then [`Response::Done`].
+    Prove(ProveRequest),
+    /// To the registry's leader: include this root of a nonce batch in the next seal. The result is
+    /// [`Response::Done`], which does not promise that the seal commits.
+    SealNonces(Hash),
+    /// To any registry node. Yields [`Response::Snapshot`], then [`Response::Entries`] for each
+    /// later checkpoint, and ends only with an error.
+    Follow,
+    /// To any registry node. The result is [`Response::Consistency`].
+    ProveConsistency {
+        /// The size of the earlier tree.
+        old_size: u64,
+        /// The size of the later tree.
+        new_size: u64,
+    },
+}
+
+/// Asks for the changes of the registry's state since a checkpoint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncRequest {
+    /// The part of the state to return.
+    pub scope: SyncScope,
+    /// The size of the checkpoint whose state the caller holds, or 0.
+    pub known_size: u64,
+    /// If present, the response waits for a checkpoint that seals this nonce.
+    pub nonce: Option<Nonce>,
+}
+
+/// A partial response or a successful result. Nothing in it is verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Response {
+    /// The request has no further result.
+    Done,
+    /// A checkpoint and the state changes that lead to it.
+    State(Box<StateUpdate>),
+    /// The proof that a checkpoint includes a write.
+    Receipt(Box<Receipt>),
+    /// The outcomes for some targets.
+    Proofs(ProofChunk),
+    /// The whole state at the node's latest checkpoint.
+    Snapshot {
+        /// The checkpoint.
+        checkpoint: Box<SealedCheckpoint>,
+        /// The state that it seals.
+        state: Box<RegistryState>,
+        /// The frontier of the log at that checkpoint.
+        frontier: Frontier<LogHasher>,
+    },
+    /// The log between the previous checkpoint of this request and a later one.
+    Entries {
+        /// Every leaf in order. The last one is the seal of `checkpoint`.
+        leaves: Vec<Vec<u8>>,
+        /// The checkpoint, with every signature that the node has.
+        checkpoint: Box<SignedCheckpoint>,
+    },
+    /// The root of the earlier tree and its consistency proof.
+    Consistency(PrefixProof),
+}
+
+/// A server's reason for not completing a request. It carries no proof, so a caller that must not
+/// depend on one coordinator asks another.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    /// The registry's rules do not admit the write.
+    #[error("the registry rejected the write: {0}")]
+    Rejected(Rejection),
+    /// The server cannot complete the request now. A submitted write may still take effect.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// The server refused the request before doing any work for it.
+    #[error("overloaded: {0}")]
+    Overloaded(String),
+    /// The caller's role does not allow the request, or this kind of server does not offer it.
+    #[error("the server does not accept this request from this key")]
+    Forbidden,
+    /// The request is malformed or exceeds a size limit.
+    #[error("invalid request: {0}")]
+    Invalid(String),
+    /// Only the registry's leader accepts the request.
+    #[error("the registry node is not the leader")]
+    NotLeader {
+        /// The key of the leader, if the node knows one.
+        leader: Option<PublicKey>,
+    },
+}

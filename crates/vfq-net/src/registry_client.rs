@@ -1,0 +1,132 @@
+//! A client of the whole registry: one link to each node, with leader discovery and failover.
+//!
+//! Every registry request is idempotent. So a request that is slow on one node is also sent to the
+//! next, without being cancelled on the first, which makes a paused leader cost one hedge delay.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep_until};
+use vfq_core::entry::Write;
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::sync::{PrefixProof, Receipt};
+
+use crate::protocol::{Request, RequestError, Response};
+use crate::{Endpoint, Link, LinkError, LinkOptions};
+
+/// The time after which a request fails as unavailable.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time without a response after which a request is also sent to the next node.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The delay after as many failures as there are nodes.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Sends requests to whichever registry node can serve them. Clones share the connections.
+#[derive(Clone)]
+pub struct RegistryClient {
+    links: Arc<[Link]>,
+    /// The index of the node that last completed a request.
+    preferred_index: Arc<AtomicUsize>,
+}
+
+impl RegistryClient {
+    /// Starts connecting to `nodes` as `key`.
+    ///
+    /// # Panics
+    /// If `nodes` is empty, or outside a runtime.
+    pub fn new(nodes: &[Endpoint], key: &SecretKey) -> Self {
+        assert!(!nodes.is_empty(), "a registry has at least one node");
+        let connect =
+            |node: &Endpoint| Link::new(node.clone(), key.clone(), LinkOptions::default());
+        Self { links: nodes.iter().map(connect).collect(), preferred_index: Arc::default() }
+    }
+
+    /// Returns the link to each node, for requests to one particular node.
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
+    /// Submits `write` to the leader and returns its receipt.
+    pub async fn submit(&self, write: Write) -> Result<Receipt, RequestError> {
+        match self.call(Request::Submit(Box::new(write))).await? {
+            Response::Receipt(receipt) => Ok(*receipt),
+            _ => Err(RequestError::Unavailable(LinkError::UnexpectedResponse.to_string())),
+        }
+    }
+
+    /// Returns the proof that the log at `new_size` extends the log at `old_size`.
+    pub async fn prove_consistency(
+        &self,
+        old_size: u64,
+        new_size: u64,
+    ) -> Result<PrefixProof, RequestError> {
+        match self.call(Request::ProveConsistency { old_size, new_size }).await? {
+            Response::Consistency(proof) => Ok(proof),
+            _ => Err(RequestError::Unavailable(LinkError::UnexpectedResponse.to_string())),
+        }
+    }
+
+    /// Returns the first definite result of `request`, or [`RequestError::Unavailable`].
+    pub async fn call(&self, request: Request) -> Result<Response, RequestError> {
+        let node_count = self.links.len();
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut attempts = FuturesUnordered::new();
+        let mut is_pending = vec![false; node_count];
+        let mut next_index = self.preferred_index.load(Relaxed);
+        let mut leader_index = None;
+        let mut next_attempt_time = Instant::now();
+        let mut failure_count = 0;
+        let mut last_error = None;
+        while Instant::now() < deadline {
+            if Instant::now() >= next_attempt_time {
+                let rotation = (0..node_count).map(|offset| (next_index + offset) % node_count);
+                let redirect = leader_index.take().filter(|&index: &usize| !is_pending[index]);
+                if let Some(index) = redirect.or(rotation.into_iter().find(|&i| !is_pending[i])) {
+                    if redirect.is_none() {
+                        next_index = index + 1;
+                    }
+                    is_pending[index] = true;
+                    let call = self.links[index].call(request.clone());
+                    attempts.push(call.map(move |result| (index, result)));
+                }
+                next_attempt_time = Instant::now() + HEDGE_DELAY;
+            }
+            let (index, result) = tokio::select! {
+                Some(attempt) = attempts.next() => attempt,
+                () = sleep_until(next_attempt_time.min(deadline)) => continue,
+            };
+            match result {
+                Ok(response) => {
+                    self.preferred_index.store(index, Relaxed);
+                    return Ok(response);
+                }
+                Err(LinkError::Request(RequestError::NotLeader { leader })) => {
+                    leader_index = leader.and_then(|key| self.find_node(&key));
+                }
+                Err(LinkError::Request(error))
+                    if !matches!(error, RequestError::Unavailable(_)) =>
+                {
+                    return Err(error);
+                }
+                Err(error) => last_error = Some(error),
+            }
+            is_pending[index] = false;
+            failure_count += 1;
+            let delay = if failure_count % node_count == 0 { RETRY_DELAY } else { Duration::ZERO };
+            next_attempt_time = Instant::now() + delay;
+        }
+        let cause =
+            last_error.map_or_else(|| "no leader responds".into(), |error| error.to_string());
+        Err(RequestError::Unavailable(format!(
+            "the registry did not complete the request within {REQUEST_TIMEOUT:?} ({cause})"
+        )))
+    }
+
+    fn find_node(&self, key: &PublicKey) -> Option<usize> {
+        self.links.iter().position(|link| link.endpoint().public_key == *key)
+    }
+}

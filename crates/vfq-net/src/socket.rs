@@ -1,0 +1,116 @@
+//! The byte stream below TLS: a TCP socket with large reads and optional traffic shaping.
+
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, BytesMut};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::shape::{LinkShape, Shaper};
+
+/// The size of one `read` system call. rustls by itself reads 4 KiB at a time.
+const READ_SIZE_BYTES: usize = 64 << 10;
+
+/// The bound on bytes that wait in the kernel, where later messages cannot overtake them.
+const KERNEL_QUEUE_BYTES: u32 = 128 << 10;
+
+/// A TCP socket that holds a read buffer only while that buffer has unread bytes.
+pub struct Socket {
+    stream: TcpStream,
+    unread: BytesMut,
+    shaper: Option<Box<Shaper>>,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, shape: Option<LinkShape>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_QUEUE_BYTES)?;
+        if shape.is_some() {
+            // The receive buffer is upstream of the simulated bottleneck, like a router's queue.
+            SockRef::from(&stream).set_recv_buffer_size(KERNEL_QUEUE_BYTES as usize)?;
+        }
+        let shaper = shape.map(|shape| Box::new(Shaper::new(shape)));
+        Ok(Self { stream, unread: BytesMut::new(), shaper })
+    }
+
+    /// Registers the socket with the I/O driver of the calling runtime instead of its current one.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+}
+
+/// Reads the bytes that are available. An empty result is the end of the stream.
+pub fn poll_read_available(
+    stream: &mut TcpStream,
+    context: &mut Context<'_>,
+) -> Poll<io::Result<BytesMut>> {
+    ready!(stream.poll_read_ready(context))?;
+    let mut buffer = BytesMut::with_capacity(READ_SIZE_BYTES);
+    ready!(tokio_util::io::poll_read_buf(Pin::new(stream), context, &mut buffer))?;
+    Poll::Ready(Ok(buffer))
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { stream, unread, shaper } = self.get_mut();
+        if unread.is_empty() {
+            *unread = ready!(match shaper {
+                Some(shaper) => shaper.poll_read(stream, context),
+                None => poll_read_available(stream, context),
+            })?;
+        }
+        let length = unread.len().min(output.remaining());
+        output.put_slice(&unread[..length]);
+        unread.advance(length);
+        if unread.is_empty() {
+            *unread = BytesMut::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self { stream, shaper, .. } = self.get_mut();
+        match shaper {
+            Some(shaper) => shaper.poll_write(stream, context, slices),
+            None => Pin::new(stream).poll_write_vectored(context, slices),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { stream, shaper, .. } = self.get_mut();
+        shaper.as_mut().map_or(Poll::Ready(Ok(())), |shaper| shaper.poll_flush(stream, context))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(context))?;
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
