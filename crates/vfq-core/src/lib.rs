@@ -3,6 +3,7 @@
 pub mod aggregate;
 pub mod base_schema;
 pub mod batch_hash;
+pub mod bounds;
 pub mod checkpoint;
 pub mod default_catalog;
 pub mod disclosure;
