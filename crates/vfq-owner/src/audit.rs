@@ -1,0 +1,125 @@
+//! The on-site audit: recomputes an owner's logged root from its rows.
+//!
+//! It reads the data directory itself and writes nothing, so it does not depend on the owner's
+//! process, which may run meanwhile. The journal and the snapshots only supply the shapes of the
+//! trees: every cell that the logged root commits to is compared with one computed from the rows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio_util::sync::CancellationToken;
+use vfq_core::ids::ViewId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::rows::RowSource;
+use vfq_core::state::Catalog;
+use vfq_net::LinkOptions;
+
+use crate::aggregation::Aggregator;
+use crate::config::{Availability, OwnerConfig};
+use crate::coordinators::Coordinators;
+use crate::error::OwnerError;
+use crate::identity::Identity;
+use crate::storage::stored_rows::StoredRows;
+use crate::version::restore_versions;
+use crate::workers::{Queue, WorkerPool};
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The result of an audit. The owner passes if there are no findings.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct AuditReport {
+    /// The size of the fresh checkpoint that supplied `root`.
+    pub checkpoint_size: u64,
+    /// The logged root.
+    pub root: OwnerRoot,
+    /// The number of views that were compared with the rows.
+    pub view_count: usize,
+    /// Every difference between the root and the rows.
+    pub findings: Vec<Finding>,
+}
+
+/// A difference between a logged root and the stored rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Finding {
+    #[error("the committed rows cannot be read: {0}")]
+    UnreadableRows(String),
+    #[error("the stored rows do not hash to the logged row log root")]
+    RowLogMismatch,
+    #[error("the views of the logged root cannot be reproduced from the stored rows")]
+    ViewsNotReproducible,
+    #[error("view {0} of the logged root has cells that differ from the stored rows")]
+    FalseView(ViewId),
+}
+
+/// Audits the owner with `config` at a fresh checkpoint.
+pub async fn audit_owner(
+    config: OwnerConfig,
+    history: Option<Arc<dyn RowSource>>,
+) -> Result<AuditReport, OwnerError> {
+    let identity = Arc::new(Identity::read(&config)?);
+    let coordinators =
+        Coordinators::new(identity.clone(), LinkOptions::default(), Availability::Online);
+    let state = tokio::select! {
+        state = coordinators.wait_for_state(|_| true) => state,
+        _ = tokio::time::timeout(CHECKPOINT_TIMEOUT, coordinators.follow_state(&config.coordinators)) => {
+            return Err(OwnerError::NoCheckpoint { timeout: CHECKPOINT_TIMEOUT });
+        }
+    };
+    drop(coordinators);
+    let mut report = AuditReport {
+        checkpoint_size: state.checkpoint().size(),
+        root: state.record().current_root().ok_or(OwnerError::NoRoot)?.clone(),
+        view_count: 0,
+        findings: Vec::new(),
+    };
+    let workers = WorkerPool::new(config.limits.thread_count);
+    let job = workers.run_job(Queue::Background, move || {
+        let rows = StoredRows::open(&config.data_directory, history)?;
+        match report.check_root(&config, &identity, state.catalog(), &rows) {
+            Err(OwnerError::InvalidFile(reason)) => {
+                report.findings.push(Finding::UnreadableRows(reason))
+            }
+            Err(OwnerError::NotReproducible { .. }) => {
+                report.findings.push(Finding::ViewsNotReproducible)
+            }
+            result => result?,
+        }
+        Ok(report)
+    });
+    job.await
+}
+
+impl AuditReport {
+    fn check_root(
+        &mut self,
+        config: &OwnerConfig,
+        identity: &Identity,
+        catalog: &Catalog,
+        rows: &StoredRows,
+    ) -> Result<(), OwnerError> {
+        let root = &self.root;
+        let aggregator =
+            Aggregator { rows, interceptor: None, cancellation: &CancellationToken::new() };
+        // The journal is read first, before a running owner can move far beyond `root`.
+        let restored = restore_versions(&config.data_directory, catalog, &aggregator, root.version);
+        if rows.hash_rows(&identity.row_hasher, 0..root.row_count)?.root() != root.row_log_root {
+            self.findings.push(Finding::RowLogMismatch);
+        }
+        let version = restored?.versions.pop().filter(|version| version.root() == root);
+        let committed_views =
+            &version.ok_or(OwnerError::NotReproducible { version: root.version })?.views;
+        let views = committed_views.iter().map(|tree| (tree.view().clone(), root.row_count));
+        for (committed, expected) in
+            committed_views.iter().zip(aggregator.build_trees(views, None)?)
+        {
+            self.view_count += 1;
+            if !committed.has_same_cells(&expected) {
+                self.findings.push(Finding::FalseView(committed.view().id));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,171 @@
+//! Follows the catalog: which views an owner holds, when it builds new ones, and the build itself.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::ViewId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::{OwnerState, ViewKind, ViewRecord};
+use vfq_core::view::View;
+use vfq_tree::{ViewMap, ViewTree};
+
+use crate::aggregation::BuilderLimit;
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::version::Version;
+
+/// The longest interval between two roots that an owner publishes only for new views.
+const MAX_BACKFILL_INTERVAL: Duration = Duration::from_secs(10);
+/// Every session verifies every root, so the whole network publishes at most this many a second
+/// for new views, until the interval reaches its maximum at 4,000 owners.
+const NETWORK_ROOTS_PER_SECOND: u32 = 400;
+/// Builders are larger than their trees, so they get this much even if less of the budget is free.
+const MIN_BUILDER_BYTES: usize = 256 << 20;
+
+/// The views that bring a version up to date with one registry state.
+pub struct Backfill {
+    /// The new trees.
+    pub trees: Vec<ViewTree>,
+    /// The number of rows that they cover.
+    pub row_count: u64,
+    /// The views that exceed the disclosure limit or the memory budget.
+    pub declined_views: BTreeSet<ViewId>,
+    /// The `view_count` of a root with these trees.
+    pub view_count: u32,
+    /// The `attribute_count` of a root with these trees.
+    pub attribute_count: u32,
+}
+
+impl Backfill {
+    /// Returns the backfill that leaves the views of `root` as they are.
+    pub fn empty(context: &Context, root: &OwnerRoot) -> Self {
+        let &OwnerRoot { row_count, view_count, attribute_count, .. } = root;
+        let declined_views = context.handler.served.read().declined_views.clone();
+        Self { trees: Vec::new(), row_count, declined_views, view_count, attribute_count }
+    }
+
+    /// Builds, in one pass over `row_count` rows, every view that `state` requires and `existing`
+    /// lacks. A view that the owner has declined is not tried again.
+    pub fn build(
+        context: &Context,
+        state: &OwnerState,
+        existing: &ViewMap,
+        row_count: u64,
+    ) -> Result<Self, OwnerError> {
+        let mut declined_views = list_declined_views(context, state);
+        let mut free_bytes = context.config.limits.on_demand_view_bytes;
+        let (mut standing_views, mut on_demand_views) = (Vec::new(), Vec::new());
+        for ViewRecord { view, kind, .. } in state.catalog().views() {
+            match (existing.get(view.id), kind) {
+                _ if declined_views.contains(&view.id) || !holds_attributes(state, view) => {}
+                (Some(_), ViewKind::Standing) => {}
+                (Some(tree), ViewKind::OnDemand) => {
+                    free_bytes = free_bytes.saturating_sub(tree.size_bytes())
+                }
+                (None, ViewKind::Standing) => standing_views.push((view.clone(), row_count)),
+                (None, ViewKind::OnDemand) => on_demand_views.push((view.clone(), row_count)),
+            }
+        }
+        let on_demand_ids: BTreeSet<_> = on_demand_views.iter().map(|(view, _)| view.id).collect();
+        let limit =
+            BuilderLimit { views: &on_demand_ids, max_bytes: free_bytes.max(MIN_BUILDER_BYTES) };
+        let rows = context.access_rows(|store| store.select_rows(0..row_count));
+        let views = standing_views.into_iter().chain(on_demand_views);
+        let mut trees = context.create_aggregator(&rows).build_trees(views, Some(limit))?;
+
+        declined_views.extend(&on_demand_ids);
+        trees.retain(|tree| {
+            let id = tree.view().id;
+            if on_demand_ids.contains(&id) && tree.size_bytes() <= free_bytes {
+                free_bytes -= tree.size_bytes();
+                declined_views.remove(&id);
+            }
+            !declined_views.contains(&id)
+        });
+        Ok(Self {
+            trees,
+            row_count,
+            declined_views,
+            view_count: state.catalog().view_count(),
+            attribute_count: state.record().attributes.len() as u32,
+        })
+    }
+}
+
+/// Returns the views of the catalog that exceed the disclosure limit or were declined before.
+pub fn list_declined_views(context: &Context, state: &OwnerState) -> BTreeSet<ViewId> {
+    let previously_declined = context.handler.served.read().declined_views.clone();
+    let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
+        previously_declined.contains(&view.id)
+            || context
+                .config
+                .disclosure
+                .check(&view.definition, state.catalog().attributes())
+                .is_err()
+    });
+    views.map(|view| view.id).collect()
+}
+
+/// Returns whether the owner needs a new root to add, drop or decline a view.
+///
+/// Neither an expired view nor a view of another owner's attribute needs one.
+pub fn has_outdated_views(context: &Context, state: &OwnerState, version: &Version) -> bool {
+    let declined_views = &context.handler.served.read().declined_views;
+    state.catalog().views().iter().any(|ViewRecord { view, .. }| {
+        let is_processed = view.id.0 < version.root().view_count
+            && version.views.get(view.id).is_some() != declined_views.contains(&view.id);
+        !is_processed && holds_attributes(state, view)
+    })
+}
+
+/// Returns the time at which to build the views that are pending at `now`.
+///
+/// An idle owner waits for a random part of the interval, which spreads the network's builds and
+/// roots over it. A busy owner keeps that phase, and builds all views of one interval together.
+pub fn schedule_backfill(
+    now: Instant,
+    last_backfill: Option<Instant>,
+    owner_count: u32,
+) -> Instant {
+    let interval = (Duration::from_secs(owner_count.into()) / NETWORK_ROOTS_PER_SECOND)
+        .min(MAX_BACKFILL_INTERVAL);
+    match last_backfill {
+        Some(last_backfill) if now < last_backfill + interval => last_backfill + interval,
+        _ => now + interval.mul_f64(rand::random()),
+    }
+}
+
+fn holds_attributes(state: &OwnerState, view: &View) -> bool {
+    view.definition.attributes().into_iter().all(|attribute| {
+        attribute.index() < BASE_ATTRIBUTE_COUNT
+            || state.record().attributes.iter().any(|announced| announced.attribute == attribute)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_owners_spread_over_an_interval_that_grows_with_the_network() {
+        let now = Instant::now();
+        for (owner_count, interval_ms) in [(20, 50), (4_000, 10_000), (10_000, 10_000)] {
+            let deciles: BTreeSet<_> = (0..4_000)
+                .map(|_| {
+                    (schedule_backfill(now, None, owner_count) - now).as_millis() * 10 / interval_ms
+                })
+                .collect();
+            assert_eq!(deciles, (0..10).collect(), "owner_count {owner_count}");
+        }
+    }
+
+    #[test]
+    fn busy_owner_waits_a_whole_interval() {
+        let last_backfill = Instant::now();
+        let now = last_backfill + Duration::from_secs(3);
+        let expected = last_backfill + MAX_BACKFILL_INTERVAL;
+        assert_eq!(schedule_backfill(now, Some(last_backfill), 4_000), expected);
+    }
+}

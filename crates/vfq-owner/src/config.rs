@@ -1,0 +1,163 @@
+//! An owner's configuration file, and the options that only a hosting program can set.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::disclosure::DisclosureLimit;
+use vfq_core::ids::OwnerId;
+use vfq_core::rows::{RowBatch, RowSource};
+use vfq_core::view::View;
+use vfq_files::{FileError, read_toml, resolve_path};
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_net::{Endpoint, LinkShape, Prover};
+
+use crate::storage::disk::{Disk, LocalDisk};
+use crate::workers::WorkerPool;
+
+/// The content of an owner's TOML file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerConfig {
+    /// The identifier under which the steward enrolled the owner.
+    pub owner_id: OwnerId,
+    /// The enrolled signing key.
+    pub key_file: PathBuf,
+    /// The key that salts the row log, by default `key_file`. It must never change, so after a key
+    /// rotation it names the original key.
+    pub row_secret_file: Option<PathBuf>,
+    /// The network's trust file.
+    pub trust_file: PathBuf,
+    /// The private directory for rows and versions. It is created if needed.
+    pub data_directory: PathBuf,
+    /// The coordinators to dial first. The owner then follows the list in the registry.
+    pub coordinators: Vec<Endpoint>,
+    /// The owner declines views that exceed this limit.
+    #[serde(default)]
+    pub disclosure: DisclosureLimit,
+    /// The limits on memory, disk and CPU.
+    #[serde(default)]
+    pub limits: ResourceLimits,
+}
+
+/// The resources that an owner may use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResourceLimits {
+    /// The memory for on-demand views. The owner declines a new one that does not fit.
+    pub on_demand_view_bytes: usize,
+    /// The disk space for the log of queries. 0 disables the log.
+    pub query_log_bytes: u64,
+    /// The number of threads that hash rows and build views. 0 means one per core.
+    pub thread_count: usize,
+}
+
+/// How a program hosts an owner. The default is a standalone owner.
+#[derive(Clone)]
+pub struct OwnerOptions {
+    /// Rows that precede the stored ones and are never written to disk. Every start on one data
+    /// directory must supply the same rows.
+    pub history: Option<Arc<dyn RowSource>>,
+    /// A simulated delay and rate limit, shared by the owner's connections.
+    pub link_shape: Option<LinkShape>,
+    /// Threads shared with other owners. With `None` the owner starts its own.
+    pub workers: Option<Arc<WorkerPool>>,
+    /// Whether to accept commands on a Unix socket in the data directory.
+    pub control_socket: bool,
+    /// The initial state of the connections.
+    pub availability: Availability,
+    /// Makes the owner dishonest, for tests of the verifier and of audits.
+    pub interceptor: Option<Arc<dyn Interceptor>>,
+    /// Performs the writes of rows, versions and snapshots.
+    pub disk: Arc<dyn Disk>,
+    /// The owner writes a snapshot once a restart would aggregate this many rows, counting each row
+    /// once for each view.
+    pub max_replay_cost: u64,
+}
+
+/// Simulates outages of an owner's connections.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Availability {
+    /// The owner keeps connections to its coordinators.
+    Online,
+    /// The owner has no connections.
+    Offline,
+    /// The sockets stay open, but the owner neither reads nor writes them.
+    Stalled,
+}
+
+/// The two points at which a test can make an owner dishonest.
+pub trait Interceptor: Send + Sync {
+    /// Answers `request` in place of `honest_prover`.
+    fn prove(
+        &self,
+        honest_prover: &dyn Prover,
+        request: ProofRequest<'_>,
+        proof: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        honest_prover.prove(request, proof)
+    }
+
+    /// Returns rows that a view aggregates in place of the batch that starts at the given row index.
+    fn alter_view_rows(
+        &self,
+        _view: &View,
+        _first_row: u64,
+        _batch: &RowBatch,
+    ) -> Option<RowBatch> {
+        None
+    }
+}
+
+impl OwnerConfig {
+    /// Creates a configuration with the default limits.
+    pub fn new(
+        owner_id: OwnerId,
+        key_file: PathBuf,
+        trust_file: PathBuf,
+        data_directory: PathBuf,
+        coordinators: Vec<Endpoint>,
+    ) -> Self {
+        Self {
+            owner_id,
+            key_file,
+            row_secret_file: None,
+            trust_file,
+            data_directory,
+            coordinators,
+            disclosure: DisclosureLimit::default(),
+            limits: ResourceLimits::default(),
+        }
+    }
+
+    /// Reads the TOML file at `path`, and resolves its paths against the file's directory.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = read_toml(path)?;
+        let paths = [&mut config.key_file, &mut config.trust_file, &mut config.data_directory];
+        for relative_path in paths.into_iter().chain(&mut config.row_secret_file) {
+            *relative_path = resolve_path(path, relative_path);
+        }
+        Ok(config)
+    }
+}
+
+impl Default for ResourceLimits {
+    fn default() -> Self {
+        Self { on_demand_view_bytes: 256 << 20, query_log_bytes: 1 << 30, thread_count: 0 }
+    }
+}
+
+impl Default for OwnerOptions {
+    fn default() -> Self {
+        Self {
+            history: None,
+            link_shape: None,
+            workers: None,
+            control_socket: true,
+            availability: Availability::Online,
+            interceptor: None,
+            disk: Arc::new(LocalDisk),
+            max_replay_cost: 400_000_000,
+        }
+    }
+}

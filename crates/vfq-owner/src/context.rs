@@ -1,0 +1,214 @@
+//! The resources that the tasks of one owner share.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tracing::{Instrument, Span};
+use vfq_files::{FileError, create_private_directory};
+use vfq_net::LinkOptions;
+
+use crate::aggregation::Aggregator;
+use crate::config::{OwnerConfig, OwnerOptions};
+use crate::coordinators::Coordinators;
+use crate::error::{OwnerError, RowLoss};
+use crate::identity::Identity;
+use crate::prover::RequestHandler;
+use crate::query_log::QueryBuffer;
+use crate::status::Publication;
+use crate::storage::journal::Journal;
+use crate::storage::row_store::RowStore;
+use crate::storage::stored_rows::StoredRows;
+use crate::workers::{Queue, WorkerPool};
+
+/// What callers wait for.
+#[derive(Default)]
+pub struct Progress {
+    /// The latest acknowledged version, or `None` while the owner cannot answer at the logged one.
+    pub publication: Option<Publication>,
+    pub stored_row_count: u64,
+    pub row_loss: Option<RowLoss>,
+    pub last_error: Option<String>,
+}
+
+/// One owner.
+pub struct Context {
+    pub config: OwnerConfig,
+    pub options: OwnerOptions,
+    pub identity: Arc<Identity>,
+    pub coordinators: Coordinators,
+    pub handler: Arc<RequestHandler>,
+    pub journal: Mutex<Journal>,
+    /// Held for the duration of a load.
+    pub load_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Wakes the publisher after a load.
+    pub rows_changed: Notify,
+    pub progress: watch::Sender<Progress>,
+    pub cancellation: CancellationToken,
+    pub workers: Arc<WorkerPool>,
+    row_store: Mutex<RowStore>,
+    tasks: TaskTracker,
+    span: Span,
+    directory_lock: File,
+}
+
+impl Context {
+    /// Locks the data directory and opens its files. This blocks while the rows are verified.
+    pub fn open(
+        config: OwnerConfig,
+        options: OwnerOptions,
+        workers: Arc<WorkerPool>,
+    ) -> Result<Self, OwnerError> {
+        let identity = Arc::new(Identity::read(&config)?);
+        let (directory, disk) = (&config.data_directory, &options.disk);
+        create_private_directory(directory)?;
+        let directory_lock = lock_directory(directory)?;
+        let row_store =
+            RowStore::open(disk.clone(), directory, options.history.clone(), identity.row_hasher)?;
+        let handler = Arc::new(RequestHandler {
+            served: RwLock::default(),
+            query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
+            interceptor: options.interceptor.clone(),
+        });
+        let link_options =
+            LinkOptions { shape: options.link_shape.clone(), prover: Some(handler.clone()) };
+        let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
+        Ok(Self {
+            coordinators: Coordinators::new(identity.clone(), link_options, options.availability),
+            journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
+            load_lock: Arc::default(),
+            rows_changed: Notify::new(),
+            progress: watch::Sender::new(progress),
+            cancellation: CancellationToken::new(),
+            row_store: Mutex::new(row_store),
+            tasks: TaskTracker::new(),
+            span: tracing::warn_span!("owner", id = %config.owner_id),
+            config,
+            options,
+            identity,
+            handler,
+            workers,
+            directory_lock,
+        })
+    }
+
+    /// Runs `task` until it ends or the owner stops.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_to_completion(self.cancellation.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs `task` to its end. [`Self::shut_down`] waits for it.
+    pub fn spawn_to_completion<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<T> {
+        self.tasks.spawn(task.instrument(self.span.clone()))
+    }
+
+    /// Runs blocking code on a worker. [`Self::shut_down`] waits for it, even if the returned future
+    /// is dropped, so nothing writes to the directory after its lock is released.
+    pub fn run_job<T, F>(
+        self: &Arc<Self>,
+        queue: Queue,
+        job: F,
+    ) -> impl Future<Output = Result<T, OwnerError>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Self) -> Result<T, OwnerError> + Send + 'static,
+    {
+        let (context, token) = (self.clone(), self.tasks.token());
+        let is_stopped = self.cancellation.is_cancelled();
+        async move {
+            if is_stopped {
+                return Err(OwnerError::Stopped);
+            }
+            let workers = context.workers.clone();
+            let tracked_job = move || {
+                let _token = token;
+                context.span.in_scope(|| job(&context))
+            };
+            workers.run_job(queue, tracked_job).await
+        }
+    }
+
+    /// Calls `operation` on the row store, which can block, and reports its effect in `progress`.
+    pub fn access_rows<T>(&self, operation: impl FnOnce(&mut RowStore) -> T) -> T {
+        let mut store = self.row_store.lock();
+        let output = operation(&mut store);
+        let (row_count, loss) = (store.row_count(), store.loss().cloned());
+        self.progress.send_if_modified(|progress| {
+            if progress.row_loss != loss {
+                self.handler.served.write().has_lost_rows = loss.is_some();
+                loss.as_ref().inspect(|loss| tracing::error!("{loss}"));
+            }
+            let is_modified = (progress.stored_row_count, &progress.row_loss) != (row_count, &loss);
+            (progress.stored_row_count, progress.row_loss) = (row_count, loss);
+            is_modified
+        });
+        output
+    }
+
+    /// Returns the first result of `evaluate`, which is called after each change of `progress`.
+    pub async fn wait_for_progress<T>(
+        &self,
+        evaluate: impl Fn(&Progress) -> Option<T>,
+    ) -> Result<T, OwnerError> {
+        let mut changes = self.progress.subscribe();
+        loop {
+            if let Some(output) = evaluate(&changes.borrow_and_update()) {
+                return Ok(output);
+            }
+            self.run_until_stopped(changes.changed()).await?.expect("self holds the sender");
+        }
+    }
+
+    /// Awaits `future`, or fails with [`OwnerError::Stopped`].
+    pub async fn run_until_stopped<F: Future>(&self, future: F) -> Result<F::Output, OwnerError> {
+        self.cancellation.run_until_cancelled(future).await.ok_or(OwnerError::Stopped)
+    }
+
+    /// Logs `error` and keeps it for the status, unless it repeats the last one.
+    pub fn report_error(&self, error: impl ToString) {
+        let message = error.to_string();
+        self.progress.send_if_modified(|progress| {
+            if progress.last_error.as_ref() != Some(&message) {
+                tracing::warn!("{message}");
+                progress.last_error = Some(message);
+            }
+            false
+        });
+    }
+
+    /// Returns an aggregator of `rows` that stops with the owner.
+    pub fn create_aggregator<'a>(&'a self, rows: &'a StoredRows) -> Aggregator<'a> {
+        Aggregator {
+            rows,
+            interceptor: self.options.interceptor.as_deref(),
+            cancellation: &self.cancellation,
+        }
+    }
+
+    /// Stops every task, waits for running jobs and unlocks the data directory.
+    pub async fn shut_down(&self) {
+        self.cancellation.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+        self.coordinators.disconnect();
+        if let Err(error) = self.directory_lock.unlock() {
+            tracing::warn!(%error, "cannot unlock the data directory");
+        }
+    }
+}
+
+fn lock_directory(directory: &Path) -> Result<File, OwnerError> {
+    let file = File::open(directory).map_err(FileError::with_path(directory))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(OwnerError::DirectoryInUse(directory.to_owned())),
+        Err(TryLockError::Error(error)) => Err(FileError::with_path(directory)(error).into()),
+    }
+}

@@ -1,0 +1,318 @@
+//! The owner's connections, and its two uses of them: following the registry's state and
+//! submitting writes. Every response is verified here before the rest of the owner sees it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join_all, pending};
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use vfq_core::entry::Write;
+use vfq_core::state::Rejection;
+use vfq_core::sync::{Nonce, Receipt, SyncScope};
+use vfq_net::assignment::select_coordinators;
+use vfq_net::protocol::{RequestError, SyncRequest};
+use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
+use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
+
+use crate::config::Availability;
+use crate::identity::Identity;
+use crate::status::CoordinatorStatus;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time after which an unanswered write is also sent through the next coordinator.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The mean delay before a failed request is repeated.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The shortest time between two syncs on one connection, however many notices arrive.
+const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest time between two syncs on one connection, in case a notice is lost.
+const MAX_SYNC_INTERVAL: Duration = Duration::from_secs(60);
+/// The time without a first state after which the owner dials every configured coordinator.
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The reason that a request has no verified result.
+#[derive(Debug, thiserror::Error)]
+pub enum CallError {
+    #[error("the owner is not connected to a coordinator")]
+    NotConnected,
+    #[error("the coordinator did not respond within {REQUEST_TIMEOUT:?}")]
+    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error("the coordinator sent an invalid state: {0}")]
+    InvalidState(#[from] SyncError),
+    #[error("the coordinator sent an invalid receipt: {0}")]
+    InvalidReceipt(#[from] ReceiptError),
+}
+
+impl CallError {
+    /// Returns the registry's rejection, as a coordinator reports it without proof.
+    pub fn as_rejection(&self) -> Option<&Rejection> {
+        match self {
+            Self::Link(LinkError::Request(RequestError::Rejected(rejection))) => Some(rejection),
+            _ => None,
+        }
+    }
+}
+
+/// The links to the owner's assigned coordinators.
+pub struct Coordinators {
+    identity: Arc<Identity>,
+    link_options: LinkOptions,
+    settings: Mutex<LinkSettings>,
+    links: watch::Sender<Vec<Link>>,
+    /// The index of the link that returned the last receipt.
+    preferred_link: AtomicUsize,
+    state: watch::Sender<Option<VerifiedOwnerState>>,
+}
+
+struct LinkSettings {
+    endpoints: Vec<Endpoint>,
+    availability: Availability,
+    is_serving: Option<bool>,
+}
+
+impl Coordinators {
+    /// Creates the set without connections. [`Self::follow_state`] dials them.
+    pub fn new(
+        identity: Arc<Identity>,
+        link_options: LinkOptions,
+        availability: Availability,
+    ) -> Self {
+        Self {
+            identity,
+            link_options,
+            settings: Mutex::new(LinkSettings {
+                endpoints: Vec::new(),
+                availability,
+                is_serving: None,
+            }),
+            links: watch::Sender::default(),
+            preferred_link: AtomicUsize::new(0),
+            state: watch::Sender::default(),
+        }
+    }
+
+    /// Opens, closes or stalls the connections.
+    pub fn set_availability(&self, availability: Availability) {
+        self.configure_links(|settings| settings.availability = availability);
+    }
+
+    /// Tells the coordinators whether to send proof requests to this process.
+    pub fn set_serving(&self, is_serving: bool) {
+        if self.settings.lock().is_serving != Some(is_serving) {
+            self.configure_links(|settings| settings.is_serving = Some(is_serving));
+        }
+    }
+
+    /// Closes the connections for good.
+    pub fn disconnect(&self) {
+        self.configure_links(|settings| settings.endpoints.clear());
+    }
+
+    /// Returns the state of each connection.
+    pub fn get_statuses(&self) -> Vec<CoordinatorStatus> {
+        let describe_link = |link: &Link| {
+            let status = link.watch_status().borrow().clone();
+            CoordinatorStatus {
+                address: link.endpoint().address.clone(),
+                is_connected: status == LinkStatus::Connected,
+                error: match status {
+                    LinkStatus::Disconnected(error) => Some(error.to_string()),
+                    LinkStatus::Connecting | LinkStatus::Connected => None,
+                },
+            }
+        };
+        self.links.borrow().iter().map(describe_link).collect()
+    }
+
+    /// Returns a receiver of the verified state. The first state is fresh, and each later one is
+    /// consistent with its predecessor.
+    pub fn watch_state(&self) -> watch::Receiver<Option<VerifiedOwnerState>> {
+        self.state.subscribe()
+    }
+
+    /// Returns the first state, from the current one on, that satisfies `condition`.
+    pub async fn wait_for_state(
+        &self,
+        condition: impl Fn(&VerifiedOwnerState) -> bool,
+    ) -> VerifiedOwnerState {
+        let mut states = self.watch_state();
+        let state = states.wait_for(|state| state.as_ref().is_some_and(&condition)).await;
+        state.ok().and_then(|state| state.clone()).expect("self holds the sender")
+    }
+
+    /// Dials the coordinators and keeps the state current. Never returns.
+    pub async fn follow_state(&self, bootstrap_endpoints: &[Endpoint]) {
+        self.dial_assigned(bootstrap_endpoints);
+        let widen_bootstrap = async {
+            while timeout(BOOTSTRAP_TIMEOUT, self.wait_for_state(|_| true)).await.is_err() {
+                if self.links.borrow().iter().all(Link::is_disconnected) {
+                    self.configure_links(|settings| {
+                        settings.endpoints = bootstrap_endpoints.to_vec()
+                    });
+                }
+            }
+        };
+        let follow_links = self.run_on_current_links(|links| async move {
+            join_all(links.iter().map(|link| self.follow_link(link))).await;
+            pending::<()>().await;
+        });
+        tokio::join!(widen_bootstrap, follow_links);
+    }
+
+    /// Sends `write` through one coordinator after the other until one returns a valid receipt. The
+    /// error is a rejection only if every coordinator reports one.
+    pub async fn submit_write(&self, write: &Write) -> Result<Receipt, CallError> {
+        self.run_on_current_links(|links| async move {
+            let preferred_index = self.preferred_link.load(Ordering::Relaxed);
+            let mut unused_links =
+                links.iter().enumerate().cycle().skip(preferred_index).take(links.len());
+            let mut attempts = FuturesUnordered::new();
+            let mut errors = Vec::new();
+            loop {
+                if let Some((index, link)) = unused_links.next() {
+                    attempts.push(async move { (index, self.submit_through(link, write).await) });
+                }
+                match timeout(HEDGE_DELAY, attempts.next()).await {
+                    Ok(Some((index, Ok(receipt)))) => {
+                        self.preferred_link.store(index, Ordering::Relaxed);
+                        return Ok(receipt);
+                    }
+                    Ok(Some((_, Err(error)))) => errors.push(error),
+                    Ok(None) => break,
+                    Err(_) => {}
+                }
+            }
+            let error = errors.into_iter().min_by_key(|error| error.as_rejection().is_some());
+            Err(error.unwrap_or(CallError::NotConnected))
+        })
+        .await
+    }
+
+    async fn submit_through(&self, link: &Link, write: &Write) -> Result<Receipt, CallError> {
+        let receipt = timeout(REQUEST_TIMEOUT, link.submit(write.clone())).await??;
+        verify_receipt(&self.identity.trust, write, &receipt)?;
+        Ok(receipt)
+    }
+
+    /// Each link syncs by itself, so one coordinator cannot withhold a change.
+    async fn follow_link(&self, link: &Link) {
+        let mut notices = link.watch_state_changes();
+        loop {
+            link.wait_until_connected().await;
+            notices.mark_unchanged();
+            let Err(error) = self.sync_through(link).await else {
+                sleep(MIN_SYNC_INTERVAL).await;
+                timeout(MAX_SYNC_INTERVAL, notices.changed()).await.ok();
+                continue;
+            };
+            let address = &link.endpoint().address;
+            match error {
+                CallError::InvalidState(_) => tracing::warn!(address, %error, "sync failed"),
+                _ => tracing::debug!(address, %error, "sync failed"),
+            }
+            sleep_before_retry().await;
+        }
+    }
+
+    /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
+    async fn sync_through(&self, link: &Link) -> Result<(), CallError> {
+        let Identity { owner_id, trust, .. } = &*self.identity;
+        let get_size = |state: &Option<VerifiedOwnerState>| {
+            state.as_ref().map_or(0, |state| state.checkpoint().size())
+        };
+        loop {
+            let previous = self.state.borrow().clone();
+            let nonce = previous.is_none().then(|| Nonce(rand::random()));
+            let request = SyncRequest {
+                scope: SyncScope::Owner(*owner_id),
+                known_size: get_size(&previous),
+                nonce,
+            };
+            let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
+            let state = VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)?;
+            if let Some(nonce) = &nonce {
+                state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
+            }
+            // The other link may have advanced the state meanwhile.
+            let current_size = get_size(&self.state.borrow());
+            if state.checkpoint().size() <= current_size {
+                return Ok(());
+            }
+            if current_size == request.known_size {
+                self.install_state(state);
+                return Ok(());
+            }
+        }
+    }
+
+    fn install_state(&self, state: VerifiedOwnerState) {
+        let endpoints = state.catalog().coordinators().map(|coordinator| Endpoint {
+            address: coordinator.address.to_owned(),
+            public_key: coordinator.public_key,
+        });
+        self.dial_assigned(&endpoints.collect::<Vec<_>>());
+        self.state.send_replace(Some(state));
+    }
+
+    fn dial_assigned(&self, endpoints: &[Endpoint]) {
+        let keys = endpoints.iter().map(|endpoint| &endpoint.public_key);
+        if let Some(indexes) = select_coordinators(self.identity.owner_id, keys) {
+            let mut assigned = indexes.map(|index| endpoints[index].clone()).to_vec();
+            assigned.dedup();
+            self.configure_links(|settings| settings.endpoints = assigned);
+        }
+    }
+
+    fn configure_links(&self, change: impl FnOnce(&mut LinkSettings)) {
+        let mut settings = self.settings.lock();
+        change(&mut settings);
+        let is_offline = settings.availability == Availability::Offline;
+        let endpoints = if is_offline { &[] } else { &settings.endpoints[..] };
+        self.links.send_if_modified(|links| {
+            let is_modified = !links.iter().map(Link::endpoint).eq(endpoints);
+            let get_or_dial = |endpoint: &Endpoint| {
+                let existing = links.iter().find(|link| link.endpoint() == endpoint).cloned();
+                existing.unwrap_or_else(|| {
+                    Link::new(
+                        endpoint.clone(),
+                        self.identity.key.clone(),
+                        self.link_options.clone(),
+                    )
+                })
+            };
+            *links = endpoints.iter().map(get_or_dial).collect();
+            for link in links {
+                link.set_stalled(settings.availability == Availability::Stalled);
+                settings.is_serving.inspect(|&is_serving| link.set_serving(is_serving));
+            }
+            is_modified
+        });
+    }
+
+    /// Runs `operation`, and restarts it whenever the links change, which releases the old ones.
+    async fn run_on_current_links<F: Future>(
+        &self,
+        operation: impl Fn(Vec<Link>) -> F,
+    ) -> F::Output {
+        let mut link_changes = self.links.subscribe();
+        loop {
+            let links = link_changes.borrow_and_update().clone();
+            tokio::select! {
+                output = operation(links) => return output,
+                _ = link_changes.changed() => {}
+            }
+        }
+    }
+}
+
+/// Sleeps for a random time, so that owners that failed together do not retry together.
+pub async fn sleep_before_retry() {
+    sleep(RETRY_DELAY.mul_f64(rand::random_range(0.2..1.8))).await;
+}

@@ -1,0 +1,88 @@
+//! The errors of an owner. They are serializable so that they cross the control socket intact.
+#![allow(missing_docs, reason = "the messages describe the variants and their fields")]
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::state::Rejection;
+use vfq_files::FileError;
+
+/// The reason that an operation of an owner failed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum OwnerError {
+    /// The operating system reported an error.
+    #[error("{0}")]
+    Io(String),
+    /// A file is damaged or has the wrong format.
+    #[error("{0}")]
+    InvalidFile(String),
+    #[error("another owner process is using {}", .0.display())]
+    DirectoryInUse(PathBuf),
+    #[error(
+        "the rows in {} were salted for another owner, network or key; after a key rotation, set \
+         row_secret_file to the original key file",
+        .0.display()
+    )]
+    WrongSecret(PathBuf),
+    /// The rows or the attribute definition are invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    #[error("the load would raise row_count above the enrolled max_rows {max_rows}")]
+    TooManyRows { max_rows: u64 },
+    #[error(transparent)]
+    RowsLost(RowLoss),
+    #[error("the load has more rows than the missing range {missing_rows:?} that it must restore")]
+    ReloadTooLong { missing_rows: Range<u64> },
+    #[error(
+        "the stored rows differ from the committed ones, so this load and every other uncommitted \
+         load were discarded; load the committed files again, in their original order and with \
+         their original options"
+    )]
+    LoadDiscarded,
+    #[error("the load was interrupted and stored nothing; repeat it")]
+    LoadInterrupted,
+    #[error(transparent)]
+    Rejected(Box<Rejection>),
+    #[error("the stored rows and the journal do not reproduce the views of version {version}")]
+    NotReproducible { version: u64 },
+    #[error("no coordinator supplied a fresh checkpoint within {timeout:?}")]
+    NoCheckpoint { timeout: Duration },
+    #[error("the registry holds no root of this owner")]
+    NoRoot,
+    #[error("the owner has stopped")]
+    Stopped,
+}
+
+/// How the stored rows fall short of those that the registry has logged. The owner answers no query
+/// until this is resolved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum RowLoss {
+    #[error(
+        "committed rows {missing_rows:?} of {logged_row_count} are missing; load their files \
+         again in the original order, or ask the steward to reset this owner"
+    )]
+    Missing { missing_rows: Range<u64>, logged_row_count: u64 },
+    #[error(
+        "the stored rows differ from the {logged_row_count} committed ones; load the committed \
+         files into an empty data directory, or ask the steward to reset this owner"
+    )]
+    Diverged { logged_row_count: u64 },
+}
+
+impl From<FileError> for OwnerError {
+    fn from(error: FileError) -> Self {
+        match error {
+            FileError::Io { .. } => Self::Io(error.to_string()),
+            FileError::Invalid { .. } => Self::InvalidFile(error.to_string()),
+        }
+    }
+}
+
+impl From<Rejection> for OwnerError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(Box::new(rejection))
+    }
+}

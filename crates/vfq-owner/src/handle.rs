@@ -1,0 +1,212 @@
+//! Starts an owner in this process, and controls it.
+
+use std::sync::Arc;
+
+use tokio_util::sync::DropGuard;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::entry::Write;
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::{Attribute, find_attribute};
+use vfq_core::state::Rejection;
+use vfq_tree::ViewTree;
+use vfq_verify::VerifiedOwnerState;
+
+use crate::challenge::answer_challenges;
+use crate::config::{Availability, OwnerConfig, OwnerOptions};
+use crate::context::{Context, Progress};
+use crate::control::ControlListener;
+use crate::coordinators::sleep_before_retry;
+use crate::error::OwnerError;
+use crate::load::{Load, LoadId, LoadStart, wait_until_published};
+use crate::publisher::Publisher;
+use crate::query_log::write_query_log;
+use crate::status::{Publication, Status};
+use crate::workers::{Queue, WorkerPool};
+
+/// A running owner. Clones control the same owner, which stops when the last one is dropped.
+#[derive(Clone)]
+pub struct OwnerHandle {
+    pub(crate) context: Arc<Context>,
+    _stop_on_drop: Arc<DropGuard>,
+}
+
+/// Opens the data directory and starts the owner's tasks on the current runtime.
+///
+/// It does not wait for the network: see [`OwnerHandle::wait_until_ready`].
+pub async fn start_owner(
+    config: OwnerConfig,
+    options: OwnerOptions,
+) -> Result<OwnerHandle, OwnerError> {
+    let workers =
+        options.workers.clone().unwrap_or_else(|| WorkerPool::new(config.limits.thread_count));
+    let context_workers = workers.clone();
+    let open_context = move || Context::open(config, options, context_workers).map(Arc::new);
+    let context = workers.run_job(Queue::Foreground, open_context).await?;
+
+    if context.options.control_socket {
+        let listener = ControlListener::bind(&context.config.data_directory)?;
+        context.spawn_task(listener.accept_clients(context.clone()));
+    }
+    let follower = context.clone();
+    context.spawn_task(async move {
+        follower.coordinators.follow_state(&follower.config.coordinators).await
+    });
+    context.spawn_task(Publisher::run(context.clone()));
+    context.spawn_task(answer_challenges(context.clone()));
+    context.spawn_to_completion(write_query_log(context.clone()));
+    Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
+}
+
+/// No method has a timeout: each waits through outages of the network.
+impl OwnerHandle {
+    /// Returns once the owner can answer at its logged root, or has found that it lost rows.
+    pub async fn wait_until_ready(&self) -> Result<Publication, OwnerError> {
+        wait_for_publication(&self.context, 0).await
+    }
+
+    /// Appends `batch` atomically, and returns once a checkpoint includes it.
+    pub async fn append_rows(&self, batch: RowBatch) -> Result<Publication, OwnerError> {
+        self.append_rows_once(LoadId::generate(), batch).await
+    }
+
+    /// [`Self::append_rows`] that is safe to repeat: only the first call with `id` stores rows.
+    pub async fn append_rows_once(
+        &self,
+        id: LoadId,
+        batch: RowBatch,
+    ) -> Result<Publication, OwnerError> {
+        let stored = match Load::begin(&self.context, id, String::new()).await? {
+            LoadStart::New(load) => load.append_rows(batch).await?.commit().await?,
+            LoadStart::Duplicate(stored) => stored,
+        };
+        wait_until_published(&self.context, stored).await
+    }
+
+    /// Defines or adopts `attribute`. Returns once a checkpoint includes a root with its views.
+    pub async fn announce_attribute(
+        &self,
+        attribute: Attribute,
+    ) -> Result<(AttributeId, Publication), OwnerError> {
+        announce_attribute(&self.context, attribute).await
+    }
+
+    /// Opens, closes or stalls the connections. Call it on the runtime that should drive them.
+    pub fn set_availability(&self, availability: Availability) {
+        self.context.coordinators.set_availability(availability);
+    }
+
+    /// Returns the owner's status.
+    pub fn get_status(&self) -> Status {
+        get_status(&self.context)
+    }
+
+    /// Returns the catalog and the owner's record at the latest verified checkpoint.
+    pub fn get_state(&self) -> Option<VerifiedOwnerState> {
+        self.context.coordinators.watch_state().borrow().clone()
+    }
+
+    /// Stops the owner. When this returns, another owner can use the data directory.
+    pub async fn shutdown(&self) {
+        self.context.shut_down().await;
+    }
+}
+
+pub(crate) fn get_status(context: &Context) -> Status {
+    let state = context.coordinators.watch_state().borrow().clone();
+    let (newest, retained_version_count, declined_views) = {
+        let served = context.handler.served.read();
+        let declined_views = served.declined_views.iter().copied().collect();
+        (served.iter().next_back().cloned(), served.iter().len(), declined_views)
+    };
+    let trees: Vec<_> = newest.iter().flat_map(|version| version.views.iter()).collect();
+    let coordinators = context.coordinators.get_statuses();
+    let progress = context.progress.borrow();
+    let logged_root = state.as_ref().and_then(|state| state.record().current_root());
+    let roots = logged_root.into_iter().chain(progress.publication.as_ref().map(Publication::root));
+    let root = roots.max_by_key(|root| root.version);
+    Status {
+        owner_id: context.config.owner_id,
+        is_ready: progress.publication.is_some() && progress.row_loss.is_none(),
+        registry_status: state.as_ref().map(|state| state.record().get_status()),
+        version: root.map_or(0, |root| root.version),
+        committed_row_count: root.map_or(0, |root| root.row_count),
+        stored_row_count: progress.stored_row_count,
+        row_loss: progress.row_loss.clone(),
+        view_count: trees.len(),
+        view_bytes: trees.into_iter().map(ViewTree::size_bytes).sum(),
+        declined_views,
+        retained_version_count,
+        coordinators,
+        last_error: progress.last_error.clone(),
+    }
+}
+
+pub(crate) async fn announce_attribute(
+    context: &Context,
+    attribute: Attribute,
+) -> Result<(AttributeId, Publication), OwnerError> {
+    attribute.validate().map_err(|error| OwnerError::InvalidInput(error.to_string()))?;
+    wait_for_publication(context, 0).await?;
+    let id = context.run_until_stopped(log_announcement(context, attribute)).await??;
+    let committed = context.coordinators.wait_for_state(|state| state.record().has_attribute(id));
+    let state = context.run_until_stopped(committed).await?;
+    let version = state.record().current_root().map_or(0, |root| root.version);
+    Ok((id, wait_for_publication(context, version).await?))
+}
+
+/// Submits the announcement until the verified state holds it, or shows that it never will.
+async fn log_announcement(
+    context: &Context,
+    attribute: Attribute,
+) -> Result<AttributeId, OwnerError> {
+    let Context { identity, coordinators, .. } = context;
+    let write = Write::sign_announcement(
+        identity.owner_id,
+        attribute.clone(),
+        identity.trust.network(),
+        &identity.key,
+    );
+    let mut min_size = 0;
+    loop {
+        let state =
+            coordinators.wait_for_state(|state| state.checkpoint().size() >= min_size).await;
+        let schema = state.catalog().attributes();
+        if let Some(id) = find_attribute(schema, &attribute.name) {
+            if id.index() < BASE_ATTRIBUTE_COUNT {
+                return Err(Rejection::BaseAttribute(attribute.name).into());
+            }
+            if schema[id.index()] != attribute {
+                let (existing, announced) = (schema[id.index()].clone().into(), attribute.into());
+                return Err(Rejection::AttributeConflict { existing, announced }.into());
+            }
+            if state.record().attributes.iter().any(|announced| announced.attribute == id) {
+                return Ok(id);
+            }
+        }
+        match coordinators.submit_write(&write).await {
+            Ok(receipt) => min_size = receipt.index + 1,
+            Err(error) => {
+                if let Some(rejection) = error.as_rejection() {
+                    return Err(rejection.clone().into());
+                }
+                context.report_error(format_args!("cannot announce {}: {error}", attribute.name));
+                sleep_before_retry().await;
+            }
+        }
+    }
+}
+
+async fn wait_for_publication(
+    context: &Context,
+    min_version: u64,
+) -> Result<Publication, OwnerError> {
+    let get_result = |progress: &Progress| match (&progress.row_loss, &progress.publication) {
+        (Some(loss), _) => Some(Err(OwnerError::RowsLost(loss.clone()))),
+        (None, Some(publication)) if publication.root().version >= min_version => {
+            Some(Ok(publication.clone()))
+        }
+        _ => None,
+    };
+    context.wait_for_progress(get_result).await?
+}

@@ -1,0 +1,32 @@
+//! An owner's keys and its network.
+
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::SecretKey;
+use vfq_files::{FileError, read_secret_key, read_toml};
+use vfq_verify::Trust;
+
+use crate::config::OwnerConfig;
+use crate::row_log::RowHasher;
+
+/// Who an owner is, and which network it belongs to.
+pub struct Identity {
+    pub owner_id: OwnerId,
+    pub key: SecretKey,
+    pub trust: Trust,
+    pub row_hasher: RowHasher,
+}
+
+impl Identity {
+    /// Reads the files that `config` names.
+    pub fn read(config: &OwnerConfig) -> Result<Self, FileError> {
+        let trust: Trust = read_toml(&config.trust_file)?;
+        let row_secret =
+            read_secret_key(config.row_secret_file.as_ref().unwrap_or(&config.key_file))?;
+        Ok(Self {
+            owner_id: config.owner_id,
+            key: read_secret_key(&config.key_file)?,
+            row_hasher: RowHasher::new(&row_secret, trust.network(), config.owner_id),
+            trust,
+        })
+    }
+}

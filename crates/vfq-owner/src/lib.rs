@@ -1,0 +1,48 @@
+//! The data owner: stores rows, commits to views of them in a signed root, and answers proof
+//! requests over outbound connections.
+//!
+//! An append takes four steps, each durable before the next begins:
+//!
+//! 1. The rows are written to the row store.
+//! 2. The new version's signed root is written to the version journal.
+//! 3. The root is submitted until a verified receipt shows it in a checkpoint.
+//! 4. The row store records that confirmation, and the caller is answered.
+//!
+//! So after a crash the owner can reproduce every version whose signature has left the machine.
+//! Coordinators are not trusted: only verified receipts and state change what the owner does.
+//! `docs/owner.md` is the manual.
+
+mod aggregation;
+mod audit;
+mod backfill;
+mod challenge;
+mod clock;
+mod config;
+mod context;
+mod control;
+mod coordinators;
+mod error;
+mod handle;
+mod identity;
+mod load;
+mod prover;
+mod publisher;
+mod query_log;
+mod row_log;
+mod status;
+mod storage;
+mod version;
+mod workers;
+
+pub use audit::{AuditReport, Finding, audit_owner};
+pub use challenge::CHALLENGER;
+pub use config::{Availability, Interceptor, OwnerConfig, OwnerOptions, ResourceLimits};
+pub use control::ControlClient;
+pub use error::{OwnerError, RowLoss};
+pub use handle::{OwnerHandle, start_owner};
+pub use load::{LoadId, LoadStart, StoredLoad};
+pub use query_log::{LoggedQuery, LoggedView, read_query_log};
+pub use status::{CoordinatorStatus, Publication, Status};
+pub use storage::disk::{Disk, LocalDisk};
+pub use storage::stored_rows::StoredRows;
+pub use workers::WorkerPool;

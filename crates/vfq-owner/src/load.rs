@@ -1,0 +1,218 @@
+//! Loads: atomic, idempotent appends of any size, received batch by batch.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
+use vfq_core::state::{Rejection, Suspension};
+use vfq_verify::VerifiedOwnerState;
+
+use crate::context::{Context, Progress};
+use crate::error::OwnerError;
+use crate::status::Publication;
+use crate::storage::row_store::{EncodedBlock, MAX_BLOCK_ROWS, RowStore};
+use crate::workers::Queue;
+
+/// The longest stored name of a load.
+const MAX_NAME_BYTES: usize = 255;
+
+/// The idempotency key of a load. An owner stores at most one load for each key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadId(Hash);
+
+impl LoadId {
+    /// Returns a key that no other load has.
+    pub fn generate() -> Self {
+        Self(Hash(rand::random()))
+    }
+
+    /// Returns the key for a caller's own `label`.
+    pub fn from_label(label: &str) -> Self {
+        Self(hash_value("vfq/load-label/v1", label))
+    }
+
+    /// Returns the key of a file with `content`.
+    pub fn from_content(content: impl Read) -> io::Result<Self> {
+        let mut hasher = blake3::Hasher::new_derive_key("vfq/load-content/v1");
+        Ok(Self(Hash(hasher.update_reader(content)?.finalize().into())))
+    }
+}
+
+/// A load that is durable on the owner's disk. A checkpoint may not include it yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredLoad {
+    /// The idempotency key.
+    pub id: LoadId,
+    /// The indexes of its rows.
+    pub rows: Range<u64>,
+}
+
+/// The result of beginning a load.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LoadStart<T> {
+    /// The owner is ready for the rows.
+    New(T),
+    /// The owner already holds a load with this key.
+    Duplicate(StoredLoad),
+}
+
+/// A load in progress. It stores nothing unless it is committed.
+pub(crate) struct Load {
+    context: Arc<Context>,
+    /// Jobs share it, so that the lock outlives a job whose future was dropped.
+    rules: Arc<LoadRules>,
+    next_row: u64,
+}
+
+struct LoadRules {
+    state: VerifiedOwnerState,
+    attributes: Vec<AttributeId>,
+    _load_lock: OwnedMutexGuard<()>,
+}
+
+impl Load {
+    /// Waits for earlier loads, and until the stored rows have been compared with the registry.
+    pub async fn begin(
+        context: &Arc<Context>,
+        id: LoadId,
+        mut name: String,
+    ) -> Result<LoadStart<Self>, OwnerError> {
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
+        let is_reconciled =
+            |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
+        context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
+        let state = context.coordinators.wait_for_state(|_| true).await;
+        let record = state.record();
+        if let Some(&Suspension { entry_index, .. }) = record.find_suspension(record.reset_count) {
+            return Err(Rejection::OwnerSuspended { owner: record.id(), entry_index }.into());
+        }
+        let load_context = context.clone();
+        let begin_load = move |store: &mut RowStore| {
+            if let Some(stored) = store.find_load(id) {
+                return Ok(LoadStart::Duplicate(stored));
+            }
+            let next_row = store.begin_load(id, name)?;
+            let attributes = list_attributes(&state, next_row);
+            let rules = Arc::new(LoadRules { state, attributes, _load_lock: load_lock });
+            Ok(LoadStart::New(Self { context: load_context, rules, next_row }))
+        };
+        context.run_job(Queue::Disk, |context| context.access_rows(begin_load)).await
+    }
+
+    /// Returns the attributes that the rows may hold.
+    pub fn get_attributes(&self) -> Vec<(AttributeId, Attribute)> {
+        let schema = self.rules.state.catalog().attributes();
+        self.rules.attributes.iter().map(|&id| (id, schema[id.index()].clone())).collect()
+    }
+
+    /// Validates and writes `batch`. An error aborts the load.
+    pub async fn append_rows(mut self, batch: RowBatch) -> Result<Self, OwnerError> {
+        let (rules, first_row) = (self.rules.clone(), self.next_row);
+        self.next_row = first_row.saturating_add(batch.row_count as u64);
+        let job = self.context.run_job(Queue::Foreground, move |context| {
+            let result = rules.check_batch(&batch, first_row);
+            (result.and_then(|()| write_batch(context, &batch, first_row)))
+                .inspect_err(|_| context.access_rows(RowStore::abort_load))
+        });
+        job.await.map(|()| self)
+    }
+
+    /// Makes the rows durable, which starts their publication.
+    pub async fn commit(self) -> Result<StoredLoad, OwnerError> {
+        self.finish(RowStore::commit_load).await
+    }
+
+    /// Frees the disk space of the rows. Dropping the load defers that to the next one.
+    pub async fn abort(self) -> Result<(), OwnerError> {
+        let abort_load = |store: &mut RowStore| {
+            store.abort_load();
+            Ok(())
+        };
+        self.finish(abort_load).await
+    }
+
+    async fn finish<T: Send + 'static>(
+        self,
+        operation: fn(&mut RowStore) -> Result<T, OwnerError>,
+    ) -> Result<T, OwnerError> {
+        let Self { context, rules, .. } = self;
+        let job = context.run_job(Queue::Disk, move |context| {
+            let result = context.access_rows(operation);
+            context.rows_changed.notify_one();
+            drop(rules);
+            result
+        });
+        job.await
+    }
+}
+
+impl LoadRules {
+    fn check_batch(&self, batch: &RowBatch, first_row: u64) -> Result<(), OwnerError> {
+        let max_rows = self.state.record().enrollment.body.max_rows.min(MAX_ROW_COUNT);
+        if batch.row_count as u64 > max_rows.saturating_sub(first_row) {
+            return Err(OwnerError::TooManyRows { max_rows });
+        }
+        if let Some(id) = batch.columns.keys().find(|id| !self.attributes.contains(id)) {
+            let reason =
+                format!("this owner had not announced attribute id {id} at row {first_row}");
+            return Err(OwnerError::InvalidInput(reason));
+        }
+        let result = batch.validate(self.state.catalog().attributes());
+        result.map_err(|error| OwnerError::InvalidInput(error.to_string()))
+    }
+}
+
+/// Returns once a checkpoint includes a root that covers `load`.
+pub(crate) async fn wait_until_published(
+    context: &Arc<Context>,
+    load: StoredLoad,
+) -> Result<Publication, OwnerError> {
+    let mut changes = context.progress.subscribe();
+    loop {
+        // The publication is read first: rows that it covers keep their indexes from then on.
+        let publication = changes.borrow_and_update().publication.clone();
+        let is_empty = load.rows.is_empty();
+        let find_end = move |store: &mut RowStore| match (store.find_load(load.id), store.loss()) {
+            (None, _) if !is_empty => Err(OwnerError::LoadDiscarded),
+            (_, Some(loss)) => Err(OwnerError::RowsLost(loss.clone())),
+            (stored, None) => Ok(stored.map_or(0, |stored| stored.rows.end)),
+        };
+        let end =
+            context.run_job(Queue::Disk, move |context| context.access_rows(find_end)).await?;
+        if let Some(publication) =
+            publication.filter(|publication| publication.root().row_count >= end)
+        {
+            return Ok(publication);
+        }
+        context.run_until_stopped(changes.changed()).await?.expect("context holds the sender");
+    }
+}
+
+/// Returns the attributes that the owner held at `row_index`. Ignoring later announcements makes a
+/// file that is loaded again yield the same rows as the first time.
+fn list_attributes(state: &VerifiedOwnerState, row_index: u64) -> Vec<AttributeId> {
+    let record = state.record();
+    let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u16).map(AttributeId);
+    let attributes =
+        base_attributes.chain(record.attributes.iter().map(|announced| announced.attribute));
+    attributes
+        .filter(|&id| record.count_predating_rows(id).is_some_and(|count| count <= row_index))
+        .collect()
+}
+
+fn write_batch(context: &Context, batch: &RowBatch, first_row: u64) -> Result<(), OwnerError> {
+    (0..batch.row_count).step_by(MAX_BLOCK_ROWS).try_for_each(|start| {
+        let rows = batch.slice(start..batch.row_count.min(start + MAX_BLOCK_ROWS));
+        let block =
+            EncodedBlock::new(&context.identity.row_hasher, first_row + start as u64, &rows);
+        context.access_rows(|store| store.write_block(block))
+    })
+}

@@ -1,0 +1,102 @@
+//! Answers proof requests from the retained versions. It runs on the connections' tasks, so it
+//! never waits for the disk or for a worker.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tokio::time::Instant;
+use vfq_core::encoding::decode;
+use vfq_core::ids::ViewId;
+use vfq_core::scan::Scan;
+use vfq_net::Prover;
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_tree::ProveError;
+
+use crate::config::Interceptor;
+use crate::query_log::QueryBuffer;
+use crate::version::{RETENTION, Version};
+
+/// The versions that an owner answers at.
+#[derive(Default)]
+pub struct ServedVersions {
+    /// Ascending by version, each with its expiry time once a later version is logged.
+    versions: VecDeque<(Arc<Version>, Option<Instant>)>,
+    /// The views that are refused, even if a version holds them.
+    pub declined_views: BTreeSet<ViewId>,
+    /// Refuses every request.
+    pub has_lost_rows: bool,
+}
+
+impl ServedVersions {
+    /// Adds `version`. It replaces any with the same or a higher number, which were never logged.
+    pub fn insert(&mut self, version: Arc<Version>) {
+        self.remove_from(version.root().version);
+        self.versions.push_back((version, None));
+    }
+
+    /// Removes the versions numbered `first_version` and higher.
+    pub fn remove_from(&mut self, first_version: u64) {
+        self.versions.retain(|(version, _)| version.root().version < first_version);
+    }
+
+    /// Starts the retention period of the versions before `logged_version`, drops those whose
+    /// period has ended, and returns the time at which the next one ends.
+    pub fn expire_versions(&mut self, logged_version: u64, now: Instant) -> Option<Instant> {
+        self.versions.retain_mut(|(version, expiry)| {
+            version.root().version >= logged_version || *expiry.get_or_insert(now + RETENTION) > now
+        });
+        self.versions.front()?.1
+    }
+
+    /// Iterates over the versions, oldest first.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Arc<Version>> + ExactSizeIterator {
+        self.versions.iter().map(|(version, _)| version)
+    }
+
+    /// Returns the version numbered `number`.
+    pub fn get_version(&self, number: u64) -> Option<&Arc<Version>> {
+        self.iter().rfind(|version| version.root().version == number)
+    }
+}
+
+impl Prover for ServedVersions {
+    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+        if self.has_lost_rows {
+            return Err(MissingReason::DataLost);
+        }
+        let scan: Scan = decode(request.scan).map_err(|_| MissingReason::InvalidScan)?;
+        if self.declined_views.contains(&scan.view) {
+            return Err(MissingReason::Declined);
+        }
+        let version = self.get_version(request.version).ok_or(MissingReason::UnknownVersion)?;
+        version.views.prove(&scan, proof).map_err(|error| match error {
+            ProveError::UnknownView(_) => MissingReason::MissingView,
+            ProveError::InvalidScan(_) => MissingReason::InvalidScan,
+            ProveError::TooLarge => MissingReason::TooLarge,
+        })
+    }
+}
+
+/// The prover of an owner's connections.
+pub struct RequestHandler {
+    /// The versions to answer from.
+    pub served: RwLock<ServedVersions>,
+    /// Receives every request, unless the query log is disabled.
+    pub query_buffer: Option<QueryBuffer>,
+    /// Alters the answers in tests.
+    pub interceptor: Option<Arc<dyn Interceptor>>,
+}
+
+impl Prover for RequestHandler {
+    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+        let result = match &self.interceptor {
+            Some(interceptor) => interceptor.prove(&*self.served.read(), request, proof),
+            None => self.served.read().prove(request, proof),
+        };
+        if let Some(query_buffer) = &self.query_buffer {
+            query_buffer.record_request(request, result.err());
+        }
+        result
+    }
+}

@@ -1,0 +1,397 @@
+//! The task that keeps the owner's logged root up to date with its rows and with the catalog.
+//!
+//! It is level-triggered: after any event, [`Publisher::advance`] compares the registry's verified
+//! state with the row store and the newest journaled version (the head), and takes the next step.
+//! A start, a crash, a lost acknowledgment, a restored backup and a reset all take this one path.
+//! At most one version is unconfirmed at a time, and loads that arrive meanwhile share the next.
+
+mod next_version;
+mod snapshots;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use tokio::time::{Instant, sleep, sleep_until};
+use vfq_core::entry::{RootUpdate, Write};
+use vfq_core::keys::Signable;
+use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
+use vfq_verify::VerifiedOwnerState;
+
+use self::next_version::create_version;
+use self::snapshots::SnapshotSchedule;
+use crate::backfill::{Backfill, has_outdated_views, list_declined_views, schedule_backfill};
+use crate::context::Context;
+use crate::coordinators::sleep_before_retry;
+use crate::error::OwnerError;
+use crate::status::Publication;
+use crate::storage::row_store::RowStore;
+use crate::version::{Version, restore_versions};
+use crate::workers::Queue;
+
+/// The delay after a failed disk operation.
+const FAILURE_DELAY: Duration = Duration::from_millis(500);
+/// The additional delay after every coordinator has reported that a root is rejected.
+const REJECTION_DELAY: Duration = Duration::from_secs(2);
+/// The delay before the owner replaces a root that another process published with its key. It
+/// bounds the rate at which two such processes displace each other.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+/// The longest time for which a challenge delays new roots, which would invalidate its answer.
+const CHALLENGE_DELAY: Duration = Duration::from_secs(2);
+/// With more retained versions than this, the owner publishes at most one for each
+/// `THROTTLED_INTERVAL`. Together they bound the memory of superseded versions.
+const MAX_UNTHROTTLED_VERSIONS: usize = 128;
+const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The state of the publishing task.
+pub struct Publisher {
+    context: Arc<Context>,
+    /// What a new root must continue from, by the latest verified state or receipt.
+    next_root: NextRoot,
+    head: Option<Head>,
+    is_restored: bool,
+    /// No version is created before this time.
+    earliest_version_time: Instant,
+    last_backfill_time: Option<Instant>,
+    last_challenge_index: Option<u64>,
+    snapshots: SnapshotSchedule,
+}
+
+/// The newest journaled version, and the work in progress that depends on it.
+struct Head {
+    version: Arc<Version>,
+    submission: Fuse<BoxFuture<'static, Publication>>,
+    /// The result of `submission`.
+    publication: Option<Publication>,
+    backfill_start_time: Option<Instant>,
+    backfill_job: Fuse<BoxFuture<'static, Result<Backfill, OwnerError>>>,
+    /// The result of `backfill_job`.
+    backfill: Option<Backfill>,
+}
+
+impl Publisher {
+    /// Publishes until the owner stops.
+    pub async fn run(context: Arc<Context>) {
+        let mut states = context.coordinators.watch_state();
+        let state = context.coordinators.wait_for_state(|_| true).await;
+        let mut publisher = Self {
+            next_root: state.record().get_next_root(state.catalog().network()),
+            context,
+            head: None,
+            is_restored: false,
+            earliest_version_time: Instant::now(),
+            last_backfill_time: None,
+            last_challenge_index: None,
+            snapshots: SnapshotSchedule::default(),
+        };
+        loop {
+            let state = states.borrow_and_update().clone().expect("a state is never withdrawn");
+            let result = match publisher.advance(&state).await {
+                Ok(wake_time) => tokio::select! {
+                    result = publisher.wait_for_event(wake_time) => result,
+                    _ = states.changed() => Ok(()),
+                },
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
+                publisher.handle_failure(error).await;
+            }
+        }
+    }
+
+    /// Takes the next step, and returns the time at which another is due without any event.
+    async fn advance(&mut self, state: &VerifiedOwnerState) -> Result<Option<Instant>, OwnerError> {
+        let record = state.record();
+        let next_root = record.get_next_root(state.catalog().network());
+        if next_root.version >= self.next_root.version {
+            self.next_root = next_root;
+        }
+        let Some(row_count) = self.reconcile_rows().await? else {
+            self.discard_head();
+            return Ok(None);
+        };
+        if !self.is_restored {
+            self.restore_head(state, row_count).await?;
+            self.is_restored = true;
+        }
+        self.check_head(record);
+        self.report_publication();
+        if record.get_status() == OwnerStatus::Suspended {
+            self.context.report_error("the registry has suspended this owner for a fraud proof");
+            return Ok(None);
+        }
+        let challenge_index = record.open_challenge().map(|challenge| challenge.entry_index);
+        if challenge_index > self.last_challenge_index {
+            self.last_challenge_index = challenge_index;
+            self.delay_next_version(CHALLENGE_DELAY);
+        }
+
+        let backfill_start_time = self.start_backfill_if_due(state);
+        let needs_version = self.head.as_ref().is_none_or(|head| {
+            head.publication.is_some()
+                && (head.version.root().row_count < row_count || head.backfill.is_some())
+        });
+        if !needs_version {
+            return Ok(backfill_start_time);
+        }
+        if Instant::now() < self.earliest_version_time {
+            return Ok(Some(self.earliest_version_time));
+        }
+        self.publish_version(state, row_count).await?;
+        Ok(None)
+    }
+
+    async fn wait_for_event(&mut self, wake_time: Option<Instant>) -> Result<(), OwnerError> {
+        let wake_time = wake_time.into_iter().chain(self.expire_versions()).min();
+        let Self { context, head, next_root, .. } = self;
+        let other_event = async {
+            tokio::select! {
+                () = context.rows_changed.notified() => {}
+                () = sleep_until(wake_time.unwrap_or_else(Instant::now)), if wake_time.is_some() => {}
+            }
+        };
+        let Some(head) = head else {
+            other_event.await;
+            return Ok(());
+        };
+        tokio::select! {
+            () = other_event => {}
+            backfill = &mut head.backfill_job => head.backfill = Some(backfill?),
+            publication = &mut head.submission => {
+                let root = head.publication.insert(publication).root();
+                *next_root = NextRoot {
+                    version: root.version + 1,
+                    previous_root: root.compute_digest(context.identity.trust.network()),
+                    base_row_count: root.row_count,
+                    base_row_log_root: root.row_log_root,
+                };
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of rows to publish, or `None` if committed rows are lost.
+    async fn reconcile_rows(&mut self) -> Result<Option<u64>, OwnerError> {
+        let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
+        let reconcile = move |store: &mut RowStore| {
+            store.reconcile(base_row_count, base_row_log_root)?;
+            Ok(store.loss().is_none().then(|| store.row_count()))
+        };
+        self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile)).await
+    }
+
+    async fn restore_head(
+        &mut self,
+        state: &VerifiedOwnerState,
+        row_count: u64,
+    ) -> Result<(), OwnerError> {
+        let catalog = state.catalog().clone();
+        let job = self.context.run_job(Queue::Foreground, move |context| {
+            let rows = context.access_rows(|store| store.select_rows(0..row_count));
+            let aggregator = context.create_aggregator(&rows);
+            let restored =
+                restore_versions(&context.config.data_directory, &catalog, &aggregator, u64::MAX)?;
+            // A snapshot restores a version without reading its rows, which may have been replaced.
+            if let Some(root) = restored.versions.last().map(|version| version.root())
+                && context.access_rows(|store| store.read_row_log(0..root.row_count))?.root()
+                    != root.row_log_root
+            {
+                return Err(OwnerError::NotReproducible { version: root.version });
+            }
+            Ok(restored)
+        });
+        let restored = match job.await {
+            Err(error @ (OwnerError::NotReproducible { .. } | OwnerError::InvalidFile(_))) => {
+                tracing::warn!(%error, "cannot restore the last version; rebuilding the views");
+                return Ok(());
+            }
+            result => result?,
+        };
+        let newest = restored.versions.last();
+        if let Some(version) =
+            newest.filter(|version| self.can_continue_from(version, state.record()))
+        {
+            self.snapshots.resume(restored.snapshot_version, &restored.records, version);
+            let declined_views = list_declined_views(&self.context, state);
+            let mut served = self.context.handler.served.write();
+            served.declined_views = declined_views;
+            restored.versions.iter().for_each(|version| served.insert(version.clone()));
+            drop(served);
+            self.set_head(version.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns whether `version` is the logged one, or can still become its successor.
+    fn can_continue_from(&self, version: &Version, record: &OwnerRecord) -> bool {
+        let (identity, root) = (&self.context.identity, version.root());
+        let is_logged =
+            root.compute_digest(identity.trust.network()) == self.next_root.previous_root;
+        let is_successor = root.previous_root == self.next_root.previous_root
+            && version.update.public_key == identity.key.public_key();
+        (is_logged || is_successor) && version.reset_count == record.reset_count
+    }
+
+    fn check_head(&mut self, record: &OwnerRecord) {
+        let Some(Head { version, .. }) = &self.head else { return };
+        if self.can_continue_from(version, record) {
+            return;
+        }
+        if version.reset_count == record.reset_count {
+            let logged_version = self.next_root.version - 1;
+            self.context.report_error(format_args!(
+                "another process with this owner's key has published version {logged_version}"
+            ));
+            self.delay_next_version(TAKEOVER_DELAY);
+        }
+        self.discard_head();
+    }
+
+    /// Stops serving. The next version will be built from the rows alone.
+    fn discard_head(&mut self) {
+        if let Some(head) = self.head.take().filter(|head| head.publication.is_none()) {
+            self.context.handler.served.write().remove_from(head.version.root().version);
+        }
+        self.context.coordinators.set_serving(false);
+        self.context.progress.send_if_modified(|progress| progress.publication.take().is_some());
+    }
+
+    /// Acknowledges the loads in the head, whose confirmation the row store has just recorded.
+    fn report_publication(&self) {
+        let Some(Head { publication: Some(publication), .. }) = &self.head else { return };
+        self.context.progress.send_if_modified(|progress| {
+            let is_new = progress.publication.as_ref() != Some(publication);
+            if is_new {
+                (progress.publication, progress.last_error) = (Some(publication.clone()), None);
+            }
+            is_new
+        });
+    }
+
+    /// Returns the start time of a backfill that is needed but not yet due. One for the owner's own
+    /// announcement is due at once.
+    fn start_backfill_if_due(&mut self, state: &VerifiedOwnerState) -> Option<Instant> {
+        let head = self.head.as_mut()?;
+        if !head.backfill_job.is_terminated() || head.backfill.is_some() {
+            return None;
+        }
+        let (now, scheduled_time) = (Instant::now(), head.backfill_start_time.take());
+        if head.version.root().attribute_count as usize == state.record().attributes.len() {
+            if !has_outdated_views(&self.context, state, &head.version) {
+                return None;
+            }
+            let start_time = scheduled_time.unwrap_or_else(|| {
+                schedule_backfill(now, self.last_backfill_time, state.owner_count())
+            });
+            if now < start_time {
+                return Some(*head.backfill_start_time.insert(start_time));
+            }
+        }
+        let (state, version) = (state.clone(), head.version.clone());
+        let job = self.context.run_job(Queue::Background, move |context| {
+            Backfill::build(context, &state, &version.views, version.root().row_count)
+        });
+        head.backfill_job = job.boxed().fuse();
+        None
+    }
+
+    async fn publish_version(
+        &mut self,
+        state: &VerifiedOwnerState,
+        row_count: u64,
+    ) -> Result<(), OwnerError> {
+        let previous = self.head.as_ref().map(|head| head.version.clone());
+        let backfill = self.head.as_mut().and_then(|head| head.backfill.take());
+        if backfill.is_some() {
+            self.last_backfill_time = Some(Instant::now());
+        }
+        if previous.is_none() {
+            self.snapshots.restart().await;
+        }
+        let (state, next_root) = (state.clone(), self.next_root);
+        let job = self.context.run_job(Queue::Foreground, move |context| {
+            create_version(context, &state, next_root, previous.as_deref(), backfill, row_count)
+        });
+        let (record, version) = job.await?;
+        self.snapshots.add_record(&record, &version);
+        let has_predecessor = self.head.is_some();
+        let job = self.context.run_job(Queue::Disk, move |context| {
+            let mut journal = context.journal.lock();
+            Ok(if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?)
+        });
+        job.await?;
+        self.set_head(version);
+        Ok(())
+    }
+
+    /// Serves a journaled version and starts to submit it. It is served first, because a query can
+    /// name it before its receipt arrives.
+    fn set_head(&mut self, version: Arc<Version>) {
+        self.context.handler.served.write().insert(version.clone());
+        self.context.coordinators.set_serving(true);
+        if self.context.handler.served.read().iter().len() > MAX_UNTHROTTLED_VERSIONS {
+            self.delay_next_version(THROTTLED_INTERVAL);
+        }
+        self.snapshots.write_snapshot_if_due(&self.context, &version);
+        let submission = submit_root(self.context.clone(), version.update.clone()).boxed().fuse();
+        self.head = Some(match self.head.take() {
+            Some(head) => Head { version, submission, publication: None, ..head },
+            None => Head {
+                version,
+                submission,
+                publication: None,
+                backfill_start_time: None,
+                backfill_job: Fuse::terminated(),
+                backfill: None,
+            },
+        });
+    }
+
+    /// Drops the versions whose retention has ended, and returns when the next one's does.
+    fn expire_versions(&mut self) -> Option<Instant> {
+        let mut served = self.context.handler.served.write();
+        let next_expiry = served.expire_versions(self.next_root.version - 1, Instant::now());
+        let oldest_version = served.iter().next()?.root().version;
+        drop(served);
+        self.snapshots.compact_journal_if_due(&self.context, oldest_version);
+        next_expiry
+    }
+
+    fn delay_next_version(&mut self, delay: Duration) {
+        self.earliest_version_time = self.earliest_version_time.max(Instant::now() + delay);
+    }
+
+    /// Damage that a read has found makes the row store verify everything again.
+    async fn handle_failure(&mut self, error: OwnerError) {
+        if error == OwnerError::Stopped {
+            return std::future::pending().await;
+        }
+        self.context.report_error(&error);
+        if let OwnerError::InvalidFile(_) = error {
+            let job = self
+                .context
+                .run_job(Queue::Foreground, |context| Ok(context.access_rows(RowStore::rescan)?));
+            job.await.unwrap_or_else(|error| self.context.report_error(error));
+        }
+        sleep(FAILURE_DELAY).await;
+    }
+}
+
+/// Submits `update` until it has a receipt. A reported rejection proves nothing, so only the
+/// verified state can make the publisher abandon the root.
+async fn submit_root(context: Arc<Context>, update: RootUpdate) -> Publication {
+    let write = Write::UpdateRoot(Box::new(update.clone()));
+    loop {
+        let error = match context.coordinators.submit_write(&write).await {
+            Ok(receipt) => return Publication { update, receipt },
+            Err(error) => error,
+        };
+        let version = update.root.body.version;
+        context.report_error(format_args!("cannot publish version {version}: {error}"));
+        if error.as_rejection().is_some() {
+            sleep(REJECTION_DELAY).await;
+        }
+        sleep_before_retry().await;
+    }
+}

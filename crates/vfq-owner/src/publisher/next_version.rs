@@ -1,0 +1,80 @@
+//! Computes and signs the next version.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use vfq_core::entry::RootUpdate;
+use vfq_core::keys::Signed;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::{NextRoot, OwnerState};
+use vfq_tree::ViewMap;
+
+use crate::backfill::Backfill;
+use crate::clock::read_wall_clock_ms;
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::storage::journal::VersionRecord;
+use crate::storage::snapshot::StoredView;
+use crate::version::{Version, derive_views};
+
+/// Creates the version with `row_count` rows that continues from `next_root`. Without `previous`,
+/// it builds every view from the rows. The caller must journal the record before it sends the root.
+pub fn create_version(
+    context: &Context,
+    state: &OwnerState,
+    next_root: NextRoot,
+    previous: Option<&Version>,
+    backfill: Option<Backfill>,
+    row_count: u64,
+) -> Result<(VersionRecord, Arc<Version>), OwnerError> {
+    let Backfill { trees, row_count: built_row_count, declined_views, view_count, attribute_count } =
+        match (backfill, previous) {
+            (Some(backfill), _) => backfill,
+            (None, Some(previous)) => Backfill::empty(context, previous.root()),
+            (None, None) => Backfill::build(context, state, &ViewMap::default(), row_count)?,
+        };
+    let removed_views: BTreeSet<_> = (previous.iter().flat_map(|previous| previous.views.iter()))
+        .map(|tree| tree.view().id)
+        .filter(|&id| declined_views.contains(&id) || state.catalog().get_view(id).is_none())
+        .collect();
+    context.handler.served.write().declined_views = declined_views;
+    let added_views =
+        trees.iter().map(|tree| (StoredView::new(tree.view()), built_row_count)).collect();
+
+    let rows = context.access_rows(|store| store.select_rows(built_row_count..row_count));
+    let views = derive_views(
+        &context.create_aggregator(&rows),
+        previous,
+        |id| removed_views.contains(&id),
+        trees.into_iter().map(|tree| (tree, built_row_count)),
+        row_count,
+    )?;
+
+    let read_row_log = |rows| context.access_rows(|store| store.read_row_log(rows));
+    let mut row_log = read_row_log(0..next_root.base_row_count)?;
+    let appended_row_log = read_row_log(next_root.base_row_count..row_count)?;
+    let row_log_proof = row_log.prove_extension(&appended_row_log);
+    row_log.append(&appended_row_log);
+
+    let root = OwnerRoot {
+        owner: context.identity.owner_id,
+        version: next_root.version,
+        previous_root: next_root.previous_root,
+        row_count,
+        row_log_root: row_log.root(),
+        view_count,
+        attribute_count,
+        view_slots: views.slot_hashes(),
+    };
+    let key = &context.identity.key;
+    let root = Signed::sign(root, state.catalog().network(), key);
+    let record = VersionRecord {
+        update: RootUpdate { root, public_key: key.public_key(), row_log_proof },
+        reset_count: state.record().reset_count,
+        created_at_ms: read_wall_clock_ms(),
+        removed_views,
+        added_views,
+    };
+    let version = Version::new(&record, views);
+    Ok((record, version))
+}

@@ -1,0 +1,119 @@
+//! Decides when to write a snapshot: only once replaying the journal would make a restart slow.
+//!
+//! The cost of a replay is estimated in rows aggregated, counting each row once for each view. It
+//! is not measured, because a busy machine would then make all of its owners write at once.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::task::JoinHandle;
+
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::storage::journal::VersionRecord;
+use crate::storage::snapshot::write_snapshot;
+use crate::version::Version;
+use crate::workers::Queue;
+
+/// The cost of merging one small append into one tree, in rows of a bulk build.
+const MERGE_COST: u64 = 10_000;
+
+/// The state of one owner's snapshots.
+#[derive(Default)]
+pub struct SnapshotSchedule {
+    /// The cost of the records after the last snapshot.
+    replay_cost: u64,
+    /// The `row_count` of the last record.
+    row_count: u64,
+    /// Yields the version of the snapshot that is being written, or `None` if it fails.
+    write_job: Option<JoinHandle<Option<u64>>>,
+    /// The version of a snapshot that makes earlier records obsolete once no retained version
+    /// precedes it.
+    uncompacted_version: Option<u64>,
+}
+
+impl SnapshotSchedule {
+    /// Continues after a restart that replayed `records` up to `head`.
+    pub fn resume(
+        &mut self,
+        snapshot_version: Option<u64>,
+        records: &[VersionRecord],
+        head: &Version,
+    ) {
+        self.uncompacted_version = snapshot_version;
+        for record in records {
+            self.add_record(record, head);
+            if Some(record.root().version) == snapshot_version {
+                self.replay_cost = 0;
+            }
+        }
+    }
+
+    /// Prepares for a journal without records.
+    pub async fn restart(&mut self) {
+        if let Some(write_job) = std::mem::take(self).write_job {
+            write_job.await.ok();
+        }
+    }
+
+    /// Adds the cost of `record`, given the views of `version`.
+    pub fn add_record(&mut self, record: &VersionRecord, version: &Version) {
+        let row_count = record.root().row_count;
+        let (view_count, added_count) =
+            (version.views.iter().len() as u64, record.added_views.len() as u64);
+        let append_cost = MERGE_COST + row_count.saturating_sub(self.row_count);
+        self.replay_cost +=
+            view_count.saturating_sub(added_count) * append_cost + added_count * row_count;
+        self.row_count = row_count;
+    }
+
+    /// Starts to write the snapshot of the newest journaled `version` if a replay would cost too
+    /// much. A shutdown waits for it.
+    pub fn write_snapshot_if_due(&mut self, context: &Arc<Context>, version: &Arc<Version>) {
+        self.collect_write_job(context);
+        if self.write_job.is_some() || self.replay_cost < context.options.max_replay_cost {
+            return;
+        }
+        self.replay_cost = 0;
+        let version = version.clone();
+        self.write_job = Some(spawn_job(context, Queue::Background, move |context| {
+            let (disk, number) = (context.options.disk.clone(), version.root().version);
+            write_snapshot(disk, &context.config.data_directory, number, &version.views)?;
+            Ok(number)
+        }));
+    }
+
+    /// Starts to delete the records and snapshots that no version from `oldest_version` on needs.
+    pub fn compact_journal_if_due(&mut self, context: &Arc<Context>, oldest_version: u64) {
+        self.collect_write_job(context);
+        if let Some(version) =
+            self.uncompacted_version.take_if(|version| *version <= oldest_version)
+        {
+            spawn_job(context, Queue::Disk, move |context| {
+                Ok(context.journal.lock().compact(version)?)
+            });
+        }
+    }
+
+    fn collect_write_job(&mut self, context: &Context) {
+        let finished_job = self.write_job.take_if(|job| job.is_finished());
+        match finished_job.and_then(FutureExt::now_or_never) {
+            Some(Ok(Some(version))) => {
+                self.uncompacted_version = self.uncompacted_version.or(Some(version))
+            }
+            Some(_) => self.replay_cost += context.options.max_replay_cost,
+            None => {}
+        }
+    }
+}
+
+/// Runs a job whose failure only makes the next restart slower.
+fn spawn_job<T: Send + 'static>(
+    context: &Arc<Context>,
+    queue: Queue,
+    job: impl FnOnce(&Context) -> Result<T, OwnerError> + Send + 'static,
+) -> JoinHandle<Option<T>> {
+    let job = context
+        .run_job(queue, |context| job(context).inspect_err(|error| context.report_error(error)));
+    context.spawn_to_completion(job.map(Result::ok))
+}

@@ -1,0 +1,238 @@
+//! The log of who asked what, for the site's data steward.
+//!
+//! The proof path only copies each request into a buffer. A task writes the buffer as one record
+//! to the file `queries`, which replaces `queries.old` when it reaches half of the size limit.
+//! Records are not synced, so a crash loses the last [`FLUSH_DELAY`] or more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::ids::{AttributeId, MemberId, ViewId};
+use vfq_core::scan::Scan;
+use vfq_core::schema::Attribute;
+use vfq_core::view::ViewDefinition;
+use vfq_files::FileError;
+use vfq_net::proofs::{MissingReason, ProofRequest, append_item, decode_items};
+
+use crate::clock::read_wall_clock_ms;
+use crate::context::Context;
+use crate::storage::disk::{Disk, LocalDisk};
+use crate::storage::record_file::{read_file_length, scan_records, write_record_at};
+use crate::workers::Queue;
+
+const FILE_NAME: &str = "queries";
+const PREVIOUS_FILE_NAME: &str = "queries.old";
+const FLUSH_DELAY: Duration = Duration::from_secs(5);
+/// A buffer of this size is written without delay.
+const FLUSH_BYTES: usize = 128 << 10;
+/// While the disk is this far behind, requests are counted instead of logged.
+const MAX_BUFFER_BYTES: usize = 16 << 20;
+
+/// One logged request.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LoggedQuery {
+    /// The owner's wall clock at the request.
+    pub time_ms: u64,
+    /// The member that asked, according to the coordinator, or [`CHALLENGER`](crate::CHALLENGER).
+    pub analyst: MemberId,
+    /// The version that the request named.
+    pub version: u64,
+    /// The requested cells, or `None` if the request was malformed.
+    pub scan: Option<Scan>,
+    /// The view that `scan` reads, if the owner knew it.
+    pub view: Option<Arc<LoggedView>>,
+    /// The reason that the owner sent no proof.
+    pub refusal: Option<MissingReason>,
+}
+
+/// A view's definition. Each file holds those that it refers to, since views expire.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedView {
+    /// The definition.
+    pub definition: ViewDefinition,
+    /// The attributes that `definition` reads.
+    pub attributes: BTreeMap<AttributeId, Attribute>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LogRecord<'a> {
+    new_views: Vec<(ViewId, LoggedView)>,
+    /// Concatenated [`LogEntry`] values.
+    #[serde(borrow, with = "serde_bytes")]
+    entries: &'a [u8],
+    /// The number of requests since the previous record that are in none.
+    dropped_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct LogEntry<'a> {
+    time_ms: u64,
+    #[serde(borrow)]
+    request: ProofRequest<'a>,
+    refusal: Option<MissingReason>,
+}
+
+/// Passes the logged requests to `visit`, oldest first, until it fails. Returns the number of
+/// requests that the owner could not log.
+pub fn read_query_log(
+    data_directory: &Path,
+    mut visit: impl FnMut(LoggedQuery) -> std::io::Result<()>,
+) -> std::io::Result<u64> {
+    let mut views = BTreeMap::new();
+    let (mut dropped_count, mut visit_result) = (0, Ok(()));
+    for path in [PREVIOUS_FILE_NAME, FILE_NAME].map(|name| data_directory.join(name)) {
+        let read_record = |_, payload: &[u8]| {
+            let record: LogRecord =
+                decode(payload).map_err(|error| FileError::invalid(&path, error))?;
+            views.extend(record.new_views.into_iter().map(|(id, view)| (id, Arc::new(view))));
+            dropped_count += record.dropped_count;
+            if visit_result.is_ok() {
+                visit_result = decode_entries(record.entries).try_for_each(|entry| {
+                    let LogEntry {
+                        time_ms,
+                        request: ProofRequest { analyst, version, scan },
+                        refusal,
+                    } = entry;
+                    let scan: Option<Scan> = decode(scan).ok();
+                    let view = scan.as_ref().and_then(|scan| views.get(&scan.view)).cloned();
+                    visit(LoggedQuery { time_ms, analyst, version, scan, view, refusal })
+                });
+            }
+            Ok(())
+        };
+        scan_records(&path, read_record).map_err(std::io::Error::other)?;
+    }
+    visit_result.map(|()| dropped_count)
+}
+
+/// The requests that have not been written yet.
+#[derive(Default)]
+pub(crate) struct QueryBuffer {
+    pending: Mutex<PendingEntries>,
+    /// Signals that the buffer has received its first entry, or has reached [`FLUSH_BYTES`].
+    has_grown: Notify,
+}
+
+#[derive(Default)]
+struct PendingEntries {
+    entries: Vec<u8>,
+    dropped_count: u64,
+}
+
+impl QueryBuffer {
+    /// Adds one request.
+    pub fn record_request(&self, request: ProofRequest, refusal: Option<MissingReason>) {
+        let mut pending = self.pending.lock();
+        let previous_size = pending.entries.len();
+        if previous_size >= MAX_BUFFER_BYTES {
+            pending.dropped_count += 1;
+            return;
+        }
+        append_item(
+            &mut pending.entries,
+            &LogEntry { time_ms: read_wall_clock_ms(), request, refusal },
+        );
+        if previous_size == 0 || pending.entries.len() >= FLUSH_BYTES {
+            self.has_grown.notify_one();
+        }
+    }
+}
+
+/// Writes the buffer until the owner stops, and once more then.
+pub(crate) async fn write_query_log(context: Arc<Context>) {
+    let Some(buffer) = &context.handler.query_buffer else { return };
+    let mut writer = LogWriter::default();
+    let mut is_running = true;
+    while is_running {
+        let flush_time = async {
+            buffer.has_grown.notified().await;
+            // The jitter keeps the owners of one machine from all writing at once.
+            let delay = FLUSH_DELAY.mul_f64(rand::random_range(0.5..1.0));
+            tokio::time::timeout(delay, buffer.has_grown.notified()).await
+        };
+        is_running = context.run_until_stopped(flush_time).await.is_ok();
+        let pending = std::mem::take(&mut *buffer.pending.lock());
+        if !pending.entries.is_empty() {
+            let job_context = context.clone();
+            let job = move || {
+                writer.write_entries(&job_context, &pending);
+                writer
+            };
+            writer = context.workers.run_job(Queue::Disk, job).await;
+        }
+    }
+}
+
+#[derive(Default)]
+struct LogWriter {
+    /// The views that this process has defined in the current file.
+    defined_views: BTreeSet<ViewId>,
+    dropped_count: u64,
+}
+
+impl LogWriter {
+    /// A failure must not stop the owner from answering, so it is reported and counted.
+    fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
+        self.dropped_count += pending.dropped_count;
+        match self.append_record(context, &pending.entries) {
+            Ok(()) => self.dropped_count = 0,
+            Err(error) => {
+                context.report_error(format_args!("cannot log queries: {error}"));
+                self.dropped_count += decode_entries(&pending.entries).count() as u64;
+                self.defined_views.clear();
+            }
+        }
+    }
+
+    fn append_record(&mut self, context: &Context, entries: &[u8]) -> Result<(), FileError> {
+        let path = context.config.data_directory.join(FILE_NAME);
+        let mut length = read_file_length(&path)?;
+        if length > 0 && length + entries.len() as u64 > context.config.limits.query_log_bytes / 2 {
+            let previous_path = path.with_file_name(PREVIOUS_FILE_NAME);
+            LocalDisk.rename(&path, &previous_path).map_err(FileError::with_path(&path))?;
+            self.defined_views.clear();
+            length = 0;
+        }
+        // An encoded scan starts with its view.
+        let view_ids = decode_entries(entries)
+            .filter_map(|entry| decode_items(entry.request.scan).next()?.ok());
+        let new_ids: BTreeSet<ViewId> =
+            view_ids.filter(|id| !self.defined_views.contains(id)).collect();
+        let new_views: Vec<_> =
+            new_ids.into_iter().filter_map(|id| Some((id, describe_view(context, id)?))).collect();
+        self.defined_views.extend(new_views.iter().map(|(id, _)| id));
+        let record = LogRecord { new_views, entries, dropped_count: self.dropped_count };
+        write_record_at(&LocalDisk, &path, length, &encode(&record))
+            .map_err(FileError::with_path(&path))?;
+        Ok(())
+    }
+}
+
+fn describe_view(context: &Context, id: ViewId) -> Option<LoggedView> {
+    let state = context.coordinators.watch_state().borrow().clone()?;
+    let view = match state.catalog().get_view(id) {
+        Some(record) => record.view.clone(),
+        None => context
+            .handler
+            .served
+            .read()
+            .iter()
+            .find_map(|version| version.views.get(id))?
+            .view()
+            .clone(),
+    };
+    let schema = state.catalog().attributes();
+    let attributes =
+        view.definition.attributes().into_iter().map(|id| (id, schema[id.index()].clone()));
+    Some(LoggedView { definition: view.definition.clone(), attributes: attributes.collect() })
+}
+
+fn decode_entries(entries: &[u8]) -> impl Iterator<Item = LogEntry<'_>> {
+    decode_items(entries).map_while(Result::ok)
+}

@@ -1,0 +1,57 @@
+//! The file operations that change an owner's data directory.
+//!
+//! Each operation opens and closes its file, so an idle owner holds no file descriptor for it.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Every write of an owner goes through this trait, so that tests can fail each one.
+///
+/// An operation that returns an error may have taken effect fully, partly or not at all.
+pub trait Disk: Send + Sync {
+    /// Writes `bytes` at `offset`, creating the file if needed. Not durable until [`Disk::sync`].
+    fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Sets the length of the file, creating it if needed. Not durable until [`Disk::sync`].
+    fn truncate(&self, path: &Path, length: u64) -> io::Result<()>;
+
+    /// Makes the content of a file, or the entries of a directory, durable.
+    fn sync(&self, path: &Path) -> io::Result<()>;
+
+    /// Atomically replaces `target` with `source`. Not durable until the directory is synced.
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()>;
+
+    /// Deletes a file. Not durable until the directory is synced.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+}
+
+/// The local file system. New files are readable only by their user.
+pub struct LocalDisk;
+
+impl Disk for LocalDisk {
+    fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        open_for_writing(path)?.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, path: &Path, length: u64) -> io::Result<()> {
+        open_for_writing(path)?.set_len(length)
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        fs::rename(source, target)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)
+}

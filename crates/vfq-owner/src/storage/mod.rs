@@ -1,0 +1,14 @@
+//! The files of an owner's data directory.
+//!
+//! Only the `rows` file is irreplaceable. The version journal and the snapshots let a restarted
+//! owner serve the versions that it has already published; without them it rebuilds its views from
+//! the rows and publishes a new version.
+
+mod bit_packing;
+mod column_codec;
+pub mod disk;
+pub mod journal;
+pub mod record_file;
+pub mod row_store;
+pub mod snapshot;
+pub mod stored_rows;

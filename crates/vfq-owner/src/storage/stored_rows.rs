@@ -1,0 +1,271 @@
+//! The format of the `rows` file, and read-only access to it.
+//!
+//! Rows arrive in loads. A load is a series of column records followed by one [`LoadRecord`] that
+//! lists them, so it exists only once that last record does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::decode;
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::{RowBatch, RowSource};
+use vfq_files::FileError;
+
+use super::column_codec::decode_column;
+use super::record_file::{Extent, RecordReader, scan_records};
+use crate::load::LoadId;
+use crate::row_log::{RowHasher, RowLogRange};
+
+pub(super) const ROWS_FILE_NAME: &str = "rows";
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum RowRecord<'a> {
+    /// One column of one block.
+    Column(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
+    /// Completes a load.
+    Load(LoadRecord),
+    /// A checkpoint has included a root over the first `row_count` rows.
+    Confirm { row_count: u64 },
+    /// The loads that start at these row indexes no longer exist.
+    Discard { first_rows: Vec<u64> },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct LoadRecord {
+    /// The idempotency key.
+    pub id: LoadId,
+    /// The source of the rows, for messages.
+    pub name: String,
+    /// Identifies the secret that salted `row_log`.
+    pub secret_fingerprint: u64,
+    /// The indexes and the hashes of the rows.
+    pub row_log: RowLogRange,
+    /// The first row index of an earlier record of this load, if the load has been renumbered.
+    pub moved_from: Option<u64>,
+    /// Empty if the rows come from the history source.
+    pub blocks: Vec<Block>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Block {
+    pub row_count: u32,
+    pub columns: Vec<(AttributeId, Extent)>,
+}
+
+/// What is kept in memory about a load.
+#[derive(Clone)]
+pub(super) struct LoadEntry {
+    pub id: LoadId,
+    pub rows: Range<u64>,
+    pub extent: Extent,
+}
+
+/// The intact loads of a `rows` file. Damaged loads leave gaps in the row indexes.
+#[derive(Default)]
+pub(super) struct LoadIndex {
+    /// The loads by their first row index.
+    pub loads: BTreeMap<u64, LoadEntry>,
+    /// The keys of the `loads` that no checkpoint is known to include.
+    pub unconfirmed: BTreeSet<u64>,
+    pub secret_fingerprint: Option<u64>,
+    /// The end of the last record that is not a column. Later bytes belong to no load.
+    pub file_length: u64,
+}
+
+impl LoadIndex {
+    /// Reads the whole file, verifying every checksum.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let mut index = Self::default();
+        let mut damaged_ranges: Vec<Range<u64>> = Vec::new();
+        let mut expected_offset = 0;
+        scan_records(path, |extent, payload| {
+            let Range { start, end } = extent.byte_range();
+            if start > expected_offset {
+                damaged_ranges.push(expected_offset..start);
+            }
+            expected_offset = end;
+            let record = decode(payload).map_err(|error| FileError::invalid(path, error))?;
+            index.apply_record(&record, extent);
+            if let RowRecord::Load(load) = &record
+                && load.has_column_in(&damaged_ranges)
+            {
+                index.remove_load(load.row_log.rows().start);
+            }
+            Ok(())
+        })?;
+        Ok(index)
+    }
+
+    pub fn apply_record(&mut self, record: &RowRecord, extent: Extent) {
+        match record {
+            RowRecord::Column(_) => return,
+            RowRecord::Load(load) => {
+                let rows = load.row_log.rows();
+                // Loads overlap only if the record that discarded the earlier one is damaged.
+                let overlapped = self.select_loads(rows.clone()).into_iter();
+                for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
+                    self.remove_load(first_row);
+                }
+                self.secret_fingerprint = Some(load.secret_fingerprint);
+                self.unconfirmed.insert(rows.start);
+                self.loads.insert(rows.start, LoadEntry { id: load.id, rows, extent });
+            }
+            RowRecord::Confirm { row_count } => {
+                self.unconfirmed.retain(|first_row| self.loads[first_row].rows.end > *row_count);
+            }
+            RowRecord::Discard { first_rows } => {
+                first_rows.iter().for_each(|&first_row| self.remove_load(first_row));
+            }
+        }
+        self.file_length = extent.byte_range().end;
+    }
+
+    /// Returns the loads that hold any of `rows`, in order.
+    pub fn select_loads(&self, rows: Range<u64>) -> Vec<LoadEntry> {
+        let entries = self.loads.range(..rows.end).rev().map(|(_, entry)| entry.clone());
+        let mut entries: Vec<_> = entries.take_while(|entry| entry.rows.end > rows.start).collect();
+        entries.reverse();
+        entries
+    }
+
+    fn remove_load(&mut self, first_row: u64) {
+        self.loads.remove(&first_row);
+        self.unconfirmed.remove(&first_row);
+    }
+}
+
+impl LoadRecord {
+    pub fn read(reader: &RecordReader, extent: Extent) -> Result<Self, FileError> {
+        reader.read_record(extent, |payload| match decode(payload) {
+            Ok(RowRecord::Load(load)) => Some(load),
+            _ => None,
+        })
+    }
+
+    fn has_column_in(&self, byte_ranges: &[Range<u64>]) -> bool {
+        byte_ranges.iter().any(|range| {
+            let mut columns = self.blocks.iter().flat_map(|block| &block.columns);
+            columns.any(|(_, extent)| range.contains(&extent.byte_range().start))
+        })
+    }
+}
+
+impl Block {
+    fn read(
+        &self,
+        reader: &RecordReader,
+        attributes: Option<&BTreeSet<AttributeId>>,
+    ) -> Result<RowBatch, FileError> {
+        let row_count = self.row_count as usize;
+        let decode_payload = |payload: &[u8]| match decode(payload) {
+            Ok(RowRecord::Column(bytes)) => decode_column(bytes, row_count),
+            _ => None,
+        };
+        let mut columns = BTreeMap::new();
+        for &(attribute, extent) in &self.columns {
+            if attributes.is_none_or(|attributes| attributes.contains(&attribute)) {
+                columns.insert(attribute, reader.read_record(extent, decode_payload)?);
+            }
+        }
+        Ok(RowBatch { row_count, columns })
+    }
+}
+
+/// The rows that a data directory held at one moment.
+///
+/// It takes no lock and writes nothing, so another process can use it while the owner runs.
+pub struct StoredRows {
+    pub(super) path: PathBuf,
+    pub(super) history: Option<Arc<dyn RowSource>>,
+    pub(super) loads: Vec<LoadEntry>,
+}
+
+impl StoredRows {
+    /// Indexes the rows in `data_directory`. `history` must be the one that the owner runs with.
+    pub fn open(
+        data_directory: &Path,
+        history: Option<Arc<dyn RowSource>>,
+    ) -> Result<Self, FileError> {
+        let path = data_directory.join(ROWS_FILE_NAME);
+        let loads = LoadIndex::read(&path)?.loads.into_values().collect();
+        Ok(Self { path, history, loads })
+    }
+
+    /// [`RowSource::scan_rows`], with [`FileError::Invalid`] for damaged or missing rows.
+    pub(crate) fn read_rows(
+        &self,
+        mut rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> Result<(), FileError> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let reader = RecordReader::open(&self.path)?;
+        while !rows.is_empty() {
+            let entry = self.find_load(rows.start)?;
+            let selected = rows.start..rows.end.min(entry.rows.end);
+            rows.start = selected.end;
+            let blocks = LoadRecord::read(&reader, entry.extent)?.blocks;
+            if blocks.is_empty() {
+                let history = self.history.as_ref().ok_or_else(|| self.report_missing_row(0))?;
+                let result = history.scan_rows(selected.clone(), attributes, visit);
+                result.map_err(FileError::with_path(&self.path))?;
+            }
+            let mut block_start = entry.rows.start;
+            for block in &blocks {
+                let block_end = block_start + u64::from(block.row_count);
+                let [start, end] = [selected.start, selected.end].map(|row_index| {
+                    (row_index.clamp(block_start, block_end) - block_start) as usize
+                });
+                if end - start == block.row_count as usize {
+                    visit(&block.read(&reader, attributes)?);
+                } else if start < end {
+                    visit(&block.read(&reader, attributes)?.slice(start..end));
+                }
+                block_start = block_end;
+            }
+        }
+        Ok(())
+    }
+
+    /// Computes the hashes of `rows` from their values.
+    pub(crate) fn hash_rows(
+        &self,
+        hasher: &RowHasher,
+        rows: Range<u64>,
+    ) -> Result<RowLogRange, FileError> {
+        let mut row_log = RowLogRange::empty(rows.start);
+        self.read_rows(rows, None, &mut |batch| row_log.append_batch(hasher, batch))?;
+        Ok(row_log)
+    }
+
+    pub(super) fn find_load(&self, row_index: u64) -> Result<&LoadEntry, FileError> {
+        let index = self.loads.partition_point(|entry| entry.rows.end <= row_index);
+        let entry = self.loads.get(index).filter(|entry| entry.rows.contains(&row_index));
+        entry.ok_or_else(|| self.report_missing_row(row_index))
+    }
+
+    fn report_missing_row(&self, row_index: u64) -> FileError {
+        FileError::invalid(&self.path, format!("row {row_index} is not stored"))
+    }
+}
+
+impl RowSource for StoredRows {
+    fn row_count(&self) -> u64 {
+        self.loads.last().map_or(0, |entry| entry.rows.end)
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        self.read_rows(rows, attributes, visit).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,188 @@
+//! Versions in memory, and their reproduction from the journal, the snapshots and the rows.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vfq_core::entry::RootUpdate;
+use vfq_core::ids::ViewId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::Catalog;
+use vfq_tree::{ViewMap, ViewTree};
+
+use crate::aggregation::Aggregator;
+use crate::error::OwnerError;
+use crate::storage::journal::{VersionRecord, read_journal};
+use crate::storage::snapshot::{list_snapshots, read_snapshot};
+
+/// The time for which an owner answers at a version after a newer one is logged.
+pub const RETENTION: Duration = Duration::from_secs(60);
+
+/// A signed root with the trees that it commits to.
+pub struct Version {
+    /// The write that publishes the version.
+    pub update: RootUpdate,
+    /// The owner's number of resets when the version was created.
+    pub reset_count: u32,
+    /// The trees. Versions share the nodes that did not change.
+    pub views: ViewMap,
+}
+
+/// The result of [`restore_versions`].
+#[derive(Default)]
+pub struct RestoredVersions {
+    /// The newest journaled version and the predecessors that queries may still name, oldest first.
+    pub versions: Vec<Arc<Version>>,
+    /// The version of the newest valid snapshot.
+    pub snapshot_version: Option<u64>,
+    /// The records from that snapshot's on, or all of them.
+    pub records: Vec<VersionRecord>,
+}
+
+impl Version {
+    /// Combines `record` with its trees.
+    pub fn new(record: &VersionRecord, views: ViewMap) -> Arc<Self> {
+        Arc::new(Self { update: record.update.clone(), reset_count: record.reset_count, views })
+    }
+
+    /// Returns the root.
+    pub fn root(&self) -> &OwnerRoot {
+        &self.update.root.body
+    }
+}
+
+/// Derives the trees of the version after `previous`, as [`VersionRecord`] describes.
+pub fn derive_views(
+    aggregator: &Aggregator,
+    previous: Option<&Version>,
+    is_removed: impl Fn(ViewId) -> bool,
+    added_trees: impl IntoIterator<Item = (ViewTree, u64)>,
+    row_count: u64,
+) -> Result<ViewMap, OwnerError> {
+    let kept_trees = previous.into_iter().flat_map(|previous| {
+        let trees = previous.views.iter().filter(|tree| !is_removed(tree.view().id));
+        trees.map(|tree| (tree.clone(), previous.root().row_count))
+    });
+    Ok(aggregator.extend_trees(kept_trees.chain(added_trees), row_count)?.into_iter().collect())
+}
+
+/// Reproduces the recent versions up to `max_version`, checking each against its signed root.
+/// Writes nothing. Fails only if the newest version cannot be reproduced.
+pub fn restore_versions(
+    directory: &Path,
+    catalog: &Catalog,
+    aggregator: &Aggregator,
+    max_version: u64,
+) -> Result<RestoredVersions, OwnerError> {
+    let (mut records, _) = read_journal(directory)?;
+    records.retain(|record| record.root().version <= max_version);
+    let replay =
+        Replay { directory, catalog, aggregator, first_retained: find_first_retained(&records) };
+    let (snapshot_index, mut versions) = replay.restore_segment(&records)?;
+    let mut end = snapshot_index.unwrap_or(0);
+    while end > replay.first_retained {
+        let Ok((start, older_versions)) = replay.restore_segment(&records[..end]) else { break };
+        versions.splice(..0, older_versions);
+        end = start.unwrap_or(0);
+    }
+    let snapshot_version = snapshot_index.map(|index| records[index].root().version);
+    records.drain(..snapshot_index.unwrap_or(0));
+    Ok(RestoredVersions { versions, snapshot_version, records })
+}
+
+/// A version was superseded before the version after its successor was created, because only one
+/// is unconfirmed at a time. Times are relative to the last record, not to the present clock.
+fn find_first_retained(records: &[VersionRecord]) -> usize {
+    let last_time_ms = records.last().map_or(0, |record| record.created_at_ms);
+    let is_recent = |record: &&VersionRecord| {
+        Duration::from_millis(record.created_at_ms.abs_diff(last_time_ms)) < RETENTION
+    };
+    records.len().saturating_sub(records.iter().rev().take_while(is_recent).count() + 2)
+}
+
+struct Replay<'a> {
+    directory: &'a Path,
+    catalog: &'a Catalog,
+    aggregator: &'a Aggregator<'a>,
+    /// The index of the oldest record whose version is returned.
+    first_retained: usize,
+}
+
+impl Replay<'_> {
+    /// Restores the retained versions from the newest valid snapshot among `records` on, and
+    /// returns them with the index of that snapshot's record.
+    fn restore_segment(
+        &self,
+        records: &[VersionRecord],
+    ) -> Result<(Option<usize>, Vec<Arc<Version>>), OwnerError> {
+        let (snapshot_index, mut previous) = self.find_snapshot(records)?.unzip();
+        let start = snapshot_index.map_or(0, |index| index + 1);
+        let mut versions = Vec::from_iter(previous.clone().filter(|_| start > self.first_retained));
+        let mut added_trees = self.build_added_trees(records, start)?;
+        for (index, record) in records.iter().enumerate().skip(start) {
+            let root = record.root();
+            let views = derive_views(
+                self.aggregator,
+                previous.as_deref(),
+                |id| record.removed_views.contains(&id),
+                added_trees.remove(&index).unwrap_or_default(),
+                root.row_count,
+            )?;
+            let version = previous.insert(Version::new(record, views));
+            if index >= self.first_retained {
+                if version.views.slot_hashes() != root.view_slots {
+                    return Err(OwnerError::NotReproducible { version: root.version });
+                }
+                versions.push(version.clone());
+            }
+        }
+        Ok((snapshot_index, versions))
+    }
+
+    fn find_snapshot(
+        &self,
+        records: &[VersionRecord],
+    ) -> Result<Option<(usize, Arc<Version>)>, OwnerError> {
+        let snapshot_versions = list_snapshots(self.directory)?;
+        for (index, record) in records.iter().enumerate().rev() {
+            if snapshot_versions.contains(&record.root().version) {
+                match read_snapshot(self.directory, record.root(), self.catalog) {
+                    Ok(views) => return Ok(Some((index, Version::new(record, views)))),
+                    Err(error) => tracing::warn!(%error, "ignoring a snapshot"),
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Builds, in one pass over the rows, the trees that `records[start..]` add, by record index.
+    /// Views that are removed again before the first retained version are skipped.
+    fn build_added_trees(
+        &self,
+        records: &[VersionRecord],
+        start: usize,
+    ) -> Result<BTreeMap<usize, Vec<(ViewTree, u64)>>, OwnerError> {
+        let mut removal_indexes = BTreeMap::new();
+        for (index, record) in records.iter().enumerate().take(self.first_retained + 1) {
+            removal_indexes.extend(record.removed_views.iter().map(|&id| (id, index)));
+        }
+        let (mut views, mut destinations) = (Vec::new(), Vec::new());
+        for (index, record) in records.iter().enumerate().skip(start) {
+            for (view, row_count) in &record.added_views {
+                if removal_indexes.get(&view.id).is_none_or(|&removal_index| removal_index <= index)
+                {
+                    views.push((view.resolve(self.catalog, self.directory)?, *row_count));
+                    destinations.push((index, *row_count));
+                }
+            }
+        }
+        let mut trees_by_index = BTreeMap::<_, Vec<_>>::new();
+        for (tree, (index, row_count)) in
+            self.aggregator.build_trees(views, None)?.into_iter().zip(destinations)
+        {
+            trees_by_index.entry(index).or_default().push((tree, row_count));
+        }
+        Ok(trees_by_index)
+    }
+}

@@ -1,0 +1,94 @@
+//! Bounded thread pools that keep hashing, tree building and disk waits off the proof path.
+
+use std::sync::Arc;
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::{Semaphore, oneshot};
+
+/// Number of jobs that may wait for the disk at once.
+const DISK_THREAD_COUNT: usize = 16;
+
+/// Niceness of the threads that build new views.
+#[cfg(target_os = "linux")]
+const BACKGROUND_NICENESS: i32 = 10;
+
+/// The threads that the owners of one process share.
+pub struct WorkerPool {
+    foreground: JobQueue,
+    background: JobQueue,
+    disk: JobQueue,
+}
+
+/// Selects the threads that run a job.
+#[derive(Clone, Copy)]
+pub(crate) enum Queue {
+    /// Computation that an append or a start waits for.
+    Foreground,
+    /// New views and snapshots, at a low scheduling priority.
+    Background,
+    /// Writes and `fsync` calls.
+    Disk,
+}
+
+impl WorkerPool {
+    /// Creates a pool with `thread_count` foreground and `thread_count` background threads. A
+    /// `thread_count` of 0 means one per core.
+    pub fn new(thread_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            foreground: JobQueue::new("owner-work", thread_count, || {}),
+            background: JobQueue::new("owner-backfill", thread_count, lower_thread_priority),
+            disk: JobQueue::new("owner-disk", DISK_THREAD_COUNT, || {}),
+        })
+    }
+
+    /// Runs `job` and returns its result. A job that has started finishes even if the returned
+    /// future is dropped.
+    pub(crate) async fn run_job<T: Send + 'static>(
+        &self,
+        queue: Queue,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let JobQueue { threads, permits } = match queue {
+            Queue::Foreground => &self.foreground,
+            Queue::Background => &self.background,
+            Queue::Disk => &self.disk,
+        };
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore stays open");
+        let (sender, receiver) = oneshot::channel();
+        threads.spawn(move || {
+            let result = job();
+            drop(permit);
+            sender.send(result).ok();
+        });
+        receiver.await.expect("a panic in a job aborts the process")
+    }
+}
+
+/// A first-in, first-out queue of jobs. Parallel iterators inside a job use the same threads.
+struct JobQueue {
+    threads: ThreadPool,
+    /// A thread that waits inside a parallel iterator starts other queued jobs. Without this limit
+    /// the number of started jobs, and their memory, would be unbounded.
+    permits: Arc<Semaphore>,
+}
+
+impl JobQueue {
+    fn new(name: &'static str, thread_count: usize, initialize_thread: fn()) -> Self {
+        let threads = ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(move |_| name.to_owned())
+            .start_handler(move |_| initialize_thread())
+            .build()
+            .expect("the operating system refused to start a worker thread");
+        let permits = Arc::new(Semaphore::new(threads.current_num_threads()));
+        Self { threads, permits }
+    }
+}
+
+/// Only Linux has a niceness per thread. Elsewhere the call would slow the whole process.
+fn lower_thread_priority() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+        tracing::warn!(%error, "cannot lower the priority of a background thread");
+    }
+}
