@@ -6,8 +6,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::entry::Write;
+use vfq_core::entry::{ChallengeAnswer, Write};
 use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::PublicKey;
 use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::state::{RegistryState, Rejection};
@@ -53,8 +54,9 @@ pub enum ServerMessage {
     Final(RequestId, Result<Response, RequestError>),
     /// To an owner: a batch of [`ProofRequest`](crate::proofs::ProofRequest) items.
     ProofRequests(Bytes),
-    /// To an owner: the catalog, the coordinators or its own record changed.
-    StateChanged,
+    /// To an owner: the catalog, the coordinators or its own record changed. Every checkpoint of at
+    /// least this size includes the change.
+    StateChanged(u64),
 }
 
 /// An operation that a server performs for the dialer.
@@ -67,6 +69,8 @@ pub enum Request {
     /// To a coordinator. Yields [`Response::Proofs`] until every target has a final outcome, and
     /// then [`Response::Done`].
     Prove(ProveRequest),
+    /// To a coordinator. The result is [`Response::ChallengeAnswer`].
+    GetChallengeAnswer(OwnerId),
     /// To the registry's leader: include this root of a nonce batch in the next seal. The result is
     /// [`Response::Done`], which does not promise that the seal commits.
     SealNonces(Hash),
@@ -104,6 +108,8 @@ pub enum Response {
     Receipt(Box<Receipt>),
     /// The outcomes for some targets.
     Proofs(ProofChunk),
+    /// The owner's latest logged answer to an audit challenge, if the coordinator still holds it.
+    ChallengeAnswer(Option<Box<ChallengeAnswer>>),
     /// The whole state at the node's latest checkpoint.
     Snapshot {
         /// The checkpoint.

@@ -24,6 +24,7 @@ const PROTOCOL_NAME: &[u8] = b"vfq/1";
 /// The DER bytes that precede the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410).
 const KEY_INFO_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+#[allow(deprecated, reason = "ring lacks a post-quantum key exchange, but builds without CMake")]
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
         cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],

@@ -16,5 +16,7 @@ pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };
 pub use fork::{ForkError, ForkEvidence};
-pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_checkpoint};
+pub use state::{
+    SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_checkpoint, verify_sealed_state,
+};
 pub use trust::Trust;

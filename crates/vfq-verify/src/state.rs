@@ -197,6 +197,17 @@ pub fn verify_sealed_checkpoint(
     }
 }
 
+/// Verifies that the checkpoint of `sealed` is valid and seals its state. The signatures on the
+/// state's records are not checked.
+pub fn verify_sealed_state(
+    trust: &Trust,
+    sealed: &SealedState,
+) -> Result<VerifiedCheckpoint, SyncError> {
+    let checkpoint = verify_sealed_checkpoint(trust, &sealed.checkpoint)?;
+    check_sealed_state(trust, &sealed.checkpoint, sealed.state.root(), sealed.state.catalog())?;
+    Ok(checkpoint)
+}
+
 fn verify_history(
     trust: &Trust,
     known: Option<&VerifiedCheckpoint>,

@@ -35,7 +35,7 @@ pub enum Command {
 
 pub struct Driver {
     pub status: watch::Sender<LinkStatus>,
-    pub state_changes: watch::Sender<()>,
+    pub state_changes: watch::Sender<u64>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -51,7 +51,7 @@ impl Driver {
     ) -> Self {
         Self {
             status: watch::Sender::new(LinkStatus::Connecting),
-            state_changes: watch::Sender::new(()),
+            state_changes: watch::Sender::new(0),
             endpoint,
             options,
             commands,
@@ -135,7 +135,7 @@ impl Driver {
             self.handle_command(Command::SetServing(is_serving), &mut writer);
         }
         self.status.send_replace(LinkStatus::Connected);
-        self.state_changes.send_replace(());
+        self.state_changes.send_replace(u64::MAX);
         let mut heartbeat = Heartbeat::default();
         let mut timer = pin!(sleep(BUSY_PING_INTERVAL));
         loop {
@@ -191,7 +191,7 @@ impl Driver {
     ) -> Result<(), FrameError> {
         match decode(frame)? {
             ServerMessage::Pong => {}
-            ServerMessage::StateChanged => self.state_changes.send_replace(()),
+            ServerMessage::StateChanged(size) => _ = self.state_changes.send_replace(size),
             ServerMessage::Partial(id, response) => {
                 if let Some((sink, _)) = self.open_requests.get(&id)
                     && let Err(error) = sink.push(response, frame.len())

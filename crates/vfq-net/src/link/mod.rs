@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use vfq_core::entry::Write;
+use vfq_core::entry::{ChallengeAnswer, Write};
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::{Receipt, StateUpdate};
 
@@ -86,7 +87,7 @@ struct Shared {
     request_slots: Arc<Semaphore>,
     next_request_id: AtomicU64,
     status: watch::Receiver<LinkStatus>,
-    state_changes: watch::Sender<()>,
+    state_changes: watch::Sender<u64>,
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
 }
@@ -132,7 +133,8 @@ impl Link {
 
     /// Returns a receiver that changes when an owner should sync: on each new connection, and when
     /// the coordinator reports a change of the catalog, the coordinators or the owner's record.
-    pub fn watch_state_changes(&self) -> watch::Receiver<()> {
+    /// The value is the checkpoint size that includes the change, or `u64::MAX` if it is unknown.
+    pub fn watch_state_changes(&self) -> watch::Receiver<u64> {
         self.0.state_changes.subscribe()
     }
 
@@ -167,6 +169,17 @@ impl Link {
     /// Sends `request` without waiting. Dropping the stream cancels it.
     pub fn prove(&self, request: ProveRequest) -> ProofStream {
         ProofStream(self.send_request(Request::Prove(request)))
+    }
+
+    /// Returns the latest logged answer of `owner` to an audit challenge, if the server holds it.
+    pub async fn get_challenge_answer(
+        &self,
+        owner: OwnerId,
+    ) -> Result<Option<ChallengeAnswer>, LinkError> {
+        match self.call(Request::GetChallengeAnswer(owner)).await? {
+            Response::ChallengeAnswer(answer) => Ok(answer.map(|answer| *answer)),
+            _ => Err(LinkError::UnexpectedResponse),
+        }
     }
 
     /// Sends `request` and returns its first response. A server that answers pings can delay the

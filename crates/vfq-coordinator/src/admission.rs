@@ -1,0 +1,177 @@
+//! Admission control: which keys connect, at what request rate, and with what share of capacity.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use vfq_core::keys::PublicKey;
+use vfq_core::state::Principal;
+use vfq_net::Refusal;
+use vfq_net::protocol::RequestError;
+
+use crate::limits::{
+    FAIR_SHARE_FACTOR, MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_PENDING_TARGETS,
+    MAX_REQUESTS_PER_SECOND,
+};
+use crate::mirror::Mirror;
+
+/// The account of every enrolled key that has connected.
+pub struct Accounts {
+    mirror: Arc<Mirror>,
+    accounts: Mutex<HashMap<PublicKey, Arc<Account>>>,
+}
+
+/// The party at the other end of an admitted connection.
+pub struct Peer {
+    pub key: PublicKey,
+    pub principal: Principal,
+    pub account: Arc<Account>,
+    _connection_slot: OwnedSemaphorePermit,
+}
+
+impl Accounts {
+    pub fn new(mirror: Arc<Mirror>) -> Self {
+        Self { mirror, accounts: Mutex::default() }
+    }
+
+    /// Admits `key` if it currently belongs to an owner, an analyst or the steward.
+    pub fn admit_key(&self, key: &PublicKey) -> Result<Peer, Refusal> {
+        let sealed = self.mirror.get_latest().ok_or(Refusal::NotReady)?;
+        let Some(principal @ (Principal::Owner(_) | Principal::Analyst(_) | Principal::Steward)) =
+            sealed.state.find_principal(key)
+        else {
+            return Err(Refusal::NotEnrolled);
+        };
+        let account = self.accounts.lock().entry(*key).or_default().clone();
+        let slot = account.connection_slots.clone().try_acquire_owned();
+        let _connection_slot = slot.map_err(|_| Refusal::TooManyConnections)?;
+        Ok(Peer { key: *key, principal, account, _connection_slot })
+    }
+}
+
+/// The resources that one key uses over all of its connections.
+pub struct Account {
+    connection_slots: Arc<Semaphore>,
+    /// When the requests charged so far would end at the sustained rate (generic cell rate
+    /// algorithm).
+    charged_until: Mutex<Instant>,
+    pending_target_count: AtomicUsize,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self {
+            connection_slots: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
+            charged_until: Mutex::new(Instant::now()),
+            pending_target_count: AtomicUsize::new(0),
+        }
+    }
+}
+
+impl Account {
+    /// Charges one request, unless the key is over its rate.
+    pub fn admit_request(&self, now: Instant) -> Result<(), RequestError> {
+        if *self.charged_until.lock() >= now + MAX_BURST {
+            let reason = format!("the key exceeds {MAX_REQUESTS_PER_SECOND} requests a second");
+            return Err(RequestError::Overloaded(reason));
+        }
+        self.charge_requests(1, now);
+        Ok(())
+    }
+
+    pub fn charge_requests(&self, request_count: u32, now: Instant) {
+        let duration = Duration::from_secs(request_count.into()) / MAX_REQUESTS_PER_SECOND;
+        let mut charged_until = self.charged_until.lock();
+        *charged_until = now.max(*charged_until) + duration;
+    }
+}
+
+/// The number of targets that the coordinator has admitted and not yet answered.
+#[derive(Clone, Default)]
+pub struct Load(Arc<AtomicUsize>);
+
+impl Load {
+    pub fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    /// Admits `target_count` targets if `account` holds less than its share of the free capacity.
+    ///
+    /// The share shrinks as the load grows. So analysts with many pending targets are refused
+    /// first, and one with none is refused only when no capacity is free.
+    pub fn reserve_targets(
+        &self,
+        account: &Arc<Account>,
+        target_count: usize,
+    ) -> Result<Reservation, RequestError> {
+        let (own_count, total_count) = (account.pending_target_count.load(Relaxed), self.get());
+        if own_count * FAIR_SHARE_FACTOR + total_count >= MAX_PENDING_TARGETS {
+            return Err(RequestError::Overloaded(format!(
+                "{total_count} proofs are pending, {own_count} of them for this analyst"
+            )));
+        }
+        account.pending_target_count.fetch_add(target_count, Relaxed);
+        self.0.fetch_add(target_count, Relaxed);
+        Ok(Reservation { load: self.clone(), account: account.clone(), count: target_count.into() })
+    }
+}
+
+/// The unanswered targets of one query. Dropping it releases them.
+pub struct Reservation {
+    load: Load,
+    account: Arc<Account>,
+    count: AtomicUsize,
+}
+
+impl Reservation {
+    pub fn count_targets(&self) -> usize {
+        self.count.load(Acquire)
+    }
+
+    /// Releases `target_count` targets and returns how many remain.
+    pub fn release_targets(&self, target_count: usize) -> usize {
+        self.account.pending_target_count.fetch_sub(target_count, Relaxed);
+        self.load.0.fetch_sub(target_count, Relaxed);
+        self.count.fetch_sub(target_count, AcqRel) - target_count
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.release_targets(self.count_targets());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use super::*;
+
+    #[test]
+    fn rate_limit_allows_one_burst_and_then_the_sustained_rate() {
+        let account = Account::default();
+        let count_admitted = |now| from_fn(|| account.admit_request(now).ok()).count();
+        let start_time = Instant::now();
+        assert_eq!(count_admitted(start_time), 10_000);
+        assert_eq!(count_admitted(start_time + Duration::from_secs(1)), 2_000);
+        assert_eq!(count_admitted(start_time + Duration::from_secs(3600)), 10_000);
+    }
+
+    #[test]
+    fn flooding_analyst_leaves_most_capacity_to_others() {
+        let (load, flooder) = (Load::default(), Arc::default());
+        let flood: Vec<_> = from_fn(|| load.reserve_targets(&flooder, 2000).ok()).collect();
+        let others: Vec<_> = from_fn(|| load.reserve_targets(&Arc::default(), 2000).ok()).collect();
+        assert_eq!((flood.len(), others.len()), (27, 105));
+        assert_eq!(others[0].release_targets(1999), 1);
+        assert!(load.reserve_targets(&flooder, 1).is_err());
+        assert!(load.reserve_targets(&Arc::default(), 1).is_ok());
+        drop((flood, others));
+        assert_eq!(load.get(), 0);
+    }
+}

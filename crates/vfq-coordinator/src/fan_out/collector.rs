@@ -1,0 +1,99 @@
+//! Collects one shard's outcomes for one query into chunks.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use vfq_core::ids::OwnerId;
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
+
+use super::query::Query;
+
+/// A chunk is sent at this size, which takes 5 ms at 100 Mbit/s.
+const CHUNK_BYTES: usize = 60 << 10;
+
+/// The capacity beyond [`CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
+const SPARE_BYTES: usize = 4 << 10;
+
+/// A sweep sends a chunk whose first outcome is at least this old.
+const MAX_CHUNK_AGE: Duration = Duration::from_millis(5);
+
+pub struct Collector {
+    query: Arc<Query>,
+    /// The targets that have no final outcome.
+    pending_count: usize,
+    /// The pending targets that were reported as late.
+    late_count: usize,
+    chunk: Chunk,
+}
+
+#[derive(Default)]
+struct Chunk {
+    items: Vec<u8>,
+    started_at: Duration,
+    final_count: usize,
+    proof_count: usize,
+    has_late_notice: bool,
+}
+
+impl Collector {
+    pub fn new(query: Arc<Query>, target_count: usize) -> Self {
+        Self { query, pending_count: target_count, late_count: 0, chunk: Chunk::default() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.pending_count == 0
+    }
+
+    pub fn record_late_notice(&mut self, owner: OwnerId, now: Duration) {
+        self.append_outcome(owner, Outcome::Late, now);
+        self.late_count += 1;
+        self.chunk.has_late_notice = true;
+    }
+
+    /// Records a final `outcome`, and sends the chunk if it is full or only late targets remain.
+    pub fn record_outcome(
+        &mut self,
+        owner: OwnerId,
+        outcome: Outcome<'_>,
+        was_late: bool,
+        now: Duration,
+    ) {
+        let outcome = match outcome {
+            Outcome::Proof(proof) if proof.len() > self.query.max_proof_bytes => {
+                Outcome::Missing(MissingReason::TooLarge)
+            }
+            outcome => outcome,
+        };
+        self.append_outcome(owner, outcome, now);
+        self.chunk.final_count += 1;
+        self.chunk.proof_count += usize::from(matches!(outcome, Outcome::Proof(_)));
+        self.pending_count -= 1;
+        self.late_count -= usize::from(was_late);
+        if self.chunk.items.len() >= CHUNK_BYTES || self.pending_count == self.late_count {
+            self.send_chunk();
+        }
+    }
+
+    /// Sends the chunk if it is old enough or reports a late owner, which the analyst must retry.
+    pub fn send_due_chunk(&mut self, now: Duration) {
+        let Chunk { items, started_at, has_late_notice, .. } = &self.chunk;
+        if !items.is_empty() && (*has_late_notice || now >= *started_at + MAX_CHUNK_AGE) {
+            self.send_chunk();
+        }
+    }
+
+    fn append_outcome(&mut self, owner: OwnerId, outcome: Outcome<'_>, now: Duration) {
+        if self.chunk.items.is_empty() {
+            let expected_bytes = self.pending_count * self.query.estimate_target_bytes();
+            self.chunk.items.reserve(expected_bytes.min(CHUNK_BYTES + SPARE_BYTES));
+            self.chunk.started_at = now;
+        }
+        append_item(&mut self.chunk.items, &(owner, outcome));
+    }
+
+    fn send_chunk(&mut self) {
+        let Chunk { items, final_count, proof_count, .. } = take(&mut self.chunk);
+        self.query.deliver_chunk(ProofChunk(items.into()), final_count, proof_count);
+    }
+}

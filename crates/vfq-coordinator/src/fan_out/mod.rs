@@ -1,0 +1,129 @@
+//! Sends one scan to many owners and streams their outcomes back to the analyst.
+//!
+//! ```text
+//! analyst's task -> dispatcher -> shards (one thread each) -> owners
+//!       ^------------------------- chunks of outcomes <---------'
+//! ```
+//!
+//! The dispatcher decides when targets are sent. A shard owns its owners' sockets and all state
+//! about them, so handling an outcome takes no lock, atomic operation or allocation. Threads
+//! exchange one message per batch on the way out and one per chunk on the way back.
+
+mod availability;
+mod collector;
+mod dispatcher;
+mod query;
+mod router;
+mod shard;
+mod timing;
+
+use std::io;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::state::MAX_ENROLLMENTS;
+use vfq_net::Connection;
+use vfq_net::limits::MAX_SCAN_BYTES;
+use vfq_net::proofs::{Outcome, ProveRequest};
+use vfq_net::protocol::RequestError;
+
+use self::availability::AvailabilityTable;
+use self::dispatcher::Job;
+pub use self::query::ChunkSink;
+use self::query::Query;
+use self::shard::Shards;
+use crate::CoordinatorConfig;
+use crate::admission::{Account, Load};
+use crate::limits::QUERY_TIMEOUT;
+use crate::mirror::Mirror;
+use crate::requests::RequestHandler;
+
+const DEFAULT_BATCH_INTERVAL_MS: u8 = 20;
+const MAX_DEFAULT_SHARD_COUNT: usize = 8;
+
+/// A handle to the dispatcher and the shards.
+pub struct FanOut {
+    availability: Arc<AvailabilityTable>,
+    load: Load,
+    /// Bounded by `load`, since every job holds a reservation.
+    jobs: mpsc::UnboundedSender<Job>,
+    shards: Shards,
+}
+
+impl FanOut {
+    /// Starts the dispatcher and the shards, which stop when `tasks` are aborted.
+    pub fn start(
+        config: &CoordinatorConfig,
+        mirror: &Arc<Mirror>,
+        tasks: &mut JoinSet<()>,
+    ) -> io::Result<Self> {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let default_shard_count = (core_count / 2).clamp(1, MAX_DEFAULT_SHARD_COUNT);
+        let shard_count =
+            config.shard_count.map_or(default_shard_count, |count| count.get().into());
+        let interval_ms = config.batch_interval_ms.map_or(DEFAULT_BATCH_INTERVAL_MS, NonZero::get);
+
+        let availability = Arc::<AvailabilityTable>::default();
+        let shards = Shards::start(shard_count, &availability, mirror, tasks)?;
+        let (jobs, job_receiver) = mpsc::unbounded_channel();
+        let batch_interval = Duration::from_millis(interval_ms.into());
+        tasks.spawn(dispatcher::dispatch_jobs(job_receiver, shards.clone(), batch_interval));
+        Ok(Self { availability, load: Load::default(), jobs, shards })
+    }
+
+    /// Passes a new connection of `owner` to its shard.
+    pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
+        self.shards.add_connection(owner, connection, handler);
+    }
+
+    pub fn count_serving_owners(&self) -> usize {
+        self.availability.count_serving_owners()
+    }
+
+    pub fn count_pending_targets(&self) -> usize {
+        self.load.get()
+    }
+
+    /// Sends one final outcome for each target to `sink`. Dropping the future cancels the query.
+    pub async fn collect_proofs(
+        &self,
+        analyst: MemberId,
+        account: &Arc<Account>,
+        mut request: ProveRequest,
+        sink: Box<dyn ChunkSink>,
+    ) -> Result<(), RequestError> {
+        check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
+        check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
+        let unavailable = self.availability.remove_unavailable(&mut request.targets);
+        let reservation = (!request.targets.is_empty())
+            .then(|| self.load.reserve_targets(account, request.targets.len()))
+            .transpose()?;
+        if !unavailable.is_empty() {
+            let items = unavailable.into_iter();
+            sink.send_chunk(
+                items.map(|(owner, reason)| (owner, Outcome::Missing(reason))).collect(),
+            );
+        }
+        let Some(reservation) = reservation else { return Ok(()) };
+
+        let query = Arc::new(Query::new(analyst, &request, reservation, sink));
+        let _cancel_on_drop = query.cancellation.clone().drop_guard();
+        // Sending fails only during shutdown, which also closes the analyst's connection.
+        let _ = self.jobs.send(Job { query: query.clone(), targets: request.targets.into() });
+        timeout(QUERY_TIMEOUT, query.wait_until_answered()).await.map_err(|_| {
+            RequestError::Unavailable(format!("the query did not finish within {QUERY_TIMEOUT:?}"))
+        })
+    }
+}
+
+fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), RequestError> {
+    if value > limit {
+        return Err(RequestError::Invalid(format!("{name} {value} exceeds the limit of {limit}")));
+    }
+    Ok(())
+}

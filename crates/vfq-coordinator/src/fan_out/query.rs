@@ -1,0 +1,88 @@
+//! The state of one request for proofs that its task, the dispatcher and the shards share.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use vfq_core::ids::MemberId;
+use vfq_net::proofs::{ProofChunk, ProveRequest};
+
+use crate::admission::Reservation;
+use crate::limits::QUERY_WINDOW_BYTES;
+
+/// The number of proofs that the analyst's size estimate is worth in the running mean.
+const ESTIMATE_WEIGHT: usize = 4;
+
+/// The destination of a query's outcomes.
+pub trait ChunkSink: Send + Sync {
+    /// Queues `chunk` without waiting.
+    fn send_chunk(&self, chunk: ProofChunk);
+    /// Returns the size of the chunks that are still queued.
+    fn count_unsent_bytes(&self) -> usize;
+}
+
+pub struct Query {
+    pub analyst: MemberId,
+    pub scan: Bytes,
+    pub max_proof_bytes: usize,
+    pub cancellation: CancellationToken,
+    sink: Box<dyn ChunkSink>,
+    reservation: Reservation,
+    proof_count: AtomicUsize,
+    proof_bytes: AtomicUsize,
+    completion: Notify,
+}
+
+impl Query {
+    pub fn new(
+        analyst: MemberId,
+        request: &ProveRequest,
+        reservation: Reservation,
+        sink: Box<dyn ChunkSink>,
+    ) -> Self {
+        Self {
+            analyst,
+            scan: request.scan.clone(),
+            max_proof_bytes: request.max_proof_bytes as usize,
+            cancellation: CancellationToken::new(),
+            sink,
+            reservation,
+            proof_count: ESTIMATE_WEIGHT.into(),
+            proof_bytes: (ESTIMATE_WEIGHT * request.expected_proof_bytes as usize).into(),
+            completion: Notify::new(),
+        }
+    }
+
+    /// Returns the bytes that one more target is expected to cost: its scan and its proof.
+    pub fn estimate_target_bytes(&self) -> usize {
+        (self.scan.len() + self.proof_bytes.load(Relaxed) / self.proof_count.load(Relaxed)).max(1)
+    }
+
+    /// Returns how many of the `undispatched_count` targets fit in the query's window now.
+    pub fn count_dispatchable_targets(&self, undispatched_count: usize) -> usize {
+        let target_bytes = self.estimate_target_bytes();
+        let dispatched_count = self.reservation.count_targets() - undispatched_count;
+        let used_bytes = dispatched_count * target_bytes + self.sink.count_unsent_bytes();
+        QUERY_WINDOW_BYTES.saturating_sub(used_bytes).div_ceil(target_bytes).min(undispatched_count)
+    }
+
+    /// Forwards `chunk`, which has `final_count` final outcomes, `proof_count` of them proofs.
+    pub fn deliver_chunk(&self, chunk: ProofChunk, final_count: usize, proof_count: usize) {
+        self.proof_bytes.fetch_add(chunk.0.len(), Relaxed);
+        self.proof_count.fetch_add(proof_count, Relaxed);
+        if !self.cancellation.is_cancelled() {
+            self.sink.send_chunk(chunk);
+        }
+        // Releasing comes after sending, so that the request's result follows every chunk.
+        if self.reservation.release_targets(final_count) == 0 {
+            self.completion.notify_one();
+        }
+    }
+
+    /// Waits until every target has a final outcome.
+    pub async fn wait_until_answered(&self) {
+        self.completion.notified().await;
+    }
+}

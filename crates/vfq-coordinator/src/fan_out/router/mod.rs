@@ -1,0 +1,335 @@
+//! The state machine of one shard: routes proof requests to owners' connections, matches their
+//! outcomes to queries, and detects late and stalled owners. It does no I/O and reads no clock.
+//!
+//! Every dispatched target receives exactly one final outcome, whatever its owner does.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use smallvec::SmallVec;
+use vfq_core::ids::OwnerId;
+use vfq_net::frame::FrameError;
+use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, append_item, decode_items};
+use vfq_net::protocol::ServerMessage;
+
+use super::availability::AvailabilityTable;
+use super::collector::Collector;
+use super::query::Query;
+use super::timing::RoundTripEstimate;
+use crate::limits::MAX_BATCH_BYTES;
+
+/// If more than one in this many connections become overdue together, the cause is taken to be
+/// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
+const CONGESTION_DIVISOR: usize = 64;
+
+/// This many overdue connections never count as congestion.
+const MIN_OUTLIER_COUNT: usize = 2;
+
+/// The targets of one query that one shard asks in one batch.
+pub struct Assignment {
+    pub query: Arc<Query>,
+    pub targets: Vec<(OwnerId, u64)>,
+}
+
+/// Identifies a connection from [`Router::add_connection`] until [`Router::remove_connection`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ConnectionId(usize);
+
+pub struct Router {
+    availability: Arc<AvailabilityTable>,
+    owners: FxHashMap<OwnerId, OwnerRoute>,
+    connections: Slab<OwnerConnection>,
+    collectors: Collectors,
+    /// The estimate over all connections, for those that have not replied yet.
+    round_trip: Option<RoundTripEstimate>,
+}
+
+struct OwnerRoute {
+    /// Oldest first. There are several after a reconnection, or if two processes share a key.
+    connections: SmallVec<[ConnectionId; 2]>,
+    selected: Result<ConnectionId, MissingReason>,
+}
+
+struct OwnerConnection {
+    owner: OwnerId,
+    is_serving: Option<bool>,
+    /// The encoded requests that the connection's task has not taken yet.
+    batch: Vec<u8>,
+    state_change: Option<u64>,
+    waker: Option<Waker>,
+    /// The unanswered requests, oldest first.
+    pending: VecDeque<PendingRequest>,
+    /// Whether a reply is overdue. Until one arrives, each new request is reported as late at once.
+    is_late: bool,
+    /// The unanswered requests that were reported as stalled. The owner is stalled until it has
+    /// answered all of them.
+    abandoned_count: usize,
+    round_trip: Option<RoundTripEstimate>,
+}
+
+struct PendingRequest {
+    collector_index: usize,
+    sent_at: Duration,
+    is_late: bool,
+}
+
+#[derive(Default)]
+struct Collectors(Slab<Collector>);
+
+impl Router {
+    pub fn new(availability: Arc<AvailabilityTable>) -> Self {
+        Self {
+            availability,
+            owners: FxHashMap::default(),
+            connections: Slab::new(),
+            collectors: Collectors::default(),
+            round_trip: None,
+        }
+    }
+
+    pub fn add_connection(&mut self, owner: OwnerId) -> ConnectionId {
+        let id = ConnectionId(self.connections.insert(OwnerConnection {
+            owner,
+            is_serving: None,
+            batch: Vec::new(),
+            state_change: None,
+            waker: None,
+            pending: VecDeque::new(),
+            is_late: false,
+            abandoned_count: 0,
+            round_trip: None,
+        }));
+        let offline =
+            OwnerRoute { connections: SmallVec::new(), selected: Err(MissingReason::Offline) };
+        self.owners.entry(owner).or_insert(offline).connections.push(id);
+        id
+    }
+
+    /// Removes the connection and reports its unanswered requests as offline.
+    pub fn remove_connection(&mut self, id: ConnectionId, now: Duration) {
+        let mut connection = self.connections.remove(id.0);
+        self.get_route(connection.owner).connections.retain(|other| *other != id);
+        self.select_connection(connection.owner);
+        self.collectors.fail_requests(&mut connection, MissingReason::Offline, now);
+    }
+
+    /// Returns the connections of `owner`, oldest first.
+    pub fn list_connections(&self, owner: OwnerId) -> &[ConnectionId] {
+        self.owners.get(&owner).map_or(&[], |route| &route.connections)
+    }
+
+    /// Iterates over the owners that have ever connected.
+    pub fn list_owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.owners.keys().copied()
+    }
+
+    pub fn set_serving(&mut self, id: ConnectionId, is_serving: bool) {
+        self.connections[id.0].is_serving = Some(is_serving);
+        self.select_connection(self.connections[id.0].owner);
+    }
+
+    /// Tells every connection of `owner` that the checkpoint of `size` has a change for it.
+    pub fn notify_owner(&mut self, owner: OwnerId, size: u64) {
+        for id in self.owners.get(&owner).into_iter().flat_map(|route| &route.connections) {
+            self.connections[id.0].state_change = Some(size);
+            self.connections[id.0].wake_task();
+        }
+    }
+
+    /// Returns the next message to send on the connection.
+    pub fn poll_message(&mut self, id: ConnectionId, context: &Context<'_>) -> Poll<ServerMessage> {
+        let connection = &mut self.connections[id.0];
+        if let Some(size) = connection.state_change.take() {
+            Poll::Ready(ServerMessage::StateChanged(size))
+        } else if !connection.batch.is_empty() {
+            Poll::Ready(ServerMessage::ProofRequests(take(&mut connection.batch).into()))
+        } else {
+            connection
+                .waker
+                .get_or_insert_with(|| context.waker().clone())
+                .clone_from(context.waker());
+            Poll::Pending
+        }
+    }
+
+    /// Adds a request to the batch of each target's connection.
+    pub fn dispatch_assignment(&mut self, assignment: Assignment, now: Duration) {
+        let Assignment { query, targets } = assignment;
+        let collector_index =
+            self.collectors.0.insert(Collector::new(query.clone(), targets.len()));
+        for (owner, version) in targets {
+            let mut request = PendingRequest { collector_index, sent_at: now, is_late: false };
+            let route = self.owners.get(&owner).ok_or(MissingReason::Offline);
+            let connection = route.and_then(|route| route.selected).and_then(|id| {
+                let connection = &mut self.connections[id.0];
+                let has_capacity = connection.batch.len() <= MAX_BATCH_BYTES;
+                has_capacity.then_some(connection).ok_or(MissingReason::Stalled)
+            });
+            match connection {
+                Ok(connection) => {
+                    if connection.is_late {
+                        self.collectors.report_late(&mut request, owner, now);
+                    }
+                    connection.pending.push_back(request);
+                    let item = ProofRequest { analyst: query.analyst, version, scan: &query.scan };
+                    append_item(&mut connection.batch, &item);
+                    connection.wake_task();
+                }
+                Err(reason) => {
+                    self.collectors.complete_request(request, owner, Outcome::Missing(reason), now);
+                }
+            }
+        }
+        if let Some(collector) = self.collectors.0.get_mut(collector_index) {
+            collector.send_due_chunk(now);
+        }
+    }
+
+    /// Matches a batch of `outcomes` to the connection's oldest requests. After an error, the
+    /// connection must be removed.
+    pub fn handle_outcomes(
+        &mut self,
+        id: ConnectionId,
+        outcomes: &[u8],
+        now: Duration,
+    ) -> Result<(), FrameError> {
+        if outcomes.is_empty() {
+            return Err(FrameError::ProtocolViolation("the batch of outcomes is empty"));
+        }
+        let connection = &mut self.connections[id.0];
+        let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
+        if let Some(sample) = connection.get_age(now) {
+            for estimate in [&mut connection.round_trip, &mut self.round_trip] {
+                *estimate = Some(RoundTripEstimate::add_sample(*estimate, sample));
+            }
+        }
+        connection.is_late = false;
+        for outcome in decode_items(outcomes) {
+            let outcome = outcome?;
+            if outcome == Outcome::Late {
+                return Err(FrameError::ProtocolViolation("an owner's outcome must be final"));
+            } else if connection.abandoned_count > 0 {
+                connection.abandoned_count -= 1;
+            } else if let Some(request) = connection.pending.pop_front() {
+                self.collectors.complete_request(request, owner, outcome, now);
+            } else {
+                return Err(FrameError::ProtocolViolation("the outcome answers no request"));
+            }
+        }
+        if was_stalled {
+            self.select_connection(owner);
+        }
+        Ok(())
+    }
+
+    /// Reports late and stalled owners, and sends the chunks that have waited long enough.
+    pub fn sweep(&mut self, now: Duration) {
+        let fallback = self.round_trip.unwrap_or(RoundTripEstimate::UNKNOWN);
+        let is_overdue = |connection: &OwnerConnection| {
+            let estimate = connection.round_trip.unwrap_or(fallback);
+            connection.get_age(now).is_some_and(|age| age > estimate.compute_late_age())
+        };
+        let overdue_indexes: Vec<usize> = (self.connections.iter())
+            .filter_map(|(index, connection)| is_overdue(connection).then_some(index))
+            .collect();
+        let is_congested = overdue_indexes.len()
+            > MIN_OUTLIER_COUNT.max(self.connections.len() / CONGESTION_DIVISOR);
+
+        for index in overdue_indexes {
+            let connection = &mut self.connections[index];
+            let (owner, age) = (connection.owner, connection.get_age(now).unwrap_or_default());
+            let estimate = if is_congested {
+                RoundTripEstimate::UNKNOWN
+            } else {
+                connection.round_trip.unwrap_or(fallback)
+            };
+            if age > estimate.compute_stall_age() {
+                connection.abandoned_count = connection.pending.len();
+                // The owner is marked first, so that an analyst's next query already sees it.
+                self.select_connection(owner);
+                let connection = &mut self.connections[index];
+                self.collectors.fail_requests(connection, MissingReason::Stalled, now);
+            } else if age > estimate.compute_late_age() && !connection.is_late {
+                connection.is_late = true;
+                for request in connection.pending.iter_mut().filter(|request| !request.is_late) {
+                    self.collectors.report_late(request, owner, now);
+                }
+            }
+        }
+        self.collectors.0.iter_mut().for_each(|(_, collector)| collector.send_due_chunk(now));
+    }
+
+    fn get_route(&mut self, owner: OwnerId) -> &mut OwnerRoute {
+        self.owners.get_mut(&owner).expect("a route outlives its connections")
+    }
+
+    /// Routes `owner` to its newest connection that serves and is not stalled.
+    fn select_connection(&mut self, owner: OwnerId) {
+        let mut selected = Err(MissingReason::Offline);
+        for &id in self.list_connections(owner) {
+            let connection = &self.connections[id.0];
+            selected = match connection.is_serving {
+                Some(true) if connection.abandoned_count == 0 => Ok(id),
+                Some(true) => selected.or(Err(MissingReason::Stalled)),
+                Some(false) => selected.or(Err(MissingReason::DataLost)),
+                None => selected,
+            };
+        }
+        if std::mem::replace(&mut self.get_route(owner).selected, selected) != selected {
+            self.availability.set_availability(owner, selected.map(drop));
+        }
+    }
+}
+
+impl OwnerConnection {
+    /// Returns the age of the oldest unanswered request.
+    fn get_age(&self, now: Duration) -> Option<Duration> {
+        self.pending.front().map(|request| now - request.sent_at)
+    }
+
+    fn wake_task(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl Collectors {
+    fn report_late(&mut self, request: &mut PendingRequest, owner: OwnerId, now: Duration) {
+        request.is_late = true;
+        self.0[request.collector_index].record_late_notice(owner, now);
+    }
+
+    fn complete_request(
+        &mut self,
+        request: PendingRequest,
+        owner: OwnerId,
+        outcome: Outcome<'_>,
+        now: Duration,
+    ) {
+        let collector = &mut self.0[request.collector_index];
+        collector.record_outcome(owner, outcome, request.is_late, now);
+        if collector.is_finished() {
+            self.0.remove(request.collector_index);
+        }
+    }
+
+    fn fail_requests(
+        &mut self,
+        connection: &mut OwnerConnection,
+        reason: MissingReason,
+        now: Duration,
+    ) {
+        for request in take(&mut connection.pending) {
+            self.complete_request(request, connection.owner, Outcome::Missing(reason), now);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Shard threads. Each runs a [`Router`] and its owners' sockets on a single-threaded runtime.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet, LocalSet, spawn_local};
+use tokio::time::{MissedTickBehavior, interval};
+use tokio_util::sync::CancellationToken;
+use vfq_core::ids::OwnerId;
+use vfq_core::state::RegistryState;
+use vfq_net::frame::FrameError;
+use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
+use vfq_net::{Connection, Responder, Service};
+
+use super::availability::AvailabilityTable;
+use super::router::{Assignment, ConnectionId, Router};
+use super::timing::ShardClock;
+use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
+use crate::mirror::Mirror;
+use crate::requests::RequestHandler;
+use crate::server::serve_until_revoked;
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The most owners that all shards together notify in one sweep. Each notified owner syncs, so
+/// this spreads the effect of a catalog change on 4,000 owners over a second.
+const MAX_NOTICES_PER_SWEEP: usize = 40;
+
+/// The inboxes of all shards. Batches are bounded by their reservations, and connections by their
+/// accounts.
+#[derive(Clone)]
+pub struct Shards(Arc<[mpsc::UnboundedSender<ShardMessage>]>);
+
+enum ShardMessage {
+    Connection(OwnerId, Connection, RequestHandler),
+    Batch(Vec<Assignment>),
+}
+
+impl Shards {
+    /// Starts `shard_count` threads, which stop when `tasks` are aborted.
+    pub fn start(
+        shard_count: usize,
+        availability: &Arc<AvailabilityTable>,
+        mirror: &Arc<Mirror>,
+        tasks: &mut JoinSet<()>,
+    ) -> io::Result<Self> {
+        let shutdown = CancellationToken::new();
+        let guard = shutdown.clone().drop_guard();
+        tasks.spawn(async move {
+            let _guard = guard;
+            std::future::pending().await
+        });
+        let notice_limit = MAX_NOTICES_PER_SWEEP.div_ceil(shard_count);
+        let start_shard = |index| {
+            let (sender, inbox) = mpsc::unbounded_channel();
+            let (router, mirror) = (Router::new(availability.clone()), mirror.clone());
+            let shutdown = shutdown.clone();
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
+                let shard = run_shard(router, inbox, mirror, notice_limit);
+                LocalSet::new().block_on(&runtime, shutdown.run_until_cancelled(shard));
+            })?;
+            Ok(sender)
+        };
+        (0..shard_count).map(start_shard).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn get_shard_index(&self, owner: OwnerId) -> usize {
+        owner.index() % self.len()
+    }
+
+    pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
+        let message = ShardMessage::Connection(owner, connection, handler);
+        self.send_message(self.get_shard_index(owner), message);
+    }
+
+    /// Sends each shard the batch at its index.
+    pub fn send_batches(&self, batches: Vec<Vec<Assignment>>) {
+        for (index, batch) in batches.into_iter().enumerate() {
+            if !batch.is_empty() {
+                self.send_message(index, ShardMessage::Batch(batch));
+            }
+        }
+    }
+
+    fn send_message(&self, index: usize, message: ShardMessage) {
+        // Sending fails only during shutdown.
+        let _ = self.0[index].send(message);
+    }
+}
+
+struct Shard {
+    router: Router,
+    clock: ShardClock,
+    tasks: FxHashMap<ConnectionId, AbortHandle>,
+}
+
+impl Shard {
+    fn read_clock(&mut self) -> Duration {
+        self.clock.advance_to(Instant::now())
+    }
+}
+
+async fn run_shard(
+    router: Router,
+    mut inbox: mpsc::UnboundedReceiver<ShardMessage>,
+    mirror: Arc<Mirror>,
+    notice_limit: usize,
+) {
+    let clock = ShardClock::new(Instant::now());
+    let shard = Rc::new(RefCell::new(Shard { router, clock, tasks: FxHashMap::default() }));
+    let mut notices = NoticeQueue::default();
+    let mut sweeps = interval(SWEEP_INTERVAL);
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            Some(message) = inbox.recv() => match message {
+                ShardMessage::Connection(owner, connection, handler) => {
+                    start_connection(&shard, owner, connection, handler);
+                }
+                ShardMessage::Batch(assignments) => {
+                    let shard = &mut *shard.borrow_mut();
+                    let now = shard.read_clock();
+                    for assignment in assignments {
+                        shard.router.dispatch_assignment(assignment, now);
+                    }
+                }
+            },
+            _ = sweeps.tick() => {
+                let shard = &mut *shard.borrow_mut();
+                let now = shard.read_clock();
+                shard.router.sweep(now);
+                if let Some(sealed) = mirror.get_latest() {
+                    notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
+                }
+            }
+        }
+    }
+}
+
+fn start_connection(
+    shard: &Rc<RefCell<Shard>>,
+    owner: OwnerId,
+    mut connection: Connection,
+    handler: RequestHandler,
+) {
+    if let Err(error) = connection.move_to_current_runtime() {
+        return tracing::warn!(%owner, %error, "cannot register the owner's connection");
+    }
+    let Shard { router, tasks, .. } = &mut *shard.borrow_mut();
+    let id = router.add_connection(owner);
+    let service = OwnerService { shard: shard.clone(), id, handler: handler.clone() };
+    tasks.insert(id, spawn_local(serve_until_revoked(connection, service, handler)).abort_handle());
+    for surplus_id in router.list_connections(owner).iter().rev().skip(MAX_CONNECTIONS_PER_OWNER) {
+        tasks[surplus_id].abort();
+    }
+}
+
+/// Connects one owner's socket to the shard's router.
+struct OwnerService {
+    shard: Rc<RefCell<Shard>>,
+    id: ConnectionId,
+    handler: RequestHandler,
+}
+
+impl Service for OwnerService {
+    const MAX_OPEN_REQUESTS: usize = MAX_OPEN_OWNER_REQUESTS;
+
+    type Future = <RequestHandler as Service>::Future;
+
+    fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
+        self.handler.handle_request(request, responder)
+    }
+
+    fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {
+        let shard = &mut *self.shard.borrow_mut();
+        let now = shard.read_clock();
+        match message {
+            OwnerMessage::SetServing(is_serving) => shard.router.set_serving(self.id, is_serving),
+            OwnerMessage::Outcomes(batch) => shard.router.handle_outcomes(self.id, &batch, now)?,
+        }
+        Ok(())
+    }
+
+    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<ServerMessage> {
+        self.shard.borrow_mut().router.poll_message(self.id, context)
+    }
+}
+
+impl Drop for OwnerService {
+    fn drop(&mut self) {
+        let shard = &mut *self.shard.borrow_mut();
+        let now = shard.read_clock();
+        shard.router.remove_connection(self.id, now);
+        shard.tasks.remove(&self.id);
+    }
+}
+
+/// The owners that have not been told of a change to their part of the state.
+#[derive(Default)]
+struct NoticeQueue {
+    /// The size of the log whose changes have been queued.
+    tree_size: u64,
+    queue: VecDeque<OwnerId>,
+    queued_owners: FxHashSet<OwnerId>,
+}
+
+impl NoticeQueue {
+    /// Queues the owners that changes in `state` affect, and notifies the first `limit` of them.
+    fn send_notices(&mut self, state: &RegistryState, router: &mut Router, limit: usize) {
+        let catalog_index = state.catalog().changed_at();
+        let affected_owners: Vec<OwnerId> = if catalog_index >= self.tree_size {
+            router.list_owners().collect()
+        } else {
+            state.list_changed_owners(self.tree_size).map(|record| record.id()).collect()
+        };
+        self.tree_size = state.tree_size();
+        self.queue
+            .extend(affected_owners.into_iter().filter(|&owner| self.queued_owners.insert(owner)));
+        for owner in self.queue.drain(..limit.min(self.queue.len())) {
+            self.queued_owners.remove(&owner);
+            let change_index = catalog_index.max(state.get_owner_changed_at(owner).unwrap_or(0));
+            router.notify_owner(owner, change_index + 1);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The coordinator: mirrors the registry, relays writes, and fans queries out to owners.
+//!
+//! It has no durable state, and it is trusted only to keep the aggregates that it relays
+//! confidential. So it admits only enrolled keys, while everything that it sends is verified by
+//! the receiver.
+
+mod admission;
+mod config;
+mod fan_out;
+pub mod limits;
+mod mirror;
+mod nonces;
+mod requests;
+mod server;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use tokio::task::JoinSet;
+use vfq_files::{FileError, read_secret_key, read_toml};
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{Listener, RegistryClient};
+
+use crate::admission::Accounts;
+pub use crate::config::CoordinatorConfig;
+use crate::fan_out::FanOut;
+use crate::mirror::Mirror;
+use crate::nonces::NonceBatcher;
+use crate::requests::Backend;
+
+/// Makes a coordinator dishonest. Only tests and the simulator implement it.
+pub trait FaultHook: Send + Sync {
+    /// Called before `request` is handled.
+    fn intercept_request(&self, request: &mut Request) -> Interception;
+    /// Called before `response` is sent.
+    fn alter_response(&self, response: &mut Response);
+}
+
+/// What a [`FaultHook`] does with a request.
+#[derive(Debug)]
+pub enum Interception {
+    /// The coordinator handles the request.
+    Forward,
+    /// The request is never answered.
+    Ignore,
+    /// The request fails with this error.
+    Fail(RequestError),
+}
+
+/// Settings that have no place in a configuration file.
+#[derive(Default)]
+pub struct CoordinatorOptions {
+    /// The socket to use instead of binding `listen_address`.
+    pub listener: Option<TcpListener>,
+    /// The source of injected faults.
+    pub fault_hook: Option<Arc<dyn FaultHook>>,
+}
+
+/// The reason that a coordinator cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum CoordinatorError {
+    /// The key file or the trust file cannot be read.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The configuration lists no registry node.
+    #[error("registry_nodes is empty")]
+    NoRegistryNodes,
+    /// The listen address, given first, cannot be bound.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, io::Error),
+    /// The operating system refused a thread or its event queue.
+    #[error("cannot start a shard thread: {0}")]
+    Thread(io::Error),
+}
+
+/// A snapshot of a coordinator's condition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CoordinatorStatus {
+    /// The size of the mirror's latest checkpoint, or 0.
+    pub checkpoint_size: u64,
+    /// The number of owners that are connected, serving and not stalled.
+    pub serving_owner_count: usize,
+    /// The number of admitted targets that have no final outcome yet.
+    pub pending_target_count: usize,
+}
+
+/// A running coordinator. Dropping it stops the coordinator.
+pub struct Coordinator {
+    backend: Arc<Backend>,
+    local_address: SocketAddr,
+    tasks: JoinSet<()>,
+}
+
+impl Coordinator {
+    /// Starts a coordinator and returns once its socket is bound. It refuses connections as not
+    /// ready until it has a checkpoint.
+    pub async fn start(
+        config: CoordinatorConfig,
+        options: CoordinatorOptions,
+    ) -> Result<Self, CoordinatorError> {
+        if config.registry_nodes.is_empty() {
+            return Err(CoordinatorError::NoRegistryNodes);
+        }
+        let key = read_secret_key(&config.secret_key_file)?;
+        let trust = read_toml(&config.trust_file)?;
+        let mirror = Arc::new(Mirror::new());
+        let accounts = Accounts::new(mirror.clone());
+        let (local_address, listener) = options
+            .listener
+            .map_or_else(|| TcpListener::bind(&config.listen_address), Ok)
+            .and_then(|socket| Listener::new(socket, &key, move |peer| accounts.admit_key(peer)))
+            .and_then(|listener| Ok((listener.local_address()?, listener)))
+            .map_err(|error| CoordinatorError::Listen(config.listen_address.clone(), error))?;
+
+        let mut tasks = JoinSet::new();
+        let registry = RegistryClient::new(&config.registry_nodes, &key);
+        tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
+        let backend = Arc::new(Backend {
+            fan_out: FanOut::start(&config, &mirror, &mut tasks)
+                .map_err(CoordinatorError::Thread)?,
+            nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
+            mirror,
+            registry,
+            fault_hook: options.fault_hook,
+        });
+        tasks.spawn(server::accept_connections(listener, backend.clone()));
+        Ok(Self { backend, local_address, tasks })
+    }
+
+    /// Returns the bound address.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Waits until the coordinator has a checkpoint and admits connections.
+    pub async fn wait_until_serving(&self) {
+        self.backend.mirror.wait_for_size(1).await;
+    }
+
+    /// Returns the coordinator's current condition.
+    pub fn get_status(&self) -> CoordinatorStatus {
+        let Backend { mirror, fan_out, .. } = &*self.backend;
+        CoordinatorStatus {
+            checkpoint_size: mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.size()),
+            serving_owner_count: fan_out.count_serving_owners(),
+            pending_target_count: fan_out.count_pending_targets(),
+        }
+    }
+
+    /// Stops the coordinator and releases its listen address.
+    pub async fn shutdown(mut self) {
+        self.tasks.shutdown().await;
+    }
+}

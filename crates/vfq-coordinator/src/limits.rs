@@ -1,0 +1,50 @@
+//! Every size, count and time limit of a coordinator. `vfq_net::limits` has those of the transport.
+
+use std::time::Duration;
+
+/// The most connections of one analyst or of the steward.
+pub const MAX_CONNECTIONS_PER_KEY: usize = 256;
+/// The most connections of one owner. A further connection closes the oldest.
+pub const MAX_CONNECTIONS_PER_OWNER: usize = 4;
+/// The most unfinished requests on a connection of an analyst or of the steward.
+pub const MAX_OPEN_MEMBER_REQUESTS: usize = 1024;
+/// The most unfinished requests on an owner's connection.
+pub const MAX_OPEN_OWNER_REQUESTS: usize = 64;
+/// The sustained request rate of one key.
+pub const MAX_REQUESTS_PER_SECOND: u32 = 2000;
+/// A key may exceed its rate by the requests of this much time.
+pub const MAX_BURST: Duration = Duration::from_secs(5);
+/// A state update counts as one more request for each this many records.
+pub const RECORDS_PER_REQUEST: usize = 50;
+
+/// The most targets without a final outcome, over all analysts.
+pub const MAX_PENDING_TARGETS: usize = 1 << 18;
+/// An analyst is refused once its pending targets, times this factor, reach the free capacity.
+pub const FAIR_SHARE_FACTOR: usize = 4;
+/// The most bytes of one query that are expected from owners or wait for the analyst's socket.
+pub const QUERY_WINDOW_BYTES: usize = 4 << 20;
+/// The longest time that one request for proofs may take.
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// An owner is reported as stalled while more request bytes than this wait for its socket.
+pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// The least time beyond an owner's mean round-trip time after which a reply is late.
+pub const MIN_LATE_MARGIN: Duration = Duration::from_millis(40);
+/// The age at which any reply is late.
+pub const MAX_LATE_AGE: Duration = Duration::from_secs(1);
+/// The least age of an unanswered request at which its owner is stalled.
+pub const MIN_STALL_AGE: Duration = Duration::from_millis(1500);
+/// The age of an unanswered request at which any owner is stalled.
+pub const MAX_STALL_AGE: Duration = Duration::from_secs(4);
+
+/// The longest time that a sync waits for its checkpoint.
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time without a checkpoint after which the mirror follows one more registry node.
+pub const FOLLOW_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Queries are refused when the latest checkpoint arrived longer ago than this, since the
+/// coordinator could have missed the analyst's revocation.
+pub const MAX_MIRROR_AGE: Duration = Duration::from_secs(10);
+/// The number of recent log leaves for which the mirror proves consistency without the registry.
+pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
+/// The memory for recent answers to audit challenges.
+pub const MAX_CHALLENGE_ANSWER_BYTES: usize = 16 << 20;

@@ -1,0 +1,160 @@
+//! Keeps the mirror current by following registry nodes.
+//!
+//! Normally one node is followed. When it is silent or lags, the next node is followed as well, and
+//! whichever then delivers a checkpoint second is dropped. No single node is trusted: the state
+//! decides who may read aggregates, so each checkpoint is verified before it is published.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep_until};
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::entry::{Entry, Write};
+use vfq_core::hash::Hash;
+use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
+use vfq_core::state::{RegistryState, ReplayError};
+use vfq_core::sync::{SealedCheckpoint, SealedState};
+use vfq_net::protocol::{Request, Response};
+use vfq_net::{Link, LinkError, RegistryClient};
+use vfq_verify::{SyncError, Trust, verify_sealed_state};
+
+use super::Mirror;
+use crate::limits::FOLLOW_TIMEOUT;
+
+/// The shortest interval between two attempts while no node is followed.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The shortest interval between two attempts that reports of lag cause.
+const LAG_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(Debug, thiserror::Error)]
+enum FollowError {
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    #[error("another node delivered the checkpoint earlier")]
+    Superseded,
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+    #[error(transparent)]
+    Merkle(#[from] MerkleError),
+    #[error(transparent)]
+    Verification(#[from] SyncError),
+    #[error("the log does not match the checkpoint of size {0}")]
+    LogMismatch(u64),
+}
+
+/// Publishes the registry's checkpoints to `mirror` until the future is dropped.
+pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
+    let mut idle_links: VecDeque<&Link> = registry.links().iter().collect();
+    // A random first node spreads the coordinators over the registry.
+    idle_links.rotate_left(rand::random_range(0..registry.links().len()));
+    let mut feeds = FuturesUnordered::new();
+    let mut is_outage_reported = false;
+    loop {
+        if let Some(link) = idle_links.pop_front() {
+            feeds.push(follow_node(&mirror, link, &trust).map(move |Err(error)| (link, error)));
+        }
+        let start_time = Instant::now();
+        let mut deadline = start_time + FOLLOW_TIMEOUT;
+        while !feeds.is_empty() {
+            tokio::select! {
+                Some((link, error)) = feeds.next() => {
+                    idle_links.push_back(link);
+                    let is_outage = mirror.get_age() > 2 * FOLLOW_TIMEOUT;
+                    let is_invalid = !matches!(error, FollowError::Link(_) | FollowError::Superseded);
+                    if is_invalid || (is_outage && !is_outage_reported) {
+                        let address = &link.endpoint().address;
+                        tracing::warn!(address, %error, "cannot follow the registry node");
+                    }
+                    is_outage_reported = is_outage;
+                }
+                () = mirror.lag_reports.notified() => {
+                    if start_time.elapsed() >= LAG_RETRY_DELAY {
+                        break;
+                    }
+                }
+                () = sleep_until(deadline) => match FOLLOW_TIMEOUT.checked_sub(mirror.get_age()) {
+                    Some(remaining) => deadline = Instant::now() + remaining,
+                    None => break,
+                },
+            }
+        }
+        sleep_until(start_time + RETRY_DELAY).await;
+    }
+}
+
+async fn follow_node(
+    mirror: &Mirror,
+    link: &Link,
+    trust: &Trust,
+) -> Result<Infallible, FollowError> {
+    let mut responses = link.send_request(Request::Follow);
+    let Response::Snapshot { checkpoint, state, frontier } = responses.receive_response().await?
+    else {
+        return Err(LinkError::UnexpectedResponse.into());
+    };
+    let mut replica = Replica { mirror, trust, state: *state, log: MerkleWindow::new(&frontier) };
+    replica.publish_checkpoint(*checkpoint, &frontier, &[])?;
+    loop {
+        let Response::Entries { leaves, checkpoint } = responses.receive_response().await? else {
+            return Err(LinkError::UnexpectedResponse.into());
+        };
+        if !replica.apply_leaves(&leaves, *checkpoint)? {
+            return Err(FollowError::Superseded);
+        }
+    }
+}
+
+/// The state and the end of the log according to one node.
+struct Replica<'a> {
+    mirror: &'a Mirror,
+    trust: &'a Trust,
+    state: RegistryState,
+    log: MerkleWindow<LogHasher>,
+}
+
+impl Replica<'_> {
+    /// Replays `leaves`, and returns whether `checkpoint` advanced the mirror.
+    fn apply_leaves(
+        &mut self,
+        leaves: &[Vec<u8>],
+        checkpoint: SignedCheckpoint,
+    ) -> Result<bool, FollowError> {
+        let frontier = self.log.frontier();
+        self.log.prune_before(frontier.size());
+        let leaf_hashes: Vec<Hash> = leaves.iter().map(|leaf| LogHasher::hash_leaf(leaf)).collect();
+        let mut entries = Vec::new();
+        for (leaf, &leaf_hash) in leaves.iter().zip(&leaf_hashes) {
+            self.log.push(leaf_hash);
+            entries.extend(self.state.replay_leaf(leaf)?);
+        }
+        let Some(Entry::Seal(seal)) = entries.pop() else {
+            return Err(FollowError::LogMismatch(checkpoint.body.size));
+        };
+        let checkpoint = SealedCheckpoint::build(&self.log, checkpoint, seal)?;
+        // An auditor asks for an answer as soon as a checkpoint shows it, and verifies it itself.
+        for entry in entries {
+            if let Entry::Write(Write::AnswerChallenge(answer)) = entry {
+                self.mirror.record_challenge_answer(answer.body);
+            }
+        }
+        self.publish_checkpoint(checkpoint, &frontier, &leaf_hashes)
+    }
+
+    fn publish_checkpoint(
+        &self,
+        checkpoint: SealedCheckpoint,
+        frontier: &Frontier<LogHasher>,
+        leaf_hashes: &[Hash],
+    ) -> Result<bool, FollowError> {
+        let sealed = SealedState { checkpoint, state: self.state.clone() };
+        let verified = verify_sealed_state(self.trust, &sealed)?;
+        if (verified.size(), verified.root()) != (self.log.size(), self.log.root()) {
+            return Err(FollowError::LogMismatch(verified.size()));
+        }
+        Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes))
+    }
+}

@@ -1,0 +1,138 @@
+//! The coordinator's copy of the registry: the latest sealed state and the recent part of the log.
+
+mod follower;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+pub use follower::follow_registry;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, broadcast, watch};
+use vfq_core::entry::ChallengeAnswer;
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
+use vfq_core::sync::{PrefixProof, SealedState};
+
+use crate::limits::{LOG_WINDOW_LEAVES, MAX_CHALLENGE_ANSWER_BYTES};
+
+/// The number of checkpoints by which a subscriber may fall behind without missing one.
+const SUBSCRIPTION_CAPACITY: usize = 16;
+
+/// Holds only verified checkpoints, and never moves to an earlier one.
+pub struct Mirror {
+    latest: watch::Sender<Option<Arc<SealedState>>>,
+    checkpoints: broadcast::Sender<Arc<SealedState>>,
+    updated_at: Mutex<Instant>,
+    log: RwLock<MerkleWindow<LogHasher>>,
+    challenge_answers: Mutex<ChallengeAnswers>,
+    lag_reports: Notify,
+}
+
+/// Recent answers with their sizes in bytes, oldest first.
+#[derive(Default)]
+struct ChallengeAnswers {
+    answers: VecDeque<(ChallengeAnswer, usize)>,
+    size_bytes: usize,
+}
+
+impl Mirror {
+    pub fn new() -> Self {
+        Self {
+            latest: watch::Sender::new(None),
+            checkpoints: broadcast::Sender::new(SUBSCRIPTION_CAPACITY),
+            updated_at: Mutex::new(Instant::now()),
+            log: RwLock::default(),
+            challenge_answers: Mutex::default(),
+            lag_reports: Notify::new(),
+        }
+    }
+
+    pub fn get_latest(&self) -> Option<Arc<SealedState>> {
+        self.latest.borrow().clone()
+    }
+
+    /// Returns the time since the latest checkpoint arrived.
+    pub fn get_age(&self) -> Duration {
+        self.updated_at.lock().elapsed()
+    }
+
+    /// Returns the latest checkpoint once it has at least `size` leaves. Cancel safe.
+    pub async fn wait_for_size(&self, size: u64) -> Arc<SealedState> {
+        let mut latest = self.latest.subscribe();
+        loop {
+            if let Some(sealed) = &*latest.borrow_and_update()
+                && sealed.checkpoint.size() >= size
+            {
+                return sealed.clone();
+            }
+            latest.changed().await.expect("self holds the sender");
+        }
+    }
+
+    /// Returns a receiver of every later checkpoint.
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<SealedState>> {
+        self.checkpoints.subscribe()
+    }
+
+    /// Returns `None` if `known_size` is before the part of the log that the mirror holds.
+    pub fn prove_prefix(&self, known_size: u64, size: u64) -> Option<PrefixProof> {
+        PrefixProof::build(&*self.log.read(), known_size, size).ok()
+    }
+
+    pub fn get_challenge_answer(&self, owner: OwnerId) -> Option<ChallengeAnswer> {
+        let recent = self.challenge_answers.lock();
+        recent
+            .answers
+            .iter()
+            .map(|(answer, _)| answer)
+            .rfind(|answer| answer.owner == owner)
+            .cloned()
+    }
+
+    /// Reports that the leader seems to be ahead of the followed node, so that another is tried.
+    pub fn report_lag(&self) {
+        self.lag_reports.notify_waiters();
+    }
+
+    /// Adopts `sealed`, whose log is `frontier` followed by `leaf_hashes`. Returns `false` if it is
+    /// not later than the current checkpoint.
+    fn publish_checkpoint(
+        &self,
+        sealed: SealedState,
+        frontier: &Frontier<LogHasher>,
+        leaf_hashes: &[Hash],
+    ) -> bool {
+        let (mut log, size) = (self.log.write(), sealed.checkpoint.size());
+        if size <= log.size() {
+            return false;
+        }
+        if log.size() < frontier.size() {
+            *log = MerkleWindow::new(frontier);
+        }
+        let known_count = (log.size() - frontier.size()) as usize;
+        leaf_hashes[known_count..].iter().for_each(|&leaf_hash| log.push(leaf_hash));
+        log.prune_before(size.saturating_sub(LOG_WINDOW_LEAVES));
+        drop(log);
+
+        let sealed = Arc::new(sealed);
+        *self.updated_at.lock() = Instant::now();
+        self.latest.send_replace(Some(sealed.clone()));
+        // Sending fails if no nonce batch is waiting.
+        let _ = self.checkpoints.send(sealed);
+        true
+    }
+
+    fn record_challenge_answer(&self, answer: ChallengeAnswer) {
+        let size_bytes = size_of::<ChallengeAnswer>() + vfq_core::encoding::encode(&answer).len();
+        let mut recent = self.challenge_answers.lock();
+        recent.answers.push_back((answer, size_bytes));
+        recent.size_bytes += size_bytes;
+        while recent.size_bytes > MAX_CHALLENGE_ANSWER_BYTES
+            && let Some((_, evicted_bytes)) = recent.answers.pop_front()
+        {
+            recent.size_bytes -= evicted_bytes;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Authorizes each request by the role of its sender, and executes it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use tokio::time::timeout;
+use vfq_core::entry::Write;
+use vfq_core::state::{Principal, RecordsDelta};
+use vfq_core::sync::{PrefixProof, SyncScope};
+use vfq_net::proofs::ProofChunk;
+use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
+use vfq_net::{RegistryClient, Responder, Service};
+
+use crate::admission::Peer;
+use crate::fan_out::{ChunkSink, FanOut};
+use crate::limits::{MAX_MIRROR_AGE, MAX_OPEN_MEMBER_REQUESTS, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
+use crate::mirror::Mirror;
+use crate::nonces::NonceBatcher;
+use crate::{FaultHook, Interception};
+
+/// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
+/// write.
+const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
+
+type RequestResult = Result<Response, RequestError>;
+
+/// The parts of a coordinator that requests use.
+pub struct Backend {
+    pub mirror: Arc<Mirror>,
+    pub registry: RegistryClient,
+    pub nonces: NonceBatcher,
+    pub fan_out: FanOut,
+    pub fault_hook: Option<Arc<dyn FaultHook>>,
+}
+
+impl Backend {
+    async fn submit_write(&self, write: Write) -> RequestResult {
+        let receipt = self.registry.submit(write).await?;
+        let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
+        if timeout(RECEIPT_DELAY_LIMIT, mirrored).await.is_err() {
+            self.mirror.report_lag();
+        }
+        Ok(Response::Receipt(Box::new(receipt)))
+    }
+
+    async fn prove_prefix(
+        &self,
+        known_size: u64,
+        size: u64,
+    ) -> Result<Option<PrefixProof>, RequestError> {
+        if known_size == 0 {
+            return Ok(None);
+        }
+        match self.mirror.prove_prefix(known_size, size) {
+            Some(proof) => Ok(Some(proof)),
+            None => self.registry.prove_consistency(known_size, size).await.map(Some),
+        }
+    }
+
+    fn apply_fault_hook(&self, mut response: Response) -> Response {
+        if let Some(hook) = &self.fault_hook {
+            hook.alter_response(&mut response);
+        }
+        response
+    }
+}
+
+/// Handles the requests of one connection.
+#[derive(Clone)]
+pub struct RequestHandler {
+    backend: Arc<Backend>,
+    peer: Arc<Peer>,
+}
+
+impl RequestHandler {
+    pub fn new(backend: Arc<Backend>, peer: Peer) -> Self {
+        Self { backend, peer: Arc::new(peer) }
+    }
+
+    /// Returns whether the peer's key still has the role with which it was admitted.
+    pub fn is_enrolled(&self) -> bool {
+        let Peer { key, principal, .. } = &*self.peer;
+        let latest = self.backend.mirror.get_latest();
+        latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
+    }
+
+    async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
+        let Self { backend, peer } = &self;
+        if !self.is_enrolled() {
+            return Err(RequestError::Forbidden);
+        }
+        peer.account.admit_request(Instant::now())?;
+        match backend.fault_hook.as_ref().map(|hook| hook.intercept_request(&mut request)) {
+            None | Some(Interception::Forward) => {}
+            Some(Interception::Ignore) => std::future::pending().await,
+            Some(Interception::Fail(error)) => return Err(error),
+        }
+        let response = match (request, peer.principal) {
+            (Request::Sync(request), Principal::Owner(owner))
+                if request.scope != SyncScope::Owner(owner) =>
+            {
+                return Err(RequestError::Forbidden);
+            }
+            (Request::Sync(request), _) => self.sync_state(request).await?,
+            (Request::Submit(write), _) => backend.submit_write(*write).await?,
+            (Request::Prove(request), Principal::Analyst(analyst)) => {
+                if backend.mirror.get_age() > MAX_MIRROR_AGE {
+                    return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
+                }
+                let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
+                backend.fan_out.collect_proofs(analyst, &peer.account, request, sink).await?;
+                Response::Done
+            }
+            (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
+                Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
+            }
+            _ => return Err(RequestError::Forbidden),
+        };
+        Ok(backend.apply_fault_hook(response))
+    }
+
+    async fn sync_state(&self, request: SyncRequest) -> RequestResult {
+        let SyncRequest { scope, known_size, nonce } = request;
+        let checkpoint = async {
+            match nonce {
+                Some(nonce) => self.backend.nonces.seal_nonce(nonce).await,
+                None => Some((self.backend.mirror.wait_for_size(known_size).await, None)),
+            }
+        };
+        let Ok(Some((sealed, nonce_proof))) = timeout(SYNC_TIMEOUT, checkpoint).await else {
+            return Err(build_checkpoint_timeout_error(SYNC_TIMEOUT));
+        };
+        let size = sealed.checkpoint.size();
+        if known_size > size {
+            let reason = format!("known_size {known_size} exceeds the registry's size {size}");
+            return Err(RequestError::Invalid(reason));
+        }
+        let prefix_proof = self.backend.prove_prefix(known_size, size).await?;
+        let update = sealed
+            .build_update(scope, prefix_proof, nonce_proof)
+            .ok_or_else(|| RequestError::Invalid(format!("{scope:?} is not enrolled")))?;
+        if let RecordsDelta::Full { members, owners } = &update.delta.records {
+            let request_count = (members.len() + owners.len()) / RECORDS_PER_REQUEST;
+            self.peer.account.charge_requests(request_count as u32, Instant::now());
+        }
+        Ok(Response::State(Box::new(update)))
+    }
+}
+
+impl Service for RequestHandler {
+    const MAX_OPEN_REQUESTS: usize = MAX_OPEN_MEMBER_REQUESTS;
+
+    type Future = BoxFuture<'static, RequestResult>;
+
+    fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
+        Box::pin(self.clone().execute_request(request, responder))
+    }
+}
+
+struct AnalystSink {
+    backend: Arc<Backend>,
+    responder: Responder,
+}
+
+impl ChunkSink for AnalystSink {
+    fn send_chunk(&self, chunk: ProofChunk) {
+        self.responder.send(self.backend.apply_fault_hook(Response::Proofs(chunk)));
+    }
+
+    fn count_unsent_bytes(&self) -> usize {
+        self.responder.unsent_bytes()
+    }
+}
+
+fn build_checkpoint_timeout_error(duration: Duration) -> RequestError {
+    RequestError::Unavailable(format!("no new checkpoint from the registry within {duration:?}"))
+}
