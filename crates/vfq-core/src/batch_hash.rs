@@ -137,7 +137,7 @@ impl ForestHasher {
         self.allocate(HASH_BYTES)
     }
 
-    /// Adds an input of `size_bytes` zeros and returns its offset, for use with [`Self::write`].
+    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in.
     ///
     /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
     /// depth of every input whose `digest_offset` lies inside this one.
@@ -147,18 +147,18 @@ impl ForestHasher {
         size_bytes: usize,
         depth: Option<usize>,
         digest_offset: usize,
-    ) -> usize {
+    ) -> (usize, &mut [u8]) {
         let padded_size = compute_padded_size(size_bytes);
         let input_offset = self.allocate(padded_size);
         let level = get_or_extend(&mut self.queues, depth.map_or(0, |depth| depth + 1));
         get_or_extend(level, padded_size / BLOCK_BYTES).push(Job { input_offset, digest_offset });
-        input_offset
+        (input_offset, &mut self.buffer[input_offset..][..size_bytes])
     }
 
-    /// Copies `bytes` into the buffer at `offset`.
+    /// Stores a digest that is already known at `offset`.
     #[inline]
-    pub fn write(&mut self, offset: usize, bytes: &[u8]) {
-        self.buffer[offset..offset + bytes.len()].copy_from_slice(bytes);
+    pub fn set_digest(&mut self, offset: usize, digest: &[u8; HASH_BYTES]) {
+        self.buffer[offset..][..HASH_BYTES].copy_from_slice(digest);
     }
 
     /// Hashes every pending input.
@@ -242,9 +242,8 @@ mod tests {
             let root_offset = hasher.add_root();
             let leaf = vec![length as u8; length * 7];
             let parent_offset = (0..length)
-                .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset));
-            let leaf_offset = hasher.add_input(leaf.len(), None, parent_offset);
-            hasher.write(leaf_offset, &leaf);
+                .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset).0);
+            hasher.add_input(leaf.len(), None, parent_offset).1.copy_from_slice(&leaf);
             let expected =
                 (0..length).fold(KEY.hash_parts(&[&leaf]), |hash, _| KEY.hash_parts(&[&hash.0]));
             expected_by_offset.push((root_offset, expected));

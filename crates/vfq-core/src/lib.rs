@@ -11,6 +11,7 @@ pub mod encoding;
 pub mod entry;
 pub mod hash;
 pub mod ids;
+pub mod interner;
 pub mod keys;
 pub mod level;
 pub mod merkle;

@@ -1,10 +1,37 @@
 //! Verification of owners' proofs for one scan.
+//!
+//! The builder of a tree is the adversary: it can commit to any bytes, so a matching hash alone
+//! proves nothing about their meaning. A proof is accepted in three steps.
+//!
+//! 1. [`parser`] reads it from the top. It derives the box and the totals of each node from the
+//!    node's ancestors, checks each record against them, and decides by itself which nodes are
+//!    pruned. [`selection`] picks the selected cells of opened leaves.
+//! 2. The nodes of many proofs are hashed together, and each result is compared with its root.
+//! 3. Only then does [`groups`] add the proof's contributions, all or none.
+//!
+//! `docs/proof-format.md` specifies the format and lists every check.
+
+mod groups;
+mod parser;
+mod selection;
 
 use std::sync::Arc;
 
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::{GroupTotals, Scan, ScanError};
+use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector};
 use vfq_core::view::View;
+
+use self::groups::GroupTable;
+use self::parser::{ParsedProof, ProofParser};
+
+/// The most integers that one proof may expand to, in opened leaves and in contributions.
+///
+/// A few bytes can describe a thousand cells, so the size of a proof does not bound its cost.
+pub const MAX_PROOF_WORDS: usize = 8 << 20;
+
+/// Proofs are hashed once their parsed form has this size, so that it stays in the CPU's cache.
+const BATCH_BYTES: usize = 128 << 10;
 
 /// One owner's proof, with the root that it must match.
 #[derive(Debug, Clone, Copy)]
@@ -20,27 +47,70 @@ pub struct ProofInput<'a> {
 /// The reason that a proof is rejected.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ProofError {
+    /// The proof has this many bytes, which exceeds `MAX_PROOF_BYTES`.
+    #[error("proof size {0} exceeds {MAX_PROOF_BYTES} bytes")]
+    TooLarge(usize),
+    /// The proof expands to more than [`MAX_PROOF_WORDS`].
+    #[error("the proof's cells expand to more than {MAX_PROOF_WORDS} integers")]
+    TooManyCells,
+    /// The proof is not a well-formed tree, pruned as the scan requires.
+    #[error("malformed proof: {0}")]
+    Malformed(#[from] FormatError),
     /// The proof does not hash to the owner's root.
     #[error("the proof does not hash to the view's slot in the owner root")]
     RootMismatch,
+    /// A group has a key that is not a value of the dimension with this index.
+    #[error("a group key is not a valid value of dimension {0}")]
+    InvalidGroupKey(u8),
 }
 
 /// Verifies proofs of one scan and adds up their contributions.
-pub struct ScanVerifier {}
+///
+/// It does not track owners: the caller must not pass an owner again once its proof is accepted.
+pub struct ScanVerifier {
+    slot: usize,
+    parser: ProofParser,
+    groups: GroupTable,
+}
 
 impl ScanVerifier {
     /// Compiles `scan`, which must apply to `view`.
-    pub fn new(_view: &Arc<View>, _scan: &Scan) -> Result<Self, ScanError> {
-        todo!()
+    pub fn new(view: &Arc<View>, scan: &Scan) -> Result<Self, ScanError> {
+        let space = KeySpace::new(view.clone());
+        let selector = Selector::new(&space, scan)?;
+        let groups = GroupTable::new(space.clone(), scan.groups.clone());
+        let parser = ProofParser::new(space, selector, groups.create_contributions());
+        Ok(Self { slot: view.slot.into(), parser, groups })
     }
 
     /// Verifies each input, and adds the contributions of the valid ones to the totals.
-    pub fn verify_batch(&mut self, _inputs: &[ProofInput]) -> Vec<Result<(), ProofError>> {
-        todo!()
+    ///
+    /// The result for one input does not depend on the others. Hashing is fastest with at least
+    /// 64 inputs.
+    pub fn verify_batch(&mut self, inputs: &[ProofInput]) -> Vec<Result<(), ProofError>> {
+        let mut results = Vec::with_capacity(inputs.len());
+        let mut pending = Vec::new();
+        for (index, input) in inputs.iter().enumerate() {
+            pending.push((input.root, self.parser.parse_proof(input)));
+            if self.parser.size_bytes() >= BATCH_BYTES || index + 1 == inputs.len() {
+                self.parser.hasher.hash_inputs();
+                results
+                    .extend(pending.drain(..).map(|(root, proof)| self.accept_proof(root, proof?)));
+                self.parser.clear();
+            }
+        }
+        results
     }
 
     /// Returns the totals of all valid proofs.
     pub fn finish(self) -> GroupTotals {
-        todo!()
+        self.groups.finish()
+    }
+
+    fn accept_proof(&mut self, root: &OwnerRoot, proof: ParsedProof) -> Result<(), ProofError> {
+        if self.parser.hasher.get_digest(proof.digest_offset) != root.view_slots[self.slot] {
+            return Err(ProofError::RootMismatch);
+        }
+        self.groups.add_contributions(&self.parser.contributions.words[proof.contribution_words])
     }
 }

@@ -1,0 +1,234 @@
+//! Bit strings, least significant bit first.
+
+use super::FormatError;
+
+/// The fewest bits that [`BitReader::peek`] returns.
+pub(super) const PEEK_BITS: u32 = 56;
+
+/// Returns the number of bits in `value` without its leading zeros.
+#[inline]
+pub fn count_bits(value: u64) -> u32 {
+    u64::BITS - value.leading_zeros()
+}
+
+/// Maps integers of small magnitude to small unsigned integers.
+#[inline]
+pub(super) fn encode_zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+/// The inverse of [`encode_zigzag`].
+#[inline]
+pub(super) fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+/// Returns the class of `value` in the gamma code of `order`: its bits beyond `order`.
+#[inline]
+pub(super) fn classify_value(value: u64, order: u32) -> u32 {
+    count_bits(value).saturating_sub(order)
+}
+
+/// Returns the bits that identify a value within its class. Above class 0 the top bit is implied.
+#[inline]
+pub(super) fn count_payload_bits(class: u32, order: u32) -> u32 {
+    (order + class.saturating_sub(1)).min(u64::BITS - 1)
+}
+
+/// Writes one record.
+#[derive(Default)]
+pub struct BitWriter {
+    bytes: Vec<u8>,
+    pending: u64,
+    pending_bit_count: u32,
+}
+
+impl BitWriter {
+    /// Writes the low `width` bits of `value`. `width` is at most 64.
+    #[inline]
+    pub fn write_bits(&mut self, value: u64, width: u32) {
+        let value = value & !u64::MAX.unbounded_shl(width);
+        self.pending |= value << self.pending_bit_count;
+        self.pending_bit_count += width;
+        if self.pending_bit_count >= u64::BITS {
+            self.bytes.extend_from_slice(&self.pending.to_le_bytes());
+            self.pending_bit_count -= u64::BITS;
+            self.pending = value.unbounded_shr(width - self.pending_bit_count);
+        }
+    }
+
+    /// Writes one bit.
+    #[inline]
+    pub fn write_flag(&mut self, flag: bool) {
+        self.write_bits(flag.into(), 1);
+    }
+
+    /// Writes `value` in as many bits as `max` has.
+    #[inline]
+    pub fn write_bounded(&mut self, value: u64, max: u64) {
+        self.write_bits(value, count_bits(max));
+    }
+
+    /// Writes `zero_count` zeros and a one. `zero_count` is at most 64.
+    #[inline]
+    pub(super) fn write_unary(&mut self, zero_count: u32) {
+        self.write_bits(0, zero_count);
+        self.write_flag(true);
+    }
+
+    /// Writes `value` in the gamma code of `order`: its class in unary, then its payload.
+    pub fn write_gamma(&mut self, value: u64, order: u32) {
+        let class = classify_value(value, order);
+        self.write_unary(class);
+        self.write_bits(value, count_payload_bits(class, order));
+    }
+
+    /// Pads the record with zeros, converts it, and starts the next one.
+    pub fn take_record<T: for<'a> From<&'a [u8]>>(&mut self) -> T {
+        let pending_byte_count = self.pending_bit_count.div_ceil(8) as usize;
+        self.bytes.extend_from_slice(&self.pending.to_le_bytes()[..pending_byte_count]);
+        let record = T::from(&self.bytes);
+        self.bytes.clear();
+        (self.pending, self.pending_bit_count) = (0, 0);
+        record
+    }
+}
+
+/// Reads one record from the start of untrusted bytes.
+///
+/// Reads cannot fail: past the end they yield zeros, and [`BitReader::finish`] reports it. A read
+/// can return any value that fits its width, so callers check ranges.
+pub struct BitReader<'a> {
+    bytes: &'a [u8],
+    bit_index: usize,
+}
+
+impl<'a> BitReader<'a> {
+    /// Starts at the first bit of `bytes`.
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, bit_index: 0 }
+    }
+
+    /// Returns at least the next [`PEEK_BITS`] bits.
+    #[inline]
+    pub(super) fn peek(&self) -> u64 {
+        let byte_index = self.bit_index / 8;
+        let word = match self.bytes.get(byte_index..byte_index + 8) {
+            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
+            None => read_last_bytes(self.bytes, byte_index),
+        };
+        word >> (self.bit_index % 8)
+    }
+
+    /// Advances by `width` bits.
+    #[inline]
+    pub(super) fn skip_bits(&mut self, width: u32) {
+        self.bit_index += width as usize;
+    }
+
+    /// Reads `width` bits. `width` is at most 64.
+    #[inline]
+    pub fn read_bits(&mut self, width: u32) -> u64 {
+        if width > PEEK_BITS {
+            return self.read_few_bits(32) | self.read_few_bits(width - 32) << 32;
+        }
+        self.read_few_bits(width)
+    }
+
+    /// Reads one bit.
+    #[inline]
+    pub fn read_flag(&mut self) -> bool {
+        self.read_bits(1) == 1
+    }
+
+    /// Reads as many bits as `max` has. The result can exceed `max`.
+    #[inline]
+    pub fn read_bounded(&mut self, max: u64) -> u64 {
+        self.read_bits(count_bits(max))
+    }
+
+    /// Reads the payload of a value of `class` in the gamma code of `order`.
+    #[inline]
+    pub(super) fn read_payload(&mut self, class: u32, order: u32) -> u64 {
+        let width = count_payload_bits(class, order);
+        self.read_bits(width) | u64::from(class > 0) << width
+    }
+
+    /// Reads a value in the gamma code of `order`.
+    #[inline]
+    pub fn read_gamma(&mut self, order: u32) -> u64 {
+        let start = self.bit_index;
+        let class = match self.peek() {
+            0 => self.read_bits(u64::BITS).trailing_zeros(),
+            bits => bits.trailing_zeros(),
+        };
+        self.bit_index = start + class as usize + 1;
+        self.read_payload(class, order)
+    }
+
+    /// Returns the bytes of the record and the bytes after it.
+    #[inline]
+    pub fn finish(self) -> Result<(&'a [u8], &'a [u8]), FormatError> {
+        self.bytes.split_at_checked(self.bit_index.div_ceil(8)).ok_or(FormatError::Truncated)
+    }
+
+    #[inline]
+    fn read_few_bits(&mut self, width: u32) -> u64 {
+        let value = self.peek() & ((1 << width) - 1);
+        self.skip_bits(width);
+        value
+    }
+}
+
+/// Returns the fewer than 8 bytes from `byte_index` on, extended with zeros.
+#[inline]
+fn read_last_bytes(bytes: &[u8], byte_index: usize) -> u64 {
+    match bytes.last_chunk() {
+        Some(last) if byte_index < bytes.len() => {
+            u64::from_le_bytes(*last) >> (8 * (byte_index + 8 - bytes.len()))
+        }
+        _ => read_short_input(bytes, byte_index),
+    }
+}
+
+#[cold]
+fn read_short_input(bytes: &[u8], byte_index: usize) -> u64 {
+    bytes.iter().skip(byte_index).rfold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trips_every_width_at_every_alignment() {
+        let mut writer = BitWriter::default();
+        for (padding, width) in (0..8).flat_map(|padding| (0..=64).map(move |w| (padding, w))) {
+            let value = 0xd6e8_feb8_6659_fd93_u64.unbounded_shr(64 - width);
+            writer.write_bits(0, padding);
+            writer.write_bits(value, width);
+            writer.write_gamma(value, padding);
+            let record: Vec<u8> = writer.take_record();
+
+            let mut reader = BitReader::new(&record);
+            reader.skip_bits(padding);
+            assert_eq!((reader.read_bits(width), reader.read_gamma(padding)), (value, value));
+            assert_eq!(reader.finish(), Ok((&record[..], &[][..])));
+        }
+    }
+
+    #[test]
+    fn reports_a_read_past_the_end() {
+        let mut reader = BitReader::new(&[0xff]);
+        assert_eq!(reader.read_bits(9), 0xff);
+        assert_eq!(reader.finish(), Err(FormatError::Truncated));
+    }
+
+    #[test]
+    fn zigzag_orders_by_magnitude() {
+        let values = [0, -1, 1, i64::MAX, i64::MIN];
+        assert_eq!(values.map(encode_zigzag), [0, 1, 2, u64::MAX - 1, u64::MAX]);
+        assert_eq!(values.map(encode_zigzag).map(decode_zigzag), values);
+    }
+}

@@ -1,0 +1,256 @@
+//! Packed leaves.
+//!
+//! A leaf lists the keys that it uses on each axis. These dictionaries span a grid, in which the
+//! last axis varies fastest, and each cell is a position in that grid. The fields of the cells
+//! follow column by column, without the last cell's, which the leaf's totals determine.
+
+use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
+use super::column::{read_column, write_column};
+use super::key_space::{Axis, Interval, KeyBox, KeySpace};
+use super::text::{read_text, write_text};
+use super::totals::{Totals, is_valid_measure};
+use super::{FormatError, MAX_LEAF_CELLS};
+
+const KEY_COUNT_ORDER: u32 = 3;
+
+/// The cells of one leaf. Reusing a value for many leaves reuses its allocations.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Leaf {
+    /// For each axis, keys in strictly ascending order.
+    pub dictionaries: Vec<Vec<u64>>,
+    /// For each cell, its position in the grid, in strictly ascending order.
+    pub positions: Vec<u64>,
+    /// For each field of [`Totals`], its value in each cell, in two's complement.
+    pub columns: Vec<Vec<u64>>,
+}
+
+impl Leaf {
+    /// Creates a leaf without cells.
+    pub fn new(space: &KeySpace) -> Self {
+        Self {
+            dictionaries: vec![Vec::new(); space.axes().len()],
+            positions: Vec::new(),
+            columns: vec![Vec::new(); space.field_count()],
+        }
+    }
+
+    /// Returns the number of grid positions that the axes from `first_axis` on span.
+    #[inline]
+    pub fn compute_grid_size(&self, first_axis: usize) -> Option<u64> {
+        let mut key_counts = self.dictionaries[first_axis..].iter().map(|keys| keys.len() as u64);
+        key_counts.try_fold(1, u64::checked_mul)
+    }
+
+    pub(super) fn write(
+        &self,
+        writer: &mut BitWriter,
+        space: &KeySpace,
+        key_box: &KeyBox,
+        totals: &Totals,
+    ) {
+        for ((keys, axis), interval) in self.dictionaries.iter().zip(space.axes()).zip(key_box) {
+            write_dictionary(writer, keys, axis, *interval);
+        }
+        let grid_size = self.compute_grid_size(0).unwrap_or(u64::MAX);
+        let last_index = self.positions.len() - 1;
+        writer.write_bounded(last_index as u64, grid_size.min(MAX_LEAF_CELLS as u64) - 1);
+        if self.positions.len() as u64 != grid_size {
+            write_column(writer, (0..last_index + 1).map(|index| get_gap(&self.positions, index)));
+        }
+
+        let counts = &self.columns[0][..last_index];
+        write_column(writer, counts.iter().map(|count| count.wrapping_sub(1)));
+        for (index, [non_null_counts, sums]) in self.columns[1..].as_chunks().0.iter().enumerate() {
+            let model = MeasureModel::new(totals, index);
+            let pairs = counts.iter().zip(non_null_counts);
+            write_column(writer, pairs.map(|(&count, &part)| model.map_count(count, part)));
+            let pairs = non_null_counts[..last_index].iter().zip(sums);
+            let residuals = pairs.map(|(&part, sum)| sum.wrapping_sub(model.predict_sum(part)));
+            write_column(writer, residuals.map(|residual| encode_zigzag(residual as i64)));
+        }
+    }
+
+    /// Replaces the cells with valid ones that lie in `key_box` and add up to `totals`.
+    pub(super) fn read(
+        &mut self,
+        reader: &mut BitReader,
+        space: &KeySpace,
+        key_box: &KeyBox,
+        totals: &Totals,
+    ) -> Result<(), FormatError> {
+        for (index, keys) in self.dictionaries.iter_mut().enumerate() {
+            read_dictionary(reader, keys, &space.axes()[index], key_box[index])?;
+            if !is_ascending_within(keys, key_box[index]) {
+                return Err(FormatError::InvalidKeys(index));
+            }
+        }
+        self.read_positions(reader)?;
+        self.read_counts(reader, totals.count())?;
+        for (index, &range) in space.view().measure_ranges.iter().enumerate() {
+            self.read_measure(reader, totals, index, range)?;
+        }
+        Ok(())
+    }
+
+    fn read_positions(&mut self, reader: &mut BitReader) -> Result<(), FormatError> {
+        let grid_size = self.compute_grid_size(0).ok_or(FormatError::LeafTooLarge)?;
+        let cell_count = reader.read_bounded(grid_size.min(MAX_LEAF_CELLS as u64) - 1) + 1;
+        self.columns.iter_mut().for_each(|column| column.resize(cell_count as usize, 0));
+        if cell_count == grid_size {
+            self.positions.clear();
+            self.positions.extend(0..cell_count);
+            return Ok(());
+        }
+        self.positions.resize(cell_count as usize, 0);
+        read_column(reader, &mut self.positions)?;
+        accumulate_gaps(&mut self.positions);
+        if !is_ascending_within(&self.positions, Interval { min: 0, max: grid_size - 1 }) {
+            return Err(FormatError::InvalidPositions);
+        }
+        Ok(())
+    }
+
+    fn read_counts(&mut self, reader: &mut BitReader, total: i64) -> Result<(), FormatError> {
+        let (last, counts) = self.columns[0].split_last_mut().expect("a leaf has a cell");
+        read_column(reader, counts)?;
+        let mut remainder = total as u64;
+        for count in counts {
+            *count = count.wrapping_add(1);
+            if !(1..remainder).contains(count) {
+                return Err(FormatError::InvalidCount(*count as i64));
+            }
+            remainder -= *count;
+        }
+        *last = remainder;
+        Ok(())
+    }
+
+    fn read_measure(
+        &mut self,
+        reader: &mut BitReader,
+        totals: &Totals,
+        index: usize,
+        range: (i64, i64),
+    ) -> Result<(), FormatError> {
+        let columns = self.columns.get_disjoint_mut([0, 1 + 2 * index, 2 + 2 * index]);
+        let [counts, non_null_counts, sums] = columns.expect("each field has a column");
+        let last_index = counts.len() - 1;
+        read_column(reader, &mut non_null_counts[..last_index])?;
+        read_column(reader, &mut sums[..last_index])?;
+
+        let model = MeasureModel::new(totals, index);
+        let check_cell = |count: u64, non_null_count, sum| {
+            let is_valid = is_valid_measure(count as i64, non_null_count, sum, range);
+            is_valid.then_some(()).ok_or(FormatError::InvalidMeasure(index))
+        };
+        let (mut last_non_null_count, mut last_sum) = totals.get_measure(index);
+        let cells = counts[..last_index].iter().zip(non_null_counts.iter_mut().zip(&mut *sums));
+        for (&count, (non_null_count, sum)) in cells {
+            *non_null_count = model.map_count(count, *non_null_count);
+            *sum = model.predict_sum(*non_null_count).wrapping_add_signed(decode_zigzag(*sum));
+            check_cell(count, *non_null_count as i64, *sum as i64)?;
+            last_non_null_count -= *non_null_count as i64;
+            last_sum = last_sum.wrapping_sub(*sum as i64);
+        }
+        non_null_counts[last_index] = last_non_null_count as u64;
+        sums[last_index] = last_sum as u64;
+        check_cell(counts[last_index], last_non_null_count, last_sum)
+    }
+}
+
+/// What a leaf's totals predict about one measure in its cells.
+struct MeasureModel {
+    is_mostly_null: bool,
+    mean: i64,
+}
+
+impl MeasureModel {
+    fn new(totals: &Totals, index: usize) -> Self {
+        let (non_null_count, sum) = totals.get_measure(index);
+        Self {
+            is_mostly_null: non_null_count <= totals.count() / 2,
+            mean: sum.checked_div(non_null_count).unwrap_or(0),
+        }
+    }
+
+    /// Converts between a cell's non-null count and the count of whichever is rarer in the leaf.
+    fn map_count(&self, count: u64, part: u64) -> u64 {
+        if self.is_mostly_null { part } else { count.wrapping_sub(part) }
+    }
+
+    fn predict_sum(&self, non_null_count: u64) -> u64 {
+        non_null_count.wrapping_mul(self.mean as u64)
+    }
+}
+
+fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval: Interval) {
+    let Interval { min, max } = interval;
+    if min == max {
+        return;
+    }
+    writer.write_gamma(keys.len() as u64 - 1, KEY_COUNT_ORDER);
+    if let Some(length) = axis.text_length {
+        let mut reference = min;
+        for &key in keys {
+            write_text(writer, key, reference, length);
+            reference = key;
+        }
+    } else {
+        writer.write_bounded(keys[0].wrapping_sub(min), max - min);
+        write_column(writer, (1..keys.len()).map(|index| get_gap(keys, index)));
+    }
+}
+
+/// Replaces `keys` with at least one unchecked key.
+fn read_dictionary(
+    reader: &mut BitReader,
+    keys: &mut Vec<u64>,
+    axis: &Axis,
+    Interval { min, max }: Interval,
+) -> Result<(), FormatError> {
+    if min == max {
+        keys.clear();
+        keys.push(min);
+        return Ok(());
+    }
+    let last_index = reader.read_gamma(KEY_COUNT_ORDER);
+    if last_index >= MAX_LEAF_CELLS as u64 {
+        return Err(FormatError::LeafTooLarge);
+    }
+    keys.resize(last_index as usize + 1, 0);
+    if let Some(length) = axis.text_length {
+        let mut reference = min;
+        for key in keys {
+            *key = read_text(reader, reference, length);
+            reference = *key;
+        }
+    } else {
+        keys[0] = min + reader.read_bounded(max - min);
+        read_column(reader, &mut keys[1..])?;
+        accumulate_gaps(keys);
+    }
+    Ok(())
+}
+
+/// Returns the number of integers that ascending `values` skip before the one at `index`.
+fn get_gap(values: &[u64], index: usize) -> u64 {
+    match index {
+        0 => values[0],
+        _ => values[index].wrapping_sub(values[index - 1]).wrapping_sub(1),
+    }
+}
+
+/// The inverse of [`get_gap`]. An overflow leaves `values` out of order.
+fn accumulate_gaps(values: &mut [u64]) {
+    let mut previous = u64::MAX;
+    for value in values {
+        previous = previous.wrapping_add(value.wrapping_add(1));
+        *value = previous;
+    }
+}
+
+fn is_ascending_within(values: &[u64], Interval { min, max }: Interval) -> bool {
+    values.is_sorted_by(|left, right| left < right)
+        && values.first() >= Some(&min)
+        && values.last() <= Some(&max)
+}

@@ -1,0 +1,175 @@
+//! The records of view maps and of aggregate trees.
+//!
+//! The first bit of a record is 1 for a node with two children, and 0 for a leaf.
+
+use super::FormatError;
+use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
+use super::key_space::{Interval, KeyBox, KeySpace};
+use super::leaf::Leaf;
+use super::text::{read_text, write_text};
+use super::totals::Totals;
+use crate::schema::MAX_ROW_COUNT;
+use crate::view::View;
+
+const VIEW_ID_ORDER: u32 = 6;
+const VIEW_TOTALS_ORDER: u32 = 20;
+
+/// A node on the path from a view slot to a view.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum MapRecord {
+    /// An inner node. Views with an identifier below this one are in its left child.
+    Branch(u64),
+    /// The view, with the totals of its whole tree.
+    View(Totals),
+}
+
+/// A node of an aggregate tree that has rows. A node without rows has no record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TreeRecord {
+    /// An inner node, with the totals of its left and right child.
+    Inner(Split, [Totals; 2]),
+    /// A leaf, whose cells are in the [`Leaf`] that was passed to the reader.
+    Leaf,
+}
+
+/// The division of a box between two children.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Split {
+    /// The index of the divided axis.
+    pub axis: usize,
+    /// The least key of the right child on that axis.
+    pub boundary: u64,
+}
+
+impl MapRecord {
+    /// Writes the record of an inner node.
+    pub fn write_branch(writer: &mut BitWriter, boundary: u64) {
+        writer.write_flag(true);
+        writer.write_gamma(boundary, VIEW_ID_ORDER);
+    }
+
+    /// Writes the record of `view`. The count of an unfiltered view is implied by the owner root.
+    pub fn write_view(writer: &mut BitWriter, view: &View, totals: &Totals) {
+        writer.write_flag(false);
+        for &field in &totals.0[select_written_fields(view)] {
+            writer.write_gamma(encode_zigzag(field), VIEW_TOTALS_ORDER);
+        }
+    }
+
+    /// Reads and checks a record on the path to `view`, in a root of `row_count` rows.
+    #[inline]
+    pub fn read(reader: &mut BitReader, view: &View, row_count: u64) -> Result<Self, FormatError> {
+        if reader.read_flag() {
+            return Ok(Self::Branch(reader.read_gamma(VIEW_ID_ORDER)));
+        }
+        let mut totals = Totals::from_fields(&[row_count as i64]);
+        for field in &mut totals.0[select_written_fields(view)] {
+            *field = decode_zigzag(reader.read_gamma(VIEW_TOTALS_ORDER));
+        }
+        totals.check(view, row_count.min(MAX_ROW_COUNT) as i64)?;
+        Ok(Self::View(totals))
+    }
+}
+
+impl TreeRecord {
+    /// Writes the record of an inner node with `totals`, of which `left` are in its left child.
+    pub fn write_inner(
+        writer: &mut BitWriter,
+        space: &KeySpace,
+        key_box: &KeyBox,
+        totals: &Totals,
+        split: Split,
+        left: &Totals,
+    ) {
+        writer.write_flag(true);
+        split.write(writer, space, key_box);
+        left.write_part(writer, space.view(), totals);
+    }
+
+    /// Writes the record of a leaf whose cells add up to `totals`.
+    pub fn write_leaf(
+        writer: &mut BitWriter,
+        space: &KeySpace,
+        key_box: &KeyBox,
+        totals: &Totals,
+        leaf: &Leaf,
+    ) {
+        writer.write_flag(false);
+        leaf.write(writer, space, key_box, totals);
+    }
+
+    /// Reads and checks the record of a node with `key_box` and valid `totals` of at least one row.
+    #[inline]
+    pub fn read(
+        reader: &mut BitReader,
+        space: &KeySpace,
+        key_box: &KeyBox,
+        totals: &Totals,
+        leaf: &mut Leaf,
+    ) -> Result<Self, FormatError> {
+        let Some(split) = Self::read_split(reader, space, key_box)? else {
+            return leaf.read(reader, space, key_box, totals).map(|()| Self::Leaf);
+        };
+        // The right child is the difference, so a parent is always the sum of its children.
+        let left = Totals::read_part(reader, space.view(), totals);
+        let children = [left, *totals - left];
+        children[0].check(space.view(), totals.count())?;
+        children[1].check(space.view(), totals.count())?;
+        Ok(Self::Inner(split, children))
+    }
+
+    /// Reads only the start of a record: the checked split of an inner node, or `None` for a leaf.
+    #[inline]
+    pub fn read_split(
+        reader: &mut BitReader,
+        space: &KeySpace,
+        key_box: &KeyBox,
+    ) -> Result<Option<Split>, FormatError> {
+        reader.read_flag().then(|| Split::read(reader, space, key_box)).transpose()
+    }
+}
+
+impl Split {
+    /// Returns the intervals of the left and the right child, given their parent's.
+    #[inline]
+    pub fn divide_interval(self, Interval { min, max }: Interval) -> [Interval; 2] {
+        [Interval { min, max: self.boundary - 1 }, Interval { min: self.boundary, max }]
+    }
+
+    fn write(self, writer: &mut BitWriter, space: &KeySpace, key_box: &KeyBox) {
+        writer.write_gamma(self.axis as u64, 0);
+        let Interval { min, max } = key_box[self.axis];
+        match space.axes()[self.axis].text_length {
+            None => writer.write_bounded(self.boundary.wrapping_sub(min), max - min),
+            Some(length) => {
+                // A boundary just above a short text is written as that text.
+                let is_successor = self.boundary & 0xff == 1;
+                writer.write_flag(is_successor);
+                write_text(writer, self.boundary - u64::from(is_successor), min, length);
+            }
+        }
+    }
+
+    #[inline]
+    fn read(
+        reader: &mut BitReader,
+        space: &KeySpace,
+        key_box: &KeyBox,
+    ) -> Result<Self, FormatError> {
+        let axis = reader.read_gamma(0) as usize;
+        let &Interval { min, max } = key_box.get(axis).ok_or(FormatError::UnknownAxis(axis))?;
+        let boundary = match space.axes()[axis].text_length {
+            None => min + reader.read_bounded(max - min),
+            Some(length) => reader.read_bits(1).wrapping_add(read_text(reader, min, length)),
+        };
+        if boundary <= min || boundary > max {
+            return Err(FormatError::SplitOutsideBox(axis));
+        }
+        Ok(Self { axis, boundary })
+    }
+}
+
+#[inline]
+fn select_written_fields(view: &View) -> std::ops::Range<usize> {
+    usize::from(view.definition.filter.is_true())..1 + 2 * view.measure_ranges.len()
+}

@@ -1,0 +1,286 @@
+//! Decides which boxes a scan needs opened.
+//!
+//! Prover and verifier both run this code, so a proof does not say which nodes it prunes: a node
+//! is pruned exactly if its box is outside the filter, or inside it and within one group.
+
+use std::ops::Range;
+
+use super::key_space::{Interval, KeyBox, KeySpace, NULL_KEY, decode_key, encode_key};
+use crate::level::Level;
+use crate::predicate::Predicate;
+use crate::scan::{Grouping, Scan, ScanError};
+use crate::schema::Domain;
+use crate::value::{MAX_TEXT_BYTES, Value};
+use crate::value_set::ValueSet;
+use crate::view::MAX_DIMENSIONS;
+
+// `Undecided` has one bit for each axis.
+const _: () = assert!(MAX_DIMENSIONS * MAX_TEXT_BYTES.div_ceil(8) <= u64::BITS as usize);
+
+/// A scan, compiled to conditions on the axes of a key space.
+#[derive(Debug)]
+pub struct Selector {
+    rules: Vec<AxisRule>,
+    /// The conjuncts of the filter that involve more than one axis.
+    formulas: Vec<Formula>,
+}
+
+/// How a box relates to a scan.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overlap {
+    /// The filter holds for no key in the box.
+    Outside,
+    /// The filter holds for every key in the box, and all are in one group.
+    Inside,
+    /// Neither is certain, so the node must be opened.
+    Partial(Undecided),
+}
+
+/// The conditions that differ within a box. All others hold throughout it and its sub-boxes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Undecided {
+    /// One bit for each axis on which the box spans a filter boundary or several groups.
+    pub axes: u64,
+    /// Whether a condition on several axes is undecided.
+    pub has_formula: bool,
+}
+
+#[derive(Debug, Default)]
+struct AxisRule {
+    /// The boundaries of the selected keys, as in [`ValueSet`].
+    boundaries: Option<Vec<u64>>,
+    group_map: Option<GroupMap>,
+}
+
+/// A monotonic map from the keys of one axis to *group words*.
+#[derive(Debug)]
+enum GroupMap {
+    /// Keeps the bits of a text prefix, or all bits.
+    Mask(u64),
+    /// Maps to the key of a coarser level. Each level comes with the integer that has key 1.
+    Coarsen { fine: (Level, i64), coarse: (Level, i64) },
+}
+
+#[derive(Debug)]
+enum Formula {
+    /// Boundaries as in [`ValueSet`], each with one word for each of the axes.
+    In(Range<usize>, Vec<Vec<u64>>),
+    And(Vec<Formula>),
+    Or(Vec<Formula>),
+}
+
+impl Selector {
+    /// Validates and compiles `scan`.
+    pub fn new(space: &KeySpace, scan: &Scan) -> Result<Self, ScanError> {
+        scan.validate(space.view())?;
+        let rules = space.axes().iter().map(|_| AxisRule::default()).collect();
+        let mut selector = Self { rules, formulas: Vec::new() };
+        selector.add_conjunct(space, &scan.filter);
+        scan.groups.iter().for_each(|&grouping| selector.add_grouping(space, grouping));
+        Ok(selector)
+    }
+
+    /// Classifies any box.
+    pub fn classify_box(&self, key_box: &KeyBox) -> Overlap {
+        let mut axes = 0;
+        for (axis, rule) in self.rules.iter().enumerate() {
+            match rule.evaluate(key_box[axis]) {
+                Some(false) => return Overlap::Outside,
+                Some(true) => {}
+                None => axes |= 1 << axis,
+            }
+        }
+        self.apply_formulas(Undecided { axes, has_formula: true }, key_box)
+    }
+
+    /// Classifies a box that differs only on `axis` from an enclosing box with `undecided`.
+    #[inline]
+    pub fn classify_child(
+        &self,
+        mut undecided: Undecided,
+        axis: usize,
+        key_box: &KeyBox,
+    ) -> Overlap {
+        if undecided.axes >> axis & 1 == 1 {
+            match self.rules[axis].evaluate(key_box[axis]) {
+                Some(false) => return Overlap::Outside,
+                Some(true) => undecided.axes ^= 1 << axis,
+                None => {}
+            }
+        }
+        self.apply_formulas(undecided, key_box)
+    }
+
+    /// Returns whether the filter on `axis` alone selects `key`, and the last key up to which
+    /// that stays so.
+    #[inline]
+    pub fn find_run(&self, axis: usize, key: u64) -> (bool, u64) {
+        self.rules[axis].find_run(key)
+    }
+
+    /// Returns whether the scan groups by `axis`.
+    #[inline]
+    pub fn is_grouped(&self, axis: usize) -> bool {
+        self.rules[axis].group_map.is_some()
+    }
+
+    /// Returns the word that identifies the group of `key` on `axis`, or 0 without grouping.
+    #[inline]
+    pub fn find_group_word(&self, axis: usize, key: u64) -> u64 {
+        self.rules[axis].find_group_word(key)
+    }
+
+    /// Converts the group words of the axes of `grouping` to a value, if they stand for one.
+    pub fn decode_group(space: &KeySpace, grouping: Grouping, words: &[u64]) -> Option<Value> {
+        let (view, dimension) = (space.view(), usize::from(grouping.dimension));
+        match &view.domains[dimension] {
+            Domain::Integers { .. } => {
+                let raw_domain = view.dimension_types[dimension].domain();
+                decode_key(&grouping.level.apply_domain(raw_domain), words)
+            }
+            domain => decode_key(domain, words),
+        }
+    }
+
+    #[inline]
+    fn apply_formulas(&self, mut undecided: Undecided, key_box: &KeyBox) -> Overlap {
+        if undecided.has_formula {
+            match evaluate_operands(&self.formulas, false, key_box) {
+                Some(false) => return Overlap::Outside,
+                truth => undecided.has_formula = truth.is_none(),
+            }
+        }
+        match undecided {
+            Undecided { axes: 0, has_formula: false } => Overlap::Inside,
+            _ => Overlap::Partial(undecided),
+        }
+    }
+
+    fn add_conjunct(&mut self, space: &KeySpace, conjunct: &Predicate<u8>) {
+        match conjunct {
+            Predicate::And(operands) => {
+                operands.iter().for_each(|operand| self.add_conjunct(space, operand));
+            }
+            Predicate::In(dimension, set)
+                if let axes = space.find_axes(usize::from(*dimension))
+                    && let [AxisRule { boundaries: None, .. }] = self.rules[axes.clone()] =>
+            {
+                self.rules[axes.start].boundaries = Some(encode_set(space, *dimension, set));
+            }
+            _ => self.formulas.push(Formula::new(space, conjunct)),
+        }
+    }
+
+    fn add_grouping(&mut self, space: &KeySpace, Grouping { dimension, level }: Grouping) {
+        let dimension = usize::from(dimension);
+        let fine_level = space.view().definition.dimensions[dimension].level;
+        let mut text_end = 0;
+        for axis in space.find_axes(dimension) {
+            text_end += space.axes()[axis].text_length.unwrap_or(0);
+            self.rules[axis].group_map = Some(match (&space.view().domains[dimension], level) {
+                (_, Level::Prefix(length)) => GroupMap::Mask(
+                    u64::MAX.unbounded_shl(8 * text_end.saturating_sub(length.into())),
+                ),
+                (&Domain::Integers { min, .. }, _) if level != fine_level => GroupMap::Coarsen {
+                    fine: (fine_level, min),
+                    coarse: (level, fine_level.coarsen_integer(min, level)),
+                },
+                _ => GroupMap::Mask(u64::MAX),
+            });
+        }
+    }
+}
+
+impl AxisRule {
+    /// Returns false if no key is selected, and true if all are selected and in one group.
+    #[inline]
+    fn evaluate(&self, Interval { min, max }: Interval) -> Option<bool> {
+        let (is_selected, run_max) = self.find_run(min);
+        let is_uniform = max <= run_max
+            && (!is_selected || self.find_group_word(min) == self.find_group_word(max));
+        is_uniform.then_some(is_selected)
+    }
+
+    #[inline]
+    fn find_run(&self, key: u64) -> (bool, u64) {
+        let Some(boundaries) = &self.boundaries else { return (true, u64::MAX) };
+        let index = boundaries.partition_point(|&boundary| boundary <= key);
+        (index % 2 == 1, boundaries.get(index).map_or(u64::MAX, |next| next - 1))
+    }
+
+    #[inline]
+    fn find_group_word(&self, key: u64) -> u64 {
+        match self.group_map {
+            Some(GroupMap::Mask(mask)) => key & mask,
+            Some(GroupMap::Coarsen { fine, coarse }) if key != NULL_KEY => {
+                coarsen_key(key, fine, coarse)
+            }
+            _ => NULL_KEY,
+        }
+    }
+}
+
+impl Formula {
+    fn new(space: &KeySpace, predicate: &Predicate<u8>) -> Self {
+        let compile_all = |operands: &[_]| operands.iter().map(|o| Self::new(space, o)).collect();
+        match predicate {
+            Predicate::In(dimension, set) => {
+                let axes = space.find_axes(usize::from(*dimension));
+                let words = encode_set(space, *dimension, set);
+                Self::In(axes.clone(), words.chunks(axes.len()).map(Vec::from).collect())
+            }
+            Predicate::And(operands) => Self::And(compile_all(operands)),
+            Predicate::Or(operands) => Self::Or(compile_all(operands)),
+        }
+    }
+
+    /// Returns the truth value if it is certainly the same for every key in `key_box`.
+    fn evaluate(&self, key_box: &KeyBox) -> Option<bool> {
+        match self {
+            Self::In(axes, boundaries) => {
+                // In lexicographic order, every key of a box lies between its extreme corners.
+                let count_boundaries = |get_corner: fn(&Interval) -> &u64| {
+                    let corner = key_box[axes.clone()].iter().map(get_corner);
+                    boundaries.partition_point(|boundary| boundary.iter().le(corner.clone()))
+                };
+                let index = count_boundaries(|interval| &interval.min);
+                (index == count_boundaries(|interval| &interval.max)).then_some(index % 2 == 1)
+            }
+            Self::And(operands) => evaluate_operands(operands, false, key_box),
+            Self::Or(operands) => evaluate_operands(operands, true, key_box),
+        }
+    }
+}
+
+/// Evaluates a disjunction if the `absorbing` value is true, and otherwise a conjunction.
+fn evaluate_operands(operands: &[Formula], absorbing: bool, key_box: &KeyBox) -> Option<bool> {
+    let mut result = Some(!absorbing);
+    for operand in operands {
+        match operand.evaluate(key_box) {
+            Some(truth) if truth == absorbing => return Some(absorbing),
+            Some(_) => {}
+            None => result = None,
+        }
+    }
+    result
+}
+
+fn coarsen_key(key: u64, (level, min): (Level, i64), (coarser, coarser_min): (Level, i64)) -> u64 {
+    level.coarsen_integer(min + key as i64 - 1, coarser).abs_diff(coarser_min) + 1
+}
+
+/// Returns the words of the boundaries of `set`. Two boundaries with equal words cancel.
+fn encode_set(space: &KeySpace, dimension: u8, set: &ValueSet) -> Vec<u64> {
+    let mut words = Vec::with_capacity(set.boundaries().len());
+    for boundary in set.boundaries() {
+        let start = words.len();
+        if !encode_key(&space.view().domains[usize::from(dimension)], boundary, &mut words) {
+            break;
+        }
+        let (earlier, added) = words.split_at(start);
+        if let Some(rest) = earlier.strip_suffix(added) {
+            words.truncate(rest.len());
+        }
+    }
+    words
+}

@@ -1,0 +1,140 @@
+//! Builds subtrees from cells, and adds cells to existing subtrees by copying.
+
+use std::ops::Range;
+
+use vfq_core::tree_format::{
+    BitReader, BitWriter, KeyBox, KeySpace, Leaf, Split, Totals, TreeRecord, count_bits,
+};
+
+use crate::cells::{Cells, find_partition_point};
+use crate::layout::Layout;
+use crate::node::{HashedNode, Node, map_children};
+use crate::packing::{pack_leaf, unpack_leaf};
+
+/// Creates the nodes of one tree, and holds the buffers for doing so.
+pub(crate) struct NodeBuilder<'a> {
+    space: &'a KeySpace,
+    /// The number of rows in the resulting tree.
+    view_row_count: u64,
+    writer: BitWriter,
+    leaf: Leaf,
+}
+
+impl<'a> NodeBuilder<'a> {
+    pub fn new(space: &'a KeySpace, view_row_count: u64) -> Self {
+        Self { space, view_row_count, writer: BitWriter::default(), leaf: Leaf::new(space) }
+    }
+
+    /// Returns the subtree that holds the cells of `old` and the `range` of `added`.
+    pub fn add_cells(
+        &mut self,
+        old: HashedNode,
+        old_totals: &Totals,
+        key_box: &mut KeyBox,
+        added: &Cells,
+        range: Range<usize>,
+    ) -> HashedNode {
+        if range.is_empty() {
+            return old;
+        }
+        let totals = *old_totals + added.sum_totals(range.clone());
+        if let Node::Inner(inner) = &old.node
+            && !self.needs_rebalancing(old_totals.count(), totals.count())
+            && let TreeRecord::Inner(split, old_parts) =
+                self.read_record(&inner.record, old_totals, key_box)
+        {
+            let is_left = |index| added.get_coordinate(index, split.axis) < split.boundary;
+            let middle = find_partition_point(range.clone(), is_left);
+            let ranges = [range.start..middle, middle..range.end];
+            let children = map_children(split, key_box, |side, key_box| {
+                let child = inner.get_child(side);
+                self.add_cells(child, &old_parts[side], key_box, added, ranges[side].clone())
+            });
+            let left = old_parts[0] + added.sum_totals(range.start..middle);
+            return self.create_inner(key_box, &totals, split, &left, children);
+        }
+        let mut cells = Cells::with_capacity(self.space, 0);
+        self.collect_cells(&old.node, old_totals, key_box, &mut cells);
+        self.build_subtree(&cells.merge(self.space, added, range), key_box)
+    }
+
+    /// Returns a balanced subtree of `cells`.
+    pub fn build_subtree(&mut self, cells: &Cells, key_box: &mut KeyBox) -> HashedNode {
+        let layout = Layout::new(self.space, cells, self.view_row_count);
+        self.build_range(&layout, cells.indexes(), key_box).0
+    }
+
+    /// Appends the cells under `node` to `cells`.
+    pub fn collect_cells(
+        &mut self,
+        node: &Node,
+        totals: &Totals,
+        key_box: &mut KeyBox,
+        cells: &mut Cells,
+    ) {
+        if totals.count() == 0 {
+            return;
+        }
+        match (node, self.read_record(node.record(), totals, key_box)) {
+            (Node::Inner(inner), TreeRecord::Inner(split, parts)) => {
+                map_children(split, key_box, |side, key_box| {
+                    self.collect_cells(&inner.children[side], &parts[side], key_box, cells);
+                });
+            }
+            _ => unpack_leaf(&self.leaf, cells),
+        }
+    }
+
+    /// Returns whether a subtree's row count passes one of a series of doubling thresholds.
+    ///
+    /// Rebuilding at each threshold costs a constant amortized time for each row and level, and
+    /// the rows added since can never outweigh those that chose the split. The series depends on
+    /// the view, so that an owner's views do not all rebuild in the same append.
+    fn needs_rebalancing(&self, old_count: i64, new_count: i64) -> bool {
+        let scale = 256 + u64::from(self.space.view().digest.0[0]);
+        count_bits(old_count as u64 * scale) != count_bits(new_count as u64 * scale)
+    }
+
+    fn build_range(
+        &mut self,
+        layout: &Layout,
+        range: Range<usize>,
+        key_box: &mut KeyBox,
+    ) -> (HashedNode, Totals) {
+        if range.is_empty() {
+            return (HashedNode::empty(), Totals::default());
+        }
+        if layout.prefers_leaf(&range)
+            && pack_leaf(self.space, layout.cells(), range.clone(), &mut self.leaf)
+        {
+            let totals = layout.cells().sum_totals(range);
+            TreeRecord::write_leaf(&mut self.writer, self.space, key_box, &totals, &self.leaf);
+            return (HashedNode::new_leaf(self.space, &totals, self.writer.take_record()), totals);
+        }
+        let (split, middle) = layout.choose_split(&range, key_box);
+        let ranges = [range.start..middle, middle..range.end];
+        let [(left, left_totals), (right, right_totals)] =
+            map_children(split, key_box, |side, key_box| {
+                self.build_range(layout, ranges[side].clone(), key_box)
+            });
+        let totals = left_totals + right_totals;
+        (self.create_inner(key_box, &totals, split, &left_totals, [left, right]), totals)
+    }
+
+    fn create_inner(
+        &mut self,
+        key_box: &KeyBox,
+        totals: &Totals,
+        split: Split,
+        left: &Totals,
+        children: [HashedNode; 2],
+    ) -> HashedNode {
+        TreeRecord::write_inner(&mut self.writer, self.space, key_box, totals, split, left);
+        HashedNode::new_inner(self.space, totals, self.writer.take_record(), children)
+    }
+
+    fn read_record(&mut self, record: &[u8], totals: &Totals, key_box: &KeyBox) -> TreeRecord {
+        TreeRecord::read(&mut BitReader::new(record), self.space, key_box, totals, &mut self.leaf)
+            .expect("a tree of valid rows has valid records")
+    }
+}

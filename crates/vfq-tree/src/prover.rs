@@ -1,0 +1,70 @@
+//! Writes a tree, pruned as a scan allows.
+
+use vfq_core::hash::Hash;
+use vfq_core::ids::ViewId;
+use vfq_core::scan::{Scan, ScanError};
+use vfq_core::tree_format::{
+    BitReader, KeyBox, KeySpace, MAX_PROOF_BYTES, Overlap, Selector, TreeRecord,
+};
+
+use crate::node::{Node, map_children};
+use crate::view_tree::{ViewNode, ViewTree};
+
+/// The reason that an owner cannot prove a scan.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProveError {
+    /// The view map does not have the view.
+    #[error("view {0} is not in the view map")]
+    UnknownView(ViewId),
+    /// The scan does not apply to its view.
+    #[error(transparent)]
+    InvalidScan(#[from] ScanError),
+    /// The proof would exceed `MAX_PROOF_BYTES`.
+    #[error("the proof exceeds {MAX_PROOF_BYTES} bytes")]
+    TooLarge,
+}
+
+struct Prover<'a> {
+    space: &'a KeySpace,
+    selector: Selector,
+    output: &'a mut Vec<u8>,
+    max_output_size: usize,
+}
+
+impl ViewTree {
+    /// Appends the view's record and its pruned tree, unless `output` exceeds `max_output_size`.
+    pub(crate) fn write_proof(
+        &self,
+        scan: &Scan,
+        output: &mut Vec<u8>,
+        max_output_size: usize,
+    ) -> Result<(), ProveError> {
+        let ViewNode { space, record, root, .. } = &*self.0;
+        let selector = Selector::new(space, scan)?;
+        let key_box = &mut space.build_root_box();
+        let overlap = selector.classify_box(key_box);
+        output.extend_from_slice(record);
+        let mut prover = Prover { space, selector, output, max_output_size };
+        prover.write_subtree(&root.node, &root.hash, overlap, key_box);
+        if output.len() > max_output_size { Err(ProveError::TooLarge) } else { Ok(()) }
+    }
+}
+
+impl Prover<'_> {
+    fn write_subtree(&mut self, node: &Node, hash: &Hash, overlap: Overlap, key_box: &mut KeyBox) {
+        if *hash == Hash::ZERO || self.output.len() > self.max_output_size {
+            return;
+        }
+        let Overlap::Partial(undecided) = overlap else {
+            return self.output.extend_from_slice(&hash.0);
+        };
+        self.output.extend_from_slice(node.record());
+        let Node::Inner(inner) = node else { return };
+        let split = TreeRecord::read_split(&mut BitReader::new(&inner.record), self.space, key_box);
+        let split = split.ok().flatten().expect("an inner node has a valid split");
+        map_children(split, key_box, |side, key_box| {
+            let overlap = self.selector.classify_child(undecided, split.axis, key_box);
+            self.write_subtree(&inner.children[side], &inner.child_hashes[side], overlap, key_box);
+        });
+    }
+}

@@ -1,0 +1,102 @@
+//! The stored form of a tree: a version byte, the row count, and every record in preorder.
+//!
+//! It holds no hashes. Decoding checks every record and recomputes them, so a decoded tree with
+//! the expected hash is the expected tree.
+
+use std::sync::Arc;
+
+use vfq_core::tree_format::{
+    BitReader, FormatError, KeyBox, KeySpace, Leaf, MAX_DEPTH, MapRecord, Totals, TreeRecord,
+};
+use vfq_core::view::View;
+
+use crate::node::{HashedNode, Node, map_children};
+use crate::view_tree::ViewTree;
+
+const SNAPSHOT_VERSION: u8 = 1;
+
+/// The reason that bytes are not a snapshot of a view.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    /// The snapshot has this format version.
+    #[error("tree snapshot version {0} is not the supported version {SNAPSHOT_VERSION}")]
+    UnsupportedVersion(u8),
+    /// The first record is not that of a view.
+    #[error("the tree snapshot does not start with a view record")]
+    MissingView,
+    /// A record is malformed.
+    #[error("malformed tree snapshot: {0}")]
+    Malformed(#[from] FormatError),
+}
+
+struct SnapshotReader<'a> {
+    space: &'a KeySpace,
+    unread: &'a [u8],
+    leaf: Leaf,
+}
+
+impl ViewTree {
+    /// Encodes the cells and the shape of the tree.
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        let mut bytes = vec![SNAPSHOT_VERSION];
+        bytes.extend(self.row_count().to_le_bytes());
+        bytes.extend(&self.0.record);
+        let mut pending = vec![&self.0.root.node];
+        while let Some(node) = pending.pop() {
+            bytes.extend(node.record());
+            if let Node::Inner(inner) = node {
+                pending.extend(inner.children.iter().rev());
+            }
+        }
+        bytes
+    }
+
+    /// Decodes a snapshot of `view`.
+    pub fn decode_snapshot(view: Arc<View>, bytes: &[u8]) -> Result<Self, SnapshotError> {
+        let (&[version, row_count @ ..], records) =
+            bytes.split_first_chunk::<9>().ok_or(FormatError::Truncated)?;
+        if version != SNAPSHOT_VERSION {
+            return Err(SnapshotError::UnsupportedVersion(version));
+        }
+        let mut bits = BitReader::new(records);
+        let MapRecord::View(totals) =
+            MapRecord::read(&mut bits, &view, u64::from_le_bytes(row_count))?
+        else {
+            return Err(SnapshotError::MissingView);
+        };
+        let space = KeySpace::new(view);
+        let mut reader =
+            SnapshotReader { space: &space, unread: bits.finish()?.1, leaf: Leaf::new(&space) };
+        let root = reader.read_subtree(&totals, &mut space.build_root_box(), 0)?;
+        match reader.unread.len() {
+            0 => Ok(Self::new(space, root, totals)),
+            byte_count => Err(FormatError::TrailingBytes(byte_count).into()),
+        }
+    }
+}
+
+impl SnapshotReader<'_> {
+    fn read_subtree(
+        &mut self,
+        totals: &Totals,
+        key_box: &mut KeyBox,
+        depth: usize,
+    ) -> Result<HashedNode, FormatError> {
+        if totals.count() == 0 {
+            return Ok(HashedNode::empty());
+        } else if depth == MAX_DEPTH {
+            return Err(FormatError::TooDeep);
+        }
+        let mut bits = BitReader::new(self.unread);
+        let node = TreeRecord::read(&mut bits, self.space, key_box, totals, &mut self.leaf)?;
+        let (record, unread) = bits.finish()?;
+        self.unread = unread;
+        let TreeRecord::Inner(split, parts) = node else {
+            return Ok(HashedNode::new_leaf(self.space, totals, record.into()));
+        };
+        let [left, right] = map_children(split, key_box, |side, key_box| {
+            self.read_subtree(&parts[side], key_box, depth + 1)
+        });
+        Ok(HashedNode::new_inner(self.space, totals, record.into(), [left?, right?]))
+    }
+}

@@ -1,0 +1,111 @@
+//! One version of one view.
+
+use std::fmt;
+use std::sync::Arc;
+
+use vfq_core::hash::Hash;
+use vfq_core::rows::RowBatch;
+use vfq_core::tree_format::{BitWriter, HashInput, KeySpace, MapRecord, NodeKind, Totals};
+use vfq_core::view::View;
+
+use crate::builder::ViewBuilder;
+use crate::cells::Cells;
+use crate::node::{HashedNode, InnerRecord};
+use crate::node_builder::NodeBuilder;
+
+/// The immutable aggregate tree of a view. Clones and later versions share its nodes.
+#[derive(Clone)]
+pub struct ViewTree(pub(crate) Arc<ViewNode>);
+
+/// The node above the root of an aggregate tree, which binds the view's definition.
+pub(crate) struct ViewNode {
+    pub space: KeySpace,
+    pub record: InnerRecord,
+    pub root: HashedNode,
+    pub totals: Totals,
+    hash: Hash,
+}
+
+impl ViewTree {
+    pub(crate) fn new(space: KeySpace, root: HashedNode, totals: Totals) -> Self {
+        let mut writer = BitWriter::default();
+        MapRecord::write_view(&mut writer, space.view(), &totals);
+        let record: InnerRecord = writer.take_record();
+        let fields = &totals.0[..space.field_count()];
+        let input = HashInput { kind: NodeKind::View, fields, record: &record };
+        let hash = input.compute_hash(&[space.view().digest, root.hash]);
+        Self(Arc::new(ViewNode { space, record, root, totals, hash }))
+    }
+
+    /// Returns the view.
+    pub fn view(&self) -> &Arc<View> {
+        self.0.space.view()
+    }
+
+    /// Returns the hash that commits to the view's definition and to every cell.
+    pub fn hash(&self) -> Hash {
+        self.0.hash
+    }
+
+    /// Returns the number of rows that passed the view's filter.
+    pub fn row_count(&self) -> u64 {
+        self.0.totals.count() as u64
+    }
+
+    /// Returns the approximate memory of the tree, including nodes that it shares.
+    pub fn size_bytes(&self) -> usize {
+        size_of::<ViewNode>() + self.0.root.node.size_bytes()
+    }
+
+    /// Returns the tree that also covers `rows`, which must match the schema.
+    pub fn append_rows(&self, rows: &RowBatch) -> Self {
+        let mut builder = ViewBuilder::with_key_space(self.0.space.clone());
+        builder.add_rows(rows);
+        self.merge(builder)
+    }
+
+    /// Returns the tree that also covers the rows in `builder`.
+    ///
+    /// The amortized time is proportional to the number of those rows and to the tree's depth.
+    ///
+    /// # Panics
+    /// If `builder` is for another view.
+    pub fn merge(&self, builder: ViewBuilder) -> Self {
+        let ViewNode { space, root, totals: old_totals, .. } = &*self.0;
+        let (builder_space, added) = builder.into_cells();
+        assert_eq!(builder_space.view().digest, space.view().digest, "the views must be equal");
+        if added.indexes().is_empty() {
+            return self.clone();
+        }
+        let totals = *old_totals + added.sum_totals(added.indexes());
+        let key_box = &mut space.build_root_box();
+        let mut nodes = NodeBuilder::new(space, totals.count() as u64);
+        let root = nodes.add_cells(root.clone(), old_totals, key_box, &added, added.indexes());
+        Self::new(space.clone(), root, totals)
+    }
+
+    /// Returns whether both trees have the same view and cells, whatever their shapes.
+    pub fn has_same_cells(&self, other: &Self) -> bool {
+        self.view().digest == other.view().digest && self.collect_cells() == other.collect_cells()
+    }
+
+    /// Returns the number of cells, in time proportional to it.
+    pub fn count_cells(&self) -> usize {
+        self.collect_cells().indexes().len()
+    }
+
+    fn collect_cells(&self) -> Cells {
+        let ViewNode { space, root, totals, .. } = &*self.0;
+        let mut cells = Cells::with_capacity(space, 0);
+        let mut nodes = NodeBuilder::new(space, self.row_count());
+        nodes.collect_cells(&root.node, totals, &mut space.build_root_box(), &mut cells);
+        cells
+    }
+}
+
+impl fmt::Debug for ViewTree {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("ViewTree");
+        fields.field("view", &self.view().id).field("hash", &self.hash()).finish_non_exhaustive()
+    }
+}

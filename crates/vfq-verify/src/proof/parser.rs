@@ -1,0 +1,218 @@
+//! Reads proofs into hash inputs and contributions, neither of which is trusted yet.
+
+use std::ops::Range;
+
+use vfq_core::batch_hash::ForestHasher;
+use vfq_core::tree_format::{
+    BitReader, FormatError, HashInput, Interval, KeySpace, Leaf, MAX_DEPTH, MAX_PROOF_BYTES,
+    MapRecord, NodeKind, Overlap, Selector, TREE_HASH_KEY, Totals, TreeRecord, Undecided,
+};
+
+use super::groups::Contributions;
+use super::selection::select_cells;
+use super::{MAX_PROOF_WORDS, ProofError, ProofInput};
+
+/// Holds the parsed form of a batch of proofs.
+pub(super) struct ProofParser {
+    pub hasher: ForestHasher,
+    pub contributions: Contributions,
+    space: KeySpace,
+    selector: Selector,
+    root_box: Vec<Interval>,
+    root_overlap: Overlap,
+    /// The box of the current node.
+    key_box: Vec<Interval>,
+    leaf: Leaf,
+}
+
+/// Locates one well-formed proof in a [`ProofParser`].
+pub(super) struct ParsedProof {
+    pub digest_offset: usize,
+    pub contribution_words: Range<usize>,
+}
+
+/// The state of reading one proof.
+struct Cursor<'a> {
+    unread: &'a [u8],
+    /// The length that the contributions may reach. Each opened leaf lowers it by its own words.
+    word_limit: usize,
+}
+
+/// Where a node is in the Merkle tree.
+#[derive(Clone, Copy)]
+struct Link {
+    depth: usize,
+    /// The offset of the node's hash in the hasher.
+    digest_offset: usize,
+}
+
+impl ProofParser {
+    pub fn new(space: KeySpace, selector: Selector, contributions: Contributions) -> Self {
+        let root_box = space.build_root_box();
+        Self {
+            hasher: ForestHasher::new(TREE_HASH_KEY),
+            contributions,
+            root_overlap: selector.classify_box(&root_box),
+            key_box: root_box.clone(),
+            root_box,
+            leaf: Leaf::new(&space),
+            space,
+            selector,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.hasher.size_bytes() + size_of_val(self.contributions.words.as_slice())
+    }
+
+    pub fn clear(&mut self) {
+        self.hasher.clear();
+        self.contributions.words.clear();
+    }
+
+    /// Adds a proof to the batch. What a malformed proof leaves behind is never referred to.
+    pub fn parse_proof(&mut self, input: &ProofInput) -> Result<ParsedProof, ProofError> {
+        if input.proof.len() > MAX_PROOF_BYTES {
+            return Err(ProofError::TooLarge(input.proof.len()));
+        }
+        let first_word = self.contributions.words.len();
+        let cursor = &mut Cursor { unread: input.proof, word_limit: first_word + MAX_PROOF_WORDS };
+        let slot = Link { depth: 0, digest_offset: self.hasher.add_root() };
+        self.key_box.copy_from_slice(&self.root_box);
+        self.contributions.set_partition(input.partition);
+
+        let (totals, link) = self.read_view_path(cursor, input.root.row_count, slot)?;
+        self.read_subtree(cursor, &totals, self.root_overlap, link)?;
+        if !cursor.unread.is_empty() {
+            return Err(FormatError::TrailingBytes(cursor.unread.len()).into());
+        }
+        let contribution_words = first_word..self.contributions.words.len();
+        Ok(ParsedProof { digest_offset: slot.digest_offset, contribution_words })
+    }
+
+    /// Searches the slot for the view, and returns the totals and the link of its tree.
+    ///
+    /// The view's identifier decides every turn, so a slot cannot hold two trees for one view.
+    fn read_view_path(
+        &mut self,
+        cursor: &mut Cursor,
+        row_count: u64,
+        mut link: Link,
+    ) -> Result<(Totals, Link), FormatError> {
+        loop {
+            let mut reader = BitReader::new(cursor.unread);
+            let node = MapRecord::read(&mut reader, self.space.view(), row_count)?;
+            let record = cursor.take_record(reader)?;
+            match node {
+                MapRecord::Branch(boundary) => {
+                    let input = HashInput { kind: NodeKind::Branch, fields: &[], record };
+                    let children = self.queue_hash(input, link)?;
+                    let side = usize::from(u64::from(self.space.view().id.0) >= boundary);
+                    self.read_hash(cursor, children[1 - side])?;
+                    link = children[side];
+                }
+                MapRecord::View(totals) => {
+                    let fields = &totals.0[..self.space.field_count()];
+                    let input = HashInput { kind: NodeKind::View, fields, record };
+                    let [definition, tree] = self.queue_hash(input, link)?;
+                    self.hasher.set_digest(definition.digest_offset, &self.space.view().digest.0);
+                    return Ok((totals, tree));
+                }
+            }
+        }
+    }
+
+    /// Reads the subtree of the current box, in the form that `totals` and `overlap` dictate.
+    #[inline(always)]
+    fn read_subtree(
+        &mut self,
+        cursor: &mut Cursor,
+        totals: &Totals,
+        overlap: Overlap,
+        link: Link,
+    ) -> Result<(), ProofError> {
+        match overlap {
+            // A subtree without rows has no bytes, and its hash stays zero.
+            _ if totals.count() == 0 => Ok(()),
+            Overlap::Partial(undecided) => self.read_node(cursor, totals, undecided, link),
+            Overlap::Outside => Ok(self.read_hash(cursor, link)?),
+            Overlap::Inside => {
+                self.read_hash(cursor, link)?;
+                self.contributions.set_group(&self.selector, &self.key_box);
+                self.contributions.push(totals.0[..self.space.field_count()].iter().copied());
+                self.check_word_limit(cursor)
+            }
+        }
+    }
+
+    fn read_node(
+        &mut self,
+        cursor: &mut Cursor,
+        totals: &Totals,
+        undecided: Undecided,
+        link: Link,
+    ) -> Result<(), ProofError> {
+        let Self { space, selector, key_box, leaf, contributions, .. } = self;
+        let mut reader = BitReader::new(cursor.unread);
+        let node = TreeRecord::read(&mut reader, space, key_box, totals, leaf)?;
+        let record = cursor.take_record(reader)?;
+        let fields = &totals.0[..space.field_count()];
+
+        let TreeRecord::Inner(split, child_totals) = &node else {
+            let key_count: usize = leaf.dictionaries.iter().map(Vec::len).sum();
+            let word_count = key_count + leaf.positions.len() * fields.len();
+            cursor.word_limit = cursor.word_limit.saturating_sub(word_count);
+            select_cells(leaf, selector, undecided, key_box, contributions);
+            self.queue_hash(HashInput { kind: NodeKind::Leaf, fields, record }, link)?;
+            return self.check_word_limit(cursor);
+        };
+        let links = self.queue_hash(HashInput { kind: NodeKind::Inner, fields, record }, link)?;
+        let interval = self.key_box[split.axis];
+        for (side, child_interval) in split.divide_interval(interval).into_iter().enumerate() {
+            self.key_box[split.axis] = child_interval;
+            let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
+            self.read_subtree(cursor, &child_totals[side], overlap, links[side])?;
+        }
+        self.key_box[split.axis] = interval;
+        Ok(())
+    }
+
+    /// Reads the hash of a pruned node.
+    #[inline]
+    fn read_hash(&mut self, cursor: &mut Cursor, link: Link) -> Result<(), FormatError> {
+        let (hash, unread) = cursor.unread.split_first_chunk().ok_or(FormatError::Truncated)?;
+        cursor.unread = unread;
+        self.hasher.set_digest(link.digest_offset, hash);
+        Ok(())
+    }
+
+    /// Queues the hash of an opened node, and returns the links of its children, if it has any.
+    #[inline(always)]
+    fn queue_hash(&mut self, input: HashInput, link: Link) -> Result<[Link; 2], FormatError> {
+        if link.depth >= MAX_DEPTH {
+            return Err(FormatError::TooDeep);
+        }
+        let depth = (input.kind != NodeKind::Leaf).then_some(link.depth);
+        let (start, bytes) = self.hasher.add_input(input.size_bytes(), depth, link.digest_offset);
+        input.write(bytes);
+        let link_child = |offset| Link { depth: link.depth + 1, digest_offset: start + offset };
+        Ok(HashInput::HASH_OFFSETS.map(link_child))
+    }
+
+    fn check_word_limit(&self, cursor: &Cursor) -> Result<(), ProofError> {
+        if self.contributions.words.len() >= cursor.word_limit {
+            return Err(ProofError::TooManyCells);
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Cursor<'a> {
+    /// Advances past the record that `reader` has read, and returns its bytes.
+    #[inline]
+    fn take_record(&mut self, reader: BitReader<'a>) -> Result<&'a [u8], FormatError> {
+        let (record, unread) = reader.finish()?;
+        self.unread = unread;
+        Ok(record)
+    }
+}
