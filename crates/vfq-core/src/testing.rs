@@ -205,12 +205,17 @@ impl TestRegistry {
         self.timestamp_ms += SEAL_INTERVAL_MS;
         let seal = self.state.seal(nonce_roots, self.timestamp_ms);
         self.append_leaves(&seal.to_leaves());
+        let signed = self.sign_checkpoint(&self.log);
+        let checkpoint =
+            SealedCheckpoint::build(&self.log, signed, seal).expect("the log holds every leaf");
+        self.sealed.insert(SealedState { checkpoint, state: self.state.clone() })
+    }
+
+    /// Signs the checkpoint of `log` with every node key in the current key set.
+    pub fn sign_checkpoint(&self, log: &MerkleWindow<LogHasher>) -> SignedCheckpoint {
         let catalog = self.state.catalog();
-        let body = Checkpoint {
-            origin: catalog.origin().into(),
-            size: self.log.size(),
-            root: self.log.root(),
-        };
+        let body =
+            Checkpoint { origin: catalog.origin().into(), size: log.size(), root: log.root() };
         let key_set = catalog.key_set().clone();
         let signatures = self.node_keys.iter().filter_map(|key| {
             Some(NodeSignature {
@@ -218,10 +223,7 @@ impl TestRegistry {
                 signature: body.sign(key),
             })
         });
-        let signed = SignedCheckpoint { signatures: signatures.collect(), body, key_set };
-        let checkpoint =
-            SealedCheckpoint::build(&self.log, signed, seal).expect("the log holds every leaf");
-        self.sealed.insert(SealedState { checkpoint, state: self.state.clone() })
+        SignedCheckpoint { signatures: signatures.collect(), body, key_set }
     }
 
     /// Seals until the registry clock has advanced by at least `duration_ms`.

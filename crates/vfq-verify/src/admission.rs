@@ -1,9 +1,17 @@
 //! The checks on a write that precede `RegistryState::apply_write`.
 //!
 //! They need no exclusive access to the state, so they can run in parallel on any recent state.
+//! They depend only on facts that never change, such as the scan of the challenge at a log index.
+//! `apply_write` checks what can change, such as whether that challenge is still open.
 
-use vfq_core::entry::{Action, Write};
+use vfq_core::encoding::decode;
+use vfq_core::entry::{Action, ChallengeAnswer, Request, Write};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
 use vfq_core::state::{RegistryState, Rejection};
+
+use crate::Trust;
+use crate::fraud::{FraudProof, get_view, verify_scan};
 
 /// Verifies the signature of `write` and any evidence that it carries.
 pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
@@ -15,14 +23,55 @@ pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Re
 /// Verifies the proofs in a fraud report or a challenge answer. Other writes carry none.
 ///
 /// A caller that checks signatures with `Write::queue_signature` must also call this.
-pub fn verify_evidence(_state: &RegistryState, write: &Write) -> Result<(), Rejection> {
-    let unsupported =
-        || Err(Rejection::InvalidEvidence("this version verifies no evidence".into()));
+pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
     match write {
-        Write::AnswerChallenge(_) => unsupported(),
-        Write::Request(request) if matches!(request.body.action, Action::ReportFraud { .. }) => {
-            unsupported()
-        }
+        Write::AnswerChallenge(answer) => verify_challenge_answer(state, &answer.body),
+        Write::Request(Signed {
+            body: Request { action: Action::ReportFraud { owner, reset_count, evidence }, .. },
+            ..
+        }) => verify_fraud_report(state, *owner, *reset_count, evidence),
         _ => Ok(()),
     }
+}
+
+fn verify_challenge_answer(
+    state: &RegistryState,
+    answer: &ChallengeAnswer,
+) -> Result<(), Rejection> {
+    let challenge = (state.get_owner(answer.owner).and_then(|record| record.challenge.as_deref()))
+        .filter(|challenge| challenge.entry_index == answer.challenge_index)
+        .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
+    if let Some(proof) = &answer.proof {
+        let view = get_view(state.catalog(), challenge.scan.view).map_err(reject_evidence)?;
+        verify_scan(view, &challenge.scan, &answer.root.body, proof).map_err(reject_evidence)?;
+    }
+    Ok(())
+}
+
+fn verify_fraud_report(
+    state: &RegistryState,
+    owner: OwnerId,
+    reset_count: u32,
+    evidence: &[u8],
+) -> Result<(), Rejection> {
+    let (proof, catalog) =
+        (decode::<FraudProof>(evidence).map_err(reject_evidence)?, state.catalog());
+    // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
+    if [&proof.subset, &proof.superset]
+        .iter()
+        .any(|side| side.root.checkpoint.signed.key_set != *catalog.key_set())
+    {
+        return Err(reject_evidence(
+            "a checkpoint in the fraud proof does not use the current key set",
+        ));
+    }
+    let fraud = proof.verify(&Trust::from_catalog(catalog), catalog).map_err(reject_evidence)?;
+    if (fraud.owner, fraud.reset_count) != (owner, reset_count) {
+        return Err(reject_evidence("the fraud proof is for another owner or reset_count"));
+    }
+    Ok(())
+}
+
+fn reject_evidence(reason: impl ToString) -> Rejection {
+    Rejection::InvalidEvidence(reason.to_string())
 }

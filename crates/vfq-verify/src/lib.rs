@@ -7,6 +7,7 @@
 mod admission;
 mod checkpoint;
 mod fork;
+pub mod fraud;
 pub mod proof;
 mod state;
 mod trust;

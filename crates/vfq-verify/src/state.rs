@@ -272,15 +272,16 @@ fn verify_records<'a>(
         steward_key: trust.steward_key,
     };
     delta.catalog.coordinators.iter().for_each(|row| verifier.add_enrollment(&row.value));
-    let owners = match &delta.records {
+    match &delta.records {
         RecordsDelta::Full { members, owners } => {
             members.iter().for_each(|row| verifier.add_enrollment(&row.value.enrollment));
-            owners
+            for row in owners {
+                verifier.add_owner(&row.value, get_known_record(row.value.id()))?;
+            }
         }
-        RecordsDelta::Owner { proof, .. } => std::slice::from_ref(&proof.row),
-    };
-    for row in owners {
-        verifier.add_owner(&row.value, get_known_record(row.value.id()))?;
+        RecordsDelta::Owner(proof) => {
+            verifier.add_owner(proof.record(), get_known_record(proof.record().id()))?
+        }
     }
     verifier.batch.verify().map_err(|_| SyncError::InvalidRecordSignature)
 }

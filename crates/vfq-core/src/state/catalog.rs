@@ -227,7 +227,8 @@ impl Catalog {
         catalog
     }
 
-    pub(super) fn root(&self) -> Hash {
+    /// Returns the Merkle root of the catalog.
+    pub fn root(&self) -> Hash {
         let table_roots = [
             self.settings.root(),
             self.attribute_table.root(),

@@ -33,12 +33,14 @@ pub enum RecordsDelta {
         owners: Vec<Row<OwnerRecord>>,
     },
     /// One owner's record, whether or not it changed.
-    Owner {
-        /// The root of the member table.
-        members_root: Hash,
-        /// The record and its path in the owner table.
-        proof: Box<RowProof<OwnerRecord>>,
-    },
+    Owner(Box<RecordProof>),
+}
+
+/// An owner's record with its path to the state root, apart from the catalog's root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordProof {
+    members_root: Hash,
+    row_proof: RowProof<OwnerRecord>,
 }
 
 /// The catalog and one owner's record.
@@ -63,9 +65,16 @@ impl RegistryState {
 
     /// Returns the delta for the [`OwnerState`] of `owner`, or `None` if it is not enrolled.
     pub fn owner_delta_since(&self, owner: OwnerId, tree_size: u64) -> Option<StateDelta> {
-        let proof = Box::new(self.owners.prove_row(owner.0)?);
-        let records = RecordsDelta::Owner { members_root: self.members.root(), proof };
+        let records = RecordsDelta::Owner(Box::new(self.prove_owner(owner)?));
         Some(StateDelta { catalog: self.catalog.delta_since(tree_size), records })
+    }
+
+    /// Proves the record of `owner`, or returns `None` if it is not enrolled.
+    pub fn prove_owner(&self, owner: OwnerId) -> Option<RecordProof> {
+        Some(RecordProof {
+            members_root: self.members.root(),
+            row_proof: self.owners.prove_row(owner.0)?,
+        })
     }
 
     /// Returns the state that `delta` leads to from `previous`, or from nothing.
@@ -96,16 +105,33 @@ impl RegistryState {
     }
 }
 
+impl RecordProof {
+    /// Returns the unverified record.
+    pub fn record(&self) -> &OwnerRecord {
+        &self.row_proof.row.value
+    }
+
+    /// Returns the state root that the proof implies together with `catalog_root`.
+    pub fn compute_state_root(&self, catalog_root: &Hash) -> Result<Hash, DeltaError> {
+        check_owner_row(&self.row_proof.row)?;
+        Ok(hash_state(catalog_root, &self.members_root, &self.row_proof.compute_root()?))
+    }
+}
+
 impl OwnerState {
     /// Returns the state that `delta` leads to from `previous`, or from nothing.
     pub fn apply_delta(previous: Option<&Self>, delta: &StateDelta) -> Result<Self, DeltaError> {
-        let RecordsDelta::Owner { members_root, proof } = &delta.records else {
+        let RecordsDelta::Owner(proof) = &delta.records else {
             return Err(DeltaError::WrongScope);
         };
-        check_owner_row(&proof.row)?;
         let catalog = Catalog::apply_delta(previous.map(Self::catalog), &delta.catalog)?;
-        let root = hash_state(&catalog, members_root, &proof.compute_root()?);
-        Ok(Self { catalog, record: proof.row.value.clone(), owner_count: proof.row_count, root })
+        let root = proof.compute_state_root(&catalog.root())?;
+        Ok(Self {
+            catalog,
+            record: proof.record().clone(),
+            owner_count: proof.row_proof.row_count,
+            root,
+        })
     }
 
     /// Returns the catalog.

@@ -25,7 +25,7 @@ pub use catalog::{Catalog, CatalogDelta, Coordinator, StandingView, ViewKind, Vi
 pub use catalog_rules::{
     ATTRIBUTE_VIEW_SLOT, MAX_ATTRIBUTES, MAX_DEFINITION_BYTES, MAX_VIEWS, ON_DEMAND_SLOTS,
 };
-pub use delta::{OwnerState, RecordsDelta, StateDelta};
+pub use delta::{OwnerState, RecordProof, RecordsDelta, StateDelta};
 pub use enrollment_rules::MAX_ENROLLMENTS;
 pub use error::{DeltaError, Rejection, ReplayError};
 pub use owner_rules::MAX_CHALLENGE_KEYS;
@@ -34,12 +34,12 @@ pub use records::{
     OwnerStatus, Principal, Suspension,
 };
 pub use request_rules::REQUEST_LIFETIME_MS;
-pub use table::{Row, RowProof};
+pub use table::Row;
 
 use self::catalog::Settings;
 use self::error::check_limit;
 use self::request_rules::RecentRequests;
-use self::table::Table;
+use self::table::{RowProof, Table};
 use crate::base_schema::build_base_schema;
 use crate::checkpoint::is_valid_note_name;
 use crate::entry::{
@@ -105,7 +105,7 @@ impl RegistryState {
 
     /// Returns the Merkle root. It hashes only what changed since the last call.
     pub fn root(&self) -> Hash {
-        hash_state(&self.catalog, &self.members.root(), &self.owners.root())
+        hash_state(&self.catalog.root(), &self.members.root(), &self.owners.root())
     }
 
     /// Returns the settings, attributes, views and coordinators.
@@ -302,8 +302,8 @@ impl RegistryState {
     }
 }
 
-fn hash_state(catalog: &Catalog, members_root: &Hash, owners_root: &Hash) -> Hash {
-    hash_value("vfq/state/v1", &(catalog.root(), members_root, owners_root))
+fn hash_state(catalog_root: &Hash, members_root: &Hash, owners_root: &Hash) -> Hash {
+    hash_value("vfq/state/v1", &(catalog_root, members_root, owners_root))
 }
 
 fn count_bytes(leaves: &[Vec<u8>]) -> u64 {

@@ -28,16 +28,13 @@ fn sign_false_state(
     edit(&mut value);
     *get_owner_rows(&mut update) =
         vec![Row { index: OWNER.0, changed_at: known.tree_size(), value }];
-    let SealedCheckpoint { mut signed, mut seal, .. } = update.checkpoint;
+    let mut seal = update.checkpoint.seal;
     if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
         seal.state_root = state.root();
     }
     let mut log = registry.log().clone();
     log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
-    (signed.body.size, signed.body.root) = (log.size(), log.root());
-    for (signature, key) in signed.signatures.iter_mut().zip(&registry.node_keys) {
-        signature.signature = signed.body.sign(key);
-    }
+    let signed = registry.sign_checkpoint(&log);
     update.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
     update.prefix_proof = Some(PrefixProof::build(&log, known.tree_size(), log.size()).unwrap());
     update

@@ -1,0 +1,74 @@
+//! Replays the log with every check that a registry node makes.
+
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::entry::{Entry, EntryDecoder};
+use vfq_core::keys::Signed;
+use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
+use vfq_core::state::{RegistryState, Rejection, ReplayError};
+use vfq_verify::{Trust, authenticate_write};
+
+/// The result of replaying a prefix of the log. Its size does not grow with the log.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Replay {
+    pub frontier: Frontier<LogHasher>,
+    pub state: Option<RegistryState>,
+    pub seal_count: u64,
+    /// The tree size after the latest seal.
+    pub sealed_size: u64,
+    /// The first invalid leaf. Later leaves are only hashed, to learn whether it was signed.
+    #[serde(skip)]
+    pub violation: Option<(u64, ReplayError)>,
+    /// Each key set with the log index of the entry that installed it.
+    key_sets: Vec<(u64, Signed<RegistryKeySet>)>,
+    #[serde(skip)]
+    decoder: EntryDecoder,
+}
+
+impl Replay {
+    pub fn push_leaf(&mut self, trust: &Trust, leaf: &[u8]) {
+        let index = self.frontier.size();
+        self.frontier.push(LogHasher::hash_leaf(leaf));
+        if self.violation.is_none() {
+            self.violation = self.apply_leaf(trust, index, leaf).err().map(|error| (index, error));
+        }
+    }
+
+    /// Returns the latest known key set that was installed within the first `tree_size` leaves.
+    pub fn get_key_set(&self, tree_size: u64) -> Option<&Signed<RegistryKeySet>> {
+        self.key_sets.iter().rfind(|(index, _)| *index < tree_size).map(|(_, key_set)| key_set)
+    }
+
+    fn apply_leaf(&mut self, trust: &Trust, index: u64, leaf: &[u8]) -> Result<(), ReplayError> {
+        let Some(entry) = self.decoder.push_leaf(leaf)? else { return Ok(()) };
+        let state = match (&mut self.state, &entry) {
+            (Some(state), _) => {
+                if let Entry::Write(write) = &entry {
+                    authenticate_write(state, write)?;
+                }
+                state.replay_entry(&entry)?;
+                state
+            }
+            (state @ None, Entry::Genesis(genesis))
+                if genesis.body.network() == trust.network() =>
+            {
+                state.insert(RegistryState::from_genesis(genesis)?)
+            }
+            (None, _) => {
+                return Err(Rejection::Malformed(
+                    "the first entry is not this network's genesis".into(),
+                )
+                .into());
+            }
+        };
+        let key_set = state.catalog().key_set();
+        if self.key_sets.last().is_none_or(|(_, latest)| latest != key_set) {
+            self.key_sets.push((index, key_set.clone()));
+        }
+        if let Entry::Seal(_) = entry {
+            self.seal_count += 1;
+            self.sealed_size = index + 1;
+        }
+        Ok(())
+    }
+}

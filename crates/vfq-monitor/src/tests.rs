@@ -1,0 +1,182 @@
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::{Action, Seal, Write};
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::merkle::{LogHasher, MerkleWindow, NodeReader, TreeHasher};
+use vfq_core::state::Rejection;
+use vfq_core::testing::{TestRegistry, derive_key};
+
+use super::*;
+
+#[derive(Clone)]
+struct MemorySource {
+    checkpoint: SignedCheckpoint,
+    leaves: Vec<Vec<u8>>,
+    tree: MerkleWindow<LogHasher>,
+}
+
+impl MemorySource {
+    fn new(registry: &TestRegistry) -> Self {
+        Self::with_extra_leaves(registry, Vec::new())
+    }
+
+    /// Serves the log of `registry` followed by `extra_leaves`, signed by every node.
+    fn with_extra_leaves(registry: &TestRegistry, extra_leaves: Vec<Vec<u8>>) -> Self {
+        let leaves = [registry.leaves(), &extra_leaves].concat();
+        let tree: MerkleWindow<_> = leaves.iter().map(|leaf| LogHasher::hash_leaf(leaf)).collect();
+        Self { checkpoint: registry.sign_checkpoint(&tree), leaves, tree }
+    }
+}
+
+impl LogSource for MemorySource {
+    fn name(&self) -> &str {
+        "memory"
+    }
+
+    fn read_file(&self, path: &str) -> Result<Vec<u8>, SourceError> {
+        let (level, index, width) = match path.split('/').collect::<Vec<_>>()[..] {
+            ["tile", level, index] => (level, index, 256),
+            ["tile", level, index, width] => {
+                (level, index.strip_suffix(".p").unwrap(), width.parse().unwrap())
+            }
+            _ => return Ok(self.checkpoint.to_note().into()),
+        };
+        let mut bytes = Vec::new();
+        for index in (index.parse::<u64>().unwrap() * 256..).take(width) {
+            if let Ok(level) = level.parse::<u8>() {
+                bytes.extend(self.tree.read_node(level * 8, index)?.0);
+            } else if let Some(leaf) = self.leaves.get(index as usize) {
+                bytes.extend((leaf.len() as u16).to_be_bytes().iter().chain(leaf));
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+fn start_monitor() -> (TestRegistry, Monitor) {
+    let registry = TestRegistry::new(1);
+    let monitor = Monitor::new(Trust::from_catalog(registry.state().catalog()));
+    (registry, monitor)
+}
+
+/// Returns a copy of `registry` with a root of `row_count` rows and `seal_count` more seals.
+fn extend_log(registry: &TestRegistry, row_count: u64, seal_count: u64) -> TestRegistry {
+    let mut registry = registry.clone();
+    registry.publish_root(OwnerId(0), row_count, Default::default()).unwrap();
+    registry.advance_clock(seal_count * 2_000);
+    registry
+}
+
+fn check_single_source(monitor: &mut Monitor, source: &MemorySource) -> Result<u64, MonitorError> {
+    monitor.check_source(source, std::slice::from_ref(source))
+}
+
+fn assert_fork<T: std::fmt::Debug>(result: Result<T, MonitorError>, trust: &Trust) {
+    let Err(MonitorError::Violation(Violation::Fork(evidence))) = result else {
+        panic!("expected a fork, got {result:?}");
+    };
+    assert_eq!(evidence.verify(trust).unwrap().len(), 5);
+}
+
+#[test]
+fn follows_log_across_restart_and_key_replacement_and_accepts_lagging_node() {
+    let (registry, mut monitor) = start_monitor();
+    let mut registry = extend_log(&registry, 1, 300);
+    let lagging = MemorySource::new(&registry);
+    check_single_source(&mut monitor, &lagging).unwrap();
+
+    let mut key_set = registry.state().catalog().key_set().body.clone();
+    key_set.sequence = 1;
+    for (index, key) in (0..).zip(&mut key_set.keys) {
+        key.public_key = derive_key("new", index).public_key();
+        registry.node_keys.push(derive_key("new", index));
+    }
+    let key_set = Signed::sign(key_set, monitor.trust.network(), &derive_key("steward", 0));
+    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    let registry = extend_log(&registry, 2, 300);
+
+    let progress = decode(&encode(&monitor.get_progress().unwrap())).unwrap();
+    let mut monitor = Monitor::resume(monitor.trust, progress).unwrap();
+    let sources = [lagging, MemorySource::new(&registry)];
+    for source in sources.iter().rev().chain(&sources) {
+        assert_eq!(monitor.check_source(source, &sources), Ok(source.tree.size()));
+    }
+    assert_eq!(monitor.state().unwrap().root(), registry.state().root());
+    assert_eq!(monitor.seal_count(), 604);
+}
+
+#[test]
+fn reports_fork_between_nodes_and_against_saved_checkpoint() {
+    for seal_counts in [[5, 300], [300, 5], [7, 7]] {
+        let (registry, mut monitor) = start_monitor();
+        let sources = [0, 1].map(|index| {
+            MemorySource::new(&extend_log(&registry, index as u64, seal_counts[index]))
+        });
+        monitor.check_source(&sources[0], &sources).unwrap();
+        assert_fork(monitor.check_source(&sources[1], &sources), &monitor.trust);
+
+        let saved = VerifiedCheckpoint::verify(&monitor.trust, &sources[1].checkpoint).unwrap();
+        match monitor.check_checkpoint(&saved, &sources) {
+            Err(MonitorError::Source(_)) if seal_counts[1] > seal_counts[0] => {}
+            result => assert_fork(result, &monitor.trust),
+        }
+    }
+}
+
+#[test]
+fn reports_invalid_leaves_that_quorum_signed() {
+    let (registry, mut monitor) = start_monitor();
+    let (root, proof) = registry.build_root(OwnerId(0), 1, Default::default());
+    let valid = Write::sign_root(root, proof, monitor.trust.network(), &derive_key("owner", 0));
+    let mut forged = valid.clone();
+    if let Write::UpdateRoot(update) = &mut forged {
+        update.root.body.view_slots[0] = Hash([1; 32]);
+    }
+    let accusation =
+        Action::ReportFraud { owner: OwnerId(0), reset_count: 0, evidence: Vec::new() };
+    let accusation =
+        Write::sign_request(accusation, registry.state().catalog(), &derive_key("analyst", 0));
+    let false_seal = Seal { state_root: Hash::ZERO, nonce_roots: Vec::new(), timestamp_ms: 0 };
+    let mut check_leaves = |leaves| {
+        check_single_source(&mut monitor, &MemorySource::with_extra_leaves(&registry, leaves))
+    };
+
+    assert_eq!(
+        check_leaves(valid.to_leaves()),
+        Err(Violation::UnsealedCheckpoint { size: 3 }.into())
+    );
+    let mut get_replay_error = |leaves| match check_leaves(leaves) {
+        Err(MonitorError::Violation(Violation::InvalidLeaf { index: 2, error })) => error,
+        result => panic!("expected an invalid leaf, got {result:?}"),
+    };
+    assert_eq!(get_replay_error(forged.to_leaves()), Rejection::InvalidSignature.into());
+    assert!(matches!(
+        get_replay_error(accusation.to_leaves()),
+        ReplayError::Rejected(Rejection::InvalidEvidence(_))
+    ));
+    assert!(matches!(
+        get_replay_error(false_seal.to_leaves()),
+        ReplayError::StateRootMismatch { .. }
+    ));
+}
+
+#[test]
+fn faulty_source_neither_implicates_registry_nor_changes_monitor() {
+    let (registry, mut monitor) = start_monitor();
+    check_single_source(&mut monitor, &MemorySource::new(&registry)).unwrap();
+    let source = MemorySource::new(&extend_log(&registry, 1, 10));
+    let faults: [fn(&mut MemorySource); 4] = [
+        |source| source.leaves[2][9] ^= 1,
+        |source| source.leaves.truncate(5),
+        |source| source.checkpoint.signatures.truncate(2),
+        |source| source.checkpoint.body.size = u64::MAX,
+    ];
+    for inject_fault in faults {
+        let mut faulty = source.clone();
+        inject_fault(&mut faulty);
+        assert!(matches!(check_single_source(&mut monitor, &faulty), Err(MonitorError::Source(_))));
+        assert_eq!(monitor.checkpoint().unwrap().size(), 2);
+    }
+    assert_eq!(check_single_source(&mut monitor, &source), Ok(14));
+}

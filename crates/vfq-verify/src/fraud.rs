@@ -1,0 +1,240 @@
+//! Fraud proofs: evidence that no set of rows yields an owner's logged roots.
+//!
+//! A proof opens two sets of cells, of which the first can only hold rows that the second also
+//! holds, and shows that their totals contradict this. That covers two views of one root whose
+//! marginals differ, and a count that falls between two roots. The verifier derives both scans, so
+//! the inclusion holds whatever `region` the accuser chooses, and an honest owner cannot be framed.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::aggregate::Aggregate;
+use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
+use vfq_core::encoding::encode;
+use vfq_core::entry::Action;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::keys::{Signable, Signed};
+use vfq_core::predicate::Predicate;
+use vfq_core::root::OwnerRoot;
+use vfq_core::scan::{GroupTotals, Scan, ScanError};
+use vfq_core::state::{Catalog, ChallengeStatus, OwnerRecord, RecordProof};
+use vfq_core::sync::SealedCheckpoint;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{MAX_DIMENSIONS, View};
+
+use crate::proof::{ProofError, ProofInput, ScanVerifier};
+use crate::{SyncError, Trust, VerifiedState, verify_sealed_checkpoint};
+
+/// Two openings of one owner's logged roots that contradict each other.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FraudProof {
+    /// The rows that the openings disagree on: those within every range.
+    pub region: Vec<AttributeRange>,
+    /// The cells that certainly lie in the region and in the other view's filter.
+    pub subset: Opening,
+    /// The cells that can hold those rows, in the same root or a later one.
+    pub superset: Opening,
+}
+
+/// A range of the raw values of an attribute.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeRange {
+    /// The attribute.
+    pub attribute: AttributeId,
+    /// The least value.
+    pub start: Value,
+    /// The exclusive end, or `None` for no upper bound.
+    pub end: Option<Value>,
+}
+
+/// One side of a [`FraudProof`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The root that `proof` opens.
+    pub root: LoggedRoot,
+    /// The view.
+    pub view: ViewId,
+    /// The proof of this side's scan from [`derive_scans`].
+    pub proof: Vec<u8>,
+}
+
+/// An owner root with the proof that the registry admitted it.
+///
+/// A signature alone is no evidence, because an honest owner also signs roots that are rejected.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedRoot {
+    /// The root: the record's current one, or the one that answered the record's challenge.
+    pub signed: Signed<OwnerRoot>,
+    /// The owner's record in the state that `checkpoint` seals.
+    pub record_proof: RecordProof,
+    /// The root of the catalog in that state.
+    pub catalog_root: Hash,
+    /// The checkpoint.
+    pub checkpoint: SealedCheckpoint,
+}
+
+/// The contradiction that a valid [`FraudProof`] shows.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct VerifiedFraud {
+    /// The dishonest owner.
+    pub owner: OwnerId,
+    /// The number of resets before both roots.
+    pub reset_count: u32,
+    /// The totals of the subset's cells.
+    pub subset_total: Aggregate,
+    /// The totals of the superset's cells.
+    pub superset_total: Aggregate,
+}
+
+/// The reason that a fraud proof or a challenge answer proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum EvidenceError {
+    #[error(transparent)]
+    Checkpoint(#[from] SyncError),
+    #[error("the checkpoint does not show that version {0} was logged")]
+    RootNotLogged(u64),
+    #[error("no enrolled key of the owner signed version {0}")]
+    InvalidSignature(u64),
+    #[error("the roots belong to different owners, or a reset lies between them")]
+    UnrelatedRoots,
+    #[error("the subset's version {subset_version} is above the superset's {superset_version}")]
+    VersionOrder { subset_version: u64, superset_version: u64 },
+    #[error("the region has {0} ranges, above the limit of {MAX_DIMENSIONS}")]
+    RegionTooLarge(usize),
+    #[error("view {0} is not in the catalog")]
+    UnknownView(ViewId),
+    #[error(transparent)]
+    Scan(#[from] ScanError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("the opened totals are consistent")]
+    NoContradiction,
+}
+
+impl FraudProof {
+    /// Verifies the proof. `catalog` must be verified, and must still hold both views.
+    pub fn verify(&self, trust: &Trust, catalog: &Catalog) -> Result<VerifiedFraud, EvidenceError> {
+        let Self { region, subset, superset } = self;
+        let (first, second) = (subset.root.verify(trust)?, superset.root.verify(trust)?);
+        let (owner, reset_count) = (first.id(), first.reset_count);
+        if (second.id(), second.reset_count) != (owner, reset_count) {
+            return Err(EvidenceError::UnrelatedRoots);
+        }
+        let [subset_version, superset_version] =
+            [subset, superset].map(|side| side.root.signed.body.version);
+        if subset_version > superset_version {
+            return Err(EvidenceError::VersionOrder { subset_version, superset_version });
+        }
+        if region.len() > MAX_DIMENSIONS {
+            return Err(EvidenceError::RegionTooLarge(region.len()));
+        }
+        let (subset_view, superset_view) =
+            (get_view(catalog, subset.view)?, get_view(catalog, superset.view)?);
+        let [subset_scan, superset_scan] = derive_scans(region, subset_view, superset_view);
+        let subset_total = subset.verify_total(subset_view, &subset_scan)?;
+        let superset_total = superset.verify_total(superset_view, &superset_scan)?;
+        if is_valid_subset(&subset_total, subset_view, &superset_total, superset_view) {
+            return Err(EvidenceError::NoContradiction);
+        }
+        Ok(VerifiedFraud { owner, reset_count, subset_total, superset_total })
+    }
+
+    /// Returns the request that makes the registry suspend the owner.
+    pub fn to_action(&self) -> Action {
+        let record = self.subset.root.record_proof.record();
+        Action::ReportFraud {
+            owner: record.id(),
+            reset_count: record.reset_count,
+            evidence: encode(self),
+        }
+    }
+}
+
+impl Opening {
+    fn verify_total(&self, view: &Arc<View>, scan: &Scan) -> Result<Aggregate, EvidenceError> {
+        let total =
+            verify_scan(view, scan, &self.root.signed.body, &self.proof)?.into_values().next();
+        Ok(total.unwrap_or_else(|| Aggregate::zero(view.measure_ranges.len())))
+    }
+}
+
+impl LoggedRoot {
+    /// Proves the root of `owner` in `state`, or returns `None` if it has none.
+    pub fn from_state(state: &VerifiedState, owner: OwnerId) -> Option<Self> {
+        let record_proof = state.prove_owner(owner)?;
+        Some(Self {
+            signed: record_proof.record().root.clone()?,
+            record_proof,
+            catalog_root: state.catalog().root(),
+            checkpoint: state.sealed().checkpoint.clone(),
+        })
+    }
+
+    /// Verifies that the root was logged and that its owner signed it. Returns the owner's record.
+    pub fn verify(&self, trust: &Trust) -> Result<&OwnerRecord, EvidenceError> {
+        verify_sealed_checkpoint(trust, &self.checkpoint)?;
+        let (root, record, network) =
+            (&self.signed.body, self.record_proof.record(), trust.network());
+        let answered_challenge = record.challenge.as_ref().is_some_and(|challenge| {
+            matches!(challenge.status, ChallengeStatus::Answered { root_digest, .. }
+                if root_digest == root.compute_digest(network))
+        });
+        if self.record_proof.compute_state_root(&self.catalog_root)
+            != Ok(self.checkpoint.seal.state_root)
+            || !(record.current_root() == Some(root) || answered_challenge)
+        {
+            return Err(EvidenceError::RootNotLogged(root.version));
+        }
+        let mut enrollments =
+            record.root_enrollment.as_deref().into_iter().chain([&record.enrollment]);
+        let is_signed = enrollments.any(|enrollment| {
+            enrollment.verify(network, &trust.steward_key).is_ok()
+                && self.signed.verify(network, &enrollment.body.public_key).is_ok()
+        });
+        is_signed.then_some(record).ok_or(EvidenceError::InvalidSignature(root.version))
+    }
+}
+
+/// Returns a scan of each view, such that the second counts every row that the first counts.
+pub fn derive_scans(
+    region: &[AttributeRange],
+    subset_view: &View,
+    superset_view: &View,
+) -> [Scan; 2] {
+    let derive_scan = |view: &View, other: &View, bound| {
+        let ranges = (region.iter().cloned()).map(|AttributeRange { attribute, start, end }| {
+            Predicate::In(attribute, ValueSet::range(start, end))
+        });
+        let other_filter =
+            Some(&other.definition.filter).filter(|filter| **filter != view.definition.filter);
+        let condition = Predicate::and(ranges.chain(other_filter.cloned()));
+        Scan { view: view.id, filter: bound_filter(&condition, view, bound), groups: Vec::new() }
+    };
+    [
+        derive_scan(subset_view, superset_view, Bound::Lower),
+        derive_scan(superset_view, subset_view, Bound::Upper),
+    ]
+}
+
+/// Verifies one owner's `proof` of `scan` against `root`, and returns its groups.
+pub fn verify_scan(
+    view: &Arc<View>,
+    scan: &Scan,
+    root: &OwnerRoot,
+    proof: &[u8],
+) -> Result<GroupTotals, EvidenceError> {
+    let mut verifier = ScanVerifier::new(view, scan)?;
+    verifier
+        .verify_batch(&[ProofInput { root, partition: 0, proof }])
+        .into_iter()
+        .collect::<Result<(), _>>()?;
+    Ok(verifier.finish())
+}
+
+pub(crate) fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
+    catalog.get_view(id).map(|record| &record.view).ok_or(EvidenceError::UnknownView(id))
+}
