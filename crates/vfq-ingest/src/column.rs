@@ -27,6 +27,9 @@ pub(crate) struct ColumnReader {
     mapping: MappedField,
     parser: ValueParser,
     index_by_field: FxHashMap<Box<[u8]>, u32>,
+    /// Kept out of the map: AVX-512 `memcmp` takes a microcode assist on an empty box's pointer,
+    /// which halved the throughput.
+    empty_field_index: Option<u32>,
     /// In order of first appearance, so that the first error found is the first in the file.
     distinct_fields: Vec<DistinctField>,
     /// For each row, an index into `distinct_fields`.
@@ -36,20 +39,18 @@ pub(crate) struct ColumnReader {
 impl ColumnReader {
     pub fn new(mapping: MappedField, parser: ValueParser) -> Self {
         let (index_by_field, distinct_fields, indexes) = Default::default();
-        Self { mapping, parser, index_by_field, distinct_fields, indexes }
+        Self { mapping, parser, index_by_field, empty_field_index: None, distinct_fields, indexes }
     }
 
     /// Appends this column's field of `record`.
     pub fn push_field(&mut self, record: Record<'_>) {
         let field = record.get_field(self.mapping.field_index);
         let field = &field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)];
-        let index = self.index_by_field.get(field).copied().unwrap_or_else(|| {
-            let index = self.distinct_fields.len() as u32;
-            self.index_by_field.insert(field.into(), index);
-            self.distinct_fields
-                .push(DistinctField { first_line: record.line, ..Default::default() });
-            index
-        });
+        let known_index = match field {
+            [] => self.empty_field_index,
+            _ => self.index_by_field.get(field).copied(),
+        };
+        let index = known_index.unwrap_or_else(|| self.add_distinct_field(field, record.line));
         self.distinct_fields[index as usize].row_count += 1;
         self.indexes.push(index);
     }
@@ -60,6 +61,7 @@ impl ColumnReader {
         notices: &mut Notices,
     ) -> Result<(AttributeId, Column), Box<FieldError>> {
         let mut fields = std::mem::take(&mut self.distinct_fields);
+        self.empty_field_index = None;
         for (bytes, index) in self.index_by_field.drain() {
             fields[index as usize].bytes = bytes;
         }
@@ -78,6 +80,17 @@ impl ColumnReader {
             Column::Integers(indexes.into_iter().map(get_integer).collect())
         };
         Ok((self.mapping.attribute_id, column))
+    }
+
+    fn add_distinct_field(&mut self, field: &[u8], first_line: u64) -> u32 {
+        let index = self.distinct_fields.len() as u32;
+        self.distinct_fields.push(DistinctField { first_line, ..Default::default() });
+        if field.is_empty() {
+            self.empty_field_index = Some(index);
+        } else {
+            self.index_by_field.insert(field.into(), index);
+        }
+        index
     }
 
     fn parse_field(

@@ -65,7 +65,7 @@ pub enum ValueError {
     AmbiguousDate,
     #[error("it does not match --date-format {format}: {cause}")]
     DateFormatMismatch { format: String, cause: chrono::ParseError },
-    #[error("expected a number without a unit or currency symbol")]
+    #[error("expected a number such as -1234.5")]
     InvalidNumber,
     #[error("the number is ambiguous; pass --decimal-separator point or comma")]
     AmbiguousNumber,

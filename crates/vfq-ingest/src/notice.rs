@@ -9,6 +9,7 @@ pub(crate) enum Conversion {
     NullMarker,
     TimestampToDate,
     MonthToFirstDay,
+    CurrencySymbol(char),
 }
 
 /// A kind of input that the user is told about.
@@ -47,6 +48,9 @@ impl fmt::Display for Notice {
                     Conversion::NullMarker => "markers such as N/A stored as NULL",
                     Conversion::TimestampToDate => "timestamps stored as their written date",
                     Conversion::MonthToFirstDay => "months stored as their first day",
+                    Conversion::CurrencySymbol(symbol) => {
+                        &format!("amounts stored without their {symbol}")
+                    }
                 };
                 write!(formatter, "column {column:?}: {description}")
             }

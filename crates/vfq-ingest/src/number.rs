@@ -7,6 +7,8 @@ use crate::notation::{Interpretations, Notation};
 
 /// Digit group separators that are valid in both notations: spaces and apostrophes.
 const COMMON_GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+/// Symbols that can precede or follow a number.
+pub(crate) const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
 
 /// Parses `text` and returns it multiplied by `10^scale`, saturating outside every range.
 pub(crate) fn parse_number(
@@ -27,6 +29,7 @@ pub(crate) fn parse_number(
 /// Returns the meanings of `text` with a decimal point and with a decimal comma.
 pub(crate) fn interpret_number(text: &str) -> Interpretations<Decimal> {
     let (is_negative, magnitude) = split_sign(text);
+    let magnitude = remove_currency_symbol(magnitude);
     let parse = |decimal_separator, group_separator| {
         let number = parse_magnitude(magnitude, decimal_separator, group_separator)?;
         Some(if is_negative { -number } else { number })
@@ -41,6 +44,12 @@ fn split_sign(text: &str) -> (bool, &str) {
         .or_else(|| text.strip_suffix('-'))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
     (negated.is_some(), negated.or_else(|| text.strip_prefix('+')).unwrap_or(text))
+}
+
+fn remove_currency_symbol(text: &str) -> &str {
+    let number =
+        text.strip_prefix(CURRENCY_SYMBOLS).or_else(|| text.strip_suffix(CURRENCY_SYMBOLS));
+    number.unwrap_or(text).trim()
 }
 
 fn parse_magnitude(text: &str, decimal_separator: char, group_separator: char) -> Option<Decimal> {

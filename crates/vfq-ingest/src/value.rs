@@ -7,7 +7,7 @@ use crate::date::{Precision, interpret_date, parse_date, parse_date_with_format}
 use crate::error::ValueError;
 use crate::notation::Notation;
 use crate::notice::Conversion;
-use crate::number::{interpret_number, parse_number};
+use crate::number::{CURRENCY_SYMBOLS, interpret_number, parse_number};
 use crate::options::{DecimalSeparator, IngestOptions};
 
 /// How databases, R and spreadsheets write NULL. Case is ignored.
@@ -71,7 +71,9 @@ impl ValueParser {
             ValueType::Date => self.parse_date_value(text)?,
             ValueType::Integer { .. } => (parse_number(text, 0, self.notation)?.into(), None),
             ValueType::Decimal { scale, .. } => {
-                (parse_number(text, (*scale).into(), self.notation)?.into(), None)
+                let number = parse_number(text, (*scale).into(), self.notation)?;
+                let symbol = CURRENCY_SYMBOLS.into_iter().find(|&symbol| text.contains(symbol));
+                (number.into(), symbol.map(Conversion::CurrencySymbol))
             }
             ValueType::Boolean => (i64::from(parse_boolean(text)?).into(), None),
             ValueType::Code { system, .. } => (Value::Text(system.normalize_code(text)), None),

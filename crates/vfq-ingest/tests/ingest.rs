@@ -64,7 +64,7 @@ fn reads_ordinary_variations_like_a_clean_file() {
         CLEAN_FILE.replace('\n', ",\n"),
         CLEAN_FILE.replace('\n', "\n\n,,,,\n"),
         CLEAN_FILE.replace("E11.9", "e119").replace(",F,", ",f,"),
-        CLEAN_FILE.replace("1234.50", "\"1,234.5\"").replace("-0.05", "(0.050)"),
+        CLEAN_FILE.replace("1234.50", "\"$1,234.5\"").replace("-0.05", "(0.050)"),
         CLEAN_FILE.replace(',', ";").replace("1234.50", "1.234,50").replace("0.05", "0,05"),
         CLEAN_FILE.replace(",,,", ",N/A,NULL,"),
         CLEAN_FILE.replace("Ann", "\"Ann, \"\"A\"\"\nB\""),
