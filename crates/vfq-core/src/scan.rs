@@ -67,11 +67,24 @@ impl Scan {
         Self { view: view.id, filter, groups: groups.collect() }
     }
 
-    /// Returns the scan of the cells with `keys`, each of which has one value for every dimension.
+    /// Returns the scan of the cells that lie from `first_key` to `last_key` on every dimension.
+    ///
+    /// Each range extends up to the next member of the domain. So every position in a tree belongs
+    /// to some key, including those that are no value, where a dishonest builder could store rows.
+    pub fn select_box(view: &View, first_key: &[Value], last_key: &[Value]) -> Self {
+        let bounds = view.domains.iter().zip(first_key.iter().zip(last_key));
+        let ranges = bounds.map(|(domain, (first, last))| {
+            ValueSet::range(first.clone(), domain.find_next_member(last))
+        });
+        Self::select_cells(
+            view,
+            Predicate::and((0..).zip(ranges).map(|(index, set)| Predicate::In(index, set))),
+        )
+    }
+
+    /// Returns the scan of the cells with `keys`, each as [`Self::select_box`] selects it.
     pub fn select_keys(view: &View, keys: &[Vec<Value>]) -> Self {
-        let select_value =
-            |(index, value): (u8, &Value)| Predicate::In(index, ValueSet::single(value.clone()));
-        let filters = keys.iter().map(|key| Predicate::and((0..).zip(key).map(select_value)));
+        let filters = keys.iter().map(|key| Self::select_box(view, key, key).filter);
         Self::select_cells(view, Predicate::or(filters))
     }
 

@@ -244,6 +244,29 @@ impl CodeSystem {
 }
 
 impl Domain {
+    /// Returns the least member above `value`, which must be NULL or a member.
+    pub fn find_next_member(&self, value: &Value) -> Option<Value> {
+        match self {
+            Self::Integers { min, max } => {
+                let next = value.as_integer().map_or(Some(*min), |integer| integer.checked_add(1));
+                next.filter(|next| next <= max).map(Value::Integer)
+            }
+            Self::Enumerated(values) => {
+                values.iter().cloned().map(Value::Text).find(|member| member > value)
+            }
+            Self::Texts { .. } => {
+                let text = value.as_text().unwrap_or_default();
+                let increments = text.char_indices().rev().filter_map(|(index, last)| {
+                    let next = (last..=char::MAX).skip(1).find(|next| !next.is_control())?;
+                    Some((&text[..index], next))
+                });
+                (std::iter::once((text, ' ')).chain(increments))
+                    .map(|(prefix, last)| Value::Text(prefix.chars().chain([last]).collect()))
+                    .find(|candidate| self.contains(candidate))
+            }
+        }
+    }
+
     /// Returns whether `value` is NULL or a member of the domain.
     pub fn contains(&self, value: &Value) -> bool {
         match (self, value) {

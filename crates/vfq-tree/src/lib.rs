@@ -13,12 +13,14 @@ mod layout;
 mod node;
 mod node_builder;
 mod packing;
+mod partial_tree;
 mod prover;
 mod snapshot;
 mod view_map;
 mod view_tree;
 
 pub use builder::ViewBuilder;
+pub use partial_tree::{Gap, PartialTree, PartialTreeError};
 pub use prover::ProveError;
 pub use snapshot::SnapshotError;
 pub use view_map::ViewMap;

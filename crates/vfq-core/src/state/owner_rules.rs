@@ -144,10 +144,13 @@ impl RegistryState {
         }
         check_limit("key count", keys.len() as u64, MAX_CHALLENGE_KEYS as u64)?;
         check_limit("key size in bytes", encode(keys).len() as u64, MAX_CHALLENGE_BYTES)?;
-        if keys.iter().any(|key| key.len() != view.domains.len()) {
+        let is_valid_key = |key: &Vec<Value>| {
+            key.len() == view.domains.len()
+                && view.domains.iter().zip(key).all(|(domain, value)| domain.contains(value))
+        };
+        if !keys.iter().all(is_valid_key) {
             return Err(Rejection::Malformed(format!(
-                "a key of view {view_id} has {} values",
-                view.domains.len()
+                "a challenged key is not a key of view {view_id}"
             )));
         }
         record.challenge = Some(Box::new(Challenge {

@@ -68,7 +68,8 @@ impl ControlClient {
             match start_owner(config.clone(), options).await {
                 Err(OwnerError::DirectoryInUse(_)) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
                 result => {
-                    return Self::attach(result?).map_err(|error| OwnerError::Io(error.to_string()));
+                    return Self::attach(result?)
+                        .map_err(|error| OwnerError::Io(error.to_string()));
                 }
             }
         }
