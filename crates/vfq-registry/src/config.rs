@@ -1,8 +1,16 @@
-//! The configuration file of a registry node.
+//! The configuration and genesis files of a registry node.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use vfq_core::entry::Genesis;
+use vfq_core::keys::Signed;
+use vfq_core::state::RegistryState;
+use vfq_files::{FileFormat, read_toml, resolve_path};
+
+use crate::RegistryError;
+
+const GENESIS_FORMAT: FileFormat = FileFormat { magic: b"vfq-genesis", version: 1 };
 
 /// The configuration of one registry node. In a file, paths are relative to that file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +22,9 @@ pub struct RegistryConfig {
     pub secret_key_file: PathBuf,
     /// The first entry of the log, written by [`crate::write_genesis_file`].
     pub genesis_file: PathBuf,
+    /// Only for a replacement node: the steward-signed key set that has its key, as TOML.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_set_file: Option<PathBuf>,
     /// Holds the Raft log and the tiles. It is created if it does not exist.
     pub data_directory: PathBuf,
     /// Holds the restart mark. It must be outside `data_directory` and must never be restored
@@ -33,4 +44,30 @@ pub struct RegistryConfig {
     /// Raise it if clients' trust files raise their threshold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_signature_count: Option<usize>,
+}
+
+impl RegistryConfig {
+    /// Reads the TOML file at `path` and resolves the paths in it.
+    pub fn load(path: &Path) -> Result<Self, RegistryError> {
+        let mut config: Self = read_toml(path)?;
+        let required_paths =
+            [&mut config.secret_key_file, &mut config.genesis_file, &mut config.data_directory];
+        let optional_paths = config.key_set_file.iter_mut().chain(&mut config.mark_directory);
+        for configured_path in required_paths.into_iter().chain(optional_paths) {
+            *configured_path = resolve_path(path, configured_path);
+        }
+        Ok(config)
+    }
+}
+
+/// Validates `genesis` and writes the file that [`RegistryConfig::genesis_file`] names.
+pub fn write_genesis_file(path: &Path, genesis: &Signed<Genesis>) -> Result<(), RegistryError> {
+    RegistryState::from_genesis(genesis)
+        .map_err(|rejection| RegistryError::InvalidGenesis(Box::new(rejection)))?;
+    Ok(GENESIS_FORMAT.write(path, genesis)?)
+}
+
+/// Reads a file that [`write_genesis_file`] wrote.
+pub fn read_genesis_file(path: &Path) -> Result<Signed<Genesis>, RegistryError> {
+    Ok(GENESIS_FORMAT.read(path)?)
 }

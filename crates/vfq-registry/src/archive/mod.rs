@@ -1,0 +1,186 @@
+//! The archive: every entry and tile of the C2SP log, on disk.
+//!
+//! It is a few append-only byte streams, cut into checksummed blocks. The incomplete last block
+//! of each stream stays in memory and in snapshots, so a block on disk never changes, and any node
+//! can supply any block to another. Memory use does not depend on the size of the log.
+
+pub(crate) mod blocks;
+#[cfg(test)]
+mod tests;
+pub(crate) mod tile_reader;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::hash::Hash;
+use vfq_core::merkle::{Frontier, LogHasher, MerkleError, TreeHasher};
+use vfq_net::protocol::RequestError;
+
+use blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore, Stream};
+
+/// A tile spans this many levels of the tree.
+pub(crate) const TILE_HEIGHT: u8 = 8;
+
+/// The number of hashes in a full tile, and of entries in a full bundle.
+pub(crate) const TILE_WIDTH: u64 = 1 << TILE_HEIGHT;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ArchiveError {
+    #[error("the block at offset {} of {} is missing or damaged, and awaits repair from a peer", .0.get_file_offset(), .0.get_file_name())]
+    DamagedBlock(BlockId),
+    #[error("the requested range is beyond the end of the log")]
+    OutOfRange,
+    #[error(transparent)]
+    Merkle(#[from] MerkleError),
+}
+
+/// Another node may hold the block, or a longer log.
+impl From<ArchiveError> for RequestError {
+    fn from(error: ArchiveError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+/// The part of an archive that is not in its block files.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ArchiveHead {
+    pub frontier: Frontier<LogHasher>,
+    tails: BTreeMap<Stream, StreamTail>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct StreamTail {
+    block_count: u64,
+    /// The bytes after the last complete block.
+    bytes: Vec<u8>,
+}
+
+impl ArchiveHead {
+    /// Returns the number of complete blocks in `stream`.
+    pub fn get_block_count(&self, stream: Stream) -> u64 {
+        self.tails.get(&stream).map_or(0, |tail| tail.block_count)
+    }
+
+    pub fn list_streams(&self) -> impl Iterator<Item = Stream> {
+        self.tails.keys().copied()
+    }
+}
+
+/// The log at one size. A clone can be read on another thread while the original grows.
+#[derive(Clone)]
+pub(crate) struct Archive {
+    pub store: Arc<BlockStore>,
+    pub head: ArchiveHead,
+}
+
+impl Archive {
+    /// Appends encoded entries. After an error the archive must be discarded.
+    ///
+    /// # Panics
+    /// Panics if an entry is longer than 65,535 bytes.
+    pub fn append_entries(&mut self, entries: &[impl AsRef<[u8]>]) -> io::Result<()> {
+        let start_offset = self.get_length(Stream::Entries);
+        let (mut bundle, mut offsets, mut leaf_hashes) = (Vec::new(), Vec::new(), Vec::new());
+        for entry in entries.iter().map(AsRef::as_ref) {
+            let length = u16::try_from(entry.len()).expect("the state rules limit an entry's size");
+            bundle.extend(length.to_be_bytes());
+            bundle.extend(entry);
+            offsets.extend((start_offset + bundle.len() as u64).to_le_bytes());
+            let leaf_hash = LogHasher::hash_leaf(entry);
+            leaf_hashes.extend(leaf_hash.0);
+            self.head.frontier.push(leaf_hash);
+        }
+        self.append_bytes(Stream::Entries, &bundle)?;
+        self.append_bytes(Stream::Offsets, &offsets)?;
+
+        let (mut level, mut hashes) = (0, leaf_hashes);
+        while !hashes.is_empty() {
+            let full_tiles = self.append_bytes(Stream::Hashes(level), &hashes)?;
+            hashes =
+                full_tiles.chunks(BLOCK_SIZE_BYTES).flat_map(|tile| hash_tile(tile).0).collect();
+            level += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns the hashes of tile level `level` whose indexes are in `range`.
+    pub fn read_hashes(&self, level: u8, range: Range<u64>) -> Result<Vec<u8>, ArchiveError> {
+        self.read_items::<32>(Stream::Hashes(level), range)
+    }
+
+    /// Returns the entries in `range`, in the format of a C2SP entry bundle.
+    pub fn read_bundle(&self, range: Range<u64>) -> Result<Vec<u8>, ArchiveError> {
+        self.read_items::<1>(
+            Stream::Entries,
+            self.read_entry_offset(range.start)?..self.read_entry_offset(range.end)?,
+        )
+    }
+
+    fn read_entry_offset(&self, entry_index: u64) -> Result<u64, ArchiveError> {
+        if entry_index == 0 {
+            return Ok(0);
+        }
+        let bytes = self.read_items::<8>(Stream::Offsets, entry_index - 1..entry_index)?;
+        Ok(u64::from_le_bytes(bytes.try_into().expect("one item has 8 bytes")))
+    }
+
+    /// Reads the items in `range` from a stream whose items have `ITEM_SIZE` bytes.
+    fn read_items<const ITEM_SIZE: u64>(
+        &self,
+        stream: Stream,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, ArchiveError> {
+        let tail = self.head.tails.get(&stream).ok_or(ArchiveError::OutOfRange)?;
+        if range.start > range.end || range.end > self.get_length(stream) / ITEM_SIZE {
+            return Err(ArchiveError::OutOfRange);
+        }
+        let (start, end) = (range.start * ITEM_SIZE, range.end * ITEM_SIZE);
+        let block_size = BLOCK_SIZE_BYTES as u64;
+        let mut bytes = Vec::new();
+        for index in start / block_size..=(end.max(start + 1) - 1) / block_size {
+            if index < tail.block_count {
+                bytes.extend(self.store.read_block(BlockId { stream, index })?);
+            } else {
+                bytes.extend(&tail.bytes);
+            }
+        }
+        bytes.drain(..(start % block_size) as usize);
+        bytes.truncate((end - start) as usize);
+        Ok(bytes)
+    }
+
+    fn get_length(&self, stream: Stream) -> u64 {
+        let tail_length = self.head.tails.get(&stream).map_or(0, |tail| tail.bytes.len());
+        self.head.get_block_count(stream) * BLOCK_SIZE_BYTES as u64 + tail_length as u64
+    }
+
+    /// Appends `bytes` to `stream`, and returns the blocks that this completed and wrote.
+    fn append_bytes(&mut self, stream: Stream, bytes: &[u8]) -> io::Result<Vec<u8>> {
+        let tail = self.head.tails.entry(stream).or_default();
+        tail.bytes.extend(bytes);
+        let (blocks, _) = tail.bytes.as_chunks();
+        self.store.write_blocks(BlockId { stream, index: tail.block_count }, blocks)?;
+        tail.block_count += blocks.len() as u64;
+        let remainder = tail.bytes.split_off(blocks.len() * BLOCK_SIZE_BYTES);
+        Ok(std::mem::replace(&mut tail.bytes, remainder))
+    }
+}
+
+/// Splits the output of [`Archive::read_bundle`] into entries.
+pub(crate) fn split_bundle(mut bundle: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let (length, rest) = bundle.split_first_chunk()?;
+        let (entry, rest) = rest.split_at_checked(u16::from_be_bytes(*length).into())?;
+        bundle = rest;
+        Some(entry)
+    })
+}
+
+fn hash_tile(tile: &[u8]) -> Hash {
+    let mut frontier = Frontier::<LogHasher>::new();
+    tile.as_chunks().0.iter().for_each(|&hash| frontier.push(Hash(hash)));
+    frontier.root()
+}

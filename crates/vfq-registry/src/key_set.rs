@@ -1,0 +1,66 @@
+//! Replacement of registry keys.
+//!
+//! A replacement takes over the index of a dead node. To the others, it is that node with an empty
+//! disk, so recovery covers it and Raft needs no membership change.
+
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::entry::Genesis;
+use vfq_core::keys::{PublicKey, SecretKey, Signed};
+
+/// Why a key set cannot be used or created.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum KeySetError {
+    #[error("the key set is not signed by the steward of the genesis, {0}")]
+    NotSignedBySteward(PublicKey),
+    #[error("the key set must have {0} distinct keys with valid names")]
+    InvalidKeys(usize),
+    #[error("node index {node_index} is not below the node count {node_count}")]
+    UnknownNode { node_index: usize, node_count: usize },
+    #[error("public key {0} is already in the key set")]
+    KeyInUse(PublicKey),
+}
+
+/// Signs the successor of `current`, in which each listed node index has a new key.
+///
+/// `first_index` is the size of a checkpoint that the steward has seen. The new set cannot sign
+/// a smaller one.
+pub fn sign_next_key_set(
+    genesis: &Genesis,
+    current: &Signed<RegistryKeySet>,
+    replacements: &[(usize, PublicKey)],
+    first_index: u64,
+    steward_key: &SecretKey,
+) -> Result<Signed<RegistryKeySet>, KeySetError> {
+    check_key_set(current, genesis)?;
+    let mut keys = current.body.keys.clone();
+    let node_count = keys.len();
+    for &(node_index, public_key) in replacements {
+        if current.body.find_key(&public_key).is_some() {
+            return Err(KeySetError::KeyInUse(public_key));
+        }
+        keys.get_mut(node_index)
+            .ok_or(KeySetError::UnknownNode { node_index, node_count })?
+            .public_key = public_key;
+    }
+    let first_index = first_index.max(current.body.first_index);
+    let next = RegistryKeySet { sequence: current.body.sequence + 1, first_index, keys };
+    let next = Signed::sign(next, genesis.network(), steward_key);
+    check_key_set(&next, genesis)?;
+    Ok(next)
+}
+
+/// Checks that the steward signed `key_set` for the cluster that `genesis` started.
+pub(crate) fn check_key_set(
+    key_set: &Signed<RegistryKeySet>,
+    genesis: &Genesis,
+) -> Result<(), KeySetError> {
+    key_set
+        .verify(genesis.network(), &genesis.steward_key)
+        .map_err(|_| KeySetError::NotSignedBySteward(genesis.steward_key))?;
+    let node_count = genesis.key_set.body.keys.len();
+    if !key_set.body.is_valid() || key_set.body.keys.len() != node_count {
+        return Err(KeySetError::InvalidKeys(node_count));
+    }
+    Ok(())
+}

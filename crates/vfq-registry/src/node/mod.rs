@@ -1,0 +1,371 @@
+//! A registry node as a deterministic state machine.
+//!
+//! [`Node`] holds consensus, recovery and signing. It has no socket, thread or clock: its driver
+//! feeds it ticks and messages, and supplies a [`Disk`] and an [`Environment`]. The server and the
+//! simulation therefore run the same code.
+
+mod block_transfer;
+mod incarnation;
+pub(crate) mod message;
+pub(crate) mod recovery;
+mod replica;
+pub(crate) mod sequencer;
+mod signing;
+mod store;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Genesis, Write};
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::keys::{PublicKey, SecretKey, Signed};
+use vfq_core::sync::Nonce;
+use vfq_net::protocol::RequestError;
+
+use self::incarnation::{Incarnation, Phase};
+use self::message::PeerMessage;
+use self::recovery::{Exemption, RecoveryRefusal};
+use self::replica::Replica;
+use self::sequencer::{AuthenticatedWrite, Sequencer};
+use crate::key_set::check_key_set;
+use crate::state_machine::SealedLog;
+use crate::status::{NodeRole, NodeStatus};
+use crate::storage::disk::Disk;
+
+/// The interval at which the driver calls [`Node::tick`]. It must skip ticks that it misses, so
+/// that a stall of this node does not look like the silence of its peers.
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The wait after a storage error before the disk is loaded again.
+const REOPEN_DELAY_TICKS: u64 = count_ticks(500);
+
+const KEY_SET_BROADCAST_INTERVAL_TICKS: u64 = count_ticks(500);
+
+/// The effects of a node, apart from its disks.
+pub(crate) trait Environment {
+    /// Sends `message` to node `peer` without blocking. The message may be lost.
+    fn send_message(&mut self, peer: usize, message: PeerMessage);
+
+    /// Sets the signed checkpoint that clients are served from. With `None` they get no answer.
+    fn publish_log(&mut self, log: Option<Arc<SealedLog>>);
+
+    /// Only the timestamps of seals depend on this.
+    fn read_wall_clock_ms(&self) -> u64;
+}
+
+pub(crate) struct NodeSettings {
+    pub node_index: usize,
+    pub secret_key: SecretKey,
+    pub genesis: Arc<Signed<Genesis>>,
+    /// A verified key set that has the public key of `secret_key` at `node_index`.
+    pub key_set: Signed<RegistryKeySet>,
+    pub min_signature_count: usize,
+    /// The growth of the write-ahead log that causes a compaction.
+    pub compaction_size_bytes: usize,
+    pub disk: Arc<dyn Disk>,
+    pub mark_disk: Arc<dyn Disk>,
+    pub mark_name: String,
+}
+
+pub(crate) struct Node {
+    settings: Arc<NodeSettings>,
+    /// The latest key set that the steward is known to have signed. It authorizes peers.
+    key_set: Signed<RegistryKeySet>,
+    /// The nonce of the latest incarnation.
+    nonce: Nonce,
+    incarnation: Result<Incarnation, Closure>,
+    tick_count: u64,
+}
+
+/// An authenticated sender.
+#[derive(Clone, Copy)]
+struct Peer {
+    index: usize,
+    key: PublicKey,
+}
+
+/// Why an incarnation ends.
+enum Stop {
+    /// The outcome of a disk operation is unknown, so memory may differ from the disk.
+    Storage(io::Error),
+    Recover(Option<Exemption>),
+    Halt(HaltReason),
+}
+
+/// Why a node has no incarnation.
+enum Closure {
+    NotOpened,
+    StorageFailed { error: io::Error, reopen_tick: u64 },
+    Halted(HaltReason),
+}
+
+/// A condition that the node must not repair by itself.
+#[derive(Debug, thiserror::Error)]
+enum HaltReason {
+    #[error("data_directory belongs to another network than genesis_file")]
+    WrongNetwork,
+    #[error("the steward has replaced this node's key")]
+    Replaced,
+    #[error(
+        "this node's log has diverged from the cluster's; keep data_directory as evidence, and \
+         restart the node on an empty one"
+    )]
+    Diverged,
+}
+
+impl Node {
+    /// Loads the disk. `nonce_seed` must never have been used before, by any node.
+    pub fn open(
+        settings: NodeSettings,
+        nonce_seed: Nonce,
+        environment: &mut dyn Environment,
+    ) -> Self {
+        let mut node = Self {
+            key_set: settings.key_set.clone(),
+            settings: Arc::new(settings),
+            nonce: nonce_seed,
+            incarnation: Err(Closure::NotOpened),
+            tick_count: 0,
+        };
+        node.open_incarnation(environment);
+        node
+    }
+
+    pub fn get_key_set(&self) -> &Signed<RegistryKeySet> {
+        &self.key_set
+    }
+
+    /// Returns the status without `checkpoint_size`, which the environment knows.
+    pub fn get_status(&self) -> NodeStatus {
+        let node_index = self.settings.node_index;
+        let mut status = NodeStatus { node_index, ..NodeStatus::default() };
+        (status.role, status.problem) = match &self.incarnation {
+            Err(Closure::NotOpened) => (NodeRole::Recovering, None),
+            Err(Closure::StorageFailed { error, .. }) => {
+                (NodeRole::StorageFailed, Some(error.to_string()))
+            }
+            Err(Closure::Halted(reason)) => (NodeRole::NeedsOperator, Some(reason.to_string())),
+            Ok(incarnation) => {
+                status.term = incarnation.get_log().hard_state.term;
+                status.damaged_block_count =
+                    incarnation.store.machine.archive.store.list_damaged_blocks().len();
+                match &incarnation.phase {
+                    Phase::Recovering(recovery) => match recovery.find_problem() {
+                        Some(problem) => (NodeRole::NeedsOperator, Some(problem.to_string())),
+                        None => (NodeRole::Recovering, None),
+                    },
+                    Phase::Active(replica) => {
+                        status.leader_index = replica.get_leader_index();
+                        let is_leader = status.leader_index == Some(node_index);
+                        (if is_leader { NodeRole::Leader } else { NodeRole::Follower }, None)
+                    }
+                }
+            }
+        };
+        status
+    }
+
+    pub fn tick(&mut self, environment: &mut dyn Environment) {
+        self.tick_count += 1;
+        if self.tick_count % KEY_SET_BROADCAST_INTERVAL_TICKS == 1 {
+            self.settings
+                .broadcast_message(environment, &PeerMessage::KeySet(self.key_set.clone()));
+            self.propose_key_set();
+        }
+        match self.incarnation {
+            Err(Closure::StorageFailed { reopen_tick, .. }) if self.tick_count >= reopen_tick => {
+                self.open_incarnation(environment);
+            }
+            _ => self.run_incarnation(environment, Incarnation::tick),
+        }
+    }
+
+    /// Handles a message from the holder of `sender_key`. Apart from a key set, which carries the
+    /// steward's signature, it is ignored unless that key is in the current key set.
+    pub fn handle_message(
+        &mut self,
+        sender_key: PublicKey,
+        message: PeerMessage,
+        environment: &mut dyn Environment,
+    ) {
+        if let PeerMessage::KeySet(key_set) = message {
+            if key_set.body.sequence > self.key_set.body.sequence
+                && check_key_set(&key_set, &self.settings.genesis.body).is_ok()
+            {
+                self.adopt_key_set(key_set, environment);
+            }
+        } else if let Some(peer) = self.find_peer(sender_key) {
+            self.run_incarnation(environment, |incarnation, environment| {
+                incarnation.handle_message(peer, message, environment)
+            });
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer_key: PublicKey) {
+        if let Some(peer) = self.find_peer(peer_key)
+            && let Some(replica) = self.get_replica()
+        {
+            replica.handle_disconnect(peer.index);
+        }
+    }
+
+    pub fn submit_write(&mut self, write: AuthenticatedWrite) {
+        match self.get_sequencer() {
+            Ok(sequencer) => sequencer.add_write(write),
+            Err(error) => drop(write.reply.send(Err(error))),
+        }
+    }
+
+    pub fn submit_nonce_root(&mut self, root: Hash) -> Result<(), RequestError> {
+        self.get_sequencer()?.add_nonce_root(root)
+    }
+
+    /// Starts disaster recovery without `missing_nodes`, on an operator's command.
+    pub fn force_recovery(
+        &mut self,
+        missing_nodes: BTreeSet<usize>,
+        environment: &mut dyn Environment,
+    ) -> Result<(), RecoveryRefusal> {
+        let Ok(Incarnation { phase: Phase::Recovering(recovery), .. }) = &self.incarnation else {
+            return Err(RecoveryRefusal::NotNeeded);
+        };
+        let exemption = recovery.create_exemption(missing_nodes)?;
+        tracing::warn!(?exemption, "an operator has started disaster recovery");
+        self.stop_incarnation(Stop::Recover(Some(exemption)), environment);
+        Ok(())
+    }
+
+    /// Does the disk writes and sends that the calls since the last flush require.
+    pub fn flush(&mut self, environment: &mut dyn Environment) {
+        self.run_incarnation(environment, Incarnation::flush);
+        self.adopt_logged_key_set(environment);
+    }
+
+    fn open_incarnation(&mut self, environment: &mut dyn Environment) {
+        match Incarnation::open(self.settings.clone(), self.derive_next_nonce()) {
+            Ok(incarnation) => self.incarnation = Ok(incarnation),
+            Err(stop) => self.stop_incarnation(stop, environment),
+        }
+        self.adopt_logged_key_set(environment);
+    }
+
+    fn run_incarnation(
+        &mut self,
+        environment: &mut dyn Environment,
+        operation: impl FnOnce(&mut Incarnation, &mut dyn Environment) -> Result<(), Stop>,
+    ) {
+        if let Ok(incarnation) = &mut self.incarnation
+            && let Err(stop) = operation(incarnation, environment)
+        {
+            self.stop_incarnation(stop, environment);
+        }
+    }
+
+    fn stop_incarnation(&mut self, stop: Stop, environment: &mut dyn Environment) {
+        environment.publish_log(None);
+        let previous = std::mem::replace(&mut self.incarnation, Err(Closure::NotOpened));
+        self.incarnation = match stop {
+            Stop::Storage(error) => Err(Closure::StorageFailed {
+                error,
+                reopen_tick: self.tick_count + REOPEN_DELAY_TICKS,
+            }),
+            Stop::Recover(exemption) => previous.map(|incarnation| {
+                incarnation.reenter_recovery(self.derive_next_nonce(), exemption)
+            }),
+            Stop::Halt(reason) => Err(Closure::Halted(reason)),
+        };
+    }
+
+    fn derive_next_nonce(&mut self) -> Nonce {
+        self.nonce = Nonce(hash_value("vfq/recovery-nonce/v1", &self.nonce).0);
+        self.nonce
+    }
+
+    fn find_peer(&self, key: PublicKey) -> Option<Peer> {
+        let index = usize::from(self.key_set.body.find_key(&key)?);
+        (index != self.settings.node_index).then_some(Peer { index, key })
+    }
+
+    fn get_replica(&mut self) -> Option<&mut Replica> {
+        match &mut self.incarnation {
+            Ok(Incarnation { phase: Phase::Active(replica), .. }) => Some(replica),
+            _ => None,
+        }
+    }
+
+    fn get_sequencer(&mut self) -> Result<&mut Sequencer, RequestError> {
+        let leader_index = self.get_replica().and_then(|replica| replica.get_leader_index());
+        let leader = leader_index.map(|index| self.key_set.body.keys[index].public_key);
+        self.get_replica()
+            .and_then(Replica::get_sequencer)
+            .ok_or(RequestError::NotLeader { leader })
+    }
+
+    fn get_logged_key_set(&self) -> Option<&Signed<RegistryKeySet>> {
+        Some(self.incarnation.as_ref().ok()?.store.machine.state.catalog().key_set())
+    }
+
+    fn adopt_logged_key_set(&mut self, environment: &mut dyn Environment) {
+        if let Some(logged) = self.get_logged_key_set()
+            && logged.body.sequence >= self.key_set.body.sequence
+            && *logged != self.key_set
+        {
+            self.adopt_key_set(logged.clone(), environment);
+        }
+    }
+
+    fn adopt_key_set(
+        &mut self,
+        key_set: Signed<RegistryKeySet>,
+        environment: &mut dyn Environment,
+    ) {
+        self.key_set = key_set;
+        if self.key_set.body.keys[self.settings.node_index].public_key
+            != self.settings.secret_key.public_key()
+        {
+            self.stop_incarnation(Stop::Halt(HaltReason::Replaced), environment);
+        }
+    }
+
+    /// As the leader, logs a key set that a replacement node has introduced.
+    fn propose_key_set(&mut self) {
+        if self
+            .get_logged_key_set()
+            .is_some_and(|logged| logged.body.sequence < self.key_set.body.sequence)
+        {
+            let encoded_write = encode(&Write::InstallKeySet(self.key_set.clone())).into();
+            self.submit_write(AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 });
+        }
+    }
+}
+
+impl NodeSettings {
+    pub fn get_node_count(&self) -> usize {
+        self.key_set.body.keys.len()
+    }
+
+    fn get_quorum_size(&self) -> usize {
+        self.key_set.body.quorum_size()
+    }
+
+    fn broadcast_message(&self, environment: &mut dyn Environment, message: &PeerMessage) {
+        for peer in (0..self.get_node_count()).filter(|&peer| peer != self.node_index) {
+            environment.send_message(peer, message.clone());
+        }
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error)
+    }
+}
+
+const fn count_ticks(duration_ms: u64) -> u64 {
+    duration_ms / TICK_INTERVAL.as_millis() as u64
+}

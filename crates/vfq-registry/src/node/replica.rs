@@ -1,0 +1,326 @@
+//! A node that is out of recovery: it drives Raft, applies batches and signs checkpoints.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use raft::eraftpb::{self, MessageType};
+use raft::{RawNode, SnapshotStatus, StateRole};
+use vfq_core::checkpoint::NodeSignature;
+use vfq_core::encoding::encode;
+use vfq_core::hash::Hash;
+use vfq_core::keys::Signature;
+use vfq_core::sync::Nonce;
+
+use super::message::{PeerMessage, RaftMessage};
+use super::sequencer::Sequencer;
+use super::signing::UnsignedSeals;
+use super::store::Store;
+use super::{Environment, NodeSettings, Stop, count_ticks};
+use crate::state_machine::{SealedLog, StateMachine};
+use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
+
+const HEARTBEAT_INTERVAL_TICKS: usize = count_ticks(100) as usize;
+
+/// The silence after which a leader steps down and a follower votes for another.
+const LEADER_TIMEOUT_TICKS: usize = count_ticks(500) as usize;
+
+/// Each node campaigns this much later than the one before it. Distinct fixed timeouts avoid split
+/// votes as random ones do, and keep the node deterministic.
+const ELECTION_STAGGER_TICKS: usize = count_ticks(100) as usize;
+
+/// The time after which an unacknowledged snapshot is sent again.
+const SNAPSHOT_TIMEOUT_TICKS: u64 = count_ticks(2_000);
+
+const MAX_UNCOMMITTED_BATCH_COUNT: u64 = 8;
+const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
+const MAX_APPEND_SIZE_BYTES: u64 = 1 << 20;
+
+/// Raft ids start at 1, because 0 means no node.
+pub(super) fn get_raft_id(node_index: usize) -> u64 {
+    node_index as u64 + 1
+}
+
+pub(super) struct Replica {
+    settings: Arc<NodeSettings>,
+    raw_node: RawNode<RaftStorage>,
+    /// The term in which this node last led, and that term's queue.
+    leadership: Option<(u64, Sequencer)>,
+    unsigned_seals: UnsignedSeals,
+    /// The latest committed recovery nonce of each node.
+    applied_nonces: BTreeMap<usize, Nonce>,
+    /// The ticks since each unacknowledged snapshot was sent, by Raft id.
+    snapshot_ages: BTreeMap<u64, u64>,
+}
+
+impl Replica {
+    /// Starts from a `log` that is known to be current.
+    pub fn start(store: &mut Store, log: RaftLog) -> Result<Self, Stop> {
+        // After a failed sync, a read can return data that is not on the disk. Writing everything
+        // again makes it durable, and removes a torn final record.
+        store.rewrite_wal(&log)?;
+        let settings = store.settings.clone();
+        let election_timeout_ticks =
+            LEADER_TIMEOUT_TICKS + 1 + settings.node_index * ELECTION_STAGGER_TICKS;
+        let config = raft::Config {
+            id: get_raft_id(settings.node_index),
+            applied: store.machine.applied_id.index,
+            heartbeat_tick: HEARTBEAT_INTERVAL_TICKS,
+            election_tick: LEADER_TIMEOUT_TICKS,
+            min_election_tick: election_timeout_ticks,
+            max_election_tick: election_timeout_ticks + 1,
+            pre_vote: true,
+            check_quorum: true,
+            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+            max_size_per_msg: MAX_APPEND_SIZE_BYTES,
+            ..raft::Config::default()
+        };
+        let storage = RaftStorage { log, node_count: settings.get_node_count() };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut replica = Self {
+            settings,
+            raw_node: RawNode::new(&config, storage, &logger)
+                .expect("the Raft configuration is valid"),
+            leadership: None,
+            unsigned_seals: UnsignedSeals::default(),
+            applied_nonces: BTreeMap::new(),
+            snapshot_ages: BTreeMap::new(),
+        };
+        replica.expire_leader_timeout();
+        Ok(replica)
+    }
+
+    /// Returns the durable part of the Raft state.
+    pub fn get_log(&self) -> &RaftLog {
+        &self.raw_node.store().log
+    }
+
+    pub fn get_leader_index(&self) -> Option<usize> {
+        (self.raw_node.raft.leader_id as usize).checked_sub(1)
+    }
+
+    /// Returns `None` unless this node is the leader.
+    pub fn get_sequencer(&mut self) -> Option<&mut Sequencer> {
+        let raft = &self.raw_node.raft;
+        let leading_term = (raft.state == StateRole::Leader).then_some(raft.term);
+        if self.leadership.as_ref().map(|(term, _)| *term) != leading_term {
+            tracing::info!(
+                term = raft.term,
+                is_leader = leading_term.is_some(),
+                "leadership changed"
+            );
+            self.leadership = leading_term.map(|term| (term, Sequencer::default()));
+        }
+        self.leadership.as_mut().map(|(_, sequencer)| sequencer)
+    }
+
+    pub fn has_applied_nonce(&self, node_index: usize, nonce: Nonce) -> bool {
+        self.applied_nonces.get(&node_index) == Some(&nonce)
+    }
+
+    pub fn tick(&mut self) {
+        self.raw_node.tick();
+        if let Some(sequencer) = self.get_sequencer() {
+            sequencer.tick();
+        }
+        self.snapshot_ages.values_mut().for_each(|age| *age += 1);
+        for (raft_id, _) in
+            self.snapshot_ages.extract_if(.., |_, age| *age >= SNAPSHOT_TIMEOUT_TICKS)
+        {
+            // The library ignores this report if the follower has acknowledged the snapshot.
+            self.raw_node.report_snapshot(raft_id, SnapshotStatus::Failure);
+        }
+    }
+
+    /// Shortens the wait for an election when the leader's connection closes. If the leader is
+    /// alive, the other followers refuse the pre-vote.
+    pub fn handle_disconnect(&mut self, peer: usize) {
+        if self.get_leader_index() == Some(peer) {
+            self.expire_leader_timeout();
+        }
+    }
+
+    pub fn handle_raft_message(&mut self, peer: usize, message: RaftMessage) -> Result<(), Stop> {
+        let Some(message) = message.into_library() else { return Ok(()) };
+        let raft = &self.raw_node.raft;
+        if message.msg_type == MessageType::MsgHeartbeat
+            && message.term >= raft.term
+            && message.commit > raft.raft_log.last_index()
+        {
+            tracing::error!("the leader holds an acknowledgment for entries that this node lacks");
+            return Err(Stop::Recover(None));
+        }
+        self.step(peer, message);
+        Ok(())
+    }
+
+    /// The archive must already hold the blocks that `snapshot` refers to.
+    pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot) {
+        let mut message =
+            eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
+        message.set_snapshot(self.raw_node.store().convert_snapshot(snapshot));
+        self.step(peer, message);
+    }
+
+    pub fn handle_signature(
+        &mut self,
+        peer: usize,
+        size: u64,
+        signature: Signature,
+        environment: &mut dyn Environment,
+    ) {
+        self.unsigned_seals.add_signature(peer, size, signature);
+        self.distribute_checkpoint(environment);
+    }
+
+    pub fn handle_checkpoint(
+        &mut self,
+        size: u64,
+        root: Hash,
+        signatures: Vec<NodeSignature>,
+        environment: &mut dyn Environment,
+    ) -> Result<(), Stop> {
+        if let Some(log) =
+            self.unsigned_seals.take_with_signatures(size, root, signatures).map_err(Stop::Halt)?
+        {
+            self.publish_checkpoint(log, environment);
+        }
+        Ok(())
+    }
+
+    /// Proposes the batches that are due, and does all disk writes and sends that Raft asks for.
+    pub fn flush(
+        &mut self,
+        store: &mut Store,
+        environment: &mut dyn Environment,
+    ) -> Result<(), Stop> {
+        self.propose_batches(environment.read_wall_clock_ms());
+        while self.raw_node.has_ready() {
+            self.process_ready(store, environment)?;
+        }
+        Ok(store.compact_if_due(&mut self.raw_node.mut_store().log)?)
+    }
+
+    fn expire_leader_timeout(&mut self) {
+        let elapsed_ticks = &mut self.raw_node.raft.election_elapsed;
+        *elapsed_ticks = LEADER_TIMEOUT_TICKS.max(*elapsed_ticks);
+    }
+
+    fn step(&mut self, peer: usize, mut message: eraftpb::Message) {
+        (message.from, message.to) = (get_raft_id(peer), self.raw_node.raft.id);
+        if let Err(error) = self.raw_node.step(message) {
+            tracing::warn!(peer, %error, "Raft refused a message");
+        }
+    }
+
+    fn propose_batches(&mut self, timestamp_ms: u64) {
+        let raft_log = &self.raw_node.raft.raft_log;
+        let free_indexes =
+            raft_log.last_index() + 1..=raft_log.committed + MAX_UNCOMMITTED_BATCH_COUNT;
+        let Some(sequencer) = self.get_sequencer() else { return };
+        let batches: Vec<_> =
+            free_indexes.map_while(|index| sequencer.take_batch(index, timestamp_ms)).collect();
+        for batch in batches {
+            self.raw_node.propose(Vec::new(), encode(&batch)).expect("a leader accepts proposals");
+        }
+    }
+
+    fn process_ready(
+        &mut self,
+        store: &mut Store,
+        environment: &mut dyn Environment,
+    ) -> Result<(), Stop> {
+        let mut ready = self.raw_node.ready();
+        // Only a leader has messages that may precede the sync, which then overlaps the followers'.
+        self.send_messages(ready.take_messages(), store, environment);
+
+        let hard_state = self.raw_node.raft.hard_state().into();
+        let entries: Vec<_> = ready.take_entries().into_iter().map(RaftEntry::from).collect();
+        let has_snapshot = !ready.snapshot().is_empty();
+        let log = &mut self.raw_node.mut_store().log;
+        if has_snapshot {
+            let snapshot = Snapshot::from(ready.snapshot());
+            store.machine =
+                StateMachine::from_snapshot(&snapshot, store.machine.archive.store.clone())?;
+            *log = RaftLog::new(hard_state, snapshot.last_id);
+        }
+        assert!(log.update(hard_state, &entries), "Raft appends consecutive entries");
+        if has_snapshot {
+            store.rewrite_wal(log)?;
+        } else if ready.must_sync() {
+            store.append_entries(log, &entries)?;
+        }
+        self.send_messages(ready.take_persisted_messages(), store, environment);
+
+        let mut committed_entries = ready.take_committed_entries();
+        let mut remainder = self.raw_node.advance_append(ready);
+        self.raw_node.mut_store().log.hard_state = self.raw_node.raft.hard_state().into();
+        self.send_messages(remainder.take_messages(), store, environment);
+        committed_entries.extend(remainder.take_committed_entries());
+        for entry in committed_entries {
+            self.apply_entry(&entry.into(), store, environment)?;
+        }
+        self.raw_node.advance_apply();
+        Ok(())
+    }
+
+    fn send_messages(
+        &mut self,
+        messages: Vec<eraftpb::Message>,
+        store: &Store,
+        environment: &mut dyn Environment,
+    ) {
+        for message in messages {
+            let peer = message.to as usize - 1;
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.snapshot_ages.insert(message.to, 0);
+                let snapshot = store.machine.build_snapshot();
+                environment
+                    .send_message(peer, PeerMessage::Snapshot { term: message.term, snapshot });
+            } else if let Some(message) = RaftMessage::from_library(message) {
+                environment.send_message(peer, PeerMessage::Raft(message));
+            }
+        }
+    }
+
+    fn apply_entry(
+        &mut self,
+        entry: &RaftEntry,
+        store: &mut Store,
+        environment: &mut dyn Environment,
+    ) -> Result<(), Stop> {
+        let Some(batch) = store.machine.apply_entry(entry)? else { return Ok(()) };
+        self.applied_nonces.extend(batch.recovery_nonces);
+        let size = batch.sealed_log.get_size();
+        let signature = self.unsigned_seals.sign_seal(&self.settings, batch.sealed_log);
+        if let Some(sequencer) = self.get_sequencer() {
+            sequencer.record_results(entry.id.index, size, batch.results);
+            // In a cluster of one node, the leader's own signature is a quorum.
+            self.distribute_checkpoint(environment);
+        } else if let (Some(leader), Some(signature)) = (self.get_leader_index(), signature) {
+            environment.send_message(leader, PeerMessage::Signature { size, signature });
+        }
+        Ok(())
+    }
+
+    /// Sends the latest seal that has enough signatures to all peers, and publishes it.
+    fn distribute_checkpoint(&mut self, environment: &mut dyn Environment) {
+        let Some(log) = self.unsigned_seals.take_signed(self.settings.min_signature_count) else {
+            return;
+        };
+        let checkpoint = log.get_checkpoint();
+        let (size, root, signatures) =
+            (checkpoint.body.size, checkpoint.body.root, checkpoint.signatures.clone());
+        self.settings
+            .broadcast_message(environment, &PeerMessage::Checkpoint { size, root, signatures });
+        self.publish_checkpoint(log, environment);
+    }
+
+    fn publish_checkpoint(&mut self, log: SealedLog, environment: &mut dyn Environment) {
+        let log = Arc::new(log);
+        // A client that holds a receipt must find its checkpoint on this node.
+        environment.publish_log(Some(log.clone()));
+        if let Some(sequencer) = self.get_sequencer() {
+            sequencer.answer_writes(&log);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The leader's queue: groups requests into batches, and answers writes once they are signed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+use vfq_core::entry::MAX_NONCE_ROOTS;
+use vfq_core::hash::Hash;
+use vfq_core::state::{Applied, Rejection};
+use vfq_core::sync::{Nonce, Receipt};
+use vfq_net::protocol::RequestError;
+
+use super::count_ticks;
+use crate::archive::tile_reader::TileReader;
+use crate::state_machine::{Batch, SealedLog};
+
+/// The shortest interval between seals, unless a full batch waits.
+const BUSY_SEAL_INTERVAL_TICKS: u64 = count_ticks(100);
+
+/// Leaves a margin, so that checkpoints are at most a second apart.
+const IDLE_SEAL_INTERVAL_TICKS: u64 = count_ticks(900);
+
+/// A batch ends with the write that reaches this size.
+const FULL_BATCH_SIZE_BYTES: usize = 1 << 20;
+
+/// Writes beyond these limits are refused as overload.
+const MAX_QUEUED_SIZE_BYTES: usize = 32 << 20;
+const MAX_UNSIGNED_WRITE_COUNT: usize = 1 << 17;
+
+/// Receives the outcome of a write. It is dropped if the node stops leading first.
+pub(crate) type WriteReply = oneshot::Sender<Result<Receipt, RequestError>>;
+
+/// A write whose signature and evidence have been checked.
+pub(crate) struct AuthenticatedWrite {
+    pub encoded_write: Bytes,
+    pub reply: WriteReply,
+}
+
+/// Exists for one term of leadership.
+#[derive(Default)]
+pub(super) struct Sequencer {
+    queued_writes: VecDeque<AuthenticatedWrite>,
+    queued_size_bytes: usize,
+    nonce_roots: BTreeSet<Hash>,
+    queued_recovery_nonces: BTreeMap<usize, Nonce>,
+    latest_recovery_nonces: BTreeMap<usize, Nonce>,
+    /// `None` before the first batch, which is due at once.
+    ticks_since_batch: Option<u64>,
+    /// The replies of each proposed batch, by Raft index.
+    proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
+    unsigned_writes: VecDeque<UnsignedWrite>,
+}
+
+/// An applied or rejected write that waits for a checkpoint of at least `tree_size` leaves.
+struct UnsignedWrite {
+    tree_size: u64,
+    result: Result<Applied, Rejection>,
+    reply: WriteReply,
+}
+
+impl Sequencer {
+    pub fn tick(&mut self) {
+        self.ticks_since_batch = self.ticks_since_batch.map(|ticks| ticks + 1);
+    }
+
+    pub fn add_write(&mut self, write: AuthenticatedWrite) {
+        if self.queued_size_bytes >= MAX_QUEUED_SIZE_BYTES
+            || self.unsigned_writes.len() >= MAX_UNSIGNED_WRITE_COUNT
+        {
+            let write_count = self.queued_writes.len() + self.unsigned_writes.len();
+            let reason = format!("{write_count} writes wait for a checkpoint");
+            let _ = write.reply.send(Err(RequestError::Overloaded(reason)));
+            return;
+        }
+        self.queued_size_bytes += write.encoded_write.len();
+        self.queued_writes.push_back(write);
+    }
+
+    pub fn add_nonce_root(&mut self, root: Hash) -> Result<(), RequestError> {
+        if self.nonce_roots.len() >= MAX_NONCE_ROOTS {
+            return Err(RequestError::Overloaded(format!(
+                "the next seal has {MAX_NONCE_ROOTS} nonce roots"
+            )));
+        }
+        self.nonce_roots.insert(root);
+        Ok(())
+    }
+
+    pub fn add_recovery_nonce(&mut self, node_index: usize, nonce: Nonce) {
+        if self.latest_recovery_nonces.insert(node_index, nonce) != Some(nonce) {
+            self.queued_recovery_nonces.insert(node_index, nonce);
+        }
+    }
+
+    /// Returns the batch to propose at `raft_index`, if one is due.
+    pub fn take_batch(&mut self, raft_index: u64, timestamp_ms: u64) -> Option<Batch> {
+        let is_idle = self.queued_writes.is_empty()
+            && self.nonce_roots.is_empty()
+            && self.queued_recovery_nonces.is_empty();
+        let interval_ticks =
+            if is_idle { IDLE_SEAL_INTERVAL_TICKS } else { BUSY_SEAL_INTERVAL_TICKS };
+        if self.queued_size_bytes < FULL_BATCH_SIZE_BYTES
+            && self.ticks_since_batch.is_some_and(|ticks| ticks < interval_ticks)
+        {
+            return None;
+        }
+        let (mut writes, mut replies, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        while size_bytes < FULL_BATCH_SIZE_BYTES
+            && let Some(write) = self.queued_writes.pop_front()
+        {
+            size_bytes += write.encoded_write.len();
+            writes.push(write.encoded_write);
+            replies.push(write.reply);
+        }
+        self.queued_size_bytes -= size_bytes;
+        self.proposed_replies.insert(raft_index, replies);
+        self.ticks_since_batch = Some(0);
+        Some(Batch {
+            writes,
+            nonce_roots: std::mem::take(&mut self.nonce_roots).into_iter().collect(),
+            recovery_nonces: std::mem::take(&mut self.queued_recovery_nonces).into_iter().collect(),
+            timestamp_ms,
+        })
+    }
+
+    /// Records the `results` of the batch at `raft_index`, whose seal ends at `tree_size`.
+    pub fn record_results(
+        &mut self,
+        raft_index: u64,
+        tree_size: u64,
+        results: Vec<Result<Applied, Rejection>>,
+    ) {
+        let replies = self.proposed_replies.remove(&raft_index).unwrap_or_default();
+        let writes = results.into_iter().zip(replies);
+        self.unsigned_writes.extend(writes.map(|(result, reply)| UnsignedWrite {
+            tree_size,
+            result,
+            reply,
+        }));
+    }
+
+    /// Answers every write that the signed checkpoint of `log` covers.
+    pub fn answer_writes(&mut self, log: &SealedLog) {
+        let reader = TileReader::new(&log.archive);
+        while let Some(write) =
+            self.unsigned_writes.pop_front_if(|write| write.tree_size <= log.get_size())
+        {
+            let outcome = match write.result {
+                Ok(Applied { index, leaf_count, .. }) => {
+                    Receipt::build(&reader, log.get_checkpoint().clone(), index, leaf_count)
+                        .map_err(RequestError::from)
+                }
+                Err(rejection) => Err(RequestError::Rejected(rejection)),
+            };
+            let _ = write.reply.send(outcome);
+        }
+    }
+}

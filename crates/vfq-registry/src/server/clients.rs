@@ -1,0 +1,157 @@
+//! Serves coordinators and the steward. Everyone else reaches the registry through a coordinator.
+
+use std::io;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use vfq_core::entry::Write;
+use vfq_core::hash::Hash;
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::state::Principal;
+use vfq_core::sync::PrefixProof;
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
+
+use super::authentication::Authenticator;
+use super::driver::{DriverHandle, Input};
+use crate::archive::split_bundle;
+use crate::archive::tile_reader::TileReader;
+use crate::state_machine::SealedLog;
+
+/// A feed ends when its reader lags by this much. The reader then starts again from a snapshot.
+const MAX_FEED_LAG_BYTES: usize = 48 << 20;
+
+type RequestResult = Result<Response, RequestError>;
+
+/// Returns the task that accepts the connections of clients on `socket`.
+pub(super) fn accept_clients(
+    driver: DriverHandle,
+    authenticator: Authenticator,
+    key: &SecretKey,
+    socket: std::net::TcpListener,
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let latest_log = driver.latest_log.clone();
+    let mut listener = Listener::new(socket, key, move |client_key| {
+        authorize_client(latest_log.borrow().as_deref(), client_key)
+    })?;
+    Ok(async move {
+        let mut connections = JoinSet::new();
+        loop {
+            let (connection, ()) = listener.accept().await;
+            while connections.try_join_next().is_some() {}
+            connections.spawn(serve_client(driver.clone(), authenticator.clone(), connection));
+        }
+    })
+}
+
+fn authorize_client(log: Option<&SealedLog>, client_key: &PublicKey) -> Result<(), Refusal> {
+    match log.ok_or(Refusal::NotReady)?.sealed.state.find_principal(client_key) {
+        Some(Principal::Coordinator(_) | Principal::Steward) => Ok(()),
+        _ => Err(Refusal::NotEnrolled),
+    }
+}
+
+/// Serves `connection` until it closes, its key is revoked, or the node goes out of service.
+async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connection: Connection) {
+    let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
+    let handle_request = |request, responder| match request {
+        Request::Submit(write) => submit_write(&driver, &authenticator, *write),
+        Request::SealNonces(root) => submit_nonce_root(&driver, root).boxed(),
+        Request::Follow => send_feed(&driver, responder).boxed(),
+        Request::ProveConsistency { old_size, new_size } => {
+            ready(prove_consistency(&driver, old_size, new_size)).boxed()
+        }
+        _ => ready(Err(RequestError::Forbidden)).boxed(),
+    };
+    tokio::select! {
+        _ = serve_requests(connection, handle_request) => {}
+        _ = latest_log.wait_for(|log| authorize_client(log.as_deref(), &client_key).is_err()) => {}
+    }
+}
+
+/// Queues `write` before it returns, so the writes of one connection are applied in order.
+fn submit_write<'a>(
+    driver: &'a DriverHandle,
+    authenticator: &Authenticator,
+    write: Write,
+) -> BoxFuture<'a, RequestResult> {
+    let (reply, outcome) = oneshot::channel();
+    let queue_result =
+        check_leadership(driver).and_then(|()| authenticator.queue_write(write, reply));
+    Box::pin(async move {
+        queue_result?;
+        let receipt =
+            outcome.await.map_err(|_| RequestError::Unavailable("the leader changed".into()))??;
+        Ok(Response::Receipt(Box::new(receipt)))
+    })
+}
+
+/// Spares a follower the signature check of a write that it would redirect.
+fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError> {
+    let status = driver.status.borrow();
+    if status.leader_index == Some(status.node_index) {
+        return Ok(());
+    }
+    Err(RequestError::NotLeader {
+        leader: status.leader_index.map(|index| driver.get_node_key(index)),
+    })
+}
+
+async fn submit_nonce_root(driver: &DriverHandle, root: Hash) -> RequestResult {
+    let (reply, outcome) = oneshot::channel();
+    driver.send_input(Input::NonceRoot(root, reply)).await;
+    outcome.await.map_err(|_| build_out_of_service_error())?.map(|()| Response::Done)
+}
+
+fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> RequestResult {
+    let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
+    let tree_size = log.get_size();
+    if old_size > new_size {
+        return Err(RequestError::Invalid(format!(
+            "old_size {old_size} exceeds new_size {new_size}"
+        )));
+    }
+    if new_size > tree_size {
+        return Err(RequestError::Unavailable(format!(
+            "new_size {new_size} exceeds the node's tree size {tree_size}"
+        )));
+    }
+    Ok(Response::Consistency(PrefixProof::build(
+        &TileReader::new(&log.archive),
+        old_size,
+        new_size,
+    )?))
+}
+
+/// Sends the state, and then the leaves of each checkpoint. The leaves come from the archive, so
+/// a slow reader costs the node no memory beyond its unsent responses.
+async fn send_feed(driver: &DriverHandle, responder: Responder) -> RequestResult {
+    let mut checkpoints = driver.checkpoints.subscribe();
+    let mut log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
+    responder.send(Response::Snapshot {
+        checkpoint: Box::new(log.sealed.checkpoint.clone()),
+        state: Box::new(log.sealed.state.clone()),
+        frontier: log.archive.head.frontier.clone(),
+    });
+    while responder.unsent_bytes() < MAX_FEED_LAG_BYTES {
+        let next_log = match checkpoints.recv().await {
+            Ok(next_log) if next_log.get_size() > log.get_size() => next_log,
+            Ok(_) => continue,
+            Err(RecvError::Lagged(_) | RecvError::Closed) => break,
+        };
+        let bundle = next_log.archive.read_bundle(log.get_size()..next_log.get_size())?;
+        responder.send(Response::Entries {
+            leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
+            checkpoint: Box::new(next_log.get_checkpoint().clone()),
+        });
+        log = next_log;
+    }
+    Err(RequestError::Overloaded("the feed's reader lags too far behind the log".into()))
+}
+
+fn build_out_of_service_error() -> RequestError {
+    RequestError::Unavailable("the registry node is out of service".into())
+}

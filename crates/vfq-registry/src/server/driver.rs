@@ -1,0 +1,187 @@
+//! Runs a [`Node`] on a thread of its own, where it may block on the disk.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot, watch};
+use tokio::time::MissedTickBehavior;
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::hash::Hash;
+use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::sync::Nonce;
+use vfq_net::protocol::RequestError;
+
+use crate::node::message::PeerMessage;
+use crate::node::sequencer::AuthenticatedWrite;
+use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
+use crate::state_machine::SealedLog;
+use crate::{FaultHook, NodeStatus, RecoveryRefusal};
+
+/// Senders wait while this many inputs are queued.
+const MAX_QUEUED_INPUTS: usize = 256;
+
+/// A feed that lags by more checkpoints than this ends.
+const MAX_QUEUED_CHECKPOINTS: usize = 128;
+
+pub(super) enum Input {
+    Message(PublicKey, PeerMessage),
+    Disconnect(PublicKey),
+    /// The permits count the writes toward a byte limit until the node has taken them.
+    Writes(Vec<AuthenticatedWrite>, Vec<OwnedSemaphorePermit>),
+    NonceRoot(Hash, oneshot::Sender<Result<(), RequestError>>),
+    ForceRecovery(BTreeSet<usize>, oneshot::Sender<Result<(), RecoveryRefusal>>),
+}
+
+/// The tasks' side of the driver. The driver stops when every clone is dropped.
+#[derive(Clone)]
+pub(super) struct DriverHandle {
+    inputs: mpsc::Sender<Input>,
+    pub status: watch::Receiver<NodeStatus>,
+    pub key_set: watch::Receiver<Signed<RegistryKeySet>>,
+    pub latest_log: watch::Receiver<Option<Arc<SealedLog>>>,
+    /// Every checkpoint, because a coordinator needs the one that seals its nonces.
+    pub checkpoints: broadcast::Sender<Arc<SealedLog>>,
+}
+
+impl DriverHandle {
+    /// The input is dropped if the driver has stopped.
+    pub async fn send_input(&self, input: Input) {
+        let _ = self.inputs.send(input).await;
+    }
+
+    /// Returns `None` while the node must answer no client.
+    pub fn get_latest_log(&self) -> Option<Arc<SealedLog>> {
+        self.latest_log.borrow().clone()
+    }
+
+    pub fn get_node_key(&self, node_index: usize) -> PublicKey {
+        self.key_set.borrow().body.keys[node_index].public_key
+    }
+}
+
+struct ServerEnvironment {
+    /// By node index.
+    peer_queues: Vec<mpsc::Sender<PeerMessage>>,
+    fault_hook: Option<Arc<dyn FaultHook>>,
+    status: watch::Sender<NodeStatus>,
+    key_set: watch::Sender<Signed<RegistryKeySet>>,
+    latest_log: watch::Sender<Option<Arc<SealedLog>>>,
+    checkpoints: broadcast::Sender<Arc<SealedLog>>,
+}
+
+/// Starts the thread. The handle's `status` closes after `directory_lock` is released.
+pub(super) fn start_driver(
+    settings: NodeSettings,
+    directory_lock: File,
+    peer_queues: Vec<mpsc::Sender<PeerMessage>>,
+    fault_hook: Option<Arc<dyn FaultHook>>,
+) -> io::Result<DriverHandle> {
+    let (input_sender, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
+    let node_index = settings.node_index;
+    let mut environment = ServerEnvironment {
+        peer_queues,
+        fault_hook,
+        status: watch::Sender::new(NodeStatus { node_index, ..NodeStatus::default() }),
+        key_set: watch::Sender::new(settings.key_set.clone()),
+        latest_log: watch::Sender::new(None),
+        checkpoints: broadcast::Sender::new(MAX_QUEUED_CHECKPOINTS),
+    };
+    let handle = DriverHandle {
+        inputs: input_sender,
+        status: environment.status.subscribe(),
+        key_set: environment.key_set.subscribe(),
+        latest_log: environment.latest_log.subscribe(),
+        checkpoints: environment.checkpoints.clone(),
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+    std::thread::Builder::new().name(format!("registry-{node_index}")).spawn(move || {
+        let _span = tracing::error_span!("registry", node_index).entered();
+        runtime.block_on(run_node(settings, inputs, &mut environment));
+        // Closing is not enough while a forked child that has not yet called exec shares the file.
+        let _ = directory_lock.unlock();
+    })?;
+    Ok(handle)
+}
+
+async fn run_node(
+    settings: NodeSettings,
+    mut inputs: mpsc::Receiver<Input>,
+    environment: &mut ServerEnvironment,
+) {
+    let mut node = Node::open(settings, Nonce(rand::random()), environment);
+    let mut ticks = tokio::time::interval(TICK_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut received = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            _ = ticks.tick() => node.tick(environment),
+            input_count = inputs.recv_many(&mut received, MAX_QUEUED_INPUTS) => if input_count == 0 {
+                return;
+            },
+        }
+        // One flush covers all inputs that arrived during the previous one: a group commit.
+        received.drain(..).for_each(|input| handle_input(&mut node, input, environment));
+        node.flush(environment);
+        environment.publish_status(&node);
+    }
+}
+
+fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironment) {
+    match input {
+        Input::Message(sender_key, message) => {
+            node.handle_message(sender_key, message, environment)
+        }
+        Input::Disconnect(peer_key) => node.handle_disconnect(peer_key),
+        Input::Writes(writes, _permits) => {
+            writes.into_iter().for_each(|write| node.submit_write(write))
+        }
+        Input::NonceRoot(root, reply) => drop(reply.send(node.submit_nonce_root(root))),
+        Input::ForceRecovery(missing_nodes, reply) => {
+            drop(reply.send(node.force_recovery(missing_nodes, environment)))
+        }
+    }
+}
+
+impl ServerEnvironment {
+    fn publish_status(&self, node: &Node) {
+        let checkpoint_size = self.latest_log.borrow().as_ref().map(|log| log.get_size());
+        let status = NodeStatus { checkpoint_size, ..node.get_status() };
+        if let Some(problem) = &status.problem
+            && status.problem != self.status.borrow().problem
+        {
+            tracing::error!(role = ?status.role, "{problem}");
+        }
+        replace_if_changed(&self.status, &status);
+        replace_if_changed(&self.key_set, node.get_key_set());
+    }
+}
+
+impl Environment for ServerEnvironment {
+    fn send_message(&mut self, peer: usize, message: PeerMessage) {
+        let _ = self.peer_queues[peer].try_send(message);
+    }
+
+    fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {
+        self.latest_log.send_replace(log.clone());
+        if let Some(log) = log {
+            let _ = self.checkpoints.send(log);
+        }
+    }
+
+    fn read_wall_clock_ms(&self) -> u64 {
+        let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        time_ms.saturating_add_signed(
+            self.fault_hook.as_ref().map_or(0, |hook| hook.get_clock_offset_ms()),
+        )
+    }
+}
+
+fn replace_if_changed<T: Clone + PartialEq>(sender: &watch::Sender<T>, value: &T) {
+    if *sender.borrow() != *value {
+        sender.send_replace(value.clone());
+    }
+}

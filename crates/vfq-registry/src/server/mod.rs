@@ -1,0 +1,110 @@
+//! Connects a node to sockets, a clock and the file system.
+
+mod authentication;
+mod clients;
+mod driver;
+mod http;
+pub(crate) mod operator;
+mod peers;
+mod settings;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use self::authentication::Authenticator;
+use crate::{FaultHook, NodeStatus, RegistryConfig, RegistryError};
+
+/// The sockets of a node, for callers that bind free ports before they write configurations.
+#[derive(Debug)]
+pub struct RegistryListeners {
+    /// Replaces `listen_address`.
+    pub client: TcpListener,
+    /// Replaces `peer_listen_address`.
+    pub peer: TcpListener,
+    /// Replaces `http_listen_address`.
+    pub http: TcpListener,
+}
+
+/// Settings that a configuration file cannot hold.
+#[derive(Default)]
+pub struct RegistryOptions {
+    /// Sockets to use instead of binding the configured addresses.
+    pub listeners: Option<RegistryListeners>,
+    /// The source of injected faults.
+    pub fault_hook: Option<Arc<dyn FaultHook>>,
+}
+
+/// A running registry node. Dropping it stops the node.
+pub struct Registry {
+    tasks: JoinSet<()>,
+    status: watch::Receiver<NodeStatus>,
+}
+
+impl Registry {
+    /// Starts a node and returns once its sockets are bound. A new cluster serves once all of
+    /// its nodes have started.
+    pub async fn start(
+        config: RegistryConfig,
+        options: RegistryOptions,
+    ) -> Result<Self, RegistryError> {
+        let (settings, directory_lock) =
+            settings::load_settings(&config, options.fault_hook.clone())?;
+        let listeners = options.listeners.map_or_else(|| bind_listeners(&config), Ok)?;
+        let key = settings.secret_key.clone();
+        let (senders, queues): (Vec<_>, Vec<_>) =
+            config.peer_addresses.iter().map(|_| mpsc::channel(peers::MAX_QUEUED_MESSAGES)).unzip();
+        let driver = driver::start_driver(settings, directory_lock, senders, options.fault_hook)?;
+
+        let mut tasks = JoinSet::new();
+        for (peer, (address, queue)) in config.peer_addresses.into_iter().zip(queues).enumerate() {
+            if peer != config.node_index {
+                tasks.spawn(peers::run_dialer(driver.clone(), key.clone(), peer, address, queue));
+            }
+        }
+        tasks.spawn(peers::accept_peers(driver.clone(), &key, listeners.peer)?);
+        let (authenticator, authentication_task) = Authenticator::new(driver.clone());
+        tasks.spawn(authentication_task);
+        tasks.spawn(clients::accept_clients(
+            driver.clone(),
+            authenticator,
+            &key,
+            listeners.client,
+        )?);
+        listeners.http.set_nonblocking(true)?;
+        tasks.spawn(http::accept_http_connections(driver.clone(), listeners.http.try_into()?));
+        Ok(Self { tasks, status: driver.status })
+    }
+
+    /// Returns what `GET /status` reports.
+    pub fn get_status(&self) -> NodeStatus {
+        self.status.borrow().clone()
+    }
+
+    /// Waits until the node holds a signed checkpoint.
+    pub async fn wait_until_serving(&self) -> Result<(), RegistryError> {
+        let mut status = self.status.clone();
+        let result = status.wait_for(|status| status.checkpoint_size.is_some()).await;
+        result.map(drop).map_err(|_| RegistryError::Stopped)
+    }
+
+    /// Stops the node and releases its sockets and data directory.
+    pub async fn shutdown(mut self) {
+        self.tasks.shutdown().await;
+        while self.status.changed().await.is_ok() {}
+    }
+}
+
+fn bind_listeners(config: &RegistryConfig) -> Result<RegistryListeners, RegistryError> {
+    let bind_address = |address: &String| {
+        TcpListener::bind(address)
+            .map_err(|error| RegistryError::Bind { address: address.clone(), error })
+    };
+    Ok(RegistryListeners {
+        client: bind_address(&config.listen_address)?,
+        peer: bind_address(&config.peer_listen_address)?,
+        http: bind_address(&config.http_listen_address)?,
+    })
+}

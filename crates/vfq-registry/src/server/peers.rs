@@ -1,0 +1,188 @@
+//! The connections between nodes.
+//!
+//! A node sends messages only on connections that it dials. The acceptor returns an empty frame at
+//! intervals while data arrives, so the dialer notices a partition without waiting for TCP.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::keys::{PublicKey, SecretKey, Signed};
+use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
+use vfq_net::{Connection, Endpoint, Listener, Refusal, connect};
+
+use super::driver::{DriverHandle, Input};
+use crate::node::message::PeerMessage;
+
+/// Further messages to a peer are dropped.
+pub(super) const MAX_QUEUED_MESSAGES: usize = 1024;
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+
+/// The limit for a [`Hello`] and its response.
+pub(super) const MAX_HELLO_BYTES: usize = 16 << 10;
+
+/// A message can hold a snapshot of the whole state.
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
+
+/// The most connections from keys outside the key set, which may belong to replacement nodes.
+const MAX_UNKNOWN_CONNECTIONS: usize = 32;
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+
+/// The first frame of a connection. A new version of the protocol adds a variant.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Hello {
+    /// [`PeerMessage`]s follow. The key set has the dialer's key.
+    Peer(Signed<RegistryKeySet>),
+    /// An operator's command, under a node's key. The response is a `Result<(), RecoveryRefusal>`.
+    ForceRecovery { missing_nodes: BTreeSet<usize> },
+}
+
+/// Keeps a connection to node `peer` open, and sends it the messages in `queue`.
+pub(super) async fn run_dialer(
+    driver: DriverHandle,
+    key: SecretKey,
+    peer: usize,
+    address: String,
+    mut queue: mpsc::Receiver<PeerMessage>,
+) {
+    loop {
+        let endpoint = Endpoint { address: address.clone(), public_key: driver.get_node_key(peer) };
+        let attempt = timeout(PEER_TIMEOUT, connect(&endpoint, &key)).await;
+        // The node resends whatever is still needed.
+        while queue.try_recv().is_ok() {}
+        match attempt.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
+            Ok(connection) => {
+                let Err(error) = send_messages(&driver, connection, peer, &mut queue).await;
+                tracing::info!(peer, address, %error, "lost the connection to a registry node");
+            }
+            Err(error) => {
+                tracing::debug!(peer, address, %error, "cannot connect to a registry node")
+            }
+        }
+        sleep(RECONNECT_DELAY).await;
+    }
+}
+
+/// Returns the task that accepts the connections of peers on `socket`.
+pub(super) fn accept_peers(
+    driver: DriverHandle,
+    key: &SecretKey,
+    socket: std::net::TcpListener,
+) -> io::Result<impl Future<Output = ()> + use<>> {
+    let key_set = driver.key_set.clone();
+    let unknown_connections = Arc::new(Semaphore::new(MAX_UNKNOWN_CONNECTIONS));
+    let mut listener = Listener::new(socket, key, move |peer_key| {
+        let is_unknown = key_set.borrow().body.find_key(peer_key).is_none();
+        let permit = is_unknown.then(|| unknown_connections.clone().try_acquire_owned());
+        permit.transpose().map_err(|_| Refusal::TooManyConnections)
+    })?;
+    Ok(async move {
+        let mut connections = JoinSet::new();
+        loop {
+            let (connection, permit) = listener.accept().await;
+            while connections.try_join_next().is_some() {}
+            connections.spawn(serve_peer(driver.clone(), connection, permit));
+        }
+    })
+}
+
+async fn send_messages(
+    driver: &DriverHandle,
+    connection: Connection,
+    peer: usize,
+    queue: &mut mpsc::Receiver<PeerMessage>,
+) -> Result<Infallible, FrameError> {
+    let peer_key = connection.peer_key();
+    let (mut reader, mut writer) = connection.into_split();
+    writer.queue_message(&Hello::Peer(driver.key_set.borrow().clone()));
+    let mut keepalive_timer = std::pin::pin!(sleep(PEER_TIMEOUT));
+    while driver.get_node_key(peer) == peer_key {
+        tokio::select! {
+            biased;
+            result = writer.flush(), if writer.needs_flush() => result?,
+            keepalive = reader.read_frame(0) => {
+                keepalive?;
+                keepalive_timer.as_mut().reset(Instant::now() + PEER_TIMEOUT);
+            }
+            Some(message) = queue.recv() => if writer.queued_bytes() < MAX_UNSENT_BYTES {
+                writer.queue_message(&message);
+            },
+            () = &mut keepalive_timer => return Err(FrameError::Unresponsive),
+        }
+    }
+    Err(FrameError::ProtocolViolation("the peer's key has been replaced"))
+}
+
+async fn serve_peer(
+    mut driver: DriverHandle,
+    connection: Connection,
+    _permit: Option<OwnedSemaphorePermit>,
+) -> Result<(), FrameError> {
+    let peer_key = connection.peer_key();
+    let (mut reader, mut writer) = connection.into_split();
+    let hello =
+        timeout(PEER_TIMEOUT, read_authorized_hello(&mut driver, &mut reader, peer_key)).await;
+    match hello.map_err(|_| FrameError::Unresponsive)?? {
+        Hello::Peer(_) => {
+            let Err(error) = receive_messages(&driver, reader, writer, peer_key).await;
+            driver.send_input(Input::Disconnect(peer_key)).await;
+            Err(error)
+        }
+        Hello::ForceRecovery { missing_nodes } => {
+            let (reply, result) = oneshot::channel();
+            driver.send_input(Input::ForceRecovery(missing_nodes, reply)).await;
+            writer.write_message(&result.await.map_err(|_| FrameError::Closed)?).await
+        }
+    }
+}
+
+/// Reads the first frame, and waits until the node's key set has `peer_key`.
+async fn read_authorized_hello(
+    driver: &mut DriverHandle,
+    reader: &mut FrameReader,
+    peer_key: PublicKey,
+) -> Result<Hello, FrameError> {
+    let hello = reader.read_message(MAX_HELLO_BYTES).await?;
+    if let Hello::Peer(key_set) = &hello {
+        driver.send_input(Input::Message(peer_key, PeerMessage::KeySet(key_set.clone()))).await;
+    }
+    let has_key = |key_set: &Signed<RegistryKeySet>| key_set.body.find_key(&peer_key).is_some();
+    driver.key_set.wait_for(has_key).await.map_err(|_| FrameError::Closed)?;
+    Ok(hello)
+}
+
+async fn receive_messages(
+    driver: &DriverHandle,
+    mut reader: FrameReader,
+    mut writer: FrameWriter,
+    peer_key: PublicKey,
+) -> Result<Infallible, FrameError> {
+    let mut keepalives = interval(KEEPALIVE_INTERVAL);
+    keepalives.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut silence = Duration::ZERO;
+    while silence < PEER_TIMEOUT {
+        tokio::select! {
+            result = writer.flush(), if writer.needs_flush() => result?,
+            message = reader.read_message(MAX_MESSAGE_BYTES) => {
+                driver.send_input(Input::Message(peer_key, message?)).await;
+            }
+            _ = keepalives.tick() => if reader.take_progress() && !writer.needs_flush() {
+                silence = Duration::ZERO;
+                writer.queue_message(&());
+            } else {
+                silence += KEEPALIVE_INTERVAL;
+            },
+        }
+    }
+    Err(FrameError::Unresponsive)
+}

@@ -1,0 +1,129 @@
+//! The replicated state machine: turns committed batches into log entries.
+//!
+//! Every batch ends in a seal, so the state between two batches is always a sealed state. The
+//! leader does not send state roots. Each node computes its own, and signs only what it computed.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::Genesis;
+use vfq_core::hash::Hash;
+use vfq_core::keys::Signed;
+use vfq_core::state::{Applied, RegistryState, Rejection};
+use vfq_core::sync::{Nonce, SealedCheckpoint, SealedState};
+
+use crate::archive::blocks::BlockStore;
+use crate::archive::{Archive, ArchiveHead};
+use crate::storage::raft_log::{LogId, RaftEntry, Snapshot};
+
+/// The data of one Raft entry.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    /// Encoded writes that the leader has authenticated. The state's rules may still reject them.
+    pub writes: Vec<Bytes>,
+    pub nonce_roots: Vec<Hash>,
+    /// The index and nonce of each node that asks to leave recovery.
+    pub recovery_nonces: Vec<(usize, Nonce)>,
+    pub timestamp_ms: u64,
+}
+
+/// The effects of one batch.
+pub(crate) struct AppliedBatch {
+    /// One for each write, without its leaves.
+    pub results: Vec<Result<Applied, Rejection>>,
+    pub recovery_nonces: Vec<(usize, Nonce)>,
+    /// Its checkpoint has no signatures yet.
+    pub sealed_log: SealedLog,
+}
+
+/// The state and the log at one checkpoint.
+pub(crate) struct SealedLog {
+    pub sealed: SealedState,
+    pub archive: Archive,
+}
+
+impl SealedLog {
+    pub fn get_checkpoint(&self) -> &SignedCheckpoint {
+        &self.sealed.checkpoint.signed
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.sealed.checkpoint.size()
+    }
+}
+
+pub(crate) struct StateMachine {
+    pub applied_id: LogId,
+    pub state: RegistryState,
+    pub archive: Archive,
+}
+
+impl StateMachine {
+    pub fn from_genesis(genesis: &Signed<Genesis>, store: Arc<BlockStore>) -> io::Result<Self> {
+        let state = RegistryState::from_genesis(genesis).map_err(io::Error::other)?;
+        let mut archive = Archive { store, head: ArchiveHead::default() };
+        archive.append_entries(&genesis.to_leaves())?;
+        Ok(Self { applied_id: LogId::default(), state, archive })
+    }
+
+    /// The blocks that `snapshot` refers to need not be in `store` yet.
+    pub fn from_snapshot(snapshot: &Snapshot, store: Arc<BlockStore>) -> io::Result<Self> {
+        let (state, head) = decode(&snapshot.data).map_err(io::Error::other)?;
+        Ok(Self { applied_id: snapshot.last_id, state, archive: Archive { store, head } })
+    }
+
+    pub fn build_snapshot(&self) -> Snapshot {
+        Snapshot {
+            last_id: self.applied_id,
+            data: encode(&(&self.state, &self.archive.head)).into(),
+        }
+    }
+
+    /// Applies the next committed entry. Returns `None` for the empty entry that starts a term.
+    /// After an error the state machine must be discarded.
+    pub fn apply_entry(&mut self, entry: &RaftEntry) -> io::Result<Option<AppliedBatch>> {
+        assert_eq!(entry.id.index, self.applied_id.index + 1, "entries are applied in order");
+        self.applied_id = entry.id;
+        if entry.data.is_empty() {
+            return Ok(None);
+        }
+        let batch: Batch = decode(&entry.data).map_err(io::Error::other)?;
+        let mut leaves = Vec::new();
+        let apply_write = |bytes: &Bytes| {
+            let write = decode(bytes).map_err(|error| Rejection::Malformed(error.to_string()))?;
+            let mut applied = self.state.apply_write(&write)?;
+            leaves.append(&mut applied.leaves);
+            Ok(applied)
+        };
+        let results = batch.writes.iter().map(apply_write).collect();
+        self.archive.append_entries(&leaves)?;
+        let sealed_log = self.append_seal(batch.nonce_roots, batch.timestamp_ms)?;
+        Ok(Some(AppliedBatch { results, recovery_nonces: batch.recovery_nonces, sealed_log }))
+    }
+
+    fn append_seal(&mut self, nonce_roots: Vec<Hash>, timestamp_ms: u64) -> io::Result<SealedLog> {
+        // The siblings of a last leaf are the frontier before it, so no tile has to be read.
+        let seal_proof = self.archive.head.frontier.hashes().iter().rev().copied().collect();
+        let seal = self.state.seal(nonce_roots, timestamp_ms);
+        self.archive.append_entries(&seal.to_leaves())?;
+
+        let (catalog, frontier) = (self.state.catalog(), &self.archive.head.frontier);
+        assert_eq!(frontier.size(), self.state.tree_size(), "the state counts every leaf");
+        let body = Checkpoint {
+            origin: catalog.origin().to_owned(),
+            size: frontier.size(),
+            root: frontier.root(),
+        };
+        let signed =
+            SignedCheckpoint { body, key_set: catalog.key_set().clone(), signatures: Vec::new() };
+        let checkpoint = SealedCheckpoint { signed, seal, seal_proof };
+        Ok(SealedLog {
+            sealed: SealedState { checkpoint, state: self.state.clone() },
+            archive: self.archive.clone(),
+        })
+    }
+}

@@ -1,0 +1,183 @@
+//! A healthy registry, as coordinators, auditors and operators see it.
+
+use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::entry::{Entry, Write};
+use vfq_core::hash::Hash;
+use vfq_core::keys::Signed;
+use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_core::state::Rejection;
+use vfq_core::testing::derive_key;
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{ConnectError, Refusal, connect};
+use vfq_registry::{NodeRole, NodeStatus, Registry, RegistryConfig, RegistryOptions};
+
+use crate::harness::{Cluster, OWNER_COUNT, submit_write, wait_for};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_writes_with_one_three_and_five_nodes() {
+    for node_count in [1, 3, 5] {
+        let mut cluster = Cluster::start(node_count).await;
+        let receipt = cluster.publish_roots(20).await;
+        assert_eq!(receipt.checkpoint.signatures.len(), node_count / 2 + 1);
+        cluster.assert_extends(&receipt).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waits_for_min_signature_count() {
+    let mut cluster = Cluster::start(3).await;
+    for node in &mut cluster.nodes {
+        node.stop().await;
+        node.config.min_signature_count = Some(3);
+        node.start().await;
+    }
+    assert_eq!(cluster.publish_roots(1).await.checkpoint.signatures.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeats_the_receipt_of_a_retry_and_rejects_invalid_writes() {
+    let mut cluster = Cluster::start(3).await;
+    let client = cluster.connect_client("coordinator");
+    let [first, mut forged, third] = [0; 3].map(|owner| cluster.build_root_update(owner));
+    let Write::UpdateRoot(update) = &mut forged else { unreachable!() };
+    update.root.body.view_slots[0] = Hash([1; 32]);
+
+    let receipt = submit_write(&client, &first).await.unwrap();
+    let (retry, forged, third) = tokio::join!(
+        submit_write(&client, &first),
+        submit_write(&client, &forged),
+        submit_write(&client, &third)
+    );
+    assert_eq!(retry.unwrap().index, receipt.index);
+    assert_eq!(forged, Err(RequestError::Rejected(Rejection::InvalidSignature)));
+    assert!(matches!(
+        third,
+        Err(RequestError::Rejected(Rejection::RootConflict { current_version: 1, .. }))
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn feed_replays_to_each_checkpoint_and_includes_nonce_roots() {
+    let mut cluster = Cluster::start(1).await;
+    let client = cluster.connect_client("coordinator");
+    submit_write(&client, &cluster.build_root_update(0)).await.unwrap();
+    let mut feed = client.links()[0].send_request(Request::Follow);
+    let Ok(Response::Snapshot { mut state, mut frontier, .. }) = feed.receive_response().await
+    else {
+        panic!("the feed starts with a snapshot");
+    };
+    cluster.publish_roots(OWNER_COUNT).await;
+    let nonce_root = Hash([7; 32]);
+    client.call(Request::SealNonces(nonce_root)).await.unwrap();
+
+    let mut last_entry = None;
+    while !matches!(&last_entry, Some(Entry::Seal(seal)) if seal.nonce_roots == [nonce_root]) {
+        let Ok(Response::Entries { leaves, checkpoint }) = feed.receive_response().await else {
+            panic!("the feed continues with entries");
+        };
+        for leaf in leaves {
+            frontier.push(LogHasher::hash_leaf(&leaf));
+            last_entry = state.replay_leaf(&leaf).unwrap();
+        }
+        assert_eq!(frontier.root(), checkpoint.body.root);
+    }
+    assert!(state.owners().all(|record| record.root.is_some()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_only_the_steward_and_unrevoked_coordinators() {
+    let mut cluster = Cluster::start(1).await;
+    let coordinator = cluster.connect_client("coordinator");
+    submit_write(&coordinator, &cluster.build_root_update(0)).await.unwrap();
+    let mut feed = coordinator.links()[0].send_request(Request::Follow);
+    feed.receive_response().await.unwrap();
+
+    let mut enrollment = cluster.genesis.members[2].body.clone();
+    (enrollment.sequence, enrollment.is_revoked) = (1, true);
+    let revocation = Write::EnrollMember(Signed::sign(
+        enrollment,
+        cluster.genesis.network(),
+        &derive_key("steward", 0),
+    ));
+    submit_write(&cluster.connect_client("steward"), &revocation).await.unwrap();
+
+    // At most the checkpoints up to the revocation precede the end of the feed.
+    let mut response_count = 0;
+    while feed.receive_response().await.is_ok() {
+        response_count += 1;
+        assert!(response_count < 60, "the feed of a revoked key continues");
+    }
+    for role in ["coordinator", "analyst", "owner", "stranger"] {
+        let result = connect(&cluster.nodes[0].get_endpoint(), &derive_key(role, 0)).await;
+        assert!(matches!(result, Err(ConnectError::Refused(Refusal::NotEnrolled))), "role {role}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_checkpoint_tiles_and_status_over_http() {
+    let mut cluster = Cluster::start(1).await;
+    let receipt = cluster.publish_roots(OWNER_COUNT).await;
+    let node = &cluster.nodes[0];
+
+    let note = String::from_utf8(node.fetch_path("/checkpoint").await.1).unwrap();
+    let checkpoint = SignedCheckpoint::parse_note(&note, cluster.genesis.key_set.clone()).unwrap();
+    assert!(
+        checkpoint.body.size >= receipt.checkpoint.body.size && checkpoint.signatures.len() == 1
+    );
+
+    let first_leaf = &cluster.genesis.clone().sign(&derive_key("steward", 0)).to_leaves()[0];
+    let bundle = [&(first_leaf.len() as u16).to_be_bytes()[..], first_leaf].concat();
+    assert_eq!(node.fetch_path("/tile/entries/000.p/1").await, (200, bundle));
+    let (_, tile) = node.fetch_path("/tile/0/000").await;
+    assert_eq!((tile.len(), &tile[..32]), (8192, &LogHasher::hash_leaf(first_leaf).0[..]));
+    for path in
+        ["/tile/0/009", "/tile/1/000", "/tile/9/000.p/1", "/tile/entries/009.p/1", "/raft.wal"]
+    {
+        assert_eq!(node.fetch_path(path).await.0, 404, "path {path}");
+    }
+
+    let status: NodeStatus = serde_json::from_slice(&node.fetch_path("/status").await.1).unwrap();
+    assert_eq!((status.role, status.leader_index), (NodeRole::Leader, Some(0)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_writes_without_a_majority() {
+    let mut cluster = Cluster::start(3).await;
+    let receipt = cluster.publish_roots(1).await;
+    cluster.assert_extends(&receipt).await;
+    let leader = cluster.find_leader().await;
+    let followers = [1, 2].map(|offset| (leader + offset) % 3);
+    let client = cluster.connect_client("coordinator");
+    wait_for(async || client.prove_consistency(1, 1).await.ok()).await;
+    for follower in followers {
+        cluster.nodes[follower].stop().await;
+    }
+    let write = cluster.build_root_update(1);
+    assert!(matches!(client.submit(write.clone()).await, Err(RequestError::Unavailable(_))));
+
+    // The restart mark lets one follower restore the majority while the other is still down.
+    cluster.nodes[followers[0]].start().await;
+    submit_write(&client, &write).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_an_inconsistent_configuration() {
+    let cluster = Cluster::start(3).await;
+    let running = || cluster.nodes[0].config.clone();
+    let data_directory = cluster.directory.path().join("other");
+    let mark_directory = Some(data_directory.join("mark"));
+    let cases = [
+        (running(), "another process is using data_directory"),
+        (RegistryConfig { node_index: 1, ..running() }, "at node_index 1"),
+        (
+            RegistryConfig { peer_addresses: Vec::new(), ..running() },
+            "peer_addresses has 0 elements",
+        ),
+        (RegistryConfig { min_signature_count: Some(1), ..running() }, "must be between 2 and 3"),
+        (RegistryConfig { data_directory, mark_directory, ..running() }, "outside data_directory"),
+    ];
+    for (config, expected) in cases {
+        let error = Registry::start(config, RegistryOptions::default()).await.err().unwrap();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
