@@ -58,6 +58,7 @@ fn reports_a_damaged_block_until_it_is_rewritten() {
     let (archive, _) = build_archive(disk.clone());
     let id = BlockId { stream: Stream::Hashes(0), index: 3 };
     let block = archive.store.read_block(id).unwrap();
+    archive.store.sync().unwrap();
 
     disk.flip_bit(&id.get_file_name(), id.get_file_offset() as usize * 8 + 77);
     assert!(matches!(archive.read_hashes(0, 768..1024), Err(ArchiveError::DamagedBlock(_))));
