@@ -15,6 +15,7 @@ pub mod interner;
 pub mod keys;
 pub mod level;
 pub mod merkle;
+pub mod plan;
 pub mod predicate;
 pub mod root;
 pub mod rows;

@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod admission;
+pub mod answer;
 mod checkpoint;
 mod fork;
 pub mod fraud;

@@ -1,0 +1,125 @@
+//! A session's links to the coordinators, and the route to each owner.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vfq_core::keys::SecretKey;
+use vfq_core::state::RegistryState;
+use vfq_net::assignment::select_coordinators;
+use vfq_net::{Endpoint, Link, LinkOptions};
+
+use crate::scatter::Route;
+
+/// How long a coordinator that trailed the others is asked second.
+const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
+
+/// Keeps a [`RoutingTable`] in step with the registry state.
+pub(crate) struct Coordinators {
+    key: SecretKey,
+    link_options: LinkOptions,
+    bootstrap_endpoints: Vec<Endpoint>,
+    table: Mutex<Arc<RoutingTable>>,
+}
+
+/// The coordinators of one registry state.
+#[derive(Default)]
+pub(crate) struct RoutingTable {
+    /// The enrolled coordinators, then any other configured ones. Only the former see queries.
+    pub peers: Vec<Arc<Peer>>,
+    enrolled_count: usize,
+    /// Indexed by owner id. Empty if no coordinator is enrolled.
+    routes: Vec<Route>,
+}
+
+/// One coordinator.
+pub(crate) struct Peer {
+    pub link: Link,
+    demoted_until: Mutex<Option<Instant>>,
+}
+
+impl Coordinators {
+    pub fn new(
+        key: SecretKey,
+        link_options: LinkOptions,
+        bootstrap_endpoints: Vec<Endpoint>,
+    ) -> Self {
+        let coordinators = Self { key, link_options, bootstrap_endpoints, table: Mutex::default() };
+        let peers = coordinators.connect_peers(Vec::new(), &[]);
+        *coordinators.table.lock() = Arc::new(RoutingTable { peers, ..RoutingTable::default() });
+        coordinators
+    }
+
+    pub fn get_table(&self) -> Arc<RoutingTable> {
+        self.table.lock().clone()
+    }
+
+    /// Adopts the coordinators and owners of `state`. Links to unchanged coordinators stay open.
+    pub fn update_table(&self, state: &RegistryState) {
+        let enrolled: Vec<_> = (state.catalog().coordinators())
+            .map(|member| Endpoint {
+                address: member.address.into(),
+                public_key: member.public_key,
+            })
+            .collect();
+        let mut table = self.table.lock();
+        let known = table.peers[..table.enrolled_count].iter().map(|peer| peer.link.endpoint());
+        if known.eq(&enrolled) && table.routes.len() == state.owners().len() {
+            return;
+        }
+        let keys = enrolled.iter().map(|endpoint| &endpoint.public_key);
+        let routes = (state.owners())
+            .filter_map(|record| select_coordinators(record.id(), keys.clone()))
+            .map(|indexes| indexes.map(|index| index as u16))
+            .collect();
+        let enrolled_count = enrolled.len();
+        let peers = self.connect_peers(enrolled, &table.peers);
+        *table = Arc::new(RoutingTable { peers, enrolled_count, routes });
+    }
+
+    fn connect_peers(&self, mut endpoints: Vec<Endpoint>, open: &[Arc<Peer>]) -> Vec<Arc<Peer>> {
+        for endpoint in &self.bootstrap_endpoints {
+            if !endpoints.contains(endpoint) {
+                endpoints.push(endpoint.clone());
+            }
+        }
+        let connect_peer = |endpoint: Endpoint| {
+            let existing = open.iter().find(|peer| *peer.link.endpoint() == endpoint);
+            existing.cloned().unwrap_or_else(|| {
+                let link = Link::new(endpoint, self.key.clone(), self.link_options.clone());
+                Arc::new(Peer { link, demoted_until: Mutex::default() })
+            })
+        };
+        endpoints.into_iter().map(connect_peer).collect()
+    }
+}
+
+impl RoutingTable {
+    /// Returns each owner's route, with the secondary first where only the primary is unhealthy.
+    pub fn get_routes(&self) -> Cow<'_, [Route]> {
+        let is_healthy: Vec<_> = self.peers.iter().map(|peer| peer.is_healthy()).collect();
+        let mut routes = Cow::from(&self.routes);
+        if is_healthy[..self.enrolled_count].contains(&false) {
+            for route in routes.to_mut() {
+                if route.map(|index| is_healthy[usize::from(index)]) == [false, true] {
+                    route.reverse();
+                }
+            }
+        }
+        routes
+    }
+}
+
+impl Peer {
+    pub fn is_healthy(&self) -> bool {
+        !self.link.is_disconnected()
+            && self.demoted_until.lock().is_none_or(|end| end <= Instant::now())
+    }
+
+    /// Asks other coordinators first for [`DEMOTION_PERIOD`].
+    pub fn demote(&self) {
+        *self.demoted_until.lock() = Some(Instant::now() + DEMOTION_PERIOD);
+    }
+}

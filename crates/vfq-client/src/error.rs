@@ -1,0 +1,59 @@
+//! The errors of a session.
+
+use std::path::PathBuf;
+
+use vfq_core::state::Rejection;
+use vfq_files::FileError;
+use vfq_verify::ForkEvidence;
+
+/// The reason that an operation of a session has no result.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum QueryError {
+    #[error(transparent)]
+    Input(FileError),
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    #[error("access denied: {0}")]
+    Denied(String),
+    #[error("the registry rejected the write: {0}")]
+    Rejected(Rejection),
+    #[error("the registry has forked, so the session has stopped: {evidence}{}", describe_path(.path))]
+    Fork { evidence: Box<ForkEvidence>, path: Option<PathBuf> },
+}
+
+/// What a caller can do about a [`QueryError`]. Each kind has its own exit code.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The statement, an option or an input file is invalid.
+    Usage,
+    /// Coverage is below the requested threshold.
+    Refused,
+    /// Verification failed.
+    Verification,
+    /// There is no fresh checkpoint or no capacity. A later attempt may succeed.
+    Unavailable,
+    /// Any other failure.
+    Other,
+}
+
+impl QueryError {
+    /// Classifies the error.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Input(_) => ErrorKind::Usage,
+            Self::Fork { .. } => ErrorKind::Verification,
+            Self::Unavailable(_) => ErrorKind::Unavailable,
+            Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
+                ErrorKind::Unavailable
+            }
+            Self::File(_) | Self::Denied(_) | Self::Rejected(_) => ErrorKind::Other,
+        }
+    }
+}
+
+fn describe_path(path: &Option<PathBuf>) -> String {
+    path.as_ref().map(|path| format!("; the evidence is in {}", path.display())).unwrap_or_default()
+}

@@ -1,0 +1,225 @@
+//! Connects a [`Scatter`] to the coordinators' links, and verifies proofs as they arrive.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
+use vfq_core::encoding::encode;
+use vfq_net::limits::MAX_PROOF_BYTES;
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
+use vfq_net::protocol::RequestError;
+use vfq_net::{LinkError, ProofStream};
+use vfq_verify::answer::{ReportedReason, ScanProofs};
+
+use crate::clock::measure_cpu_time;
+use crate::coordinators::RoutingTable;
+use crate::scatter::{RequestId, Scatter, Step};
+
+/// The largest estimated size of an answer, and the most bytes read for any one request.
+pub const MAX_ANSWER_BYTES: u64 = 512 << 20;
+
+/// A proof may be this many times larger than the planner's estimate,
+const PROOF_SIZE_TOLERANCE: usize = 64;
+/// and may always have this size.
+const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
+/// The estimate passed to coordinators when the caller has none.
+const DEFAULT_PROOF_BYTES: u32 = 4 << 10;
+/// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
+const MAX_FRAMING_BYTES: usize = 32;
+/// How long one answer's verification runs before other tasks on its thread get a turn.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+/// A timer that fires later than this shows that the client itself was not running.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(3);
+/// The longest extra wait for replies that arrived while the client was not running.
+const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy)]
+pub(crate) struct FetchLimits {
+    pub deadline: Instant,
+    /// How long to wait for late owners after the last proof, once coverage is met.
+    pub grace_period: Duration,
+    pub expected_proof_bytes: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct FetchStats {
+    /// The size of all chunks received, including duplicates and invalid proofs.
+    pub received_bytes: u64,
+    pub verify_cpu_time: Duration,
+}
+
+/// Requests every proof that `scans` lack, and records a reason for each one that stays missing.
+pub(crate) async fn fetch_proofs(
+    table: &RoutingTable,
+    scans: &mut [ScanProofs],
+    limits: FetchLimits,
+    is_coverage_met: impl Fn(&[ScanProofs]) -> bool,
+) -> FetchStats {
+    let routes = table.get_routes();
+    let owners_by_scan = scans.iter().map(|scan| {
+        scan.list_missing().map(|(owner, _)| owner).filter(|owner| owner.index() < routes.len())
+    });
+    let mut fetch = Fetch {
+        scatter: Scatter::new(&routes, owners_by_scan, limits.grace_period),
+        encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
+        table,
+        scans,
+        limits,
+        start: Instant::now(),
+        replies: SelectAll::new(),
+        stats: FetchStats::default(),
+    };
+    while Instant::now() < limits.deadline
+        && let Step::WaitUntil(time) =
+            fetch.scatter.poll(fetch.start.elapsed(), || is_coverage_met(fetch.scans))
+    {
+        fetch.send_requests();
+        fetch.receive_replies(limits.deadline.min(fetch.start + time)).await;
+    }
+
+    for (scan_index, owner, reason) in fetch.scatter.list_failures() {
+        fetch.scans[scan_index].report_failure(owner, reason);
+    }
+    for coordinator in fetch.scatter.list_slow_coordinators() {
+        table.peers[usize::from(coordinator)].demote();
+    }
+    fetch.stats
+}
+
+/// A chunk, or the reason that the request will yield no more chunks.
+type Reply = (RequestId, Result<ProofChunk, ReportedReason>);
+
+struct Fetch<'a> {
+    table: &'a RoutingTable,
+    scans: &'a mut [ScanProofs],
+    encoded_scans: Vec<Bytes>,
+    limits: FetchLimits,
+    start: Instant,
+    scatter: Scatter<'a>,
+    /// Dropping the streams cancels the open requests.
+    replies: SelectAll<BoxStream<'static, Reply>>,
+    stats: FetchStats,
+}
+
+impl Fetch<'_> {
+    fn send_requests(&mut self) {
+        let max_proof_bytes = self.limits.expected_proof_bytes.map_or(MAX_PROOF_BYTES, |bytes| {
+            (bytes as usize * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES)
+        });
+        while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
+            let request = self.scatter.get_request(id);
+            let scan = &self.scans[request.scan_index];
+            let roots = request.owners.iter().filter_map(|&owner| scan.get_root(owner));
+            let link = &self.table.peers[usize::from(request.coordinator)].link;
+            let chunks = link.prove(ProveRequest {
+                scan: self.encoded_scans[request.scan_index].clone(),
+                targets: roots.map(|root| (root.owner, root.version)).collect(),
+                expected_proof_bytes: (self.limits.expected_proof_bytes)
+                    .unwrap_or(DEFAULT_PROOF_BYTES),
+                max_proof_bytes: max_proof_bytes as u32,
+            });
+            let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
+            self.replies.push(read_replies(id, chunks, max_bytes.min(MAX_ANSWER_BYTES as usize)));
+        }
+    }
+
+    /// Waits until `wake_time` for a reply, and then handles those that are ready.
+    async fn receive_replies(&mut self, wake_time: Instant) {
+        let mut reply = match timeout_at(wake_time, self.replies.next()).await {
+            Ok(reply) => reply,
+            // On a busy machine, replies may sit in sockets that the links have not read yet.
+            // The client's own delay must not count against owners.
+            Err(_) if wake_time.elapsed() > MAX_TIMER_LAG => {
+                let compensation = wake_time.elapsed().min(MAX_LAG_COMPENSATION);
+                timeout(compensation, self.replies.next()).await.unwrap_or_default()
+            }
+            Err(_) => None,
+        };
+        let mut slice_start = Instant::now();
+        // A reply without a proof ends the loop, so an endless stream cannot suppress timeouts.
+        while let Some((id, result)) = reply {
+            match result {
+                Ok(chunk) if self.handle_chunk(id, &chunk) => {}
+                Ok(_) => break,
+                Err(reason) => self.scatter.close_request(id, reason),
+            }
+            self.send_requests();
+            if slice_start.elapsed() > TIME_SLICE {
+                tokio::task::yield_now().await;
+                slice_start = Instant::now();
+            }
+            reply = self.replies.next().now_or_never().flatten();
+        }
+    }
+
+    /// Returns whether `chunk` held a proof that was awaited.
+    fn handle_chunk(&mut self, id: RequestId, chunk: &ProofChunk) -> bool {
+        self.stats.received_bytes += chunk.0.len() as u64;
+        let mut proofs = Vec::new();
+        // An owner has at most two outcomes: `Late` and a final one.
+        let max_item_count = 2 * self.scatter.get_request(id).owners.len();
+        for (owner, outcome) in chunk.iter().map_while(Result::ok).take(max_item_count) {
+            match outcome {
+                Outcome::Proof(_) if !self.scatter.is_awaited(id, owner) => {}
+                Outcome::Proof(proof) => proofs.push((owner, proof)),
+                Outcome::Late => self.scatter.record_late(id, owner),
+                Outcome::Missing(reason) => {
+                    self.scatter.record_failure(id, owner, convert_reason(reason));
+                }
+            }
+        }
+        if proofs.is_empty() {
+            return false;
+        }
+
+        let scan = &mut self.scans[self.scatter.get_request(id).scan_index];
+        let contributions = proofs.iter().map(|&(owner, proof)| (owner, chunk.0.slice_ref(proof)));
+        let cpu_time = &mut self.stats.verify_cpu_time;
+        for (owner, error) in measure_cpu_time(cpu_time, || scan.add_contributions(contributions)) {
+            tracing::debug!("rejected a contribution of owner {owner}: {error}");
+        }
+        let now = self.start.elapsed();
+        for (owner, _) in proofs {
+            match scan.get_proof(owner) {
+                Some(_) => self.scatter.record_verified(id, owner, now),
+                None => self.scatter.record_failure(id, owner, ReportedReason::InvalidProof),
+            }
+        }
+        true
+    }
+}
+
+/// Yields the chunks of request `id` up to a total of `max_bytes`, and then one error.
+fn read_replies(id: RequestId, chunks: ProofStream, max_bytes: usize) -> BoxStream<'static, Reply> {
+    let read_reply = move |open: Option<(ProofStream, usize)>| async move {
+        let (mut chunks, remaining_bytes) = open?;
+        let reason = match chunks.next().await {
+            Some(Ok(chunk)) if chunk.0.len() < remaining_bytes => {
+                // Empty chunks count too, so that every stream ends.
+                let remaining_bytes = remaining_bytes - chunk.0.len().max(1);
+                return Some(((id, Ok(chunk)), Some((chunks, remaining_bytes))));
+            }
+            Some(Err(LinkError::Request(RequestError::Overloaded(_)))) => {
+                ReportedReason::Overloaded
+            }
+            _ => ReportedReason::Unreachable,
+        };
+        Some(((id, Err(reason)), None))
+    };
+    stream::unfold(Some((chunks, max_bytes)), read_reply).boxed()
+}
+
+fn convert_reason(reason: MissingReason) -> ReportedReason {
+    match reason {
+        MissingReason::Offline => ReportedReason::Offline,
+        MissingReason::Stalled => ReportedReason::Stalled,
+        MissingReason::Declined => ReportedReason::Declined,
+        MissingReason::DataLost => ReportedReason::DataLost,
+        MissingReason::TooLarge => ReportedReason::ProofTooLarge,
+        MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {
+            ReportedReason::OwnerError
+        }
+    }
+}

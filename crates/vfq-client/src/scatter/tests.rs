@@ -1,0 +1,181 @@
+use super::*;
+use ReportedReason::{InvalidProof, Offline, Stalled, Timeout, Unreachable};
+
+const GRACE_PERIOD: Duration = Duration::from_millis(60);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Even owners have coordinator 0 as their primary, odd owners coordinator 1.
+fn build_routes(owner_count: u16) -> Vec<Route> {
+    (0..owner_count).map(|owner| [owner % 2, 1 - owner % 2]).collect()
+}
+
+/// Starts a fetch of one scan from all owners, and returns each coordinator's request.
+fn start_fetch(routes: &[Route]) -> (Scatter<'_>, [RequestId; 2]) {
+    let owners = (0..routes.len() as u32).map(OwnerId);
+    let mut scatter = Scatter::new(routes, [owners], GRACE_PERIOD);
+    let requests = [(); 2].map(|()| scatter.pop_request(ms(0)).unwrap());
+    assert_eq!(scatter.pop_request(ms(0)), None);
+    (scatter, requests)
+}
+
+fn deliver_except(scatter: &mut Scatter, id: RequestId, missing: &[u32], now: Duration) {
+    for owner in scatter.get_request(id).owners.clone() {
+        if !missing.contains(&owner.0) {
+            scatter.record_verified(id, owner, now);
+        }
+    }
+}
+
+/// Returns a fetch in which only owner 0 is missing, reported late by both coordinators at 80 ms.
+fn start_fetch_with_late_owner(routes: &[Route]) -> (Scatter<'_>, RequestId) {
+    let (mut scatter, [even, odd]) = start_fetch(routes);
+    deliver_except(&mut scatter, even, &[0], ms(80));
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    scatter.record_late(even, OwnerId(0));
+    let retry = scatter.pop_request(ms(80)).unwrap();
+    scatter.record_late(retry, OwnerId(0));
+    (scatter, even)
+}
+
+#[test]
+fn retries_an_offline_owner_before_any_proof_arrives() {
+    let routes = build_routes(40);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    scatter.record_failure(even, OwnerId(4), Offline);
+    let retry = scatter.pop_request(ms(40)).unwrap();
+    let request = scatter.get_request(retry);
+    assert_eq!((request.coordinator, &request.owners[..]), (1, &[OwnerId(4)][..]));
+
+    scatter.record_failure(retry, OwnerId(4), Offline);
+    deliver_except(&mut scatter, even, &[4], ms(80));
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    assert_eq!(scatter.poll(ms(80), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), [(0, OwnerId(4), Offline)]);
+}
+
+#[test]
+fn fetches_the_share_of_a_dead_coordinator_from_the_other() {
+    let routes = build_routes(40);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    scatter.close_request(even, Unreachable);
+    let retry = scatter.pop_request(ms(1)).unwrap();
+    assert_eq!(scatter.get_request(retry).owners, scatter.get_request(even).owners);
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    deliver_except(&mut scatter, retry, &[], ms(81));
+    assert_eq!(scatter.poll(ms(81), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), []);
+}
+
+#[test]
+fn hedges_a_slow_coordinator_even_if_it_progresses_and_coverage_is_met() {
+    let routes = build_routes(40);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, odd, &[], ms(100));
+    scatter.record_verified(even, OwnerId(0), ms(199));
+    assert_eq!(scatter.poll(ms(199), || true), Step::WaitUntil(ms(200)));
+    assert_eq!(scatter.pop_request(ms(199)), None);
+
+    assert_ne!(scatter.poll(ms(200), || true), Step::Finish);
+    let hedge = scatter.pop_request(ms(200)).unwrap();
+    assert_eq!(scatter.get_request(hedge).owners.len(), 19);
+    deliver_except(&mut scatter, hedge, &[], ms(300));
+    assert_eq!(scatter.poll(ms(300), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), []);
+    assert_eq!(scatter.list_slow_coordinators().collect::<Vec<_>>(), [0]);
+}
+
+#[test]
+fn gives_a_hedge_its_full_timeout_after_the_client_was_paused() {
+    let routes = build_routes(40);
+    let (mut scatter, [_, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, odd, &[], ms(100));
+    assert_eq!(scatter.poll(ms(60_000), || true), Step::WaitUntil(ms(61_000)));
+}
+
+#[test]
+fn does_not_hedge_a_large_answer_that_arrives_evenly() {
+    let routes = build_routes(40);
+    let (mut scatter, requests) = start_fetch(&routes);
+    for owner in 0..40 {
+        let now = ms(100) * (owner + 1);
+        assert_ne!(scatter.poll(now, || true), Step::Finish);
+        assert_eq!(scatter.pop_request(now), None);
+        scatter.record_verified(requests[owner as usize % 2], OwnerId(owner), now);
+    }
+    assert_eq!(scatter.list_slow_coordinators().count(), 0);
+}
+
+#[test]
+fn gives_a_late_owner_the_grace_period_once_coverage_is_met() {
+    let routes = build_routes(40);
+    let (mut scatter, _) = start_fetch_with_late_owner(&routes);
+    assert_eq!(scatter.poll(ms(139), || true), Step::WaitUntil(ms(140)));
+    assert_eq!(scatter.poll(ms(140), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), [(0, OwnerId(0), Stalled)]);
+}
+
+#[test]
+fn waits_longer_for_a_late_owner_that_coverage_needs() {
+    let routes = build_routes(40);
+    let (mut scatter, request) = start_fetch_with_late_owner(&routes);
+    assert_eq!(scatter.poll(ms(140), || false), Step::WaitUntil(ms(80) + COVERAGE_TIMEOUT));
+    scatter.record_verified(request, OwnerId(0), ms(900));
+    assert_eq!(scatter.poll(ms(900), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), []);
+}
+
+#[test]
+fn times_out_when_every_coordinator_is_silent() {
+    let routes = build_routes(2);
+    let (mut scatter, _) = start_fetch(&routes);
+    let mut now = ms(0);
+    while let Step::WaitUntil(deadline) = scatter.poll(now, || false) {
+        while scatter.pop_request(now).is_some() {}
+        now = deadline;
+    }
+    assert_eq!(now, IDLE_HEDGE_DELAY + COVERAGE_TIMEOUT);
+    assert_eq!(scatter.list_failures(), [(0, OwnerId(0), Timeout), (0, OwnerId(1), Timeout)]);
+}
+
+#[test]
+fn reports_an_invalid_proof_only_if_both_coordinators_delivered_one() {
+    for (first, second, expected) in [
+        (InvalidProof, Offline, Offline),
+        (Offline, InvalidProof, Offline),
+        (InvalidProof, Unreachable, Unreachable),
+        (InvalidProof, InvalidProof, InvalidProof),
+    ] {
+        let routes = build_routes(2);
+        let (mut scatter, [even, odd]) = start_fetch(&routes);
+        deliver_except(&mut scatter, odd, &[], ms(1));
+        scatter.record_failure(even, OwnerId(0), first);
+        let retry = scatter.pop_request(ms(1)).unwrap();
+        scatter.record_failure(retry, OwnerId(0), second);
+        assert_eq!(scatter.list_failures(), [(0, OwnerId(0), expected)]);
+    }
+}
+
+#[test]
+fn ignores_replies_that_the_request_does_not_owe() {
+    let routes = build_routes(4);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    scatter.record_verified(even, OwnerId(0), ms(1));
+    for owner in [0, 1, 4, u32::MAX].map(OwnerId) {
+        assert!(!scatter.is_awaited(even, owner));
+        scatter.record_failure(even, owner, Offline);
+    }
+    assert_eq!(scatter.pop_request(ms(1)), None);
+    assert!(scatter.is_awaited(odd, OwnerId(1)));
+}
+
+#[test]
+fn asks_a_sole_coordinator_once() {
+    let mut scatter = Scatter::new(&[[0, 0]], [[OwnerId(0)]], GRACE_PERIOD);
+    let request = scatter.pop_request(ms(0)).unwrap();
+    scatter.record_failure(request, OwnerId(0), Offline);
+    assert_eq!(scatter.pop_request(ms(1)), None);
+    assert_eq!(scatter.poll(ms(1), || false), Step::Finish);
+}

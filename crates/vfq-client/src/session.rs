@@ -1,0 +1,191 @@
+//! A member's connection to a network.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+use vfq_core::entry::{Action, Write};
+use vfq_core::keys::SecretKey;
+use vfq_core::plan::BoundScan;
+use vfq_core::scan::ScanError;
+use vfq_files::{read_secret_key, read_toml};
+use vfq_net::{Link, LinkOptions, LinkShape};
+use vfq_verify::answer::ScanProofs;
+use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
+
+use crate::clock::{BootClock, Clock};
+use crate::coordinators::Coordinators;
+use crate::failover::{Timeouts, ask_any_coordinator};
+use crate::fetch::{FetchLimits, fetch_proofs};
+use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
+use crate::{ClientConfig, QueryError};
+
+/// An operation that finds the state older than this syncs before it starts.
+const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
+/// The time without a receipt after which a write is also sent to another coordinator.
+const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// The settings of a [`Session`].
+#[derive(Clone)]
+pub struct SessionOptions {
+    /// The delay between background syncs. With `None`, a query syncs when it has to.
+    pub sync_interval: Option<Duration>,
+    /// The timeout of a sync and of a write.
+    pub request_timeout: Duration,
+    /// The clock on which freshness is judged.
+    pub clock: Arc<dyn Clock>,
+    /// A simulated delay and rate limit for all of the session's connections.
+    pub link_shape: Option<LinkShape>,
+}
+
+impl Default for SessionOptions {
+    fn default() -> Self {
+        Self {
+            sync_interval: Some(Duration::from_secs(2)),
+            request_timeout: Duration::from_secs(10),
+            clock: Arc::new(BootClock),
+            link_shape: None,
+        }
+    }
+}
+
+/// A verified copy of the registry state, and links to the coordinators. Clones share both.
+///
+/// The session's checkpoints are consistent and never go backwards. Once it has seen a fork, every
+/// operation fails with [`QueryError::Fork`].
+#[derive(Clone)]
+pub struct Session(Arc<Shared>);
+
+struct Shared {
+    key: SecretKey,
+    synchronizer: Arc<Synchronizer>,
+    /// The size of the latest checkpoint that acknowledged one of the session's writes.
+    acknowledged_size: AtomicU64,
+    _background_sync: Option<AbortOnDropHandle<()>>,
+}
+
+impl Session {
+    /// [`Self::connect_with`] with the default options.
+    pub async fn connect(config: &ClientConfig) -> Result<Self, QueryError> {
+        Self::connect_with(config, SessionOptions::default()).await
+    }
+
+    /// Opens the session of `config` and syncs it.
+    pub async fn connect_with(
+        config: &ClientConfig,
+        options: SessionOptions,
+    ) -> Result<Self, QueryError> {
+        let key = read_secret_key(&config.key_file).map_err(QueryError::Input)?;
+        let trust = read_toml(&config.trust_file).map_err(QueryError::Input)?;
+        let link_options = LinkOptions { shape: options.link_shape, prover: None };
+        let synchronizer = Arc::new(Synchronizer::new(
+            trust,
+            Coordinators::new(key.clone(), link_options, config.coordinators.clone()),
+            options.clock,
+            config.session_file.clone(),
+            options.request_timeout,
+        ));
+        synchronizer.sync().await?;
+        let background_sync = options.sync_interval.map(|interval| {
+            AbortOnDropHandle::new(tokio::spawn(sync_periodically(synchronizer.clone(), interval)))
+        });
+        Ok(Self(Arc::new(Shared {
+            key,
+            synchronizer,
+            acknowledged_size: AtomicU64::new(0),
+            _background_sync: background_sync,
+        })))
+    }
+
+    /// Returns the trust file's content.
+    pub fn trust(&self) -> &Trust {
+        &self.synchronizer().trust
+    }
+
+    /// Returns the latest verified state, whatever its age.
+    pub fn state(&self) -> VerifiedState {
+        self.synchronizer().get_latest().expect("connect_with has synced").state
+    }
+
+    /// Returns the cost of all syncs so far.
+    pub fn sync_stats(&self) -> SyncStats {
+        self.synchronizer().get_stats()
+    }
+
+    /// Returns a state that includes every write that was acknowledged to anyone before this call.
+    pub async fn sync(&self) -> Result<VerifiedState, QueryError> {
+        Ok(self.synchronizer().sync().await?.state)
+    }
+
+    /// Submits `write` until a checkpoint includes it. The session's later queries see it.
+    ///
+    /// After [`QueryError::Unavailable`], the write may still take effect.
+    pub async fn submit(&self, write: Write) -> Result<VerifiedReceipt, QueryError> {
+        let synchronizer = self.synchronizer();
+        synchronizer.check_history()?;
+        let table = synchronizer.coordinators.get_table();
+        let timeouts = Timeouts { hedge_delay: SUBMIT_HEDGE_DELAY, total: synchronizer.timeout };
+        let write = &write;
+        let attempt = |link: Link| async move {
+            verify_receipt(self.trust(), write, &link.submit(write.clone()).await?)
+                .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
+        };
+        let receipt = ask_any_coordinator(&table, "no receipt", timeouts, attempt).await?;
+        self.0.acknowledged_size.fetch_max(receipt.checkpoint().size(), Ordering::SeqCst);
+        Ok(receipt)
+    }
+
+    /// Signs `action` with the session's key and submits it.
+    pub async fn submit_action(&self, action: Action) -> Result<VerifiedReceipt, QueryError> {
+        let state = self.get_recent_snapshot().await?.state;
+        self.submit(Write::sign_request(action, state.catalog(), &self.0.key)).await
+    }
+
+    /// Fetches and verifies the proofs of `scans` at the roots in `state`, for at most `timeout`.
+    ///
+    /// Unlike a query, this judges neither coverage nor freshness.
+    pub async fn fetch_scans(
+        &self,
+        state: &VerifiedState,
+        scans: Vec<BoundScan>,
+        timeout: Duration,
+    ) -> Result<Vec<ScanProofs>, ScanError> {
+        let scans = scans.into_iter().map(|scan| ScanProofs::new(state, scan));
+        let mut scans = scans.collect::<Result<Vec<_>, _>>()?;
+        let deadline = Instant::now() + timeout;
+        let limits = FetchLimits { deadline, grace_period: timeout, expected_proof_bytes: None };
+        let table = self.synchronizer().coordinators.get_table();
+        fetch_proofs(&table, &mut scans, limits, |_| false).await;
+        Ok(scans)
+    }
+
+    pub(crate) fn synchronizer(&self) -> &Synchronizer {
+        &self.0.synchronizer
+    }
+
+    /// Returns the latest state. Syncs first if that is old or lacks one of the session's writes.
+    pub(crate) async fn get_recent_snapshot(&self) -> Result<Snapshot, QueryError> {
+        let synchronizer = self.synchronizer();
+        synchronizer.check_history()?;
+        let recent = synchronizer.get_latest().filter(|latest| {
+            synchronizer.get_age(latest) <= MAX_INITIAL_AGE
+                && latest.state.tree_size() >= self.0.acknowledged_size.load(Ordering::SeqCst)
+        });
+        match recent {
+            Some(snapshot) => Ok(snapshot),
+            None => synchronizer.sync().await,
+        }
+    }
+}
+
+async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) {
+    while synchronizer.check_history().is_ok() {
+        // The jitter keeps sessions that started together from syncing together.
+        tokio::time::sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
+        if let Err(error) = synchronizer.sync().await {
+            tracing::debug!("background sync failed: {error}");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The reasons for which an answer leaves out an owner.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::ids::OwnerId;
+
+/// An owner that a statement selects but whose rows the result does not count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Exclusion {
+    /// The owner.
+    pub owner: OwnerId,
+    /// Why the owner is excluded. That it is excluded is always verified.
+    pub reason: ExclusionReason,
+    /// The `row_count` of the owner's logged root, or 0 if it has none.
+    pub row_count: u64,
+}
+
+/// Why an owner is excluded. All but `Reported` follow from the checkpoint or from proofs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ExclusionReason {
+    /// A logged fraud proof discredits the owner's roots.
+    Suspended,
+    /// The owner has ignored a logged challenge.
+    ChallengeOverdue,
+    /// The owner has no logged root.
+    NoRoot,
+    /// The owner's root lacks an attribute that the query reads.
+    MissingAttribute,
+    /// The owner's root lacks a view that the plan reads.
+    MissingView,
+    /// The owner's on-demand view contradicts its standing views.
+    CrossCheckFailed,
+    /// No valid proof arrived.
+    Reported(ReportedReason),
+}
+
+/// An unverifiable account, by coordinators or by the client, of why no valid proof arrived.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ReportedReason {
+    /// The owner is not connected.
+    Offline,
+    /// The owner is connected but did not reply in time.
+    Stalled,
+    /// The owner's policy does not allow the query.
+    Declined,
+    /// The owner does not hold the rows that it has committed.
+    DataLost,
+    /// The owner could not prove the scan at its logged root.
+    OwnerError,
+    /// The owner's proof exceeds the size limit.
+    ProofTooLarge,
+    /// Each of the owner's coordinators delivered a proof that failed verification.
+    InvalidProof,
+    /// The owner's coordinators did not reply in time.
+    Timeout,
+    /// The owner's coordinators could not be reached.
+    Unreachable,
+    /// The owner's coordinators refused the query because of their load.
+    Overloaded,
+}
+
+impl ExclusionReason {
+    /// Returns whether the reason itself is verified.
+    pub fn is_verified(self) -> bool {
+        !matches!(self, Self::Reported(_))
+    }
+}
+
+impl ReportedReason {
+    /// Returns whether the reason concerns the coordinators and says nothing about the owner.
+    pub fn is_coordinator_failure(self) -> bool {
+        matches!(self, Self::Timeout | Self::Unreachable | Self::Overloaded)
+    }
+}
+
+/// Shows the identifier that JSON output uses.
+impl fmt::Display for ExclusionReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Suspended => "suspended",
+            Self::ChallengeOverdue => "challenge_overdue",
+            Self::NoRoot => "no_root",
+            Self::MissingAttribute => "missing_attribute",
+            Self::MissingView => "missing_view",
+            Self::CrossCheckFailed => "cross_check_failed",
+            Self::Reported(ReportedReason::Offline) => "offline",
+            Self::Reported(ReportedReason::Stalled) => "stalled",
+            Self::Reported(ReportedReason::Declined) => "declined",
+            Self::Reported(ReportedReason::DataLost) => "data_lost",
+            Self::Reported(ReportedReason::OwnerError) => "owner_error",
+            Self::Reported(ReportedReason::ProofTooLarge) => "proof_too_large",
+            Self::Reported(ReportedReason::InvalidProof) => "invalid_proof",
+            Self::Reported(ReportedReason::Timeout) => "timeout",
+            Self::Reported(ReportedReason::Unreachable) => "unreachable",
+            Self::Reported(ReportedReason::Overloaded) => "overloaded",
+        })
+    }
+}
