@@ -13,6 +13,8 @@ mod error;
 mod key_set;
 mod node;
 mod server;
+#[cfg(test)]
+mod simulation;
 mod state_machine;
 mod status;
 mod storage;

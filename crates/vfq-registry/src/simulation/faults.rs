@@ -1,0 +1,246 @@
+//! The faults of the simulation. They overlap freely, with one limit: at most a minority of hosts
+//! has lost data at any time.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use vfq_core::keys::SecretKey;
+use vfq_core::testing::derive_key;
+
+use super::checker::Violation;
+use super::cluster::Cluster;
+use super::host::Host;
+use super::network::Event;
+use crate::storage::memory_disk::Files;
+use crate::{NodeRole, RecoveryRefusal, WriteFault, sign_next_key_set};
+
+pub(super) const WRITE_FAULTS: [WriteFault; 3] =
+    [WriteFault::DiskFull, WriteFault::NotPersisted, WriteFault::Persisted];
+
+const HOUR_MS: i64 = 3_600_000;
+
+impl Cluster {
+    /// Injects one fault or ends some, and then lets the cluster run for a random time.
+    pub fn inject_random_fault(&mut self) -> Result<(), Violation> {
+        let node_count = self.hosts.len();
+        let random_index = self.rng.random_range(0..node_count);
+        let index =
+            self.find_leader().filter(|_| self.rng.random_bool(0.4)).unwrap_or(random_index);
+        match self.rng.random_range(0..22) {
+            0 => self.kill_node(index),
+            1 => self.cut_power(index),
+            2 => {
+                self.hosts[index].paused_until_ms =
+                    self.network.now_ms + self.rng.random_range(0..5_000)
+            }
+            3 => self.partition_network(|sender, _| sender == index),
+            4 => self.partition_network(|_, recipient| recipient == index),
+            5 => self.isolate_nodes(&[index, random_index]),
+            6 => {
+                let link_bits = self.rng.random::<u32>() & self.rng.random::<u32>();
+                self.partition_network(|sender, recipient| {
+                    link_bits >> (sender * node_count + recipient) & 1 == 1
+                });
+            }
+            7 => self.network.fault_probability = self.rng.random_range(0.0..0.3),
+            8 => {
+                self.hosts[index].clock_offset_ms +=
+                    [HOUR_MS, -HOUR_MS].choose(&mut self.rng).unwrap()
+            }
+            9 => {
+                let schedule =
+                    (self.rng.random_range(0..12), *WRITE_FAULTS.choose(&mut self.rng).unwrap());
+                *self.hosts[index].write_fault.0.lock() = Some(schedule);
+            }
+            10 => self.flip_random_bit(index),
+            11 => self.restore_disk(index, Files::new()),
+            12 => self.restore_disk(index, self.hosts[index].backup.clone()),
+            13 => self.restore_backup_behind_partition()?,
+            14 => self.replace_node(index),
+            15 => self.restart_after_power_loss(&BTreeSet::new()),
+            16 => self.run_disaster_recovery(index)?,
+            17 => {
+                self.kill_node(index);
+                self.start_node(index);
+            }
+            _ => self.end_faults(),
+        }
+        if !self.hosts[random_index].is_degraded {
+            self.hosts[random_index].backup = self.hosts[random_index].disk.copy_files();
+        }
+        let max_duration_ms = *[100, 1_000, 3_000].choose(&mut self.rng).unwrap();
+        let duration_ms = self.rng.random_range(0..max_duration_ms);
+        self.run_for(duration_ms)
+    }
+
+    pub fn end_faults(&mut self) {
+        self.network.blocked_links.clear();
+        self.network.fault_probability = 0.0;
+        for index in 0..self.hosts.len() {
+            self.hosts[index].paused_until_ms = 0;
+            *self.hosts[index].write_fault.0.lock() = None;
+            self.start_node(index);
+        }
+    }
+
+    pub fn find_leader(&self) -> Option<usize> {
+        self.hosts.iter().position(|host| host.get_role() == Some(NodeRole::Leader))
+    }
+
+    pub fn kill_node(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        (host.node, host.latest_log) = (None, None);
+        let key = host.key.public_key();
+        for peer in 0..self.hosts.len() {
+            if self.rng.random_bool(0.7) {
+                self.network.schedule_event(1, peer, Event::Disconnect(key));
+            }
+        }
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        self.kill_node(index);
+        self.hosts[index].disk.drop_unsynced_writes();
+        self.hosts[index].mark_disk.drop_unsynced_writes();
+    }
+
+    /// Cuts the power of all hosts, and starts all but `missing_nodes` again.
+    pub fn restart_after_power_loss(&mut self, missing_nodes: &BTreeSet<usize>) {
+        for index in 0..self.hosts.len() {
+            self.cut_power(index);
+            if !missing_nodes.contains(&index) {
+                self.start_node(index);
+            }
+        }
+    }
+
+    pub fn isolate_nodes(&mut self, indexes: &[usize]) {
+        self.partition_network(|sender, recipient| {
+            indexes.contains(&sender) != indexes.contains(&recipient)
+        });
+    }
+
+    /// Restarts a node on `files`, unless a majority would then have lost data.
+    pub fn restore_disk(&mut self, index: usize, files: Files) {
+        if !self.try_degrade_host(index) {
+            return;
+        }
+        if self.rng.random() {
+            self.cut_power(index);
+        }
+        self.kill_node(index);
+        self.hosts[index].disk.restore_files(files);
+        self.start_node(index);
+        self.count_event("old or empty disk");
+    }
+
+    /// A bare majority commits entries. One of its nodes then returns with a backup from before
+    /// them, and can reach only the nodes that never received them. Returns the other nodes of
+    /// that majority.
+    pub fn hide_newest_entries(&mut self) -> Result<BTreeSet<usize>, Violation> {
+        let mut majority: Vec<_> = (0..self.hosts.len()).collect();
+        majority.shuffle(&mut self.rng);
+        majority.truncate(self.hosts.len() / 2 + 1);
+        let backup = self.hosts[majority[0]].disk.copy_files();
+        self.isolate_nodes(&majority);
+        self.run_for(2_000)?;
+        self.isolate_nodes(&majority[1..]);
+        self.restore_disk(majority[0], backup);
+        Ok(majority.drain(1..).collect())
+    }
+
+    pub fn force_recovery(
+        &mut self,
+        index: usize,
+        missing_nodes: BTreeSet<usize>,
+    ) -> Result<Result<(), RecoveryRefusal>, Violation> {
+        let mut result = Err(RecoveryRefusal::NotNeeded);
+        self.step_node(index, |node, effects| {
+            result = node.force_recovery(missing_nodes, effects)
+        })?;
+        Ok(result)
+    }
+
+    fn restore_backup_behind_partition(&mut self) -> Result<(), Violation> {
+        self.hide_newest_entries()?;
+        self.run_for(1_500)
+    }
+
+    fn partition_network(&mut self, is_blocked: impl Fn(usize, usize) -> bool) {
+        let indexes = 0..self.hosts.len();
+        let links = indexes
+            .clone()
+            .flat_map(|sender| indexes.clone().map(move |recipient| (sender, recipient)));
+        self.network.blocked_links =
+            links.filter(|&(sender, recipient)| is_blocked(sender, recipient)).collect();
+    }
+
+    fn flip_random_bit(&mut self, index: usize) {
+        let files = self.hosts[index].disk.copy_files();
+        if let Some((name, bytes)) = files.iter().choose(&mut self.rng)
+            && self.try_degrade_host(index)
+        {
+            self.hosts[index].disk.flip_bit(name, self.rng.random_range(0..bytes.len() * 8));
+            self.count_event("flipped bit");
+        }
+    }
+
+    /// The steward signs the next key set once the log has the previous one.
+    fn replace_node(&mut self, index: usize) {
+        let current = self
+            .hosts
+            .iter()
+            .map(|host| &host.key_set)
+            .max_by_key(|key_set| key_set.body.sequence)
+            .unwrap()
+            .clone();
+        let is_logged = self
+            .hosts
+            .iter()
+            .flat_map(|host| &host.latest_log)
+            .any(|log| log.get_checkpoint().key_set == current);
+        if !is_logged || !self.try_degrade_host(index) {
+            return;
+        }
+        let key = SecretKey::from_seed(self.rng.random());
+        let key_set = sign_next_key_set(
+            &self.genesis.body,
+            &current,
+            &[(index, key.public_key())],
+            0,
+            &derive_key("steward", 0),
+        );
+        self.kill_node(index);
+        self.hosts[index] = Host { is_degraded: true, ..Host::new(key, key_set.unwrap()) };
+        self.start_node(index);
+        self.count_event("replacement");
+    }
+
+    /// The missing node counts as one that has lost data, so this must lose no write.
+    fn run_disaster_recovery(&mut self, missing_node: usize) -> Result<(), Violation> {
+        if !self.try_degrade_host(missing_node) {
+            return Ok(());
+        }
+        self.restart_after_power_loss(&[missing_node].into());
+        self.run_for(5_500)?;
+        if self
+            .force_recovery((missing_node + 1) % self.hosts.len(), [missing_node].into())?
+            .is_ok()
+        {
+            self.count_event("disaster recovery");
+        }
+        Ok(())
+    }
+
+    /// Marks a host as having lost data, unless that would make a majority.
+    fn try_degrade_host(&mut self, index: usize) -> bool {
+        for host in self.hosts.iter_mut().filter(|host| host.is_degraded) {
+            host.is_degraded = !host.is_intact();
+        }
+        let degraded_count = self.hosts.iter().filter(|host| host.is_degraded).count();
+        let is_below_limit = degraded_count < (self.hosts.len() - 1) / 2;
+        self.hosts[index].is_degraded |= is_below_limit;
+        self.hosts[index].is_degraded
+    }
+}

@@ -1,0 +1,121 @@
+//! One simulated machine: its disks, its clock and the node that may be running on it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::keys::{SecretKey, Signed};
+
+use crate::archive::blocks::{BlockId, BlockStore};
+use crate::node::message::PeerMessage;
+use crate::node::{Environment, Node};
+use crate::state_machine::SealedLog;
+use crate::storage::mark::Mark;
+use crate::storage::memory_disk::{Files, MemoryDisk};
+use crate::storage::wal::load_wal;
+use crate::{FaultHook, NodeRole, WriteFault};
+
+pub(super) const MARK_NAME: &str = "mark";
+
+pub(super) struct Host {
+    pub key: SecretKey,
+    pub key_set: Signed<RegistryKeySet>,
+    pub disk: Arc<MemoryDisk>,
+    pub mark_disk: Arc<MemoryDisk>,
+    pub backup: Files,
+    pub write_fault: Arc<DelayedFault>,
+    pub clock_offset_ms: i64,
+    pub paused_until_ms: u64,
+    pub node: Option<Node>,
+    pub latest_log: Option<Arc<SealedLog>>,
+    /// The host has lost data, and has not been seen intact since.
+    pub is_degraded: bool,
+}
+
+/// The number of writes that still succeed, and the way in which all later ones fail.
+#[derive(Default)]
+pub(super) struct DelayedFault(pub Mutex<Option<(u32, WriteFault)>>);
+
+/// Records the effects of one step of a node.
+#[derive(Default)]
+pub(super) struct Effects {
+    pub wall_clock_ms: u64,
+    pub messages: Vec<(usize, PeerMessage)>,
+    pub published_logs: Vec<Option<Arc<SealedLog>>>,
+}
+
+impl Host {
+    pub fn new(key: SecretKey, key_set: Signed<RegistryKeySet>) -> Self {
+        Self {
+            key,
+            key_set,
+            disk: Arc::default(),
+            mark_disk: Arc::default(),
+            backup: Files::new(),
+            write_fault: Arc::default(),
+            clock_offset_ms: 0,
+            paused_until_ms: 0,
+            node: None,
+            latest_log: None,
+            is_degraded: false,
+        }
+    }
+
+    pub fn get_role(&self) -> Option<NodeRole> {
+        self.node.as_ref().map(|node| node.get_status().role)
+    }
+
+    pub fn get_checkpoint_size(&self) -> Option<u64> {
+        self.latest_log.as_ref().map(|log| log.get_size())
+    }
+
+    /// Returns whether the node serves, and its disk holds everything that it should.
+    pub fn is_intact(&self) -> bool {
+        let Some(head) = self.latest_log.as_ref().map(|log| &log.archive.head) else {
+            return false;
+        };
+        // A separate store, so that these reads do not tell the node which blocks to repair.
+        let store = BlockStore::new(self.disk.clone());
+        let is_stream_intact = |stream| {
+            (0..head.get_block_count(stream))
+                .all(|index| store.read_block(BlockId { stream, index }).is_ok())
+        };
+        let mark = Mark::read(&*self.mark_disk, MARK_NAME);
+        mark.is_some_and(|mark| mark.matches_wal(&load_wal(&*self.disk).unwrap()))
+            && head.list_streams().all(is_stream_intact)
+    }
+
+    /// Makes the next start skip recovery, whatever the disk holds.
+    pub fn forge_mark(&self) {
+        Mark::from(&load_wal(&*self.disk).unwrap().log).write(&*self.mark_disk, MARK_NAME).unwrap();
+    }
+}
+
+impl FaultHook for DelayedFault {
+    fn get_write_fault(&self) -> Option<WriteFault> {
+        let mut schedule = self.0.lock();
+        match schedule.as_mut()? {
+            (0, fault) => return Some(*fault),
+            (remaining_count, _) => *remaining_count -= 1,
+        }
+        None
+    }
+
+    fn get_clock_offset_ms(&self) -> i64 {
+        0
+    }
+}
+
+impl Environment for Effects {
+    fn send_message(&mut self, peer: usize, message: PeerMessage) {
+        self.messages.push((peer, message));
+    }
+
+    fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {
+        self.published_logs.push(log);
+    }
+
+    fn read_wall_clock_ms(&self) -> u64 {
+        self.wall_clock_ms
+    }
+}

@@ -1,0 +1,123 @@
+//! Fault sequences that must have one particular outcome.
+
+use super::checker::{Checker, Violation};
+use super::cluster::Cluster;
+use super::faults::WRITE_FAULTS;
+use crate::storage::memory_disk::Files;
+use crate::storage::wal::WAL_FILE_NAME;
+use crate::{NodeRole, RecoveryRefusal};
+
+fn wait_for_problem(
+    cluster: &mut Cluster,
+    index: usize,
+    expected: &'static str,
+) -> Result<(), Violation> {
+    cluster.wait_until(expected, |cluster| {
+        let status = cluster.hosts[index].node.as_ref().unwrap().get_status();
+        status.role == NodeRole::NeedsOperator && status.problem.unwrap().contains(expected)
+    })
+}
+
+#[test]
+fn old_backup_waits_for_the_nodes_with_the_newest_entries() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(1, 5)?;
+    cluster.hide_newest_entries()?;
+    cluster.run_for(500)?;
+    let size = cluster.checker.get_latest_size();
+    cluster.run_for(20_000)?;
+    assert_eq!(cluster.checker.get_latest_size(), size);
+    cluster.check_after_faults()
+}
+
+#[test]
+fn nodes_with_abandoned_entries_halt_after_disaster_recovery() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(2, 5)?;
+    let missing_nodes = cluster.hide_newest_entries()?;
+    cluster.workload = None;
+    let restored = cluster.hosts.iter().position(|host| host.is_degraded).unwrap();
+    wait_for_problem(&mut cluster, restored, "do not answer")?;
+    assert_eq!(cluster.force_recovery(restored, missing_nodes.clone())?, Ok(()));
+    let old_checker = std::mem::replace(&mut cluster.checker, Checker::new(&cluster.genesis.body));
+    cluster.wait_until("checkpoint", |cluster| cluster.hosts[restored].latest_log.is_some())?;
+
+    cluster.end_faults();
+    for index in missing_nodes {
+        wait_for_problem(&mut cluster, index, "has diverged")?;
+    }
+    let log = cluster.hosts[restored].latest_log.as_deref().unwrap();
+    assert!(matches!(
+        old_checker.check_final_logs(&cluster.genesis, &[log]),
+        Err(Violation::LostCheckpoint { .. })
+    ));
+    Ok(())
+}
+
+#[test]
+fn minority_neither_serves_nor_accepts_disaster_recovery() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(3, 5)?;
+    cluster.restart_after_power_loss(&[2, 3, 4].into());
+    assert!(matches!(cluster.wait_for_service(), Err(Violation::NoProgress { .. })));
+    let expected = RecoveryRefusal::NoMajority { present_count: 2, quorum_size: 3 };
+    assert_eq!(cluster.force_recovery(0, [2, 3, 4].into())?, Err(expected));
+    cluster.check_after_faults()
+}
+
+#[test]
+fn marks_reveal_that_every_disk_is_empty() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(4, 3)?;
+    let originals: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_files()).collect();
+    let restart_on_disks = |cluster: &mut Cluster, disks: Vec<Files>| {
+        for (index, files) in disks.into_iter().enumerate() {
+            cluster.kill_node(index);
+            cluster.hosts[index].disk.restore_files(files);
+            cluster.start_node(index);
+        }
+    };
+    restart_on_disks(&mut cluster, vec![Files::new(); 3]);
+    wait_for_problem(&mut cluster, 0, "has lost entries")?;
+    restart_on_disks(&mut cluster, originals);
+    cluster.check_after_faults()
+}
+
+#[test]
+fn survives_power_loss_on_all_nodes_at_each_disk_write() -> Result<(), Violation> {
+    for node_count in [1, 3] {
+        let mut cluster = Cluster::start(5, node_count)?;
+        for schedule in
+            (0..24).flat_map(|write_count| WRITE_FAULTS.map(|fault| (write_count, fault)))
+        {
+            cluster.hosts.iter().for_each(|host| *host.write_fault.0.lock() = Some(schedule));
+            cluster.wait_until("failed write", |cluster| {
+                cluster.hosts.iter().any(|host| host.get_role() == Some(NodeRole::StorageFailed))
+            })?;
+            (0..node_count).for_each(|index| cluster.cut_power(index));
+            cluster.end_faults();
+        }
+        cluster.check_after_faults()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn follower_catches_up_from_the_archive_after_compaction() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(6, 3)?;
+    let leader = cluster.find_leader().unwrap();
+    cluster.isolate_nodes(&[(leader + 1) % 3]);
+    cluster.run_for(60_000)?;
+    let files = cluster.hosts[leader].disk.copy_files();
+    assert!(files[WAL_FILE_NAME].len() * 5 < files["entries-000000.blocks"].len());
+    cluster.event_counts.clear();
+    cluster.check_after_faults()?;
+    assert!(cluster.event_counts["snapshot"] > 0 && cluster.event_counts["block transfer"] > 0);
+    Ok(())
+}
+
+#[test]
+fn elects_a_leader_within_a_second_of_silence() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(7, 5)?;
+    let leader = cluster.find_leader().unwrap();
+    cluster.hosts[leader].node = None;
+    cluster.run_for(1_000)?;
+    assert!(cluster.find_leader().is_some());
+    Ok(())
+}
