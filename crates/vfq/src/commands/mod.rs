@@ -1,11 +1,15 @@
 //! One module for each command.
 
+mod coordinator;
 mod registry;
 
 use crate::exit::CommandResult;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a coordinator
+    #[command(subcommand)]
+    Coordinator(coordinator::CoordinatorCommand),
     /// Run and repair registry nodes
     #[command(subcommand)]
     Registry(registry::RegistryCommand),
@@ -14,6 +18,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> CommandResult {
         match self {
+            Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
         }
     }

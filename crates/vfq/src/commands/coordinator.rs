@@ -1,0 +1,41 @@
+//! `vfq coordinator`: runs a coordinator.
+
+use std::path::PathBuf;
+
+use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorOptions};
+
+use crate::exit::{CommandResult, Failure};
+use crate::process::{block_on, wait_for_shutdown_signal};
+
+#[derive(clap::Subcommand)]
+pub enum CoordinatorCommand {
+    /// Relay queries and mirror the registry until SIGINT or SIGTERM
+    Run {
+        /// The coordinator's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+impl CoordinatorCommand {
+    pub fn run(self) -> CommandResult {
+        let Self::Run { config } = self;
+        let config = CoordinatorConfig::load(&config).map_err(Failure::usage)?;
+        block_on(run_coordinator(config, CoordinatorOptions::default()))
+    }
+}
+
+/// Runs a coordinator until the process is asked to stop.
+pub async fn run_coordinator(
+    config: CoordinatorConfig,
+    options: CoordinatorOptions,
+) -> CommandResult {
+    let coordinator = Coordinator::start(config, options).await.map_err(|error| match error {
+        CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
+        CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
+    })?;
+    tracing::info!(address = %coordinator.local_address(), "coordinator is listening");
+    wait_for_shutdown_signal().await?;
+    coordinator.shutdown().await;
+    Ok(())
+}
