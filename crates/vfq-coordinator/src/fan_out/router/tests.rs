@@ -1,1 +1,198 @@
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use vfq_core::ids::MemberId;
+use vfq_net::proofs::{ProofChunk, ProveRequest};
 
+use super::*;
+use crate::admission::Load;
+use crate::fan_out::ChunkSink;
+
+#[derive(Clone, Default)]
+struct Chunks(Arc<Mutex<Vec<ProofChunk>>>);
+
+impl ChunkSink for Chunks {
+    fn send_chunk(&self, chunk: ProofChunk) {
+        self.0.lock().push(chunk);
+    }
+
+    fn count_unsent_bytes(&self) -> usize {
+        0
+    }
+}
+
+impl Chunks {
+    fn list_owners(&self, predicate: impl Fn(Outcome<'_>) -> bool) -> Vec<u32> {
+        let chunks = self.0.lock();
+        let items = chunks.iter().flat_map(ProofChunk::iter).map(Result::unwrap);
+        let mut owners: Vec<u32> =
+            items.filter(|item| predicate(item.1)).map(|item| item.0.0).collect();
+        owners.sort_unstable();
+        owners
+    }
+
+    fn list_late_owners(&self) -> Vec<u32> {
+        self.list_owners(|outcome| outcome == Outcome::Late)
+    }
+
+    fn list_stalled_owners(&self) -> Vec<u32> {
+        self.list_owners(|outcome| outcome == Outcome::Missing(MissingReason::Stalled))
+    }
+}
+
+const OWNER_COUNT: u32 = 8;
+
+/// A router with simulated time, whose owners answer each request with its scan.
+struct Simulation {
+    router: Router,
+    ids: Vec<ConnectionId>,
+    load: Load,
+    now: Duration,
+}
+
+impl Simulation {
+    /// Starts after enough queries that owner `n` has a round-trip time of `round_trip_ms(n)`, which
+    /// must not decrease with `n`.
+    fn new(round_trip_ms: impl Fn(u32) -> u64) -> Self {
+        let router = Router::new(Arc::default());
+        let mut simulation =
+            Self { router, ids: Vec::new(), load: Load::default(), now: Duration::ZERO };
+        (0..OWNER_COUNT).for_each(|owner| simulation.connect_owner(owner));
+        for _ in 0..30 {
+            let start_time = simulation.now;
+            simulation.start_query(b"warm-up");
+            for owner in 0..OWNER_COUNT {
+                simulation.now = start_time + Duration::from_millis(round_trip_ms(owner));
+                simulation.answer_requests(owner as usize);
+            }
+        }
+        simulation
+    }
+
+    fn connect_owner(&mut self, owner: u32) {
+        let id = self.router.add_connection(OwnerId(owner));
+        self.router.set_serving(id, true);
+        self.ids.push(id);
+    }
+
+    fn start_query(&mut self, scan: &[u8]) -> Chunks {
+        let targets: Vec<_> = (0..OWNER_COUNT).map(|owner| (OwnerId(owner), 1)).collect();
+        let reservation = self.load.reserve_targets(&Arc::default(), targets.len()).unwrap();
+        let request = ProveRequest {
+            scan: scan.to_vec().into(),
+            targets,
+            expected_proof_bytes: 8,
+            max_proof_bytes: 8,
+        };
+        let chunks = Chunks::default();
+        let query =
+            Arc::new(Query::new(MemberId(0), &request, reservation, Box::new(chunks.clone())));
+        self.router.dispatch_assignment(Assignment { query, targets: request.targets }, self.now);
+        chunks
+    }
+
+    fn answer_requests(&mut self, index: usize) {
+        let (id, context) = (self.ids[index], Context::from_waker(Waker::noop()));
+        if let Poll::Ready(ServerMessage::ProofRequests(batch)) =
+            self.router.poll_message(id, &context)
+        {
+            let mut outcomes = Vec::new();
+            for request in decode_items::<ProofRequest<'_>>(&batch) {
+                append_item(&mut outcomes, &Outcome::Proof(request.unwrap().scan));
+            }
+            self.router.handle_outcomes(id, &outcomes, self.now).unwrap();
+        }
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.now += Duration::from_millis(duration_ms);
+        self.router.sweep(self.now);
+    }
+}
+
+#[test]
+fn owner_is_late_by_its_own_round_trip_time_and_then_stalled() {
+    let mut simulation = Simulation::new(|owner| if owner == 7 { 200 } else { 10 });
+    let first = simulation.start_query(b"first");
+    (1..7).for_each(|index| simulation.answer_requests(index));
+    simulation.advance_time(50);
+    assert!(first.list_late_owners().is_empty());
+    simulation.advance_time(1);
+    assert_eq!(first.list_late_owners(), [0]);
+    simulation.advance_time(189);
+    simulation.answer_requests(7);
+    assert_eq!(first.list_late_owners(), [0]);
+
+    let second = simulation.start_query(b"second");
+    assert_eq!(second.list_late_owners(), [0]);
+    (1..8).for_each(|index| simulation.answer_requests(index));
+    simulation.advance_time(1260);
+    assert!(first.list_stalled_owners().is_empty());
+    simulation.advance_time(1);
+    let third = simulation.start_query(b"third");
+    (1..8).for_each(|index| simulation.answer_requests(index));
+    for query in [first, second, third] {
+        assert_eq!(query.list_stalled_owners(), [0]);
+    }
+}
+
+#[test]
+fn owners_that_are_slow_together_get_the_longest_timeouts() {
+    let mut simulation = Simulation::new(|_| 10);
+    let query = simulation.start_query(b"scan");
+    (3..8).for_each(|index| simulation.answer_requests(index));
+    simulation.advance_time(1000);
+    assert!(query.list_late_owners().is_empty());
+    simulation.advance_time(3000);
+    assert_eq!((query.list_late_owners(), query.list_stalled_owners()), (vec![0, 1, 2], vec![]));
+    simulation.advance_time(1);
+    assert_eq!(query.list_stalled_owners(), [0, 1, 2]);
+}
+
+#[test]
+fn rejects_empty_surplus_non_final_and_malformed_outcomes() {
+    for outcomes in [&b""[..], b"\x01\x04\x01\x04", b"\x02", b"\x00\x05abc"] {
+        let mut simulation = Simulation::new(|_| 10);
+        simulation.start_query(b"scan");
+        let result = simulation.router.handle_outcomes(simulation.ids[0], outcomes, simulation.now);
+        assert!(result.is_err(), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn every_target_gets_one_final_outcome_of_its_own_query_under_random_events() {
+    for seed in 0..200 {
+        let (mut random, mut simulation) = (StdRng::seed_from_u64(seed), Simulation::new(|_| 10));
+        let mut queries = Vec::new();
+        for step in 0..400u32 {
+            let index = random.random_range(0..simulation.ids.len());
+            match random.random_range(0..16) {
+                0 => simulation.connect_owner(random.random_range(0..OWNER_COUNT)),
+                1 if simulation.ids.len() > 1 => {
+                    simulation
+                        .router
+                        .remove_connection(simulation.ids.remove(index), simulation.now);
+                }
+                2 => simulation.router.set_serving(simulation.ids[index], random.random()),
+                3..=4 => simulation.advance_time(random.random_range(0..1500)),
+                5..=7 => {
+                    queries.push((step.to_le_bytes(), simulation.start_query(&step.to_le_bytes())))
+                }
+                _ => simulation.answer_requests(index),
+            }
+        }
+        simulation.advance_time(4001);
+        for (scan, chunks) in queries {
+            let answered = chunks.list_owners(|outcome| match outcome {
+                Outcome::Proof(proof) => proof == scan,
+                outcome => outcome != Outcome::Late,
+            });
+            assert_eq!(answered, Vec::from_iter(0..OWNER_COUNT), "seed {seed}");
+        }
+        assert_eq!(
+            (simulation.load.get(), simulation.router.collectors.0.len()),
+            (0, 0),
+            "seed {seed}"
+        );
+    }
+}

@@ -1,0 +1,87 @@
+//! Which keys a coordinator admits, and what each role may request.
+
+use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Write};
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::Signed;
+use vfq_core::sync::SyncScope;
+use vfq_core::testing::derive_key;
+use vfq_net::limits::MAX_SCAN_BYTES;
+use vfq_net::protocol::{Request, RequestError, SyncRequest};
+use vfq_net::{LinkError, LinkStatus, Refusal};
+
+use crate::fixture::{build_request, collect_outcomes, start_network, wait_until};
+
+const NOT_ENROLLED: LinkError = LinkError::Refused(Refusal::NotEnrolled);
+
+fn build_sync(scope: SyncScope) -> Request {
+    Request::Sync(SyncRequest { scope, known_size: 0, nonce: None })
+}
+
+#[tokio::test]
+async fn refuses_unknown_keys_and_keys_of_servers() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    for (role, index) in [("analyst", 9), ("owner", 1), ("coordinator", 1), ("registry", 0)] {
+        let result = host.connect(role, index).call(build_sync(SyncScope::Full)).await;
+        assert_eq!(result.unwrap_err(), NOT_ENROLLED, "{role} {index}");
+    }
+}
+
+#[tokio::test]
+async fn forbids_requests_outside_the_role() {
+    let (_network, host, _coordinator) = start_network(2).await;
+    let prove = Request::Prove(build_request(b"scan", [1], 0));
+    for (role, request) in [
+        ("owner", prove.clone()),
+        ("owner", build_sync(SyncScope::Full)),
+        ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
+        ("owner", Request::GetChallengeAnswer(OwnerId(1))),
+        ("steward", prove),
+        ("analyst", Request::Follow),
+        ("analyst", Request::SealNonces(Hash::ZERO)),
+    ] {
+        let link = host.connect(role, 0);
+        let result = link.call(request.clone()).await;
+        assert_eq!(result.unwrap_err(), RequestError::Forbidden.into(), "{role}: {request:?}");
+        link.call(build_sync(SyncScope::Owner(OwnerId(0)))).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn refuses_oversized_scans_and_target_lists() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let long_scan = vec![0; MAX_SCAN_BYTES + 1];
+    for request in [build_request(&long_scan, [0], 0), build_request(b"scan", 0..65_537, 0)] {
+        let result = collect_outcomes(&host.connect("analyst", 0), request).await;
+        assert!(matches!(result, Err(LinkError::Request(RequestError::Invalid(_)))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn revocation_closes_open_connections() {
+    let (network, host, coordinator) = start_network(1).await;
+    let owner_link = host.connect_owners(&coordinator, 1).await.remove(0);
+    let analyst_link = host.connect("analyst", 0);
+    analyst_link.wait_until_connected().await;
+
+    let state = network.registry.lock().log.state().clone();
+    let (steward_key, network_id) = (derive_key("steward", 0), state.network());
+    let member = state.get_member(MemberId(0)).unwrap().enrollment.body.clone();
+    let member = MemberEnrollment { sequence: 1, is_revoked: true, ..member };
+    let owner = state.get_owner(OwnerId(0)).unwrap().enrollment.body.clone();
+    let owner = OwnerEnrollment { sequence: 1, is_revoked: true, ..owner };
+    let steward = host.connect("steward", 0);
+    steward
+        .submit(Write::EnrollMember(Signed::sign(member, network_id, &steward_key)))
+        .await
+        .unwrap();
+    steward
+        .submit(Write::EnrollOwner(Signed::sign(owner, network_id, &steward_key)))
+        .await
+        .unwrap();
+
+    for status in [owner_link.watch_status(), analyst_link.watch_status()] {
+        wait_until(|| *status.borrow() == LinkStatus::Disconnected(NOT_ENROLLED)).await;
+    }
+    wait_until(|| coordinator.get_status().serving_owner_count == 0).await;
+}

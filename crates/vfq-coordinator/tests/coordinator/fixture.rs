@@ -1,0 +1,283 @@
+//! A coordinator, three mock registry nodes that serve one in-memory registry, and links to them.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::sync::PrefixProof;
+use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProveRequest};
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{
+    Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
+};
+use vfq_verify::Trust;
+
+pub const NODE_COUNT: usize = 3;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const SEAL_INTERVAL: Duration = Duration::from_millis(100);
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum NodeFault {
+    /// Answers pings and nothing else.
+    Silent,
+    /// Delivers one checkpoint every 500 ms, so it falls further and further behind.
+    Lagging,
+    /// Sends a snapshot whose state has an owner that the checkpoint does not seal.
+    ForgedState,
+}
+
+pub struct MockRegistry {
+    pub log: TestRegistry,
+    pub leader_index: usize,
+    pub faults: [Option<NodeFault>; NODE_COUNT],
+    /// The index of the node that each `Follow` request went to, in order.
+    pub followed_indexes: Vec<usize>,
+    nonce_roots: Vec<Hash>,
+}
+
+pub struct Network {
+    pub registry: Arc<Mutex<MockRegistry>>,
+    nodes: Vec<Endpoint>,
+    directory: TempDir,
+    _tasks: JoinSet<()>,
+}
+
+impl Network {
+    pub fn start(owner_count: u32) -> Self {
+        let registry = Arc::new(Mutex::new(MockRegistry {
+            log: TestRegistry::new(owner_count),
+            leader_index: 1,
+            faults: [None; NODE_COUNT],
+            followed_indexes: Vec::new(),
+            nonce_roots: Vec::new(),
+        }));
+        let mut tasks = JoinSet::new();
+        let nodes = (0..NODE_COUNT).map(|index| start_node(&registry, index, &mut tasks)).collect();
+        let sealer = registry.clone();
+        tasks.spawn(async move {
+            loop {
+                sleep(SEAL_INTERVAL).await;
+                let MockRegistry { log, nonce_roots, .. } = &mut *sealer.lock();
+                log.seal(std::mem::take(nonce_roots));
+            }
+        });
+        Self { registry, nodes, directory: TempDir::new().unwrap(), _tasks: tasks }
+    }
+
+    /// Binds a port and writes the files of the coordinator with `index`.
+    pub fn prepare_host(&self, index: u32) -> Host {
+        let key = derive_key("coordinator", index);
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let key_file = self.directory.path().join(format!("{index}.key"));
+        let trust_file = self.directory.path().join("trust.toml");
+        let trust = Trust::from_catalog(self.registry.lock().log.state().catalog());
+        vfq_files::write_secret_key(&key_file, &key).unwrap();
+        vfq_files::write_toml(&trust_file, &trust).unwrap();
+        let mut config =
+            CoordinatorConfig::new(key_file, trust_file, address.clone(), self.nodes.clone());
+        config.shard_count = NonZero::new(2);
+        Host { config, socket, endpoint: Endpoint { address, public_key: key.public_key() } }
+    }
+}
+
+/// The port and configuration of a coordinator, which outlive its restarts.
+pub struct Host {
+    pub config: CoordinatorConfig,
+    pub endpoint: Endpoint,
+    socket: TcpListener,
+}
+
+impl Host {
+    pub async fn start_coordinator(&self) -> Coordinator {
+        let listener = Some(self.socket.try_clone().unwrap());
+        let options = CoordinatorOptions { listener, fault_hook: None };
+        Coordinator::start(self.config.clone(), options).await.unwrap()
+    }
+
+    pub fn connect(&self, role: &str, index: u32) -> Link {
+        Link::new(self.endpoint.clone(), derive_key(role, index), LinkOptions::default())
+    }
+
+    pub fn connect_owner(&self, owner: u32, prover: impl Prover + 'static) -> Link {
+        let options = LinkOptions { prover: Some(Arc::new(prover)), shape: None };
+        let link = Link::new(self.endpoint.clone(), derive_key("owner", owner), options);
+        link.set_serving(true);
+        link
+    }
+
+    /// Connects owners from 0 on, each with the label of its own index, and waits until they serve.
+    pub async fn connect_owners(&self, coordinator: &Coordinator, owner_count: u32) -> Vec<Link> {
+        let links = (0..owner_count).map(|owner| self.connect_owner(owner, LabelProver(owner)));
+        let links: Vec<_> = links.collect();
+        wait_until(|| coordinator.get_status().serving_owner_count == links.len()).await;
+        links
+    }
+}
+
+/// Starts a network with one serving coordinator and `owner_count` enrolled owners.
+pub async fn start_network(owner_count: u32) -> (Network, Host, Coordinator) {
+    let network = Network::start(owner_count);
+    let host = network.prepare_host(0);
+    let coordinator = host.start_coordinator().await;
+    run_with_timeout(coordinator.wait_until_serving()).await;
+    (network, host, coordinator)
+}
+
+/// Answers with its label and the scan, padded with zeros to as many bytes as the version.
+pub struct LabelProver(pub u32);
+
+impl Prover for LabelProver {
+    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+        proof.extend_from_slice(&self.0.to_le_bytes());
+        proof.extend_from_slice(request.scan);
+        proof.resize(proof.len().max(request.version as usize), 0);
+        Ok(())
+    }
+}
+
+pub type Outcomes = BTreeMap<u32, Result<Vec<u8>, MissingReason>>;
+
+/// Builds a request that a [`LabelProver`] answers with at least `proof_bytes` bytes.
+pub fn build_request(
+    scan: &[u8],
+    owners: impl IntoIterator<Item = u32>,
+    proof_bytes: u32,
+) -> ProveRequest {
+    ProveRequest {
+        scan: scan.to_vec().into(),
+        targets: owners.into_iter().map(|owner| (OwnerId(owner), proof_bytes.into())).collect(),
+        expected_proof_bytes: proof_bytes,
+        max_proof_bytes: u32::MAX,
+    }
+}
+
+/// Returns the final outcome of each target, and checks that none has two.
+pub async fn collect_outcomes(link: &Link, request: ProveRequest) -> Result<Outcomes, LinkError> {
+    let (mut chunks, mut outcomes) = (link.prove(request), Outcomes::new());
+    while let Some(chunk) = run_with_timeout(chunks.next()).await {
+        for (owner, outcome) in chunk?.iter().map(Result::unwrap) {
+            assert!(!outcomes.contains_key(&owner.0), "owner {owner} already has an outcome");
+            match outcome {
+                Outcome::Proof(proof) => outcomes.insert(owner.0, Ok(proof.to_vec())),
+                Outcome::Missing(reason) => outcomes.insert(owner.0, Err(reason)),
+                Outcome::Late => None,
+            };
+        }
+    }
+    Ok(outcomes)
+}
+
+pub async fn run_with_timeout<F: Future>(future: F) -> F::Output {
+    timeout(TEST_TIMEOUT, future).await.expect("the operation finishes within TEST_TIMEOUT")
+}
+
+pub async fn wait_until(mut condition: impl FnMut() -> bool) {
+    run_with_timeout(async {
+        while !condition() {
+            sleep(POLL_INTERVAL).await;
+        }
+    })
+    .await;
+}
+
+fn start_node(
+    registry: &Arc<Mutex<MockRegistry>>,
+    index: usize,
+    tasks: &mut JoinSet<()>,
+) -> Endpoint {
+    let (key, registry) = (derive_key("registry", index as u32), registry.clone());
+    let mut listener = Listener::bind("127.0.0.1:0", &key, |_| Ok(())).unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    tasks.spawn(async move {
+        let mut connections = JoinSet::new();
+        loop {
+            let registry = registry.clone();
+            connections.spawn(serve_requests(
+                listener.accept().await.0,
+                move |request, responder| {
+                    handle_request(registry.clone(), index, request, responder)
+                },
+            ));
+        }
+    });
+    Endpoint { address, public_key: key.public_key() }
+}
+
+async fn handle_request(
+    registry: Arc<Mutex<MockRegistry>>,
+    index: usize,
+    request: Request,
+    responder: Responder,
+) -> Result<Response, RequestError> {
+    wait_until(|| registry.lock().faults[index] != Some(NodeFault::Silent)).await;
+    if matches!(request, Request::Follow) {
+        stream_log(&registry, index, &responder).await;
+    }
+    let mut registry = registry.lock();
+    match request {
+        Request::ProveConsistency { old_size, new_size } => Ok(Response::Consistency(
+            PrefixProof::build(registry.log.log(), old_size, new_size).unwrap(),
+        )),
+        _ if registry.leader_index != index => Err(RequestError::NotLeader {
+            leader: Some(derive_key("registry", registry.leader_index as u32).public_key()),
+        }),
+        Request::Submit(write) => Ok(Response::Receipt(
+            registry.log.submit(&write).map_err(RequestError::Rejected)?.into(),
+        )),
+        Request::SealNonces(root) => {
+            registry.nonce_roots.push(root);
+            Ok(Response::Done)
+        }
+        _ => Err(RequestError::Forbidden),
+    }
+}
+
+async fn stream_log(registry: &Mutex<MockRegistry>, index: usize, responder: &Responder) -> ! {
+    let mut sent_count = {
+        let MockRegistry { log, faults, followed_indexes, .. } = &mut *registry.lock();
+        followed_indexes.push(index);
+        let mut state = Box::new(log.sealed().state.clone());
+        if faults[index] == Some(NodeFault::ForgedState) {
+            let owner_count = state.owners().len() as u32;
+            *state = TestRegistry::new(owner_count + 1).state().clone();
+        }
+        let checkpoint = Box::new(log.sealed().checkpoint.clone());
+        responder.send(Response::Snapshot { checkpoint, state, frontier: log.log().frontier() });
+        log.leaves().len()
+    };
+    let mut backlog = std::collections::VecDeque::new();
+    for poll_count in 1u64.. {
+        sleep(POLL_INTERVAL).await;
+        let MockRegistry { log, faults, .. } = &*registry.lock();
+        if sent_count < log.leaves().len() {
+            let checkpoint = Box::new(log.sealed().checkpoint.signed.clone());
+            backlog.push_back(Response::Entries {
+                leaves: log.leaves()[sent_count..].to_vec(),
+                checkpoint,
+            });
+            sent_count = log.leaves().len();
+        }
+        let is_due = match faults[index] {
+            Some(NodeFault::Silent) => false,
+            Some(NodeFault::Lagging) => poll_count % 50 == 0,
+            _ => true,
+        };
+        if is_due && let Some(response) = backlog.pop_front() {
+            responder.send(response);
+        }
+    }
+    unreachable!("the range is unbounded")
+}

@@ -1,0 +1,130 @@
+//! State sync, relayed writes and failover between registry nodes.
+
+use futures::future::join_all;
+use vfq_core::entry::Write;
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::state::Rejection;
+use vfq_core::sync::{Nonce, SyncScope};
+use vfq_core::testing::{ORIGIN, derive_key};
+use vfq_net::protocol::{RequestError, SyncRequest};
+use vfq_net::{Link, LinkError, Refusal};
+use vfq_verify::{Trust, VerifiedState, verify_receipt};
+
+use crate::fixture::{
+    NODE_COUNT, Network, NodeFault, build_request, collect_outcomes, run_with_timeout,
+    start_network, wait_until,
+};
+
+fn build_trust() -> Trust {
+    Trust::new(ORIGIN, derive_key("steward", 0).public_key())
+}
+
+/// Advances `known` to a checkpoint that seals a nonce derived from `nonce_byte`.
+async fn sync_with_nonce(
+    link: &Link,
+    known: Option<&VerifiedState>,
+    nonce_byte: u8,
+) -> Result<VerifiedState, LinkError> {
+    let (nonce, known_size) = (Nonce([nonce_byte; 32]), known.map_or(0, |known| known.tree_size()));
+    let request = SyncRequest { scope: SyncScope::Full, known_size, nonce: Some(nonce) };
+    let (update, _) = link.sync(request).await?;
+    let state = VerifiedState::advance(&build_trust(), known, &update).unwrap();
+    state.verify_nonce(&nonce, update.nonce_proof.as_ref()).unwrap();
+    Ok(state)
+}
+
+fn sign_next_root(network: &Network, row_count: u64) -> Write {
+    let log = &network.registry.lock().log;
+    let (root, proof) = log.build_root(OwnerId(0), row_count, [Hash::ZERO; 16]);
+    Write::sign_root(root, proof, log.state().network(), &derive_key("owner", 0))
+}
+
+#[tokio::test]
+async fn seals_concurrent_nonces() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let link = host.connect("analyst", 0);
+    let known = sync_with_nonce(&link, None, 0).await.unwrap();
+    for state in join_all((1..50).map(|byte| sync_with_nonce(&link, Some(&known), byte))).await {
+        assert!(state.unwrap().tree_size() > known.tree_size());
+    }
+}
+
+#[tokio::test]
+async fn relays_writes_to_the_leader_and_notifies_the_owner() {
+    let (network, host, coordinator) = start_network(1).await;
+    let link = host.connect_owners(&coordinator, 1).await.remove(0);
+    let [write, conflicting_write] = [10, 20].map(|row_count| sign_next_root(&network, row_count));
+
+    let receipt = link.submit(write.clone()).await.unwrap();
+    verify_receipt(&build_trust(), &write, &receipt).unwrap();
+    wait_until(|| *link.watch_state_changes().borrow() == receipt.index + 1).await;
+    let error = link.submit(conflicting_write).await.unwrap_err();
+    assert!(matches!(
+        error,
+        LinkError::Request(RequestError::Rejected(Rejection::RootConflict { .. }))
+    ));
+}
+
+#[tokio::test]
+async fn restarted_coordinator_proves_consistency_with_an_older_checkpoint() {
+    let (network, host, coordinator) = start_network(1).await;
+    let known = sync_with_nonce(&host.connect("analyst", 0), None, 0).await.unwrap();
+    coordinator.shutdown().await;
+    network.registry.lock().log.advance_clock(100_000);
+    let coordinator = host.start_coordinator().await;
+    run_with_timeout(coordinator.wait_until_serving()).await;
+    let state = sync_with_nonce(&host.connect("analyst", 0), Some(&known), 1).await.unwrap();
+    assert!(state.tree_size() > known.tree_size() + 50);
+}
+
+#[tokio::test]
+async fn fails_over_from_a_silent_leader_and_from_a_lagging_node() {
+    for fault in [NodeFault::Silent, NodeFault::Lagging] {
+        let (network, host, _coordinator) = start_network(1).await;
+        let followed_index = *network.registry.lock().followed_indexes.last().unwrap();
+        network.registry.lock().leader_index = followed_index;
+        let link = host.connect("analyst", 0);
+        let known = sync_with_nonce(&link, None, 0).await.unwrap();
+
+        network.registry.lock().faults[followed_index] = Some(fault);
+        network.registry.lock().leader_index = (followed_index + 2) % NODE_COUNT;
+        // A lagging node then needs more than the sync timeout to deliver its backlog.
+        let size = known.tree_size() + 20;
+        wait_until(|| network.registry.lock().log.state().tree_size() >= size).await;
+        assert!(sync_with_nonce(&link, Some(&known), 1).await.unwrap().tree_size() > size);
+    }
+}
+
+#[tokio::test]
+async fn refuses_syncs_and_queries_without_the_registry_and_then_recovers() {
+    let (network, host, _coordinator) = start_network(1).await;
+    let link = host.connect("analyst", 0);
+    let request = build_request(b"scan", [0], 0);
+    network.registry.lock().faults.fill(Some(NodeFault::Silent));
+    let is_unavailable = |error| matches!(error, LinkError::Request(RequestError::Unavailable(_)));
+    run_with_timeout(async {
+        while !collect_outcomes(&link, request.clone()).await.is_err_and(is_unavailable) {
+            assert!(sync_with_nonce(&link, None, 0).await.is_err_and(is_unavailable));
+        }
+    })
+    .await;
+
+    network.registry.lock().faults.fill(None);
+    sync_with_nonce(&link, None, 1).await.unwrap();
+    assert_eq!(collect_outcomes(&link, request).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn never_adopts_a_state_that_the_checkpoint_does_not_seal() {
+    let network = Network::start(1);
+    network.registry.lock().faults.fill(Some(NodeFault::ForgedState));
+    let host = network.prepare_host(0);
+    let coordinator = host.start_coordinator().await;
+    wait_until(|| network.registry.lock().followed_indexes.len() > NODE_COUNT).await;
+    let result = sync_with_nonce(&host.connect("owner", 1), None, 0).await;
+    assert_eq!(result.unwrap_err(), LinkError::Refused(Refusal::NotReady));
+
+    network.registry.lock().faults[2] = None;
+    run_with_timeout(coordinator.wait_until_serving()).await;
+}

@@ -1,0 +1,205 @@
+//! Tests of connections, links and servers on loopback sockets.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::SecretKey;
+use vfq_net::frame::FrameError;
+use vfq_net::limits::{
+    MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
+    MAX_UNSENT_BYTES,
+};
+use vfq_net::proofs::ProofChunk;
+use vfq_net::protocol::{ClientMessage, Request, RequestError, RequestId, Response, ServerMessage};
+use vfq_net::{
+    ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Refusal,
+    Responder, connect, serve_requests,
+};
+
+const SERVER: u8 = 1;
+const CLIENT: u8 = 2;
+const UNKNOWN: u8 = 3;
+
+fn build_key(party: u8) -> SecretKey {
+    SecretKey::from_seed([party; 32])
+}
+
+fn start_listener() -> (Listener<()>, Endpoint) {
+    let client_key = build_key(CLIENT).public_key();
+    let authorize = move |key: &_| (*key == client_key).then_some(()).ok_or(Refusal::NotEnrolled);
+    let listener = Listener::bind("127.0.0.1:0", &build_key(SERVER), authorize).unwrap();
+    let address = listener.local_address().unwrap().to_string();
+    (listener, Endpoint { address, public_key: build_key(SERVER).public_key() })
+}
+
+/// Returns the dialer's and the listener's end of a new connection.
+async fn connect_pair(listener: &mut Listener<()>, endpoint: &Endpoint) -> [Connection; 2] {
+    let key = build_key(CLIENT);
+    let (client, (server, ())) =
+        tokio::join!(async { connect(endpoint, &key).await.unwrap() }, listener.accept());
+    [client, server]
+}
+
+fn build_chunk(size_bytes: usize) -> Response {
+    Response::Proofs(ProofChunk((0..size_bytes).map(|index| (index % 251) as u8).collect()))
+}
+
+/// Builds the request that [`send_chunk`] answers with `size_bytes` bytes.
+fn build_request(size_bytes: usize) -> Request {
+    Request::GetChallengeAnswer(OwnerId(size_bytes as u32))
+}
+
+async fn send_chunk(request: Request, _: Responder) -> Result<Response, RequestError> {
+    match request {
+        Request::GetChallengeAnswer(size_bytes) => Ok(build_chunk(size_bytes.index())),
+        _ => std::future::pending().await,
+    }
+}
+
+async fn check_round_trip(link: &Link, size_bytes: usize) {
+    match (link.call(build_request(size_bytes)).await.unwrap(), build_chunk(size_bytes)) {
+        (Response::Proofs(actual), Response::Proofs(expected)) if actual == expected => {}
+        _ => panic!("the response of {size_bytes} bytes differs"),
+    }
+}
+
+#[tokio::test]
+async fn connection_requires_the_pinned_server_key_and_an_admitted_client_key() {
+    let (mut listener, endpoint) = start_listener();
+    let peer_keys = connect_pair(&mut listener, &endpoint).await.map(|end| end.peer_key());
+    assert_eq!(peer_keys, [SERVER, CLIENT].map(|party| build_key(party).public_key()));
+
+    let acceptance = tokio::spawn(async move { listener.accept().await });
+    let result = connect(&endpoint, &build_key(UNKNOWN)).await;
+    assert!(matches!(result, Err(ConnectError::Refused(Refusal::NotEnrolled))));
+    let wrong_endpoint = Endpoint { public_key: build_key(UNKNOWN).public_key(), ..endpoint };
+    let error = connect(&wrong_endpoint, &build_key(CLIENT)).await.err().unwrap();
+    assert!(
+        error.to_string().contains(&format!("expected {}", wrong_endpoint.public_key)),
+        "{error}"
+    );
+    assert!(!acceptance.is_finished());
+}
+
+#[tokio::test]
+async fn idle_sockets_cannot_hold_every_handshake_slot() {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let (mut listener, endpoint) = start_listener();
+    let mut idle_sockets = Vec::new();
+    for _ in 0..MAX_CONCURRENT_HANDSHAKES + 100 {
+        idle_sockets.push(TcpStream::connect(&endpoint.address).await.unwrap());
+    }
+    connect_pair(&mut listener, &endpoint).await;
+    assert_eq!(idle_sockets[0].read(&mut [0]).await.unwrap(), 0, "the oldest socket is closed");
+    let error = idle_sockets[MAX_CONCURRENT_HANDSHAKES / 2].try_read(&mut [0]).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock, "no handshake has timed out yet");
+}
+
+#[tokio::test]
+async fn multiplexes_requests_of_any_size_with_and_without_shaping() {
+    let shape = LinkShape::new(Duration::from_millis(4), Some(1 << 24), Some(1 << 30));
+    for shape in [None, Some(shape)] {
+        let (mut listener, endpoint) = start_listener();
+        let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+        tokio::spawn(serve_requests(listener.accept().await.0, send_chunk));
+        join_all((0..23).rev().map(|exponent| check_round_trip(&link, (1 << exponent) - 1))).await;
+    }
+}
+
+#[tokio::test]
+async fn shaped_link_is_never_faster_than_its_delay_and_rate() {
+    let shape = Some(LinkShape::new(Duration::from_millis(40), None, Some(100_000_000)));
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+    tokio::spawn(serve_requests(listener.accept().await.0, send_chunk));
+    link.wait_until_connected().await;
+    let start_time = Instant::now();
+    check_round_trip(&link, 1_000_000).await;
+    assert!(start_time.elapsed() >= Duration::from_millis(40 + 80));
+}
+
+#[tokio::test]
+async fn link_fails_requests_to_a_silent_server_and_reconnects() {
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions::default());
+    let _unread_connection = listener.accept().await;
+    let error = link.call(build_request(1)).await.unwrap_err();
+    assert!(error.to_string().ends_with(&FrameError::Unresponsive.to_string()), "{error}");
+    assert_eq!(link.call(build_request(1)).await.unwrap_err(), error);
+
+    tokio::spawn(serve_requests(listener.accept().await.0, send_chunk));
+    link.wait_until_connected().await;
+    check_round_trip(&link, 1).await;
+}
+
+#[tokio::test]
+async fn dropping_a_response_stream_drops_the_servers_work() {
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions::default());
+    let (sender, mut receiver) = mpsc::channel::<()>(1);
+    let mut sender = Some(sender);
+    tokio::spawn(serve_requests(listener.accept().await.0, move |_, responder| {
+        let sender = sender.take();
+        async move {
+            let _sender = sender;
+            responder.send(Response::Done);
+            std::future::pending().await
+        }
+    }));
+    link.call(Request::Follow).await.unwrap();
+    assert_eq!(receiver.recv().await, None);
+}
+
+#[tokio::test]
+async fn link_bounds_the_responses_that_its_caller_does_not_read() {
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions::default());
+    let responses = link.send_request(Request::Follow);
+    let (mut reader, mut writer) = listener.accept().await.0.into_split();
+    let ClientMessage::Request(id, _) = reader.read_message(100).await.unwrap() else {
+        panic!("expected a request")
+    };
+    let (message, chunk_count) =
+        (ServerMessage::Partial(id, build_chunk(1 << 20)), MAX_UNREAD_BYTES >> 20);
+    for _ in 0..=chunk_count {
+        writer.write_message(&message).await.unwrap();
+    }
+    while !matches!(reader.read_message(100).await.unwrap(), ClientMessage::Cancel(_)) {}
+    let errors: Vec<_> = responses.map(Result::err).collect().await;
+    assert_eq!(errors[chunk_count - 1..], [None, Some(LinkError::BufferFull)]);
+}
+
+#[tokio::test]
+async fn server_closes_a_connection_that_does_not_read() {
+    let (mut listener, endpoint) = start_listener();
+    let [client, server] = connect_pair(&mut listener, &endpoint).await;
+    let (_reader, mut writer) = client.into_split();
+    for id in (0..2 * (MAX_UNSENT_BYTES as u64 >> 20)).map(RequestId) {
+        writer.write_message(&ClientMessage::Request(id, build_request(1 << 20))).await.unwrap();
+    }
+    let error = serve_requests(server, send_chunk).await;
+    assert!(matches!(error, FrameError::ProtocolViolation(_)), "{error}");
+}
+
+#[tokio::test]
+async fn server_refuses_requests_beyond_its_limit() {
+    let (mut listener, endpoint) = start_listener();
+    let [client, server] = connect_pair(&mut listener, &endpoint).await;
+    tokio::spawn(serve_requests(server, send_chunk));
+    let (mut reader, mut writer) = client.into_split();
+    let limit = MAX_OPEN_REQUESTS as u64;
+    (0..=limit).for_each(|id| {
+        writer.queue_message(&ClientMessage::Request(RequestId(id), Request::Follow))
+    });
+    writer.flush().await.unwrap();
+    let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
+    assert!(
+        matches!(message, ServerMessage::Final(id, Err(RequestError::Overloaded(_))) if id.0 == limit)
+    );
+}
