@@ -3,6 +3,7 @@
 //! This crate decides what to fetch, from where, and whether it is fresh. Every decision about
 //! what is true is made by `vfq-verify`. `docs/querying.md` describes the behavior.
 
+pub mod audit;
 mod clock;
 mod config;
 mod coordinators;

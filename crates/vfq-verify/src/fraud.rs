@@ -17,7 +17,7 @@ use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
-use vfq_core::scan::{GroupTotals, Scan, ScanError};
+use vfq_core::scan::{Scan, ScanError};
 use vfq_core::state::{Catalog, ChallengeStatus, OwnerRecord, RecordProof};
 use vfq_core::sync::SealedCheckpoint;
 use vfq_core::value::Value;
@@ -156,8 +156,10 @@ impl FraudProof {
 
 impl Opening {
     fn verify_total(&self, view: &Arc<View>, scan: &Scan) -> Result<Aggregate, EvidenceError> {
-        let total =
-            verify_scan(view, scan, &self.root.signed.body, &self.proof)?.into_values().next();
+        let total = verify_scan(view, scan, &self.root.signed.body, &self.proof)?
+            .finish()
+            .into_values()
+            .next();
         Ok(total.unwrap_or_else(|| Aggregate::zero(view.measure_ranges.len())))
     }
 }
@@ -220,19 +222,20 @@ pub fn derive_scans(
     ]
 }
 
-/// Verifies one owner's `proof` of `scan` against `root`, and returns its groups.
+/// Verifies one owner's `proof` of `scan` against `root`, and returns the verifier that holds
+/// its groups.
 pub fn verify_scan(
     view: &Arc<View>,
     scan: &Scan,
     root: &OwnerRoot,
     proof: &[u8],
-) -> Result<GroupTotals, EvidenceError> {
+) -> Result<ScanVerifier, EvidenceError> {
     let mut verifier = ScanVerifier::new(view, scan)?;
     verifier
         .verify_batch(&[ProofInput { root, partition: 0, proof }])
         .into_iter()
         .collect::<Result<(), _>>()?;
-    Ok(verifier.finish())
+    Ok(verifier)
 }
 
 pub(crate) fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {

@@ -1,0 +1,175 @@
+//! Remote audits: comparing an owner's views with each other and with their earlier versions.
+//!
+//! An auditor is an ordinary analyst, and nobody trusts it. It can only submit fraud proofs, which
+//! the registry verifies, and challenges, which an honest owner can always answer.
+//! `docs/audit.md` describes what audits detect.
+
+mod baseline;
+mod comparison;
+mod download;
+mod investigation;
+mod marginals;
+mod plan;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
+use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::state::OwnerStatus;
+use vfq_net::proofs::MissingReason;
+use vfq_verify::fraud::FraudProof;
+
+pub use self::baseline::Baselines;
+use self::investigation::Investigation;
+use self::schedule::{Schedule, Task, list_owner_tasks};
+use crate::{QueryError, Session};
+
+/// The most audits in progress. Most of them wait for an owner that does not answer.
+const MAX_CONCURRENT_AUDITS: usize = 16;
+/// The least time between the starts of two audits, in which the first one's bytes are counted.
+const MIN_START_INTERVAL: Duration = Duration::from_millis(20);
+/// The delay before looking again for an owner to audit.
+const IDLE_DELAY: Duration = Duration::from_secs(1);
+
+/// The settings of an [`Auditor`].
+#[derive(Debug, Clone)]
+pub struct AuditOptions {
+    /// The mean download rate. It also bounds the CPU time of the auditor and of owners.
+    pub bytes_per_second: NonZeroU64,
+    /// The memory for [`Baselines`], which is divided equally among the owners.
+    pub baseline_bytes: usize,
+    /// The time that an owner has for one proof through one coordinator.
+    pub request_timeout: Duration,
+}
+
+impl Default for AuditOptions {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: NonZeroU64::new(1_000_000).expect("the literal is positive"),
+            baseline_bytes: 512_000_000,
+            request_timeout: Duration::from_secs(3),
+        }
+    }
+}
+
+/// Audits owners through one session.
+pub struct Auditor {
+    session: Session,
+    options: AuditOptions,
+    baselines: Mutex<Baselines>,
+    /// The time at which the bytes downloaded so far are within the rate limit.
+    next_start: Mutex<Instant>,
+}
+
+/// The result of auditing one owner.
+#[derive(Debug)]
+pub struct AuditReport {
+    /// The owner.
+    pub owner: OwnerId,
+    /// What the audit found.
+    pub verdict: Verdict,
+    /// The size of the proofs received.
+    pub downloaded_bytes: u64,
+    /// The number of challenges that the audit logged.
+    pub challenge_count: u32,
+}
+
+/// What an audit found.
+#[derive(Debug)]
+pub enum Verdict {
+    /// The views agree with each other and with their baselines.
+    Consistent,
+    /// The owner's logged roots contradict each other.
+    Fraud {
+        /// The verified evidence.
+        proof: Box<FraudProof>,
+        /// The log index of the report that suspended the owner, or why there is none.
+        submission: Result<u64, QueryError>,
+    },
+    /// The owner did not answer the challenge at this log index in time.
+    ChallengeIgnored(u64),
+    /// The owner stopped answering, for this reported reason.
+    Unreachable(MissingReason),
+    /// This view could not be opened completely. What was opened shows no contradiction.
+    Incomplete(ViewId),
+    /// Answers already exclude the owner.
+    Excluded(OwnerStatus),
+}
+
+impl Auditor {
+    /// Creates an auditor. `baselines` is empty, or comes from [`Self::get_baselines`].
+    pub fn new(session: Session, options: AuditOptions, baselines: Baselines) -> Self {
+        Self { session, options, baselines: baselines.into(), next_start: Instant::now().into() }
+    }
+
+    /// Returns what a later auditor needs in order to detect counts that fall from now on.
+    pub fn get_baselines(&self) -> Baselines {
+        self.baselines.lock().clone()
+    }
+
+    /// Audits every view of each of `owners` once.
+    pub fn audit_owners(
+        &self,
+        owners: Vec<OwnerId>,
+    ) -> impl Stream<Item = Result<AuditReport, QueryError>> {
+        stream::iter(owners)
+            .map(|owner| self.audit_owner(owner))
+            .buffer_unordered(MAX_CONCURRENT_AUDITS)
+    }
+
+    /// Audits every view of `owner`.
+    pub async fn audit_owner(&self, owner: OwnerId) -> Result<AuditReport, QueryError> {
+        let tasks = list_owner_tasks(self.session.sync().await?.state(), owner);
+        Investigation::run_tasks(self, owner, tasks).await
+    }
+
+    /// Audits without end: new on-demand views first, and all owners in random order.
+    pub fn audit_continuously(&self) -> impl Stream<Item = Result<AuditReport, QueryError>> {
+        let tasks = stream::unfold(Schedule::default(), |mut schedule| async {
+            loop {
+                // The task is selected after the wait, so that it reflects the latest views.
+                self.wait_for_rate_limit().await;
+                let task = schedule.select_task(&self.session.state(), &mut rand::rng());
+                match task {
+                    Some(task) => return Some((task, schedule)),
+                    None => sleep(IDLE_DELAY).await,
+                }
+            }
+        });
+        let audits = tasks.map(|task: Task| Investigation::run_tasks(self, task.owner, vec![task]));
+        audits.buffer_unordered(MAX_CONCURRENT_AUDITS)
+    }
+
+    /// Delays the start of audits, not their requests, because owners keep a version only briefly.
+    async fn wait_for_rate_limit(&self) {
+        loop {
+            let next_start = *self.next_start.lock();
+            if next_start <= Instant::now() {
+                return;
+            }
+            sleep_until(next_start).await;
+        }
+    }
+
+    async fn start_audit(&self) {
+        self.wait_for_rate_limit().await;
+        self.delay_next_start(MIN_START_INTERVAL);
+    }
+
+    fn count_bytes(&self, byte_count: usize) {
+        self.delay_next_start(Duration::from_secs_f64(
+            byte_count as f64 / self.options.bytes_per_second.get() as f64,
+        ));
+    }
+
+    fn delay_next_start(&self, delay: Duration) {
+        let mut next_start = self.next_start.lock();
+        *next_start = Instant::now().max(*next_start) + delay;
+    }
+}
