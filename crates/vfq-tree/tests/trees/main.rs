@@ -1,5 +1,6 @@
 //! Tests of builder, prover and verifier together.
 
+mod audits;
 mod generator;
 mod honest;
 mod support;
