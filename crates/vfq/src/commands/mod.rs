@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod cluster;
 mod coordinator;
 mod registry;
 
@@ -7,6 +8,9 @@ use crate::exit::CommandResult;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a simulated network as local processes
+    #[command(subcommand)]
+    Cluster(Box<cluster::ClusterCommand>),
     /// Run a coordinator
     #[command(subcommand)]
     Coordinator(coordinator::CoordinatorCommand),
@@ -18,6 +22,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> CommandResult {
         match self {
+            Self::Cluster(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
         }

@@ -1,0 +1,73 @@
+//! Enrolls a standalone owner in a running cluster.
+
+use anyhow::ensure;
+use vfq_client::Session;
+use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::state::Principal;
+use vfq_files::{read_secret_key, write_toml};
+use vfq_owner::OwnerConfig;
+
+use super::create::MAX_OWNER_ROWS;
+use super::directory::{
+    ClusterDirectory, ProcessKind, ProcessSpec, TRUST_FILE, get_relative_data_directory,
+    get_relative_key_file,
+};
+
+const MAX_NAME_BYTES: usize = 64;
+
+impl ClusterDirectory {
+    /// Checks that `name` can name a new process and its files.
+    pub fn check_new_name(&self, name: &str) -> anyhow::Result<()> {
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        ensure!(
+            (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte),
+            "the name {name:?} must have 1 to {MAX_NAME_BYTES} letters, digits, hyphens and underscores"
+        );
+        let is_unused = self.find_process(name).is_err() && !self.get_config_file(name).exists();
+        ensure!(is_unused, "the name {name:?} is already used in {}", self.path.display());
+        Ok(())
+    }
+
+    /// Enrolls an empty owner with the next identifier and writes `NAME.toml`. It starts nothing.
+    pub async fn add_owner(
+        &mut self,
+        name: &str,
+        kind: &str,
+        region: &str,
+    ) -> anyhow::Result<OwnerId> {
+        self.check_new_name(name)?;
+        let steward = self.get_steward_config();
+        let session = Session::connect(&steward).await?;
+        let state = session.state();
+        // An interrupted call may already have stored the key and enrolled it.
+        let key_file = get_relative_key_file(name);
+        let public_key = match read_secret_key(&self.path.join(&key_file)) {
+            Err(error) if error.is_not_found() => self.generate_key(name)?.public_key(),
+            result => result?.public_key(),
+        };
+        let owner = if let Some(Principal::Owner(owner)) = state.find_principal(&public_key) {
+            owner
+        } else {
+            let owner = OwnerId(state.owners().len() as u32);
+            let enrollment = OwnerEnrollment::new(owner, public_key, kind, region, MAX_OWNER_ROWS);
+            let signed =
+                Signed::sign(enrollment, state.network(), &read_secret_key(&steward.key_file)?);
+            session.submit(Write::EnrollOwner(signed)).await?;
+            owner
+        };
+        let (data_directory, coordinators) =
+            (get_relative_data_directory(name), steward.coordinators);
+        let config =
+            OwnerConfig::new(owner, key_file, TRUST_FILE.into(), data_directory, coordinators);
+        write_toml(&self.get_config_file(name), &config)?;
+        let process = ProcessSpec {
+            name: name.into(),
+            host: None,
+            kind: ProcessKind::StandaloneOwner { owner },
+        };
+        self.update_manifest(|manifest| manifest.processes.push(process))?;
+        Ok(owner)
+    }
+}

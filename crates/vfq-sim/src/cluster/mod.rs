@@ -1,0 +1,20 @@
+//! Simulated networks: a directory of keys and configurations, and the processes that run from it.
+//!
+//! [`ClusterDirectory`] runs the parties as detached processes, on one machine or on several.
+//! [`InProcessCluster`] runs the same parties as tasks. `docs/cluster.md` is the manual.
+
+mod add_owner;
+mod create;
+mod directory;
+mod in_process;
+mod lifecycle;
+mod ports;
+mod process;
+mod rows;
+mod settings;
+mod status;
+
+pub use directory::{ClusterDirectory, ProcessKind, ProcessSpec};
+pub use in_process::InProcessCluster;
+pub use settings::{ClusterSettings, LoadSettings, OWNER_REGIONS, Placement, RemoteHosts};
+pub use status::{ClusterStatus, ProcessStatus};

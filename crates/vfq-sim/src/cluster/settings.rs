@@ -1,0 +1,135 @@
+//! What a cluster consists of, what load its owners generate, and where its processes run.
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
+use vfq_core::entry::Limits;
+
+use crate::data::DatasetConfig;
+
+/// The values of `owner_region`.
+pub const OWNER_REGIONS: [&str; 4] = ["northeast", "midwest", "south", "west"];
+/// The most simulated owners in one process, which keeps it within common open file limits.
+const MAX_OWNERS_PER_PROCESS: u32 = 500;
+
+/// The settings that are fixed when a cluster is created.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    /// The number of simulated owners.
+    pub owner_count: u32,
+    /// The most simulated owners in one owner host.
+    pub owners_per_process: u32,
+    /// The number of registry nodes.
+    pub registry_node_count: usize,
+    /// The number of coordinators.
+    pub coordinator_count: usize,
+    /// The number of analysts for load generators, besides the one of `analyst.toml`.
+    pub analyst_count: usize,
+    /// Whether processes accept injected faults, and owner hosts record their writes.
+    pub is_instrumented: bool,
+    /// The simulated owners' rows.
+    pub dataset: DatasetConfig,
+    /// The network's quotas.
+    pub limits: Limits,
+}
+
+/// What the simulated owners do. Running owner hosts follow changes to all of it but `is_wan`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoadSettings {
+    /// The mean number of appends per second over all owners.
+    pub update_rate: f64,
+    /// The fraction of owners that is offline or stalled at any time.
+    pub offline_fraction: f64,
+    /// The seconds between announcements of a new attribute, or 0 for none.
+    pub attribute_interval_seconds: u32,
+    /// Whether each owner's link has the delay and the rate limit of a wide-area network.
+    pub is_wan: bool,
+    /// Whether the auditor stays stopped.
+    pub is_audit_disabled: bool,
+}
+
+/// The machines on which a cluster's processes run.
+#[derive(Debug, Clone)]
+pub enum Placement {
+    /// This machine, on free loopback ports.
+    Local,
+    /// Separate machines, each with a copy of the cluster directory.
+    Remote(RemoteHosts),
+}
+
+/// Host names or IP addresses. Each role's processes are assigned to its hosts in rotation.
+#[derive(Debug, Clone)]
+pub struct RemoteHosts {
+    /// The hosts of registry nodes.
+    pub registry_hosts: Vec<String>,
+    /// The hosts of coordinators.
+    pub coordinator_hosts: Vec<String>,
+    /// The hosts of simulated owners.
+    pub owner_hosts: Vec<String>,
+    /// The first of the consecutive ports to listen on.
+    pub first_port: u16,
+    /// Whether registry nodes serve the unauthenticated HTTP log to other machines.
+    pub is_log_public: bool,
+}
+
+impl Default for ClusterSettings {
+    fn default() -> Self {
+        Self {
+            owner_count: 40,
+            owners_per_process: MAX_OWNERS_PER_PROCESS,
+            registry_node_count: 5,
+            coordinator_count: 2,
+            analyst_count: 800,
+            is_instrumented: false,
+            dataset: DatasetConfig {
+                seed: 1,
+                min_rows: 10_000,
+                max_rows: 50_000,
+                ..Default::default()
+            },
+            limits: Limits::default(),
+        }
+    }
+}
+
+impl ClusterSettings {
+    /// Returns settings that start quickly: 3 registry nodes and owners of 1,000 to 2,000 rows.
+    pub fn for_tests(owner_count: u32) -> Self {
+        let defaults = Self::default();
+        let dataset = DatasetConfig { min_rows: 1_000, max_rows: 2_000, ..defaults.dataset };
+        Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
+    }
+
+    /// Checks that every count is in range.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let Self { registry_node_count, owners_per_process, .. } = self;
+        ensure!(
+            (1..=MAX_REGISTRY_KEYS).contains(registry_node_count),
+            "the registry node count {registry_node_count} is not between 1 and {MAX_REGISTRY_KEYS}"
+        );
+        ensure!(self.coordinator_count > 0, "the coordinator count must be at least 1");
+        ensure!(
+            (1..=MAX_OWNERS_PER_PROCESS).contains(owners_per_process),
+            "owners per process {owners_per_process} is not between 1 and {MAX_OWNERS_PER_PROCESS}"
+        );
+        Ok(())
+    }
+}
+
+impl LoadSettings {
+    /// Checks that the rate and the fraction are in range.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let Self { update_rate, offline_fraction, .. } = self;
+        ensure!((0.0..f64::INFINITY).contains(update_rate), "update rate {update_rate} is invalid");
+        ensure!(
+            (0.0..=1.0).contains(offline_fraction),
+            "offline fraction {offline_fraction} is not between 0 and 1"
+        );
+        Ok(())
+    }
+
+    /// Returns how many of `owner_count` owners are offline or stalled at any time.
+    pub fn count_offline_owners(&self, owner_count: u32) -> u32 {
+        (self.offline_fraction * f64::from(owner_count)).round() as u32
+    }
+}

@@ -1,0 +1,28 @@
+//! The wall clock that a simulation's processes share, and polling with a timeout.
+
+use std::time::{Duration, Instant, SystemTime};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Returns the milliseconds since 1970.
+pub fn read_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Sleeps until `unix_time_ms`.
+pub async fn sleep_until_unix_time(unix_time_ms: u64) {
+    tokio::time::sleep(Duration::from_millis(unix_time_ms.saturating_sub(read_unix_time_ms())))
+        .await;
+}
+
+/// Blocks until `condition` holds, and returns `false` if `timeout` elapses first.
+pub fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start_time = Instant::now();
+    while !condition() {
+        if start_time.elapsed() >= timeout {
+            return false;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    true
+}

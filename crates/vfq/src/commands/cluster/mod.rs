@@ -1,0 +1,225 @@
+//! `vfq cluster`: runs a simulated network as detached processes.
+
+mod arguments;
+
+use std::env::current_exe;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use vfq_sim::cluster::{ClusterDirectory, ClusterStatus, OWNER_REGIONS, Placement, ProcessSpec};
+
+use self::arguments::{HostArguments, NetworkArguments};
+use crate::exit::{CommandResult, Failure};
+use crate::process::{block_on, wait_for_shutdown_signal};
+
+/// How long `start` waits. A process can depend on others that have not been started yet.
+const START_TIMEOUT: Duration = Duration::from_secs(3);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Create or resume a cluster, and wait until its owners are connected and committed
+    Up {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// Start only the processes that `create` assigned to this host
+        #[arg(long)]
+        host: Option<String>,
+        /// Return as soon as the processes have been started
+        #[arg(long)]
+        no_wait: bool,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// Write a cluster for separate machines. Copy DIR to each and run `up --host` there
+    Create {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        #[command(flatten)]
+        hosts: HostArguments,
+        #[command(flatten)]
+        network: NetworkArguments,
+    },
+    /// List the processes
+    Status {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The output format
+        #[arg(long, default_value = "table")]
+        format: StatusFormat,
+    },
+    /// Start a dead process again on its data directory
+    Start {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// A name that `status` lists
+        name: String,
+    },
+    /// Enroll and start an empty standalone owner, and write DIR/NAME.toml
+    AddOwner {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The name of the new process
+        name: String,
+        /// The value of owner_kind
+        #[arg(long, default_value = "clinic", value_parser = ["clinic", "pharmacy"])]
+        kind: String,
+        /// The value of owner_region
+        #[arg(long, default_value = OWNER_REGIONS[0], value_parser = OWNER_REGIONS)]
+        region: String,
+    },
+    /// Stop every process on this machine and keep the data
+    Down {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+    },
+    /// Run a simulated process in the foreground
+    #[command(hide = true)]
+    Run {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        name: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct DirectoryArgument {
+    /// The cluster's directory
+    #[arg(long = "dir", value_name = "DIR")]
+    path: PathBuf,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum StatusFormat {
+    Table,
+    Json,
+}
+
+impl DirectoryArgument {
+    pub fn open(&self) -> CommandResult<ClusterDirectory> {
+        ClusterDirectory::open(&self.path).map_err(Failure::usage)
+    }
+}
+
+impl ClusterCommand {
+    pub fn run(self) -> CommandResult {
+        match self {
+            Self::Up { directory, host, no_wait, network } => {
+                let cluster = if ClusterDirectory::exists(&directory.path) || host.is_some() {
+                    network.update_cluster(directory.open()?)
+                } else {
+                    network.create_cluster(&directory.path, &Placement::Local)
+                };
+                start_cluster(&cluster.map_err(Failure::usage)?, host.as_deref(), !no_wait)
+            }
+            Self::Create { directory, hosts, network } => network
+                .create_cluster(&directory.path, &hosts.into())
+                .map(drop)
+                .map_err(Failure::usage),
+            Self::Status { directory, format } => {
+                print_status(&directory.open()?.get_status(), format)
+            }
+            Self::Start { directory, name } => start_process(&directory.open()?, &name),
+            Self::AddOwner { directory, name, kind, region } => {
+                add_owner(directory.open()?, &name, &kind, &region)
+            }
+            Self::Down { directory } => Ok(directory.open()?.stop_all()?),
+            Self::Run { directory, name } => block_on(async {
+                Ok(vfq_sim::node::run_node(directory.open()?, &name, wait_for_shutdown_signal())
+                    .await?)
+            }),
+        }
+    }
+}
+
+fn start_cluster(
+    cluster: &ClusterDirectory,
+    host: Option<&str>,
+    should_wait: bool,
+) -> CommandResult {
+    let processes = cluster.select_processes(host).map_err(Failure::usage)?;
+    let (auditors, servers): (Vec<_>, _) =
+        processes.into_iter().partition(|process| process.kind.is_auditor());
+    cluster.start_processes(&current_exe()?, &servers)?;
+    if should_wait {
+        wait_for_servers(cluster, &servers)?;
+    }
+    if cluster.get_load().0.is_audit_disabled {
+        return Ok(auditors
+            .iter()
+            .try_for_each(|auditor| cluster.kill_processes(&[&auditor.name]))?);
+    }
+    Ok(cluster.start_processes(&current_exe()?, &auditors)?)
+}
+
+fn wait_for_servers(cluster: &ClusterDirectory, processes: &[&ProcessSpec]) -> CommandResult {
+    let start_time = Instant::now();
+    let owner_count: usize = processes.iter().map(|process| process.owners().len()).sum();
+    let mut report_time = start_time;
+    cluster.wait_until_ready(processes, |ready_count| {
+        if report_time.elapsed() >= PROGRESS_INTERVAL {
+            eprintln!("{ready_count} of {owner_count} owners have committed their rows");
+            report_time = Instant::now();
+        }
+    })?;
+    let mut output = io::stdout();
+    let (process_count, elapsed) = (processes.len(), start_time.elapsed());
+    writeln!(
+        output,
+        "{process_count} processes with {owner_count} owners are up after {elapsed:.1?}. Try:"
+    )?;
+    let config = cluster.get_config_file("analyst");
+    Ok(writeln!(
+        output,
+        "  vfq query --config {} 'SELECT COUNT(*) FROM records'",
+        config.display()
+    )?)
+}
+
+fn start_process(cluster: &ClusterDirectory, name: &str) -> CommandResult {
+    let process = cluster.find_process(name).map_err(Failure::usage)?;
+    let state = if !cluster.start_process(&current_exe()?, process)? {
+        "was already running"
+    } else if cluster.wait_for_process(process, START_TIMEOUT)? {
+        "is up"
+    } else {
+        "is running, and still loading or waiting for other processes"
+    };
+    Ok(writeln!(io::stdout(), "{name} {state}")?)
+}
+
+fn add_owner(mut cluster: ClusterDirectory, name: &str, kind: &str, region: &str) -> CommandResult {
+    let owner = block_on(async { Ok(cluster.add_owner(name, kind, region).await?) })?;
+    let process = cluster.find_process(name)?;
+    cluster.start_process(&current_exe()?, process)?;
+    cluster.wait_until_ready(&[process], |_| {})?;
+    let config = cluster.get_config_file(name);
+    Ok(writeln!(
+        io::stdout(),
+        "{name} is up as owner {owner}; its configuration is {}",
+        config.display()
+    )?)
+}
+
+fn print_status(status: &ClusterStatus, format: StatusFormat) -> CommandResult {
+    let mut output = io::stdout().lock();
+    if let StatusFormat::Json = format {
+        return Ok(writeln!(output, "{}", serde_json::to_string_pretty(status)?)?);
+    }
+    writeln!(output, "{:<16} {:<12} {:<8} DETAIL", "NAME", "ROLE", "PID")?;
+    for process in &status.processes {
+        let pid = process.pid.filter(|_| process.running).map_or("-".into(), |pid| pid.to_string());
+        let detail = match (&process.node, &process.log_url, &process.host) {
+            (Some(node), Some(url), _) => {
+                format!("{:?}: {}", node.role, node.problem.as_ref().unwrap_or(url))
+            }
+            (_, _, Some(host)) if process.pid.is_none() => format!("assigned to {host}"),
+            _ if !process.running => "stopped".to_owned(),
+            _ if process.owner_ids.is_empty() => String::new(),
+            _ => format!("owner_id {} to {}", process.owner_ids.start, process.owner_ids.end - 1),
+        };
+        writeln!(output, "{:<16} {:<12} {pid:<8} {detail}", process.name, process.role)?;
+    }
+    Ok(())
+}
