@@ -2,7 +2,8 @@
 //!
 //! One exchange with an owner costs far more CPU than one more request in it. So all queries that
 //! arrive within a batch interval leave together, while a query that finds the coordinator idle
-//! leaves at once. A heavy query leaves in parts as its window allows, behind the light ones.
+//! leaves at once. The interval grows with the queueing delay, so a saturated system does less work
+//! for each query. A heavy query leaves in parts as its window allows, behind the light ones.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,9 +16,16 @@ use vfq_core::ids::OwnerId;
 use super::query::Query;
 use super::router::Assignment;
 use super::shard::Shards;
+use super::timing::QueueingDelay;
 
 /// A query with at most this many targets, such as a retry, does not wait for the next batch.
 const MAX_UNBATCHED_TARGETS: usize = 32;
+
+/// The batch interval is this multiple of the queueing delay, within its bounds.
+const INTERVAL_PER_QUEUEING_DELAY: u32 = 3;
+
+/// The batch interval is at most this multiple of the configured one.
+const MAX_INTERVAL_FACTOR: u32 = 4;
 
 /// A query and the targets that have not been sent to a shard.
 pub struct Job {
@@ -29,7 +37,8 @@ pub struct Job {
 pub async fn dispatch_jobs(
     mut new_jobs: mpsc::UnboundedReceiver<Job>,
     shards: Shards,
-    batch_interval: Duration,
+    min_interval: Duration,
+    queueing_delay: QueueingDelay,
 ) {
     let mut jobs = Vec::new();
     let mut next_batch_time = Instant::now();
@@ -47,7 +56,9 @@ pub async fn dispatch_jobs(
             () = sleep_until(next_batch_time), if !jobs.is_empty() => {}
         }
         if !jobs.is_empty() && Instant::now() >= next_batch_time {
-            next_batch_time = Instant::now() + batch_interval;
+            let interval = (queueing_delay.get() * INTERVAL_PER_QUEUEING_DELAY)
+                .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
+            next_batch_time = Instant::now() + interval;
             jobs.retain(|job| !job.query.cancellation.is_cancelled());
             // Owners answer in order, so light queries go first.
             jobs.sort_by_cached_key(|job| job.query.estimate_target_bytes());

@@ -36,7 +36,9 @@ use self::availability::AvailabilityTable;
 use self::dispatcher::Job;
 pub use self::query::ChunkSink;
 use self::query::Query;
+use self::router::Router;
 use self::shard::Shards;
+use self::timing::QueueingDelay;
 use crate::CoordinatorConfig;
 use crate::admission::{Account, Load};
 use crate::limits::QUERY_TIMEOUT;
@@ -69,10 +71,17 @@ impl FanOut {
         let interval_ms = config.batch_interval_ms.map_or(DEFAULT_BATCH_INTERVAL_MS, NonZero::get);
 
         let availability = Arc::<AvailabilityTable>::default();
-        let shards = Shards::start(shard_count, &availability, mirror, tasks)?;
+        let queueing_delay = QueueingDelay::default();
+        let build_router = || Router::new(availability.clone(), queueing_delay.clone());
+        let shards = Shards::start(shard_count, build_router, mirror, tasks)?;
         let (jobs, job_receiver) = mpsc::unbounded_channel();
-        let batch_interval = Duration::from_millis(interval_ms.into());
-        tasks.spawn(dispatcher::dispatch_jobs(job_receiver, shards.clone(), batch_interval));
+        let min_interval = Duration::from_millis(interval_ms.into());
+        tasks.spawn(dispatcher::dispatch_jobs(
+            job_receiver,
+            shards.clone(),
+            min_interval,
+            queueing_delay,
+        ));
         Ok(Self { availability, load: Load::default(), jobs, shards })
     }
 

@@ -19,7 +19,6 @@ use vfq_net::frame::FrameError;
 use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
-use super::availability::AvailabilityTable;
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
 use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
@@ -47,7 +46,7 @@ impl Shards {
     /// Starts `shard_count` threads, which stop when `tasks` are aborted.
     pub fn start(
         shard_count: usize,
-        availability: &Arc<AvailabilityTable>,
+        build_router: impl Fn() -> Router,
         mirror: &Arc<Mirror>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -60,7 +59,7 @@ impl Shards {
         let notice_limit = MAX_NOTICES_PER_SWEEP.div_ceil(shard_count);
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
-            let (router, mirror) = (Router::new(availability.clone()), mirror.clone());
+            let (router, mirror) = (build_router(), mirror.clone());
             let shutdown = shutdown.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {

@@ -1,11 +1,20 @@
-//! The clock and the round-trip estimates by which a shard judges that an owner is late or stalled.
+//! A shard's clock, and the estimates that it derives from owners' round-trip times.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::limits::{MAX_LATE_AGE, MAX_STALL_AGE, MIN_LATE_MARGIN, MIN_STALL_AGE};
 
 /// The most that a [`ShardClock`] advances between two readings.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(20);
+
+/// The number of replies over which the queueing delay is averaged.
+const QUEUEING_SAMPLE_COUNT: u32 = 128;
+
+/// The most that one reply adds to the queueing delay's sum, which bounds one owner's influence.
+const MAX_QUEUEING_SAMPLE: Duration = Duration::from_millis(100);
 
 /// A clock that stops while the shard's thread does not run, so that a pause of the coordinator is
 /// not attributed to owners. It must be read more often than [`MAX_CLOCK_STEP`].
@@ -57,9 +66,46 @@ impl RoundTripEstimate {
     }
 }
 
+/// The smoothed time by which replies exceed their connections' shortest round trips. It rises when
+/// the coordinator, the owners or the network are saturated. Clones share the value.
+#[derive(Clone, Default)]
+pub struct QueueingDelay {
+    mean_nanoseconds: Arc<AtomicU64>,
+    /// The samples of this clone that the shared value does not include yet.
+    sample_sum: Duration,
+    sample_count: u32,
+}
+
+impl QueueingDelay {
+    pub fn get(&self) -> Duration {
+        Duration::from_nanos(self.mean_nanoseconds.load(Relaxed))
+    }
+
+    pub fn add_sample(&mut self, sample: Duration) {
+        self.sample_sum += sample.min(MAX_QUEUEING_SAMPLE);
+        self.sample_count += 1;
+        if self.sample_count == QUEUEING_SAMPLE_COUNT {
+            // A concurrent update from another shard may be lost, which only drops its samples.
+            let mean = (self.get() * 15 + self.sample_sum / self.sample_count) / 16;
+            self.mean_nanoseconds.store(mean.as_nanos() as u64, Relaxed);
+            (self.sample_sum, self.sample_count) = (Duration::ZERO, 0);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn queueing_delay_follows_all_owners_but_not_one() {
+        let mut delay = QueueingDelay::default();
+        (0..40_000)
+            .for_each(|index| delay.add_sample(Duration::from_secs((index % 100 == 0).into())));
+        assert!(delay.get() < Duration::from_millis(2));
+        (0..40_000).for_each(|_| delay.add_sample(Duration::from_millis(30)));
+        assert!(delay.get() > Duration::from_millis(29));
+    }
 
     #[test]
     fn clock_skips_a_pause() {

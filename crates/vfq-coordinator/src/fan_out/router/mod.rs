@@ -23,7 +23,7 @@ use vfq_net::protocol::ServerMessage;
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::query::Query;
-use super::timing::RoundTripEstimate;
+use super::timing::{QueueingDelay, RoundTripEstimate};
 use crate::limits::MAX_BATCH_BYTES;
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
@@ -48,6 +48,7 @@ pub struct Router {
     owners: FxHashMap<OwnerId, OwnerRoute>,
     connections: Slab<OwnerConnection>,
     collectors: Collectors,
+    queueing_delay: QueueingDelay,
     /// The estimate over all connections, for those that have not replied yet.
     round_trip: Option<RoundTripEstimate>,
 }
@@ -72,6 +73,7 @@ struct OwnerConnection {
     /// The unanswered requests that were reported as stalled. The owner is stalled until it has
     /// answered all of them.
     abandoned_count: usize,
+    min_round_trip: Duration,
     round_trip: Option<RoundTripEstimate>,
 }
 
@@ -85,12 +87,13 @@ struct PendingRequest {
 struct Collectors(Slab<Collector>);
 
 impl Router {
-    pub fn new(availability: Arc<AvailabilityTable>) -> Self {
+    pub fn new(availability: Arc<AvailabilityTable>, queueing_delay: QueueingDelay) -> Self {
         Self {
             availability,
             owners: FxHashMap::default(),
             connections: Slab::new(),
             collectors: Collectors::default(),
+            queueing_delay,
             round_trip: None,
         }
     }
@@ -105,6 +108,7 @@ impl Router {
             pending: VecDeque::new(),
             is_late: false,
             abandoned_count: 0,
+            min_round_trip: Duration::MAX,
             round_trip: None,
         }));
         let offline =
@@ -207,6 +211,8 @@ impl Router {
         let connection = &mut self.connections[id.0];
         let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
         if let Some(sample) = connection.get_age(now) {
+            connection.min_round_trip = connection.min_round_trip.min(sample);
+            self.queueing_delay.add_sample(sample - connection.min_round_trip);
             for estimate in [&mut connection.round_trip, &mut self.round_trip] {
                 *estimate = Some(RoundTripEstimate::add_sample(*estimate, sample));
             }

@@ -54,7 +54,7 @@ impl Simulation {
     /// Starts after enough queries that owner `n` has a round-trip time of `round_trip_ms(n)`, which
     /// must not decrease with `n`.
     fn new(round_trip_ms: impl Fn(u32) -> u64) -> Self {
-        let router = Router::new(Arc::default());
+        let router = Router::new(Arc::default(), QueueingDelay::default());
         let mut simulation =
             Self { router, ids: Vec::new(), load: Load::default(), now: Duration::ZERO };
         (0..OWNER_COUNT).for_each(|owner| simulation.connect_owner(owner));
