@@ -44,8 +44,8 @@ pub enum Interception {
     Forward,
     /// The request is never answered.
     Ignore,
-    /// The request fails with this error.
-    Fail(RequestError),
+    /// The request ends with this result.
+    Answer(Result<Response, RequestError>),
 }
 
 /// Settings that have no place in a configuration file.

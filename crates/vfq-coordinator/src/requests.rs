@@ -94,7 +94,7 @@ impl RequestHandler {
         match backend.fault_hook.as_ref().map(|hook| hook.intercept_request(&mut request)) {
             None | Some(Interception::Forward) => {}
             Some(Interception::Ignore) => std::future::pending().await,
-            Some(Interception::Fail(error)) => return Err(error),
+            Some(Interception::Answer(result)) => return result,
         }
         let response = match (request, peer.principal) {
             (Request::Sync(request), Principal::Owner(owner))

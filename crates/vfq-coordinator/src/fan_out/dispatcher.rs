@@ -21,6 +21,9 @@ use super::timing::QueueingDelay;
 /// A query with at most this many targets, such as a retry, does not wait for the next batch.
 const MAX_UNBATCHED_TARGETS: usize = 32;
 
+/// The most targets that leave between two batches, so that a burst of retries is batched too.
+const UNBATCHED_TARGET_BUDGET: usize = 128;
+
 /// The batch interval is this multiple of the queueing delay, within its bounds.
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 3;
 
@@ -42,11 +45,13 @@ pub async fn dispatch_jobs(
 ) {
     let mut jobs = Vec::new();
     let mut next_batch_time = Instant::now();
+    let mut unbatched_budget = UNBATCHED_TARGET_BUDGET;
     loop {
         tokio::select! {
             job = new_jobs.recv() => {
                 let Some(mut job) = job else { return };
-                if job.targets.len() <= MAX_UNBATCHED_TARGETS {
+                if job.targets.len() <= MAX_UNBATCHED_TARGETS.min(unbatched_budget) {
+unbatched_budget -= job.targets.len();
                     send_batch(std::slice::from_mut(&mut job), &shards);
                 }
                 if !job.targets.is_empty() {
@@ -59,6 +64,7 @@ pub async fn dispatch_jobs(
             let interval = (queueing_delay.get() * INTERVAL_PER_QUEUEING_DELAY)
                 .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
             next_batch_time = Instant::now() + interval;
+unbatched_budget = UNBATCHED_TARGET_BUDGET;
             jobs.retain(|job| !job.query.cancellation.is_cancelled());
             // Owners answer in order, so light queries go first.
             jobs.sort_by_cached_key(|job| job.query.estimate_target_bytes());

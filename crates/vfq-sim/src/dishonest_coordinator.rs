@@ -1,0 +1,174 @@
+//! A coordinator that runs the real code, but alters what it receives and sends.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vfq_coordinator::{FaultHook, Interception};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
+use vfq_core::keys::SecretKey;
+use vfq_core::predicate::Predicate;
+use vfq_core::scan::Scan;
+use vfq_core::state::{RecordsDelta, Rejection};
+use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
+use vfq_net::protocol::{Request, RequestError, Response};
+
+/// One way in which a coordinator departs from the protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+pub enum CoordinatorBehavior {
+    /// Omits the outcomes of owners with an even identifier.
+    DropContributions,
+    /// Sends every outcome twice.
+    DuplicateContributions,
+    /// Attributes each outcome to another owner.
+    SwapContributions,
+    /// Flips one bit of every proof.
+    AlterContributions,
+    /// Asks owners for a scan that selects no row, and forwards their valid proofs of it.
+    ProveOtherQuery,
+    /// Asks owners for the version before the requested one.
+    ProveOlderVersion,
+    /// Reports every owner as offline.
+    ClaimOffline,
+    /// Reports every owner as late, and sends no final outcome.
+    ClaimLate,
+    /// Answers syncs with the last update that it sent before it became dishonest.
+    ReplayCheckpoint,
+    /// Alters the root of every checkpoint and signs it with its own key.
+    ForgeCheckpoint,
+    /// Sends the current checkpoint with an earlier seal and that seal's state.
+    ReplaySeal,
+    /// Omits the changed owner records from analysts' updates.
+    HideRootUpdates,
+    /// Reports every write as conflicting, without submitting it.
+    RejectWrites,
+    /// Answers every write with the receipt of an earlier one, without submitting it.
+    ReplayReceipt,
+    /// Refuses every request as forbidden.
+    DenyRequests,
+    /// Answers pings and no request.
+    StaySilent,
+}
+
+/// The fault hook of a coordinator whose behavior can change while it runs. It starts honest.
+#[derive(Default)]
+pub struct DishonestCoordinator {
+    behavior: Mutex<Option<CoordinatorBehavior>>,
+    /// The latest honest update with the full scope, and the latest with an owner's scope.
+    recorded_updates: Mutex<[Option<StateUpdate>; 2]>,
+    recorded_receipt: Mutex<Option<Box<Receipt>>>,
+    fault_count: AtomicUsize,
+}
+
+impl DishonestCoordinator {
+    /// Applies `behavior` from now on. `None` is honest.
+    pub fn set_behavior(&self, behavior: Option<CoordinatorBehavior>) {
+        *self.behavior.lock() = behavior;
+    }
+
+    /// Returns the number of requests and responses that have been altered or withheld.
+    pub fn count_faults(&self) -> usize {
+        self.fault_count.load(Ordering::Relaxed)
+    }
+
+    /// Applies `alter` to `value`, and counts a fault if that changed it.
+    fn alter_value<T: Clone + PartialEq>(&self, value: &mut T, alter: impl FnOnce(&mut T)) {
+        let original = value.clone();
+        alter(value);
+        self.fault_count.fetch_add(usize::from(*value != original), Ordering::Relaxed);
+    }
+
+    fn alter_update(&self, behavior: Option<CoordinatorBehavior>, update: &mut StateUpdate) {
+        use CoordinatorBehavior::*;
+        let scope_index = usize::from(matches!(update.delta.records, RecordsDelta::Owner { .. }));
+        let mut recorded_updates = self.recorded_updates.lock();
+        let recorded = recorded_updates[scope_index].get_or_insert_with(|| update.clone());
+        match (behavior, &mut update.delta.records) {
+            (Some(ReplayCheckpoint), _) => *update = recorded.clone(),
+            (Some(ReplaySeal), _) => {
+                let signed = update.checkpoint.signed.clone();
+                update.checkpoint = SealedCheckpoint { signed, ..recorded.checkpoint.clone() };
+                update.delta = recorded.delta.clone();
+            }
+            (Some(ForgeCheckpoint), _) => {
+                let checkpoint = &mut update.checkpoint.signed;
+                checkpoint.body.root.0[0] ^= 1;
+                let signature = checkpoint.body.sign(&SecretKey::from_seed([0; 32]));
+                checkpoint.signatures.iter_mut().for_each(|entry| entry.signature = signature);
+            }
+            (Some(HideRootUpdates), RecordsDelta::Full { owners, .. }) => owners.clear(),
+            _ => *recorded = update.clone(),
+        }
+    }
+}
+
+impl FaultHook for DishonestCoordinator {
+    fn intercept_request(&self, request: &mut Request) -> Interception {
+        use CoordinatorBehavior::*;
+        let behavior = *self.behavior.lock();
+        let interception = match (behavior, request) {
+            (Some(ProveOtherQuery), Request::Prove(request)) => {
+                let Ok(scan) = decode::<Scan>(&request.scan) else { return Interception::Forward };
+                request.scan = encode(&Scan { filter: Predicate::Or(Vec::new()), ..scan }).into();
+                Interception::Forward
+            }
+            (Some(ProveOlderVersion), Request::Prove(request)) => {
+                request.targets.iter_mut().for_each(|(_, version)| *version = version.saturating_sub(1));
+                Interception::Forward
+            }
+            (Some(RejectWrites), Request::Submit(_)) => {
+                let conflict = Rejection::RootConflict { current_version: u64::MAX, current_root: Hash::ZERO };
+                Interception::Answer(Err(RequestError::Rejected(conflict)))
+            }
+            (Some(ReplayReceipt), Request::Submit(_)) => match self.recorded_receipt.lock().clone() {
+                Some(receipt) => Interception::Answer(Ok(Response::Receipt(receipt))),
+                None => return Interception::Forward,
+            },
+            (Some(DenyRequests), _) => Interception::Answer(Err(RequestError::Forbidden)),
+            (Some(StaySilent), _) => Interception::Ignore,
+            _ => return Interception::Forward,
+        };
+        self.fault_count.fetch_add(1, Ordering::Relaxed);
+        interception
+    }
+
+    fn alter_response(&self, response: &mut Response) {
+        let behavior = *self.behavior.lock();
+        match (response, behavior) {
+            (Response::Proofs(chunk), Some(behavior)) => {
+                self.alter_value(chunk, |chunk| *chunk = alter_chunk(behavior, chunk));
+            }
+            (Response::State(update), _) => {
+                self.alter_value(update, |update| self.alter_update(behavior, update));
+            }
+            (Response::Receipt(receipt), _) => *self.recorded_receipt.lock() = Some(receipt.clone()),
+            _ => {}
+        }
+    }
+}
+
+fn alter_chunk(behavior: CoordinatorBehavior, chunk: &ProofChunk) -> ProofChunk {
+    use CoordinatorBehavior::*;
+    let mut items = Vec::new();
+    for (mut owner, mut outcome) in chunk.iter().flatten() {
+        let mut altered_proof;
+        match (behavior, outcome) {
+            (DropContributions, _) if owner.0 % 2 == 0 => continue,
+            (DuplicateContributions, _) => append_item(&mut items, &(owner, outcome)),
+            (SwapContributions, _) => owner.0 ^= 1,
+            (AlterContributions, Outcome::Proof(proof)) if !proof.is_empty() => {
+                altered_proof = proof.to_vec();
+                altered_proof[owner.index() * 31 % proof.len()] ^= 1 << (owner.0 % 8);
+                outcome = Outcome::Proof(&altered_proof);
+            }
+            (ClaimOffline, _) => outcome = Outcome::Missing(MissingReason::Offline),
+            (ClaimLate, _) => outcome = Outcome::Late,
+            _ => {}
+        }
+        append_item(&mut items, &(owner, outcome));
+    }
+    ProofChunk(items.into())
+}
