@@ -129,7 +129,7 @@ impl Aggregator<'_> {
 impl BuilderLimit<'_> {
     fn abandon_largest_tasks(&self, tasks: &mut Vec<Task>) {
         let count_bytes = |task: &Task| {
-            if self.views.contains(&task.view.id) { size_of_val(&task.builder) } else { 0 }
+            if self.views.contains(&task.view.id) { task.builder.size_bytes() } else { 0 }
         };
         tasks.sort_by_cached_key(count_bytes);
         let mut total_bytes = 0;

@@ -65,7 +65,7 @@ pub async fn audit_owner(
     let state = tokio::select! {
         state = coordinators.wait_for_state(|_| true) => state,
         _ = tokio::time::timeout(CHECKPOINT_TIMEOUT, coordinators.follow_state(&config.coordinators)) => {
-            return Err(OwnerError::NoCheckpoint { timeout: CHECKPOINT_TIMEOUT });
+            return Err(OwnerError::Timeout { timeout: CHECKPOINT_TIMEOUT, cause: None });
         }
     };
     drop(coordinators);

@@ -52,6 +52,7 @@ pub struct Context {
     pub workers: Arc<WorkerPool>,
     row_store: Mutex<RowStore>,
     tasks: TaskTracker,
+    jobs: TaskTracker,
     span: Span,
     directory_lock: File,
 }
@@ -86,6 +87,7 @@ impl Context {
             cancellation: CancellationToken::new(),
             row_store: Mutex::new(row_store),
             tasks: TaskTracker::new(),
+            jobs: TaskTracker::new(),
             span: tracing::warn_span!("owner", id = %config.owner_id),
             config,
             options,
@@ -120,7 +122,7 @@ impl Context {
         T: Send + 'static,
         F: FnOnce(&Self) -> Result<T, OwnerError> + Send + 'static,
     {
-        let (context, token) = (self.clone(), self.tasks.token());
+        let (context, token) = (self.clone(), self.jobs.token());
         let is_stopped = self.cancellation.is_cancelled();
         async move {
             if is_stopped {
@@ -133,6 +135,11 @@ impl Context {
             };
             workers.run_job(queue, tracked_job).await
         }
+    }
+
+    /// Returns whether the owner is receiving a load or has an unfinished job.
+    pub fn is_busy(&self) -> bool {
+        !self.jobs.is_empty() || self.load_lock.try_lock().is_err()
     }
 
     /// Calls `operation` on the row store, which can block, and reports its effect in `progress`.
@@ -195,8 +202,10 @@ impl Context {
     /// Stops every task, waits for running jobs and unlocks the data directory.
     pub async fn shut_down(&self) {
         self.cancellation.cancel();
-        self.tasks.close();
-        self.tasks.wait().await;
+        for tracker in [&self.tasks, &self.jobs] {
+            tracker.close();
+            tracker.wait().await;
+        }
         self.coordinators.disconnect();
         if let Err(error) = self.directory_lock.unlock() {
             tracing::warn!(%error, "cannot unlock the data directory");

@@ -32,6 +32,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest time between two syncs on one connection, in case a notice is lost.
 const MAX_SYNC_INTERVAL: Duration = Duration::from_secs(60);
+/// The time for which a notice from the secondary coordinator waits for the primary's sync.
+const SECONDARY_SYNC_DELAY: Duration = Duration::from_millis(250);
 /// The time without a first state after which the owner dials every configured coordinator.
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -160,7 +162,7 @@ impl Coordinators {
             }
         };
         let follow_links = self.run_on_current_links(|links| async move {
-            join_all(links.iter().map(|link| self.follow_link(link))).await;
+            join_all((0..).zip(&links).map(|(rank, link)| self.follow_link(link, rank))).await;
             pending::<()>().await;
         });
         tokio::join!(widen_bootstrap, follow_links);
@@ -202,14 +204,16 @@ impl Coordinators {
     }
 
     /// Each link syncs by itself, so one coordinator cannot withhold a change.
-    async fn follow_link(&self, link: &Link) {
+    async fn follow_link(&self, link: &Link, rank: u32) {
         let mut notices = link.watch_state_changes();
         loop {
             link.wait_until_connected().await;
             notices.mark_unchanged();
             let Err(error) = self.sync_through(link).await else {
                 sleep(MIN_SYNC_INTERVAL).await;
-                timeout(MAX_SYNC_INTERVAL, notices.changed()).await.ok();
+                timeout(MAX_SYNC_INTERVAL, self.wait_for_unknown_change(&mut notices, rank))
+                    .await
+                    .ok();
                 continue;
             };
             let address = &link.endpoint().address;
@@ -221,18 +225,26 @@ impl Coordinators {
         }
     }
 
+    /// Every coordinator reports each change. The delay lets the primary's sync serve for all.
+    async fn wait_for_unknown_change(&self, notices: &mut watch::Receiver<u64>, rank: u32) {
+        while notices.changed().await.is_ok() {
+            let notice_size = *notices.borrow_and_update();
+            sleep(SECONDARY_SYNC_DELAY * rank).await;
+            if get_checkpoint_size(&self.state.borrow()) < notice_size {
+                return;
+            }
+        }
+    }
+
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
     async fn sync_through(&self, link: &Link) -> Result<(), CallError> {
         let Identity { owner_id, trust, .. } = &*self.identity;
-        let get_size = |state: &Option<VerifiedOwnerState>| {
-            state.as_ref().map_or(0, |state| state.checkpoint().size())
-        };
         loop {
             let previous = self.state.borrow().clone();
             let nonce = previous.is_none().then(|| Nonce(rand::random()));
             let request = SyncRequest {
                 scope: SyncScope::Owner(*owner_id),
-                known_size: get_size(&previous),
+                known_size: get_checkpoint_size(&previous),
                 nonce,
             };
             let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
@@ -241,7 +253,7 @@ impl Coordinators {
                 state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
             }
             // The other link may have advanced the state meanwhile.
-            let current_size = get_size(&self.state.borrow());
+            let current_size = get_checkpoint_size(&self.state.borrow());
             if state.checkpoint().size() <= current_size {
                 return Ok(());
             }
@@ -315,4 +327,8 @@ impl Coordinators {
 /// Sleeps for a random time, so that owners that failed together do not retry together.
 pub async fn sleep_before_retry() {
     sleep(RETRY_DELAY.mul_f64(rand::random_range(0.2..1.8))).await;
+}
+
+fn get_checkpoint_size(state: &Option<VerifiedOwnerState>) -> u64 {
+    state.as_ref().map_or(0, |state| state.checkpoint().size())
 }

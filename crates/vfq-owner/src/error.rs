@@ -47,11 +47,14 @@ pub enum OwnerError {
     Rejected(Box<Rejection>),
     #[error("the stored rows and the journal do not reproduce the views of version {version}")]
     NotReproducible { version: u64 },
-    #[error("no coordinator supplied a fresh checkpoint within {timeout:?}")]
-    NoCheckpoint { timeout: Duration },
+    #[error(
+        "no checkpoint arrived within {timeout:?}: {}",
+        cause.as_deref().unwrap_or("the registry or the coordinators are unavailable")
+    )]
+    Timeout { timeout: Duration, cause: Option<String> },
     #[error("the registry holds no root of this owner")]
     NoRoot,
-    #[error("the owner has stopped")]
+    #[error("the owner has stopped or does not respond")]
     Stopped,
 }
 

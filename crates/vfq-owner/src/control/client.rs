@@ -1,6 +1,6 @@
 //! A command's side of the control socket.
 
-use std::io;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use futures::{SinkExt, StreamExt};
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
+use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
@@ -25,31 +26,35 @@ use crate::status::{Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest wait for another command to finish with a data directory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+/// The time without a heartbeat after which the owner's process is considered paused.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A connection to an owner. No method has a timeout; after a cancelled call, only
-/// [`Self::close`] may follow.
+/// A connection to an owner.
 pub struct ControlClient {
     connection: Connection,
+    network_timeout: Duration,
     /// The owner that was started for this connection.
     temporary_owner: Option<OwnerHandle>,
 }
 
 impl ControlClient {
     /// Connects to the owner that runs on `data_directory`, or returns `None` if there is none.
-    pub async fn connect(data_directory: &Path) -> Result<Option<Self>, OwnerError> {
+    ///
+    /// A request fails once the owner has waited `network_timeout` for the network on its behalf.
+    pub async fn connect(
+        data_directory: &Path,
+        network_timeout: Duration,
+    ) -> Result<Option<Self>, OwnerError> {
         let connect_socket = async {
             let socket_path = SocketPath::new(data_directory)?;
-            UnixStream::connect(&socket_path.path).await
+            UnixStream::connect(&socket_path.path).await.map(frame_stream)
         };
         match connect_socket.await {
-            Ok(stream) => {
-                Ok(Some(Self { connection: frame_stream(stream), temporary_owner: None }))
-            }
+            Ok(connection) => Ok(Some(Self { connection, network_timeout, temporary_owner: None })),
             Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused
-                ) =>
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) =>
             {
                 Ok(None)
             }
@@ -59,20 +64,31 @@ impl ControlClient {
 
     /// Connects to the running owner, or else runs one in this process until [`Self::close`].
     /// Waits while an owner is starting, or while another command runs one.
-    pub async fn connect_or_start(config: &OwnerConfig) -> Result<Self, OwnerError> {
-        loop {
-            if let Some(client) = Self::connect(&config.data_directory).await? {
+    pub async fn connect_or_start(
+        config: &OwnerConfig,
+        network_timeout: Duration,
+    ) -> Result<Self, OwnerError> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        let owner = loop {
+            if let Some(client) = Self::connect(&config.data_directory, network_timeout).await? {
                 return Ok(client);
             }
             let options = OwnerOptions { control_socket: false, ..OwnerOptions::default() };
             match start_owner(config.clone(), options).await {
-                Err(OwnerError::DirectoryInUse(_)) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
-                result => {
-                    return Self::attach(result?)
-                        .map_err(|error| OwnerError::Io(error.to_string()));
+                Err(OwnerError::DirectoryInUse(_)) if Instant::now() < deadline => {
+                    sleep(LOCK_POLL_INTERVAL).await
                 }
+                result => break result?,
             }
-        }
+        };
+        let (client_stream, server_stream) =
+            UnixStream::pair().map_err(|error| OwnerError::Io(error.to_string()))?;
+        owner.context.spawn_task(serve_client(owner.context.clone(), server_stream));
+        Ok(Self {
+            connection: frame_stream(client_stream),
+            network_timeout,
+            temporary_owner: Some(owner),
+        })
     }
 
     /// Returns the owner's status.
@@ -119,32 +135,35 @@ impl ControlClient {
     /// Waits until the owner has aborted any unfinished load, and stops a temporary owner.
     pub async fn close(mut self) {
         if self.connection.get_mut().shutdown().await.is_ok() {
-            while let Some(Ok(_)) = self.connection.next().await {}
+            self.receive_response().await.ok();
         }
         if let Some(owner) = self.temporary_owner {
             owner.shutdown().await;
         }
     }
 
-    fn attach(owner: OwnerHandle) -> io::Result<Self> {
-        let (client_stream, server_stream) = UnixStream::pair()?;
-        owner.context.spawn_task(serve_client(owner.context.clone(), server_stream));
-        Ok(Self { connection: frame_stream(client_stream), temporary_owner: Some(owner) })
-    }
-
     async fn send_request<T: DeserializeOwned>(
         &mut self,
         request: Request,
     ) -> Result<T, OwnerError> {
-        let frame = encode(&(PROTOCOL_VERSION, request));
-        self.connection.send(Bytes::from(frame)).await.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidInput => OwnerError::InvalidInput(error.to_string()),
-            _ => OwnerError::Stopped,
-        })?;
-        let Some(Ok(response)) = self.connection.next().await else {
-            return Err(OwnerError::Stopped);
-        };
-        decode(&response)
+        let frame = Bytes::from(encode(&(PROTOCOL_VERSION, self.network_timeout, request)));
+        match timeout(HEARTBEAT_TIMEOUT, self.connection.send(frame)).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) if error.kind() == ErrorKind::InvalidInput => {
+                return Err(OwnerError::InvalidInput(error.to_string()));
+            }
+            _ => return Err(OwnerError::Stopped),
+        }
+        decode(&self.receive_response().await?)
             .map_err(|error| OwnerError::Io(format!("invalid response from the owner: {error}")))?
+    }
+
+    async fn receive_response(&mut self) -> Result<Bytes, OwnerError> {
+        while let Ok(Some(Ok(frame))) = timeout(HEARTBEAT_TIMEOUT, self.connection.next()).await {
+            if !frame.is_empty() {
+                return Ok(frame.freeze());
+            }
+        }
+        Err(OwnerError::Stopped)
     }
 }

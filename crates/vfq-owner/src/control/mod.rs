@@ -1,7 +1,8 @@
 //! The Unix socket through which commands reach a running owner.
 //!
-//! Only the owner's user can open it. Each request receives one response, a `Result` whose value
-//! type depends on the request. A load belongs to its connection, and is aborted if that closes.
+//! Only the owner's user can open it. Each request receives empty heartbeat frames and then one
+//! response, a `Result` whose value type depends on the request. A load belongs to its connection,
+//! and is aborted if that closes.
 
 mod client;
 mod server;
@@ -23,7 +24,7 @@ pub use self::server::ControlListener;
 use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
-/// The first byte of every request.
+/// The first byte of every request. The client's timeout and a [`Request`] follow.
 const PROTOCOL_VERSION: u8 = 1;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 

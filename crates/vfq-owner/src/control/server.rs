@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
 
-use super::{PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath, frame_stream};
+use super::{Connection, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath, frame_stream};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
@@ -27,6 +27,7 @@ use crate::load::{Load, LoadStart, wait_until_published};
 const MAX_CLIENTS: usize = 256;
 /// A silent client is disconnected after this time, so that its load cannot block all others.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The listening socket.
 pub struct ControlListener(UnixListener);
@@ -74,12 +75,14 @@ pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
     let mut connection = frame_stream(stream);
     let mut load = None;
     while let Ok(Some(Ok(frame))) = timeout(IDLE_TIMEOUT, connection.next()).await {
-        let response = tokio::select! {
-            result = handle_request(&context, &mut load, &frame) => {
-                result.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
-            }
-            _ = connection.next() => break,
+        let result = match decode_request(&frame) {
+            Ok((network_timeout, request)) => tokio::select! {
+                result = handle_request(&context, &mut load, request) => result,
+                error = send_heartbeats(&context, &mut connection, network_timeout) => Err(error),
+            },
+            Err(error) => Err(error),
         };
+        let response = result.unwrap_or_else(|error| encode(&Err::<(), _>(error)));
         if connection.send(Bytes::from(response)).await.is_err() {
             break;
         }
@@ -89,17 +92,45 @@ pub(super) async fn serve_client(context: Arc<Context>, stream: UnixStream) {
     }
 }
 
+/// Returns when the client leaves, or when the owner has been idle for `network_timeout`. Time in
+/// which it stores rows or builds views does not count, since that grows with the data.
+async fn send_heartbeats(
+    context: &Context,
+    connection: &mut Connection,
+    network_timeout: Duration,
+) -> OwnerError {
+    let mut idle_time = Duration::ZERO;
+    while idle_time < network_timeout {
+        if timeout(HEARTBEAT_INTERVAL, connection.next()).await.is_ok()
+            || connection.send(Bytes::new()).await.is_err()
+        {
+            return OwnerError::LoadInterrupted;
+        }
+        if !context.is_busy() {
+            idle_time += HEARTBEAT_INTERVAL;
+        }
+    }
+    let status = get_status(context);
+    let link_error = status.coordinators.into_iter().find_map(|coordinator| coordinator.error);
+    OwnerError::Timeout { timeout: network_timeout, cause: status.last_error.or(link_error) }
+}
+
+fn decode_request(frame: &[u8]) -> Result<(Duration, Request), OwnerError> {
+    let Some((&PROTOCOL_VERSION, request)) = frame.split_first() else {
+        return Err(OwnerError::InvalidInput(format!(
+            "the running owner expects control protocol version {PROTOCOL_VERSION}; use the same \
+             release of vfq for both"
+        )));
+    };
+    decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))
+}
+
 async fn handle_request(
     context: &Arc<Context>,
     load: &mut Option<Load>,
-    frame: &[u8],
+    request: Request,
 ) -> Result<Vec<u8>, OwnerError> {
-    let Some((&PROTOCOL_VERSION, request)) = frame.split_first() else {
-        return Err(OwnerError::InvalidInput(format!(
-            "the running owner expects control protocol version {PROTOCOL_VERSION}; use the same release of vfq for both"
-        )));
-    };
-    Ok(match decode(request).map_err(|error| OwnerError::InvalidInput(error.to_string()))? {
+    Ok(match request {
         Request::GetStatus => encode_success(get_status(context)),
         Request::Announce(attribute) => {
             encode_success(announce_attribute(context, attribute).await?)

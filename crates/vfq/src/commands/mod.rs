@@ -2,6 +2,7 @@
 
 mod cluster;
 mod coordinator;
+mod owner;
 mod registry;
 
 use crate::exit::CommandResult;
@@ -17,6 +18,9 @@ pub enum Command {
     /// Run and repair registry nodes
     #[command(subcommand)]
     Registry(registry::RegistryCommand),
+    /// Run a data owner and manage its rows
+    #[command(subcommand)]
+    Owner(owner::OwnerCommand),
 }
 
 impl Command {
@@ -25,6 +29,7 @@ impl Command {
             Self::Cluster(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
+            Self::Owner(command) => command.run(),
         }
     }
 }

@@ -1,0 +1,144 @@
+//! `vfq owner announce`.
+
+use anyhow::{Context, ensure};
+use rust_decimal::Decimal;
+use vfq_core::schema::{Attribute, CodeSystem, MAX_MAGNITUDE, MAX_SCALE, ValueType};
+
+use super::{PublishArguments, classify_error, describe_publication};
+use crate::exit::{CommandResult, Failure};
+
+const DEFAULT_SCALE: u8 = 2;
+const DEFAULT_CODE_LENGTH: u8 = 32;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    publish: PublishArguments,
+    /// The SQL column name: lowercase letters, digits and underscores
+    name: String,
+    /// The type of the values
+    #[arg(long = "type", value_name = "TYPE")]
+    type_name: TypeName,
+    /// The least integer or decimal [default: the lowest possible]
+    #[arg(long, allow_negative_numbers = true, value_parser = Decimal::from_str_exact)]
+    min: Option<Decimal>,
+    /// The greatest integer or decimal [default: the highest possible]
+    #[arg(long, allow_negative_numbers = true, value_parser = Decimal::from_str_exact)]
+    max: Option<Decimal>,
+    /// The number of fractional digits of a decimal [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=i64::from(MAX_SCALE)))]
+    scale: Option<u8>,
+    /// The unit of measurement
+    #[arg(long)]
+    unit: Option<String>,
+    /// The permitted values of a category, separated by commas [default: any text]
+    #[arg(long, value_delimiter = ',')]
+    values: Vec<String>,
+    /// The spelling rules of a code [default: plain]
+    #[arg(long)]
+    code_system: Option<CodeSystemName>,
+    /// The most characters of a code [default: 32]
+    #[arg(long)]
+    max_length: Option<u8>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum TypeName {
+    Category,
+    Code,
+    Integer,
+    Decimal,
+    Date,
+    Boolean,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum CodeSystemName {
+    Plain,
+    Icd10,
+    Atc,
+}
+
+impl Arguments {
+    pub async fn run(self) -> CommandResult {
+        self.check_options().map_err(Failure::usage)?;
+        let attribute = Attribute {
+            name: self.name.clone(),
+            unit: self.unit.clone().unwrap_or_default(),
+            value_type: self.build_value_type().map_err(Failure::usage)?,
+        };
+        attribute.validate().map_err(Failure::usage)?;
+        let operation = self.publish.control_owner(async |client| {
+            let (_, publication) =
+                client.announce_attribute(attribute.clone()).await.map_err(classify_error)?;
+            println!("announced {attribute}; {}", describe_publication(&publication));
+            Ok(())
+        });
+        operation.await
+    }
+
+    /// Definitions are immutable, so an option that would be ignored is an error.
+    fn check_options(&self) -> anyhow::Result<()> {
+        let is_numeric = matches!(self.type_name, TypeName::Integer | TypeName::Decimal);
+        for (option, is_present, is_applicable) in [
+            ("--min", self.min.is_some(), is_numeric),
+            ("--max", self.max.is_some(), is_numeric),
+            ("--scale", self.scale > Some(0), self.type_name == TypeName::Decimal),
+            ("--values", !self.values.is_empty(), self.type_name == TypeName::Category),
+            ("--code-system", self.code_system.is_some(), self.type_name == TypeName::Code),
+            ("--max-length", self.max_length.is_some(), self.type_name == TypeName::Code),
+        ] {
+            ensure!(is_applicable || !is_present, "{option} does not apply to this --type");
+        }
+        Ok(())
+    }
+
+    fn build_value_type(&self) -> anyhow::Result<ValueType> {
+        Ok(match self.type_name {
+            TypeName::Category => {
+                let mut values: Vec<_> =
+                    self.values.iter().map(|value| value.trim().into()).collect();
+                values.sort();
+                values.dedup();
+                ValueType::Category { values: (!values.is_empty()).then_some(values) }
+            }
+            TypeName::Code => ValueType::Code {
+                system: match self.code_system {
+                    None | Some(CodeSystemName::Plain) => CodeSystem::Plain,
+                    Some(CodeSystemName::Icd10) => CodeSystem::Icd10,
+                    Some(CodeSystemName::Atc) => CodeSystem::Atc,
+                },
+                max_length: self.max_length.unwrap_or(DEFAULT_CODE_LENGTH),
+            },
+            TypeName::Integer => {
+                let (min, max) = self.scale_bounds(0)?;
+                ValueType::Integer { min, max }
+            }
+            TypeName::Decimal => {
+                let scale = self.scale.unwrap_or(DEFAULT_SCALE);
+                let (min, max) = self.scale_bounds(scale)?;
+                ValueType::Decimal { min, max, scale }
+            }
+            TypeName::Date => ValueType::Date,
+            TypeName::Boolean => ValueType::Boolean,
+        })
+    }
+
+    /// Returns `--min` and `--max` multiplied by `10^scale`.
+    fn scale_bounds(&self, scale: u8) -> anyhow::Result<(i64, i64)> {
+        let scale_bound = |bound: Decimal| {
+            ensure!(
+                bound.normalize().scale() <= scale.into(),
+                "{bound} has more than {scale} fractional digits"
+            );
+            let scaled = bound.checked_mul(10_i64.pow(scale.into()).into());
+            scaled
+                .and_then(|scaled| scaled.try_into().ok())
+                .with_context(|| format!("{bound} is out of range"))
+        };
+        Ok((
+            self.min.map_or(Ok(-MAX_MAGNITUDE), scale_bound)?,
+            self.max.map_or(Ok(MAX_MAGNITUDE), scale_bound)?,
+        ))
+    }
+}

@@ -1,0 +1,135 @@
+//! `vfq owner`: runs a data owner and manages its rows.
+
+mod announce;
+mod audit;
+mod ingest;
+mod queries;
+mod status;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use vfq_core::state::Rejection;
+use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
+
+use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::process::{block_on, wait_for_shutdown_signal};
+
+#[derive(clap::Subcommand)]
+pub enum OwnerCommand {
+    /// Run the owner until SIGINT or SIGTERM
+    Run(ConfigArgument),
+    /// Append the rows of a CSV file, and wait until a checkpoint includes them
+    Ingest(ingest::Arguments),
+    /// Add an attribute to this owner's rows
+    Announce(announce::Arguments),
+    /// Show the state of the running owner
+    Status(status::Arguments),
+    /// Recompute the logged root from the stored rows
+    Audit(audit::Arguments),
+    /// Print the log of who asked what, as CSV
+    Queries(queries::Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct ConfigArgument {
+    /// The owner's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// The arguments of the commands that publish a root.
+#[derive(clap::Args)]
+struct PublishArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// How long to wait for the network. Time spent on the rows does not count
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ReportFormat {
+    Text,
+    Json,
+}
+
+impl OwnerCommand {
+    pub fn run(self) -> CommandResult {
+        match self {
+            Self::Run(config) => block_on(run_owner(config.read()?)),
+            Self::Ingest(arguments) => block_on(arguments.run()),
+            Self::Announce(arguments) => block_on(arguments.run()),
+            Self::Status(arguments) => block_on(arguments.run()),
+            Self::Audit(arguments) => block_on(arguments.run()),
+            Self::Queries(arguments) => arguments.run(),
+        }
+    }
+}
+
+impl ConfigArgument {
+    fn read(&self) -> CommandResult<OwnerConfig> {
+        OwnerConfig::read(&self.config).map_err(Failure::usage)
+    }
+}
+
+impl PublishArguments {
+    /// Runs `operation` on the running owner, or on a temporary one.
+    async fn control_owner(
+        &self,
+        operation: impl AsyncFnOnce(&mut ControlClient) -> CommandResult,
+    ) -> CommandResult {
+        let timeout = Duration::from_secs(self.timeout.into());
+        let client = ControlClient::connect_or_start(&self.config.read()?, timeout).await;
+        let mut client = client.map_err(classify_error)?;
+        let result = operation(&mut client).await;
+        client.close().await;
+        result
+    }
+}
+
+async fn run_owner(config: OwnerConfig) -> CommandResult {
+    let owner = start_owner(config, OwnerOptions::default()).await.map_err(classify_error)?;
+    let starting_owner = owner.clone();
+    tokio::spawn(async move {
+        if let Ok(publication) = starting_owner.wait_until_ready().await {
+            tracing::info!("ready: {}", describe_publication(&publication));
+        }
+    });
+    wait_for_shutdown_signal().await?;
+    owner.shutdown().await;
+    Ok(())
+}
+
+fn describe_publication(publication: &Publication) -> String {
+    let (root, checkpoint_size) = (publication.root(), publication.receipt.checkpoint.body.size);
+    format!(
+        "checkpoint {checkpoint_size} includes version {} with {} rows",
+        root.version, root.row_count
+    )
+}
+
+fn classify_error(error: OwnerError) -> Failure {
+    Failure::new(get_failure_kind(&error), error)
+}
+
+fn get_failure_kind(error: &OwnerError) -> FailureKind {
+    match error {
+        OwnerError::InvalidInput(_)
+        | OwnerError::TooManyRows { .. }
+        | OwnerError::ReloadTooLong { .. }
+        | OwnerError::LoadDiscarded => FailureKind::Usage,
+        OwnerError::Rejected(rejection)
+            if matches!(
+                **rejection,
+                Rejection::AttributeConflict { .. } | Rejection::BaseAttribute(_)
+            ) =>
+        {
+            FailureKind::Usage
+        }
+        OwnerError::Timeout { .. } | OwnerError::Stopped | OwnerError::RowsLost(_) => {
+            FailureKind::Unavailable
+        }
+        _ => FailureKind::Other,
+    }
+}

@@ -1,0 +1,73 @@
+//! `vfq owner status`.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use vfq_owner::{ControlClient, Status};
+
+use super::{ConfigArgument, ReportFormat, classify_error};
+use crate::exit::{CommandResult, Failure, FailureKind};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The output format
+    #[arg(long, default_value = "text")]
+    format: ReportFormat,
+}
+
+impl Arguments {
+    pub async fn run(self) -> CommandResult {
+        let directory = self.config.read()?.data_directory;
+        let Some(mut client) = ControlClient::connect(&directory, Duration::MAX).await? else {
+            let error = anyhow!("no owner is running on {}", directory.display());
+            return Err(Failure::new(FailureKind::Unavailable, error));
+        };
+        let status = client.get_status().await.map_err(classify_error)?;
+        match self.format {
+            ReportFormat::Text => write_status(&mut io::stdout(), &status)?,
+            ReportFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?,
+        }
+        Ok(())
+    }
+}
+
+fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
+    let state = match (&status.row_loss, status.registry_status) {
+        (Some(loss), _) => format!("not answering: {loss}"),
+        (None, None) => "waiting for a fresh checkpoint".to_owned(),
+        (None, Some(_)) if !status.is_ready => "building or publishing its views".to_owned(),
+        (None, Some(registry_status)) => format!("ready (registry status: {registry_status:?})"),
+    };
+    writeln!(output, "owner        {}", status.owner_id)?;
+    writeln!(output, "state        {state}")?;
+    writeln!(
+        output,
+        "version      {} ({} retained)",
+        status.version, status.retained_version_count
+    )?;
+    writeln!(
+        output,
+        "rows         {} committed, {} stored",
+        status.committed_row_count, status.stored_row_count
+    )?;
+    writeln!(
+        output,
+        "views        {} in {:.1} MB, {} declined",
+        status.view_count,
+        status.view_bytes as f64 / 1e6,
+        status.declined_views.len()
+    )?;
+    for coordinator in &status.coordinators {
+        let state = if coordinator.is_connected { "connected" } else { "connecting" };
+        writeln!(
+            output,
+            "coordinator  {}: {}",
+            coordinator.address,
+            coordinator.error.as_deref().unwrap_or(state)
+        )?;
+    }
+    status.last_error.iter().try_for_each(|error| writeln!(output, "last error   {error}"))
+}
