@@ -9,6 +9,8 @@
 
 mod builder;
 mod cells;
+#[cfg(feature = "forgery")]
+pub mod forgery;
 mod layout;
 mod node;
 mod node_builder;

@@ -61,7 +61,7 @@ impl Prover<'_> {
         self.output.extend_from_slice(node.record());
         let Node::Inner(inner) = node else { return };
         let split = TreeRecord::read_split(&mut BitReader::new(&inner.record), self.space, key_box);
-        let split = split.ok().flatten().expect("an inner node has a valid split");
+        let Ok(Some(split)) = split else { return };
         map_children(split, key_box, |side, key_box| {
             let overlap = self.selector.classify_child(undecided, split.axis, key_box);
             self.write_subtree(&inner.children[side], &inner.child_hashes[side], overlap, key_box);

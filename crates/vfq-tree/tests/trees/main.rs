@@ -1,7 +1,9 @@
 //! Tests of builder, prover and verifier together.
 
 mod audits;
+mod dishonest;
 mod generator;
 mod honest;
+mod shape;
 mod support;
 mod tampering;

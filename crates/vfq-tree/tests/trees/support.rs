@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use vfq_core::aggregate::Aggregate;
+use vfq_core::base_schema::build_base_schema;
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
 use vfq_core::root::{OwnerRoot, VIEW_SLOT_COUNT};
 use vfq_core::rows::RowBatch;
-use vfq_core::scan::{GroupKey, GroupTotals, Scan};
-use vfq_core::view::View;
+use vfq_core::scan::{GroupKey, GroupTotals, Grouping, Scan};
+use vfq_core::view::{Dimension, View, ViewDefinition};
 use vfq_tree::{ViewBuilder, ViewMap, ViewTree};
 use vfq_verify::proof::{ProofError, ProofInput, ScanVerifier};
 
@@ -109,4 +112,22 @@ pub fn scan_rows(
             }
         }
     }
+}
+
+/// Builds view 5, in slot 0, over the base schema.
+pub fn build_view(
+    dimensions: &[(AttributeId, Level)],
+    measures: &[AttributeId],
+    filter: Predicate<AttributeId>,
+) -> Arc<View> {
+    let dimensions = dimensions.iter().map(|&(id, level)| Dimension::new(id, level)).collect();
+    let definition = ViewDefinition { dimensions, measures: measures.into(), filter };
+    Arc::new(View::new(ViewId(5), 0, definition, &build_base_schema()).unwrap())
+}
+
+/// Builds the scan that has each cell of `view` as a group.
+pub fn build_full_scan(view: &View) -> Scan {
+    let dimensions = (0..).zip(&view.definition.dimensions);
+    let groups = dimensions.map(|(dimension, keys)| Grouping { dimension, level: keys.level });
+    Scan { view: view.id, filter: Predicate::TRUE, groups: groups.collect() }
 }

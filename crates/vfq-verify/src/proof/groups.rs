@@ -76,6 +76,10 @@ impl GroupTable {
         }
     }
 
+    pub fn group_count(&self) -> usize {
+        self.keys.len()
+    }
+
     /// Returns an empty list of contributions in the layout that this table reads.
     pub fn create_contributions(&self) -> Contributions {
         let mut word_indexes = vec![None; self.space.axes().len()];

@@ -102,6 +102,12 @@ impl ScanVerifier {
         results
     }
 
+    /// Returns the number of groups so far. Limits apply to each proof by itself, so a caller that
+    /// must bound the memory of all proofs together checks this between batches.
+    pub fn group_count(&self) -> usize {
+        self.groups.group_count()
+    }
+
     /// Returns the totals of all valid proofs.
     pub fn finish(self) -> GroupTotals {
         self.groups.finish()
