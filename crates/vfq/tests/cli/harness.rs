@@ -1,0 +1,127 @@
+//! Runs the binary, and owns clusters that stop when their test ends.
+
+use std::ffi::OsStr;
+use std::process::Command;
+use std::time::Duration;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use vfq_sim::cluster::{ClusterDirectory, ClusterStatus};
+
+/// Far above any expected wait, so that a loaded machine does not fail a test.
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The result of one invocation.
+#[derive(Debug)]
+#[must_use]
+pub struct Output {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+/// A cluster in a temporary directory.
+pub struct TestCluster {
+    directory: TempDir,
+}
+
+/// Runs `vfq` with `arguments`.
+pub fn run_vfq(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
+    let output = Command::new(env!("CARGO_BIN_EXE_vfq")).args(arguments).output().unwrap();
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    Output { exit_code: output.status.code(), stdout, stderr }
+}
+
+/// Blocks until `condition` holds.
+#[track_caller]
+pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    assert!(vfq_sim::time::wait_until(CONDITION_TIMEOUT, condition), "timed out: {description}");
+}
+
+impl Output {
+    #[track_caller]
+    pub fn assert_exit_code(&self, expected: i32) -> &Self {
+        assert_eq!(self.exit_code, Some(expected), "{}\n{}", self.stdout, self.stderr);
+        self
+    }
+
+    #[track_caller]
+    pub fn assert_success(&self) -> &Self {
+        self.assert_exit_code(0)
+    }
+
+    /// Asserts the exit code, and that standard error contains `expected_text`.
+    #[track_caller]
+    pub fn assert_failure(&self, expected_code: i32, expected_text: &str) {
+        let stderr = &self.assert_exit_code(expected_code).stderr;
+        assert!(stderr.contains(expected_text), "{stderr}");
+    }
+
+    #[track_caller]
+    pub fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap()
+    }
+}
+
+impl TestCluster {
+    /// Creates the directory and starts nothing.
+    pub fn new() -> Self {
+        Self { directory: TempDir::with_prefix("vfq-test-").unwrap() }
+    }
+
+    /// Runs `cluster up` with owners of 1,000 to 2,000 rows and the space-separated `flags`.
+    pub fn start(flags: &str) -> Self {
+        let cluster = Self::new();
+        cluster
+            .run_cluster_command(&format!("up --rows 1000..2000 --analysts 8 {flags}"))
+            .assert_success();
+        cluster
+    }
+
+    /// Returns the path of `name` in the cluster's directory.
+    pub fn get_path(&self, name: &str) -> String {
+        self.directory.path().join(name).to_str().unwrap().to_owned()
+    }
+
+    pub fn open_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::open(self.directory.path()).unwrap()
+    }
+
+    /// Runs `vfq cluster` with the space-separated `arguments` and `--dir`.
+    pub fn run_cluster_command(&self, arguments: &str) -> Output {
+        let path = self.get_path("");
+        run_vfq(["cluster"].into_iter().chain(arguments.split_whitespace()).chain(["--dir", &path]))
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        let status = self.run_cluster_command("status --format json").assert_success().parse_json();
+        serde_json::from_value(status).unwrap()
+    }
+
+    /// Runs `vfq query --format json` with `analyst.toml` and `flags`.
+    pub fn run_query(&self, flags: &[&str], sql: &str) -> Output {
+        let config = self.get_path("analyst.toml");
+        run_vfq([&["query", "--config", &config, "--format", "json", sql], flags].concat())
+    }
+
+    /// Returns the `rows` of the answer to `sql` over all owners that it selects.
+    #[track_caller]
+    pub fn query_rows(&self, sql: &str) -> Value {
+        self.run_query(&["--min-coverage", "1"], sql).assert_success().parse_json()["rows"].take()
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if let Err(error) =
+            ClusterDirectory::open(self.directory.path()).and_then(|cluster| cluster.stop_all())
+        {
+            eprintln!("cannot stop the cluster: {error:#}");
+        }
+        if std::thread::panicking() {
+            self.directory.disable_cleanup(true);
+            eprintln!("the cluster's logs and data are in {}", self.directory.path().display());
+        }
+    }
+}

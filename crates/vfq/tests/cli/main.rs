@@ -1,0 +1,4 @@
+//! End-to-end tests that drive the `vfq` binary as a user does, against real processes.
+
+mod cluster;
+mod harness;
