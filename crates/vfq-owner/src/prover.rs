@@ -100,3 +100,42 @@ impl Prover for RequestHandler {
         result
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::entry::RootUpdate;
+    use vfq_core::ids::OwnerId;
+    use vfq_core::keys::Signed;
+    use vfq_core::root::OwnerRoot;
+    use vfq_core::testing::{TestRegistry, derive_key};
+    use vfq_tree::ViewMap;
+
+    use super::*;
+
+    #[test]
+    fn retention_starts_when_a_successor_is_logged() {
+        let (registry, key) = (TestRegistry::new(1), derive_key("owner", 0));
+        let (root, _) = registry.build_root(OwnerId(0), 0, Default::default());
+        let mut served = ServedVersions::default();
+        for version in 1..=3 {
+            let root = Signed::sign(
+                OwnerRoot { version, ..root.clone() },
+                registry.state().network(),
+                &key,
+            );
+            let update =
+                RootUpdate { root, public_key: key.public_key(), row_log_proof: Vec::new() };
+            served.insert(Arc::new(Version { update, reset_count: 0, views: ViewMap::default() }));
+        }
+        let start = Instant::now();
+        let mut list_versions = |logged_version, seconds| {
+            served.expire_versions(logged_version, start + std::time::Duration::from_secs(seconds));
+            served.iter().map(|version| version.root().version).collect::<Vec<_>>()
+        };
+        assert_eq!(list_versions(2, 0), [1, 2, 3]);
+        assert_eq!(list_versions(2, 59), [1, 2, 3]);
+        assert_eq!(list_versions(2, 1_000), [2, 3]);
+        assert_eq!(list_versions(3, 2_000), [2, 3]);
+        assert_eq!(list_versions(3, 2_060), [3]);
+    }
+}

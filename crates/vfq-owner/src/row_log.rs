@@ -281,3 +281,115 @@ impl NodeReader for Subtrees<'_> {
         Ok(Blake3Hasher::hash_children(&left, &self.read_node(child_level, 2 * index + 1)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use vfq_core::merkle::{Frontier, verify_consistency};
+    use vfq_core::schema::{MAX_MAGNITUDE, ValueType};
+    use vfq_core::value::Value;
+
+    use super::*;
+
+    const HASHER: RowHasher = RowHasher(HashKey([7; 32]));
+
+    /// Has tags of one and two bytes, NULL, and rows of one to three blocks.
+    fn generate_batch(row_count: usize) -> RowBatch {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let columns = [0, 1, 126, 127, 4095].map(|id| {
+            let value_type =
+                if id % 2 == 0 { ValueType::Date } else { ValueType::Category { values: None } };
+            let values = (0..row_count).map(|_| match random.random_range(0..80) {
+                0 | 65.. => Value::Null,
+                length if value_type.is_text() => "x".repeat(length).as_str().into(),
+                shift => {
+                    (random.random_range(-MAX_MAGNITUDE..=MAX_MAGNITUDE) >> (shift - 1)).into()
+                }
+            });
+            (AttributeId(id), Column::from_values(&value_type, values))
+        });
+        RowBatch { row_count, columns: columns.into() }
+    }
+
+    fn hash_range(batch: &RowBatch, rows: Range<usize>) -> RowLogRange {
+        let mut range = RowLogRange::empty(rows.start as u64);
+        range.append_batch(&HASHER, &batch.slice(rows));
+        range
+    }
+
+    /// Follows the module's description literally.
+    fn compute_reference_leaf(batch: &RowBatch, row_index: usize) -> Hash {
+        let mut bytes = (row_index as u32).to_le_bytes().to_vec();
+        for (attribute, column) in &batch.columns {
+            let (flag, content) = match column.get_value(row_index) {
+                Value::Null => continue,
+                Value::Text(text) => (0, text.as_bytes().to_vec()),
+                Value::Integer(value) => {
+                    let mut content =
+                        (2 * value.abs() - i64::from(value < 0)).to_le_bytes().to_vec();
+                    while content.pop_if(|byte| *byte == 0).is_some() {}
+                    (0x80, content)
+                }
+            };
+            bytes.extend(
+                [encode(&(attribute.0 + 1)), vec![flag + content.len() as u8], content].concat(),
+            );
+        }
+        bytes.resize(bytes.len().next_multiple_of(64), 0);
+        Hash(blake3::keyed_hash(&HASHER.0.0, &bytes).into())
+    }
+
+    #[test]
+    fn root_matches_the_reference_for_any_batch_boundary() {
+        let batch = generate_batch(2_500);
+        let mut expected = Frontier::<Blake3Hasher>::new();
+        (0..2_500).for_each(|row_index| expected.push(compute_reference_leaf(&batch, row_index)));
+        for boundary in [0, 1, 777, 1_024, 1_025, 2_500] {
+            let mut range = hash_range(&batch, 0..boundary);
+            range.append(&hash_range(&batch, boundary..2_500));
+            assert_eq!(range.root(), expected.root(), "boundary {boundary}");
+        }
+    }
+
+    #[test]
+    fn proves_consistency_between_all_small_sizes() {
+        let batch = generate_batch(70);
+        for new_size in 0..=70 {
+            let new_root = hash_range(&batch, 0..new_size).root();
+            for old_size in 0..=new_size {
+                let prefix = hash_range(&batch, 0..old_size);
+                let proof = prefix.prove_extension(&hash_range(&batch, old_size..new_size));
+                verify_consistency::<Blake3Hasher>(
+                    old_size as u64,
+                    &prefix.root(),
+                    new_size as u64,
+                    &new_root,
+                    &proof,
+                )
+                .unwrap();
+            }
+        }
+    }
+
+    /// A change of this value makes every existing owner's rows differ from its logged root.
+    #[test]
+    fn root_matches_the_test_vector() {
+        let hasher =
+            RowHasher::new(&SecretKey::from_seed([1; 32]), NetworkId(Hash([2; 32])), OwnerId(3));
+        let codes = Column::Texts {
+            dictionary: ["E11.9".into(), Value::Null].into(),
+            indexes: vec![0, 0, 1],
+        };
+        let columns = [
+            (AttributeId(1), codes),
+            (AttributeId(3), Column::Integers(vec![-1_250, NULL_INTEGER, 0])),
+        ];
+        let mut range = RowLogRange::empty(0);
+        range.append_batch(&hasher, &RowBatch { row_count: 3, columns: columns.into() });
+        assert_eq!(
+            range.root().to_string(),
+            "a9691fa7c87ab7c6d1749545712a3cbae78003bdde6e0b31d46fd9b52a493900"
+        );
+    }
+}

@@ -1,0 +1,177 @@
+//! New views, declined views, expiry and announcements.
+
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
+use vfq_core::entry::Action;
+use vfq_core::ids::{AttributeId, ViewId};
+use vfq_core::predicate::Predicate;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{View, ViewDefinition};
+use vfq_net::proofs::MissingReason;
+use vfq_owner::{Availability, Interceptor, OwnerHandle, OwnerOptions, WorkerPool};
+
+use crate::harness::*;
+
+/// Records the view, first row and columns of each batch that a builder receives.
+#[derive(Default)]
+struct BuildRecorder(Mutex<Vec<(ViewId, u64, Vec<AttributeId>)>>);
+
+impl Interceptor for BuildRecorder {
+    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
+        self.0.lock().push((view.id, first_row, batch.columns.keys().copied().collect()));
+        None
+    }
+}
+
+async fn start_recorded_owner(
+    network: &Network,
+    batch: &RowBatch,
+) -> (OwnerHandle, Arc<BuildRecorder>) {
+    let recorder = Arc::new(BuildRecorder::default());
+    let owner = network
+        .start_owner_with(OwnerOptions { interceptor: Some(recorder.clone()), ..build_options() })
+        .await;
+    load_batch(&owner, batch).await.unwrap();
+    recorder.0.lock().clear();
+    (owner, recorder)
+}
+
+fn define_weight(max: i64) -> Attribute {
+    Attribute::new("weight", ValueType::Integer { min: 0, max })
+}
+
+#[tokio::test]
+async fn builds_pending_views_in_one_pass_over_their_columns() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let (owner, recorder) = start_recorded_owner(&network, &batches[0]).await;
+    let version = network.get_root().version;
+    owner.set_availability(Availability::Offline);
+    let filter = Predicate::In(SEX, ValueSet::single("F".into()));
+    let views = [define_view(&[AGE]), ViewDefinition { filter, ..define_view(&[]) }]
+        .map(|view| network.declare_view(view));
+    owner.set_availability(Availability::Online);
+    network.wait_for_view(&views[1]).await;
+
+    network.assert_committed_rows(&batches).await;
+    assert_eq!(network.get_root().version, version + 1);
+    assert_eq!(*recorder.0.lock(), views.map(|view| (view.id, 0, vec![DISPENSE_AMOUNT, AGE, SEX])));
+}
+
+#[tokio::test]
+async fn appends_continue_during_a_build_and_replay_after_it() {
+    /// Blocks the build of view 3 until the sender is dropped.
+    struct BuildGate(Mutex<mpsc::Receiver<()>>);
+    impl Interceptor for BuildGate {
+        fn alter_view_rows(&self, view: &View, _: u64, _: &RowBatch) -> Option<RowBatch> {
+            if view.id == ViewId(3) {
+                self.0.lock().recv().ok();
+            }
+            None
+        }
+    }
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let (gate_sender, receiver) = mpsc::channel();
+    let gate = Arc::new(BuildGate(Mutex::new(receiver)));
+    let options = OwnerOptions {
+        interceptor: Some(gate.clone()),
+        workers: Some(WorkerPool::new(1)),
+        ..build_options()
+    };
+    let owner = network.start_owner_with(options).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    let view = network.declare_view(define_view(&[DIAGNOSIS_CODE, AGE]));
+    wait_until(|| gate.0.is_locked()).await;
+    for batch in &batches[1..] {
+        load_batch(&owner, batch).await.unwrap();
+    }
+    assert!(!network.get_record().has_view(&view));
+
+    drop(gate_sender);
+    network.wait_for_view(&view).await;
+    owner.shutdown().await;
+    let logged_root = network.get_root();
+    let _owner = network.start_loaded_owner(&[]).await;
+    assert_eq!(network.get_root(), logged_root);
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn expired_view_leaves_with_the_next_append() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let view = network.declare_view(define_view(&[AGE]));
+    network.wait_for_view(&view).await;
+    let old_root = network.get_root();
+    network.submit_action(Action::RetireView(view.id));
+    owner.shutdown().await;
+
+    let _owner = network.start_loaded_owner(&batches).await;
+    assert_eq!(network.get_root().version, old_root.version + 1);
+    assert_eq!(
+        network.request_cells(&view, old_root.version + 1).await,
+        Err(MissingReason::MissingView)
+    );
+    network.assert_view_rows(&view, &old_root, &batches[..1]).await;
+}
+
+#[tokio::test]
+async fn declines_on_demand_view_beyond_the_budget() {
+    let (mut network, batches) = (Network::start(), [generate_batch(20_000)]);
+    network.config.limits.on_demand_view_bytes = 20_000;
+    let owner = network.start_loaded_owner(&batches).await;
+    let large_view = network.declare_view(define_view(&[DIAGNOSIS_CODE, AGE]));
+    let small_view = network.declare_view(define_view(&[AGE]));
+    network.wait_for_view(&small_view).await;
+
+    let root = network.get_root();
+    network.assert_view_rows(&small_view, &root, &batches).await;
+    assert_eq!(
+        network.request_cells(&large_view, root.version).await,
+        Err(MissingReason::Declined)
+    );
+    assert_eq!(owner.get_status().declined_views, [large_view.id]);
+}
+
+#[tokio::test]
+async fn changed_disclosure_limit_applies_to_existing_views() {
+    let (mut network, batches) = (Network::start(), generate_batches::<1>());
+    let view = network.get_view(ViewId(2));
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let version = network.get_root().version;
+
+    network.config.disclosure.max_dimensions = 1;
+    let owner = network.start_owner().await;
+    assert_eq!(network.request_cells(&view, version).await, Err(MissingReason::Declined));
+    wait_until(|| network.get_root().version == version + 1).await;
+    assert_eq!(owner.get_status().view_count, 2);
+    owner.shutdown().await;
+
+    network.config.disclosure.max_dimensions = 2;
+    let _owner = network.start_owner().await;
+    wait_until(|| network.get_root().version == version + 2).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn announcement_builds_only_the_new_views() {
+    let (network, mut batches) = (Network::start(), generate_batches::<2>());
+    let (owner, recorder) = start_recorded_owner(&network, &batches[0]).await;
+    let (id, publication) =
+        await_with_timeout(owner.announce_attribute(define_weight(500))).await.unwrap();
+    assert_eq!(publication.root().attribute_count, 1);
+    assert_eq!(recorder.0.lock().iter().map(|build| build.0).min(), Some(ViewId(3)));
+    assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+
+    batches[1].columns.insert(id, Column::Integers((0..200).collect()));
+    load_batch(&owner, &batches[1]).await.unwrap();
+    assert!(network.get_record().has_view(&network.get_view(ViewId(3))));
+    network.assert_committed_rows(&batches).await;
+
+    assert_eq!(owner.announce_attribute(define_weight(500)).await.unwrap().0, id);
+    let message = owner.announce_attribute(define_weight(300)).await.unwrap_err().to_string();
+    assert!(message.contains("from 0 to 300") && message.contains("from 0 to 500"), "{message}");
+}

@@ -1,0 +1,200 @@
+//! Two scripted coordinators in front of one in-memory registry.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use vfq_core::encoding::encode;
+use vfq_core::entry::Write;
+use vfq_core::ids::MemberId;
+use vfq_core::state::Rejection;
+use vfq_core::testing::TestRegistry;
+use vfq_net::frame::FrameError;
+use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
+use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
+use vfq_net::protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
+};
+use vfq_net::{Connection, Listener};
+use vfq_verify::authenticate_write;
+
+pub const ANALYST: MemberId = MemberId(1);
+
+pub type ProofResult = Result<Vec<u8>, MissingReason>;
+
+/// What a coordinator does with a submitted write.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum WriteHandling {
+    Forward,
+    /// Reports the registry as unavailable.
+    Drop,
+    /// Forwards the write, but reports the registry as unavailable.
+    DropReceipt,
+    /// Never responds.
+    Ignore,
+    /// Reports a rejection without forwarding.
+    ForgeRejection,
+    /// Returns the receipt of an unrelated entry without forwarding.
+    ForgeReceipt,
+}
+
+pub struct Coordinators {
+    pub write_handling: Mutex<[WriteHandling; 2]>,
+    pub submission_count: AtomicUsize,
+    registry: Mutex<TestRegistry>,
+    notices: watch::Sender<u64>,
+    connections: Mutex<Vec<Arc<OwnerConnection>>>,
+}
+
+struct OwnerConnection {
+    is_serving: AtomicBool,
+    requests: mpsc::UnboundedSender<(Vec<u8>, oneshot::Sender<ProofResult>)>,
+}
+
+impl Coordinators {
+    pub fn new(registry: TestRegistry) -> Arc<Self> {
+        Arc::new(Self {
+            write_handling: Mutex::new([WriteHandling::Forward; 2]),
+            submission_count: AtomicUsize::new(0),
+            registry: Mutex::new(registry),
+            notices: watch::Sender::new(0),
+            connections: Mutex::default(),
+        })
+    }
+
+    pub fn read_registry<T>(&self, read: impl FnOnce(&TestRegistry) -> T) -> T {
+        read(&self.registry.lock())
+    }
+
+    /// Changes the registry and notifies the owners.
+    pub fn update_registry<T>(&self, update: impl FnOnce(&mut TestRegistry) -> T) -> T {
+        let mut registry = self.registry.lock();
+        let output = update(&mut registry);
+        self.notices.send_replace(registry.sealed().checkpoint.size());
+        output
+    }
+
+    /// Asks the newest serving connection.
+    pub async fn request_proof(&self, version: u64, scan: &[u8]) -> ProofResult {
+        let is_usable = |connection: &&Arc<OwnerConnection>| {
+            connection.is_serving.load(Ordering::Relaxed) && !connection.requests.is_closed()
+        };
+        let connection = self.connections.lock().iter().rfind(is_usable).cloned();
+        let (sender, receiver) = oneshot::channel();
+        let request = encode(&ProofRequest { analyst: ANALYST, version, scan });
+        connection.ok_or(MissingReason::Offline)?.requests.send((request, sender)).ok();
+        receiver.await.unwrap_or(Err(MissingReason::Offline))
+    }
+
+    pub async fn accept_owners(self: Arc<Self>, index: usize, mut listener: Listener<()>) {
+        let mut tasks = JoinSet::new();
+        loop {
+            let (connection, ()) = listener.accept().await;
+            tasks.spawn(self.clone().serve_owner(index, connection));
+        }
+    }
+
+    async fn serve_owner(
+        self: Arc<Self>,
+        index: usize,
+        connection: Connection,
+    ) -> Result<(), FrameError> {
+        let (mut reader, mut writer) = connection.into_split();
+        let (sender, mut requests) = mpsc::unbounded_channel();
+        let connection = Arc::new(OwnerConnection { is_serving: false.into(), requests: sender });
+        self.connections.lock().push(connection.clone());
+        let mut notices = self.notices.subscribe();
+        let mut reply_senders = VecDeque::new();
+        loop {
+            let message = tokio::select! {
+                _ = notices.changed() => ServerMessage::StateChanged(*notices.borrow()),
+                Some((request, reply_sender)) = requests.recv() => {
+                    reply_senders.push_back(reply_sender);
+                    ServerMessage::ProofRequests(request.into())
+                }
+                message = reader.read_message(MAX_CLIENT_FRAME_BYTES) => match message? {
+                    ClientMessage::Ping => ServerMessage::Pong,
+                    ClientMessage::Request(id, request) => match self.handle_request(index, request) {
+                        Some(result) => ServerMessage::Final(id, result),
+                        None => continue,
+                    },
+                    ClientMessage::Owner(OwnerMessage::SetServing(is_serving)) => {
+                        connection.is_serving.store(is_serving, Ordering::Relaxed);
+                        continue;
+                    }
+                    ClientMessage::Owner(OwnerMessage::Outcomes(outcomes)) => {
+                        for outcome in decode_items(&outcomes) {
+                            reply_senders.pop_front().unwrap().send(convert_outcome(outcome.unwrap())).ok();
+                        }
+                        continue;
+                    }
+                    _ => continue,
+                },
+            };
+            writer.write_message(&message).await?;
+        }
+    }
+
+    fn handle_request(
+        &self,
+        index: usize,
+        request: Request,
+    ) -> Option<Result<Response, RequestError>> {
+        match request {
+            Request::Sync(SyncRequest { scope, known_size, nonce, .. }) => {
+                let mut registry = self.registry.lock();
+                Some(Ok(Response::State(Box::new(match nonce {
+                    Some(nonce) => registry.build_fresh_update(scope, known_size, nonce),
+                    None => registry.build_update(scope, known_size),
+                }))))
+            }
+            Request::Submit(write) => {
+                let handling = self.write_handling.lock()[index];
+                let result = (handling != WriteHandling::Ignore)
+                    .then(|| self.handle_write(handling, &write));
+                self.submission_count.fetch_add(1, Ordering::Relaxed);
+                result
+            }
+            _ => Some(Err(RequestError::Forbidden)),
+        }
+    }
+
+    fn handle_write(
+        &self,
+        handling: WriteHandling,
+        write: &Write,
+    ) -> Result<Response, RequestError> {
+        let forward_write = || {
+            let result = self.update_registry(|registry| {
+                authenticate_write(registry.state(), write)?;
+                registry.submit(write)
+            });
+            result.map_err(|rejection| RequestError::Rejected(rejection.into()))
+        };
+        let unavailable = Err(RequestError::Unavailable("scripted outage".to_owned()));
+        let receipt = match handling {
+            WriteHandling::Forward => forward_write(),
+            WriteHandling::Drop | WriteHandling::Ignore => unavailable,
+            WriteHandling::DropReceipt => forward_write().and(unavailable),
+            WriteHandling::ForgeRejection => {
+                Err(RequestError::Rejected(Rejection::InvalidSignature.into()))
+            }
+            WriteHandling::ForgeReceipt => Ok(self.read_registry(|registry| {
+                let checkpoint = registry.sealed().checkpoint.signed.clone();
+                vfq_core::sync::Receipt::build(registry.log(), checkpoint, 0, 1).unwrap()
+            })),
+        };
+        Ok(Response::Receipt(Box::new(receipt?)))
+    }
+}
+
+fn convert_outcome(outcome: Outcome) -> ProofResult {
+    match outcome {
+        Outcome::Proof(proof) => Ok(proof.to_vec()),
+        Outcome::Missing(reason) => Err(reason),
+        Outcome::Late => panic!("only a coordinator reports Late"),
+    }
+}

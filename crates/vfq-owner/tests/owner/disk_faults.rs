@@ -1,0 +1,232 @@
+//! Fails or crashes the owner at every disk operation of a scenario, and checks that it recovers
+//! with every acknowledged row exactly once.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use vfq_core::base_schema::AGE;
+use vfq_core::rows::RowBatch;
+use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
+
+use crate::coordinator::WriteHandling;
+use crate::harness::*;
+
+const CONCURRENT_CASES: usize = 16;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fault {
+    /// One operation fails and has no effect.
+    FailedWrite,
+    /// One operation takes effect but reports a failure.
+    PersistedFailedWrite,
+    /// The process dies half way through an operation. The page cache survives.
+    Kill,
+    /// Like `Kill`, and everything that was not synced is lost.
+    PowerLoss,
+}
+
+/// Passes operations to the real files, and tracks what a power loss would leave of them.
+struct FaultyDisk {
+    fault: Fault,
+    fault_index: usize,
+    state: Mutex<DiskState>,
+}
+
+#[derive(Default)]
+struct DiskState {
+    operation_count: usize,
+    /// The synced content of each inode.
+    contents: Vec<Vec<u8>>,
+    inodes: BTreeMap<PathBuf, usize>,
+    /// `inodes` at the last sync of the directory.
+    synced_inodes: BTreeMap<PathBuf, usize>,
+}
+
+impl DiskState {
+    fn get_inode(&mut self, path: &Path) -> usize {
+        *self.inodes.entry(path.to_owned()).or_insert_with(|| {
+            self.contents.push(Vec::new());
+            self.contents.len() - 1
+        })
+    }
+}
+
+impl FaultyDisk {
+    fn has_failed(&self) -> bool {
+        self.state.lock().operation_count > self.fault_index
+    }
+
+    fn has_crashed(&self) -> bool {
+        matches!(self.fault, Fault::Kill | Fault::PowerLoss) && self.has_failed()
+    }
+
+    fn discard_unsynced_data(&self) {
+        let state = self.state.lock();
+        state.inodes.keys().for_each(|path| fs::remove_file(path).unwrap());
+        state
+            .synced_inodes
+            .iter()
+            .for_each(|(path, &inode)| fs::write(path, &state.contents[inode]).unwrap());
+    }
+
+    /// `operation` receives whether it is interrupted.
+    fn run_operation(
+        &self,
+        operation: impl FnOnce(&mut DiskState, bool) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let index = state.operation_count;
+        state.operation_count += 1;
+        match self.fault {
+            Fault::Kill | Fault::PowerLoss if index > self.fault_index => {}
+            _ if index != self.fault_index => return operation(&mut state, false),
+            Fault::FailedWrite => {}
+            Fault::PersistedFailedWrite => operation(&mut state, false)?,
+            Fault::Kill | Fault::PowerLoss => operation(&mut state, true)?,
+        }
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+impl Disk for FaultyDisk {
+    fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.run_operation(|state, is_interrupted| {
+            state.get_inode(path);
+            LocalDisk.write_at(
+                path,
+                offset,
+                if is_interrupted { &bytes[..bytes.len() / 2] } else { bytes },
+            )
+        })
+    }
+
+    fn truncate(&self, path: &Path, length: u64) -> io::Result<()> {
+        self.run_operation(|state, _| {
+            state.get_inode(path);
+            LocalDisk.truncate(path, length)
+        })
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        self.run_operation(|state, is_interrupted| {
+            if is_interrupted {
+                return Ok(());
+            }
+            if path.is_dir() {
+                state.synced_inodes = state.inodes.clone();
+            } else {
+                let (content, inode) = (fs::read(path)?, state.get_inode(path));
+                state.contents[inode] = content;
+            }
+            Ok(())
+        })
+    }
+
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.run_operation(|state, _| {
+            let inode = state.inodes.remove(source).unwrap();
+            state.inodes.insert(target.to_owned(), inode);
+            LocalDisk.rename(source, target)
+        })
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.run_operation(|state, _| {
+            state.inodes.remove(path);
+            LocalDisk.remove(path)
+        })
+    }
+}
+
+/// Repeats `operation` after an I/O error, as an operator would.
+async fn retry_operation<T>(
+    operation: impl AsyncFn() -> Result<T, OwnerError>,
+) -> Result<T, OwnerError> {
+    match operation().await {
+        Err(OwnerError::Io(_) | OwnerError::LoadInterrupted) => operation().await,
+        result => result,
+    }
+}
+
+/// Loads `batches` with a new view between them, and counts the acknowledged rows.
+async fn run_scenario(
+    network: &Network,
+    owner: &OwnerHandle,
+    batches: &[RowBatch],
+    acknowledged_rows: &mut u64,
+) -> Result<(), OwnerError> {
+    for batch in batches {
+        retry_operation(async || load_batch(owner, batch).await).await?;
+        *acknowledged_rows += batch.row_count as u64;
+        network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    }
+    Ok(())
+}
+
+/// Returns whether the scenario reached the operation with `fault_index`.
+async fn run_case(fault: Fault, fault_index: usize) -> bool {
+    println!("{fault:?} at operation {fault_index}");
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let disk = Arc::new(FaultyDisk { fault, fault_index, state: Mutex::default() });
+    let options = OwnerOptions { disk: disk.clone(), max_replay_cost: 0, ..build_options() };
+    let mut acknowledged_rows = 0;
+    let owner = start_owner(network.config.clone(), options).await.unwrap();
+    tokio::select! {
+        result = run_scenario(&network, &owner, &batches, &mut acknowledged_rows) => if !disk.has_crashed() {
+            result.unwrap();
+            network.assert_committed_rows(&batches).await;
+        },
+        () = wait_until(|| disk.has_crashed()) => {}
+    }
+    owner.shutdown().await;
+    if fault == Fault::PowerLoss {
+        disk.discard_unsynced_data();
+    }
+
+    // The logged version must be reproduced as it is, without the option of publishing another.
+    network.set_write_handling(WriteHandling::Drop);
+    let owner = network.start_owner().await;
+    let logged_rows = network.get_record().row_count();
+    assert!(logged_rows >= acknowledged_rows);
+    if network.get_record().current_root().is_some() {
+        let batch_count =
+            (0..=batches.len()).find(|&count| count_rows(&batches[..count]) == logged_rows);
+        network.assert_committed_rows(&batches[..batch_count.unwrap()]).await;
+    }
+    network.set_write_handling(WriteHandling::Forward);
+    run_scenario(&network, &owner, &batches, &mut 0).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+    owner.shutdown().await;
+    disk.has_failed()
+}
+
+async fn inject_at_every_operation(fault: Fault) {
+    let cases =
+        futures::stream::iter(0..).map(|index| run_case(fault, index)).buffered(CONCURRENT_CASES);
+    let case_count = cases.take_while(|&was_reached| std::future::ready(was_reached)).count().await;
+    assert!(case_count > 40, "the scenario has only {case_count} disk operations");
+}
+
+#[tokio::test]
+async fn recovers_from_failure_of_every_operation() {
+    inject_at_every_operation(Fault::FailedWrite).await;
+}
+
+#[tokio::test]
+async fn recovers_from_every_operation_persisting_despite_its_error() {
+    inject_at_every_operation(Fault::PersistedFailedWrite).await;
+}
+
+#[tokio::test]
+async fn recovers_from_kill_at_every_operation() {
+    inject_at_every_operation(Fault::Kill).await;
+}
+
+#[tokio::test]
+async fn recovers_from_power_loss_at_every_operation() {
+    inject_at_every_operation(Fault::PowerLoss).await;
+}

@@ -1,0 +1,183 @@
+//! Loads and restarts without faults.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::{fs, io};
+
+use futures::future::try_join_all;
+use vfq_core::base_schema::AGE;
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::{Column, RowBatch, RowSource};
+use vfq_core::schema::MAX_ROW_COUNT;
+use vfq_owner::{
+    ControlClient, LoadId, LoadStart, OwnerError, OwnerOptions, StoredRows, start_owner,
+};
+
+use crate::harness::*;
+
+struct History(RowBatch);
+
+impl RowSource for History {
+    fn row_count(&self) -> u64 {
+        self.0.row_count as u64
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        _: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        visit(&self.0.slice(rows.start as usize..rows.end as usize));
+        Ok(())
+    }
+}
+
+async fn begin_load(network: &Network, label: &str) -> (ControlClient, bool) {
+    let mut client = ControlClient::connect_or_start(&network.config, TIMEOUT).await.unwrap();
+    let start = client.begin_load(LoadId::from_label(label), label.to_owned()).await.unwrap();
+    (client, matches!(start, LoadStart::Duplicate(_)))
+}
+
+#[tokio::test]
+async fn answers_at_superseded_versions_before_and_after_a_restart() {
+    for max_replay_cost in [u64::MAX, 50_000, 0] {
+        let (network, batches) = (Network::start(), generate_batches::<4>());
+        let options = OwnerOptions { max_replay_cost, ..build_options() };
+        let mut owner = network.start_owner_with(options.clone()).await;
+        let mut publications = Vec::new();
+        for batch in &batches {
+            publications.push(load_batch(&owner, batch).await.unwrap());
+        }
+        for _ in 0..2 {
+            for (index, publication) in publications.iter().enumerate() {
+                network
+                    .assert_view_rows(
+                        &network.get_view(SEX_VIEW),
+                        publication.root(),
+                        &batches[..=index],
+                    )
+                    .await;
+            }
+            owner.shutdown().await;
+            owner = network.start_owner_with(options.clone()).await;
+            let publication = await_with_timeout(owner.wait_until_ready()).await.unwrap();
+            assert_eq!(publication.root(), publications[3].root());
+        }
+        network.assert_committed_rows(&batches).await;
+    }
+}
+
+#[tokio::test]
+async fn concurrent_and_repeated_loads_count_once() {
+    let (network, batches) = (Network::start(), generate_batches::<6>());
+    let owner = network.start_owner().await;
+    try_join_all(batches.iter().chain(&batches).map(|batch| load_batch(&owner, batch)))
+        .await
+        .unwrap();
+    owner.shutdown().await;
+    let _owner = network.start_loaded_owner(&batches).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn load_of_several_blocks_and_empty_load_are_published() {
+    let (network, batches) =
+        (Network::start(), [generate_batch(7), generate_batch(140_000), generate_batch(0)]);
+    let _owner = network.start_loaded_owner(&batches).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn invalid_or_abandoned_load_changes_nothing() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let expected_bytes = fs::read(network.get_path("rows")).unwrap();
+    let build_row = |attribute, value| RowBatch {
+        row_count: 1,
+        columns: [(attribute, Column::Integers(vec![value]))].into(),
+    };
+    let oversized_batch = RowBatch { row_count: MAX_ROW_COUNT as usize, ..RowBatch::default() };
+    for invalid_batch in
+        [None, Some(build_row(AGE, 111)), Some(build_row(AttributeId(9), 1)), Some(oversized_batch)]
+    {
+        let (mut client, is_duplicate) = begin_load(&network, "file").await;
+        assert!(!is_duplicate);
+        client.append_rows(batches[1].clone()).await.unwrap();
+        if let Some(batch) = invalid_batch {
+            let error = client.append_rows(batch).await.unwrap_err();
+            assert!(
+                matches!(error, OwnerError::InvalidInput(_) | OwnerError::TooManyRows { .. }),
+                "{error}"
+            );
+            assert_eq!(client.commit_load().await, Err(OwnerError::LoadInterrupted));
+        }
+        client.close().await;
+        assert_eq!(fs::read(network.get_path("rows")).unwrap(), expected_bytes);
+    }
+    load_batch(&owner, &batches[1]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn command_runs_a_temporary_owner_if_none_is_running() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let (mut client, _) = begin_load(&network, "file").await;
+    for batch in &batches {
+        client.append_rows(batch.clone()).await.unwrap();
+    }
+    let stored = client.commit_load().await.unwrap();
+    assert_eq!(client.wait_until_published(stored).await.unwrap().root(), &network.get_root());
+    client.close().await;
+
+    let _owner = network.start_owner().await;
+    assert!(begin_load(&network, "file").await.1);
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn data_directory_is_private_exclusive_and_may_have_a_long_path() {
+    let mut network = Network::start();
+    network.config.data_directory.push("d".repeat(200));
+    let directory = &network.config.data_directory;
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+
+    let mut client = ControlClient::connect(directory, TIMEOUT).await.unwrap().unwrap();
+    assert_eq!(client.get_status().await.unwrap().committed_row_count, 100);
+    let error = start_owner(network.config.clone(), build_options()).await.err();
+    assert_eq!(error, Some(OwnerError::DirectoryInUse(directory.clone())));
+    for file_name in [".", "rows", "versions", "control.sock"] {
+        assert_eq!(
+            directory.join(file_name).metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{file_name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn history_is_committed_and_readable_without_being_stored() {
+    let (network, batches) = (Network::start(), [generate_batch(50_000), generate_batch(10)]);
+    let history: Arc<dyn RowSource> = Arc::new(History(batches[0].clone()));
+    let owner = network
+        .start_owner_with(OwnerOptions { history: Some(history.clone()), ..build_options() })
+        .await;
+    load_batch(&owner, &batches[1]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+    let entries = fs::read_dir(&network.config.data_directory).unwrap();
+    assert!(entries.map(|entry| read_file_length(&entry.unwrap().path())).sum::<u64>() < 4096);
+
+    let rows = StoredRows::open(&network.config.data_directory, Some(history)).unwrap();
+    let mut ages = Vec::new();
+    let mut collect_ages = |batch: &RowBatch| {
+        ages.extend((0..batch.row_count).map(|index| batch.get_value(AGE, index)))
+    };
+    rows.scan_rows(49_999..50_002, Some(&[AGE].into()), &mut collect_ages).unwrap();
+    assert_eq!(
+        ages,
+        [(0, 49_999), (1, 0), (1, 1)].map(|(batch, index)| batches[batch].get_value(AGE, index))
+    );
+    assert!(rows.scan_rows(50_009..50_011, None, &mut |_| {}).is_err());
+}

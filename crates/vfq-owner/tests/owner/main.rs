@@ -1,0 +1,10 @@
+//! Runs real owners against scripted coordinators and the registry's real admission rules.
+
+mod catalog;
+mod coordinator;
+mod disk_faults;
+mod harness;
+mod loads;
+mod network_faults;
+mod oversight;
+mod recovery;

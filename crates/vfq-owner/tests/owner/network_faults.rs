@@ -1,0 +1,99 @@
+//! Outages, lost acknowledgments and dishonest coordinators.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use vfq_owner::{Availability, ControlClient, LoadId, OwnerError};
+
+use crate::coordinator::WriteHandling::{self, *};
+use crate::harness::*;
+
+fn count_submissions(network: &Network) -> usize {
+    network.coordinators.submission_count.load(Ordering::Relaxed)
+}
+
+#[tokio::test]
+async fn publishes_past_one_dishonest_coordinator() {
+    let run_case = async |handlings: [WriteHandling; 2]| {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        *network.coordinators.write_handling.lock() = handlings;
+        let _owner = network.start_loaded_owner(&batches).await;
+        network.assert_committed_rows(&batches).await;
+    };
+    let faults = [Drop, DropReceipt, Ignore, ForgeRejection, ForgeReceipt];
+    let cases = faults.into_iter().flat_map(|fault| [[fault, Forward], [Forward, fault]]);
+    futures::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn believes_neither_forged_receipts_nor_forged_rejections() {
+    for fault in [ForgeReceipt, ForgeRejection] {
+        let (network, batches) = (Network::start(), generate_batches::<1>());
+        let owner = network.start_loaded_owner(&[]).await;
+        network.set_write_handling(fault);
+        let initial_count = count_submissions(&network);
+        load_batch_until(&owner, &batches[0], || count_submissions(&network) > initial_count + 2)
+            .await;
+        assert_eq!(owner.get_status().committed_row_count, 0);
+
+        network.set_write_handling(Forward);
+        wait_until(|| owner.get_status().committed_row_count == 100).await;
+        network.assert_committed_rows(&batches).await;
+    }
+}
+
+#[tokio::test]
+async fn answers_at_a_version_whose_acknowledgment_is_lost() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    network.set_write_handling(DropReceipt);
+    load_batch_until(&owner, &batches[1], || network.get_root().row_count == 300).await;
+    network.assert_committed_rows(&batches).await;
+    let logged_root = network.get_root();
+
+    owner.shutdown().await;
+    let owner = network.start_owner().await;
+    network.assert_committed_rows(&batches).await;
+    network.set_write_handling(Forward);
+    assert_eq!(load_batch(&owner, &batches[1]).await.unwrap().root(), &logged_root);
+}
+
+#[tokio::test]
+async fn loads_stored_during_an_outage_are_published_after_a_restart() {
+    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let owner = network.start_loaded_owner(&[]).await;
+    network.set_write_handling(Drop);
+    for batch in &batches {
+        let mut client =
+            ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
+        client.begin_load(LoadId::generate(), String::new()).await.unwrap();
+        client.append_rows(batch.clone()).await.unwrap();
+        let stored = client.commit_load().await.unwrap();
+        let error = client.wait_until_published(stored).await.unwrap_err();
+        assert!(matches!(error, OwnerError::Timeout { .. }), "{error}");
+    }
+    network.assert_committed_rows(&[]).await;
+
+    owner.shutdown().await;
+    network.set_write_handling(Forward);
+    let _owner = network.start_owner().await;
+    wait_until(|| network.get_root().row_count == count_rows(&batches)).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn catches_up_after_being_offline_or_stalled() {
+    for outage in [Availability::Offline, Availability::Stalled] {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        owner.set_availability(outage);
+        let view = network.declare_view(define_view(&[]));
+        load_batch_until(&owner, &batches[1], || owner.get_status().retained_version_count == 3)
+            .await;
+        assert_eq!(network.get_root().row_count, 100);
+
+        owner.set_availability(Availability::Online);
+        network.wait_for_view(&view).await;
+        network.assert_committed_rows(&batches).await;
+    }
+}

@@ -1,0 +1,152 @@
+//! Challenges, the on-site audit and the query log.
+
+use std::sync::Arc;
+
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
+use vfq_core::encoding::encode;
+use vfq_core::entry::Action;
+use vfq_core::ids::ViewId;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::scan::{Grouping, Scan};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{View, ViewDefinition};
+use vfq_net::proofs::MissingReason;
+use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
+
+use crate::coordinator::ANALYST;
+use crate::harness::*;
+
+/// Changes the amount of the first row in the view by sex.
+struct AmountForger;
+
+impl Interceptor for AmountForger {
+    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
+        let mut batch = batch.clone();
+        let Column::Integers(amounts) = batch.columns.get_mut(&DISPENSE_AMOUNT)? else {
+            return None;
+        };
+        amounts[0] = 1_000_000;
+        (view.id == SEX_VIEW && first_row == 0).then_some(batch)
+    }
+}
+
+async fn list_findings(network: &Network) -> Vec<Finding> {
+    audit_owner(network.config.clone(), None).await.unwrap().findings
+}
+
+fn list_queries(network: &Network) -> Vec<LoggedQuery> {
+    let mut queries = Vec::new();
+    let dropped_count = read_query_log(&network.config.data_directory, |query| {
+        queries.push(query);
+        Ok(())
+    });
+    assert_eq!(dropped_count.unwrap(), 0);
+    queries
+}
+
+#[tokio::test]
+async fn answers_challenges_and_withdraws_only_declined_views() {
+    let mut network = Network::start();
+    network.config.disclosure.max_dimensions = 1;
+    let _owner = network.start_loaded_owner(&generate_batches::<2>()).await;
+    for (view, key) in [(SEX_VIEW, vec!["F".into()]), (ViewId(2), vec![50.into(), "F".into()])] {
+        network.submit_action(Action::Challenge { owner: OWNER, view, keys: vec![key] });
+        wait_until(|| network.get_record().open_challenge().is_none()).await;
+    }
+    assert_eq!(network.get_record().withdrawn_views, [ViewId(2)]);
+}
+
+#[tokio::test]
+async fn audit_passes_an_honest_owner_and_reports_other_rows() {
+    let mut network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<3>()).await;
+    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    let report = audit_owner(network.config.clone(), None).await.unwrap();
+    assert_eq!((report.root, report.view_count, report.findings), (network.get_root(), 4, vec![]));
+
+    flip_bit(&network.get_path("rows"), 20);
+    assert!(matches!(list_findings(&network).await[..], [Finding::UnreadableRows(_)]));
+
+    let other_network = Network::start();
+    other_network.start_loaded_owner(&[generate_batch(600)]).await.shutdown().await;
+    network.config.data_directory = other_network.config.data_directory.clone();
+    assert_eq!(
+        list_findings(&network).await,
+        [Finding::RowLogMismatch, Finding::ViewsNotReproducible]
+    );
+}
+
+#[tokio::test]
+async fn audit_finds_one_false_value_with_or_without_a_snapshot() {
+    for (max_replay_cost, expected) in
+        [(u64::MAX, Finding::ViewsNotReproducible), (1, Finding::FalseView(SEX_VIEW))]
+    {
+        let network = Network::start();
+        let options = OwnerOptions {
+            interceptor: Some(Arc::new(AmountForger)),
+            max_replay_cost,
+            ..build_options()
+        };
+        let owner = network.start_owner_with(options).await;
+        load_batch(&owner, &generate_batch(100)).await.unwrap();
+        owner.shutdown().await;
+        assert_eq!(list_findings(&network).await, [expected]);
+    }
+}
+
+#[tokio::test]
+async fn query_log_describes_each_request() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let filter = Predicate::In(DIAGNOSIS_CODE, ValueSet::with_prefix("E11"));
+    let view = network.declare_view(ViewDefinition { filter, ..define_view(&[SEX, AGE]) });
+    network.wait_for_view(&view).await;
+    let scan = encode(&Scan {
+        view: view.id,
+        filter: Predicate::In(0, [Value::Null, "F".into()].into_iter().collect()),
+        groups: vec![Grouping { dimension: 1, level: Level::Bucket(10) }],
+    });
+    let version = network.get_root().version;
+    let description = "view 3: count, sum(dispense_amount) where 'E11' <= diagnosis_code < 'E12' \
+                       and (sex is null or sex = 'F') by bucket(age, 10)";
+    let cases = [
+        (version, &scan[..], None, description),
+        (99, &scan, Some(MissingReason::UnknownVersion), description),
+        (version, &[0xff], Some(MissingReason::InvalidScan), "malformed"),
+    ];
+    for (version, scan, refusal, _) in cases {
+        assert_eq!(network.request_proof(version, scan).await.err(), refusal);
+    }
+    owner.shutdown().await;
+
+    let queries = list_queries(&network).into_iter();
+    let actual: Vec<_> = queries
+        .map(|query| (query.analyst, query.version, query.refusal, query.describe_request()))
+        .collect();
+    assert_eq!(
+        actual,
+        cases.map(|(version, _, refusal, text)| (ANALYST, version, refusal, text.to_owned()))
+    );
+}
+
+#[tokio::test]
+async fn query_log_keeps_the_newest_requests_within_its_limit() {
+    let mut network = Network::start();
+    network.config.limits.query_log_bytes = 4_000;
+    for first_version in (0..400).step_by(50) {
+        let owner = network.start_owner().await;
+        for version in first_version..first_version + 50 {
+            network.request_cells(&network.get_view(SEX_VIEW), version).await.ok();
+        }
+        owner.shutdown().await;
+    }
+    let sizes =
+        ["queries", "queries.old"].map(|file_name| read_file_length(&network.get_path(file_name)));
+    assert!(sizes[0] + sizes[1] <= 4_000, "{sizes:?}");
+    let queries = list_queries(&network);
+    assert!(queries.len() >= 100 && queries.iter().all(|query| query.view.is_some()));
+    assert!(queries.iter().map(|query| query.version).eq(400 - queries.len() as u64..400));
+}
