@@ -11,6 +11,7 @@ use vfq_core::view::View;
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::{Endpoint, LinkShape, Prover};
+use vfq_tree::ViewMap;
 
 use crate::storage::disk::{Disk, LocalDisk};
 use crate::workers::WorkerPool;
@@ -86,7 +87,7 @@ pub enum Availability {
     Stalled,
 }
 
-/// The two points at which a test can make an owner dishonest.
+/// The points at which a test can make an owner dishonest.
 pub trait Interceptor: Send + Sync {
     /// Answers `request` in place of `honest_prover`.
     fn prove(
@@ -105,6 +106,11 @@ pub trait Interceptor: Send + Sync {
         _first_row: u64,
         _batch: &RowBatch,
     ) -> Option<RowBatch> {
+        None
+    }
+
+    /// Returns the trees that a new version commits to and proves in place of the honest ones.
+    fn alter_views(&self, _views: &ViewMap) -> Option<ViewMap> {
         None
     }
 }

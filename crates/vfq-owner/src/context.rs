@@ -11,6 +11,7 @@ use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
 use vfq_files::{FileError, create_private_directory};
 use vfq_net::LinkOptions;
+use vfq_tree::ViewMap;
 
 use crate::aggregation::Aggregator;
 use crate::config::{OwnerConfig, OwnerOptions};
@@ -197,6 +198,11 @@ impl Context {
             interceptor: self.options.interceptor.as_deref(),
             cancellation: &self.cancellation,
         }
+    }
+
+    /// Applies [`Interceptor::alter_views`](crate::Interceptor::alter_views).
+    pub fn alter_views(&self, views: &ViewMap) -> Option<ViewMap> {
+        self.options.interceptor.as_ref()?.alter_views(views)
     }
 
     /// Stops every task, waits for running jobs and unlocks the data directory.

@@ -328,7 +328,9 @@ impl Publisher {
     /// Serves a journaled version and starts to submit it. It is served first, because a query can
     /// name it before its receipt arrives.
     fn set_head(&mut self, version: Arc<Version>) {
-        self.context.handler.served.write().insert(version.clone());
+        let altered = (self.context.alter_views(&version.views))
+            .map(|views| Arc::new(Version { views, update: version.update.clone(), ..*version }));
+        self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
         self.context.coordinators.set_serving(true);
         if self.context.handler.served.read().iter().len() > MAX_UNTHROTTLED_VERSIONS {
             self.delay_next_version(THROTTLED_INTERVAL);

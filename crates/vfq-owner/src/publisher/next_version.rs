@@ -64,7 +64,7 @@ pub fn create_version(
         row_log_root: row_log.root(),
         view_count,
         attribute_count,
-        view_slots: views.slot_hashes(),
+        view_slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
     };
     let key = &context.identity.key;
     let root = Signed::sign(root, state.catalog().network(), key);

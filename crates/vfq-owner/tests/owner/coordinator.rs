@@ -172,7 +172,7 @@ impl Coordinators {
                 authenticate_write(registry.state(), write)?;
                 registry.submit(write)
             });
-            result.map_err(|rejection| RequestError::Rejected(rejection.into()))
+            result.map_err(RequestError::Rejected)
         };
         let unavailable = Err(RequestError::Unavailable("scripted outage".to_owned()));
         let receipt = match handling {
@@ -180,7 +180,7 @@ impl Coordinators {
             WriteHandling::Drop | WriteHandling::Ignore => unavailable,
             WriteHandling::DropReceipt => forward_write().and(unavailable),
             WriteHandling::ForgeRejection => {
-                Err(RequestError::Rejected(Rejection::InvalidSignature.into()))
+                Err(RequestError::Rejected(Rejection::InvalidSignature))
             }
             WriteHandling::ForgeReceipt => Ok(self.read_registry(|registry| {
                 let checkpoint = registry.sealed().checkpoint.signed.clone();
