@@ -122,7 +122,7 @@ impl ClusterDirectory {
     fn is_owner_serving(&self, owner: OwnerId) -> anyhow::Result<bool> {
         let data_directory = self.get_owner_config(owner)?.data_directory;
         let check_status = async {
-            Ok(match ControlClient::connect(&data_directory).await? {
+            Ok(match ControlClient::connect(&data_directory, OWNER_STATUS_TIMEOUT).await? {
                 Some(mut client) => is_serving(&client.get_status().await?),
                 None => false,
             })
