@@ -3,6 +3,8 @@
 use std::io;
 use std::process::ExitCode;
 
+use vfq_client::{ErrorKind, QueryError};
+
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 other error, 2 bad usage, SQL or input \
     file, 3 refused for coverage, 4 verification failed, 5 unavailable.";
 
@@ -18,7 +20,8 @@ pub enum FailureKind {
     Unavailable = 5,
 }
 
-/// A command's error. The `?` operator converts any error to [`FailureKind::Other`].
+/// A command's error. The `?` operator keeps the kind of a [`QueryError`], and converts any other
+/// error to [`FailureKind::Other`].
 #[derive(Debug)]
 pub struct Failure {
     kind: FailureKind,
@@ -48,6 +51,14 @@ impl Failure {
 
 impl<E: Into<anyhow::Error>> From<E> for Failure {
     fn from(error: E) -> Self {
-        Self::new(FailureKind::Other, error)
+        let error = error.into();
+        let kind = match error.downcast_ref().map(QueryError::kind) {
+            Some(ErrorKind::Usage) => FailureKind::Usage,
+            Some(ErrorKind::Refused) => FailureKind::Coverage,
+            Some(ErrorKind::Verification) => FailureKind::Verification,
+            Some(ErrorKind::Unavailable) => FailureKind::Unavailable,
+            Some(ErrorKind::Other) | None => FailureKind::Other,
+        };
+        Self { kind, error }
     }
 }

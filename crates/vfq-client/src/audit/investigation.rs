@@ -99,7 +99,7 @@ impl<'a> Investigation<'a> {
         {
             let submission =
                 session.submit_action(proof.to_action()).await.map(|receipt| receipt.index());
-            return Ok(Step::Finish(Verdict::Fraud { proof: Box::new(proof), submission }));
+            return Ok(Step::Finish(Verdict::Fraud { proof: Box::new(proof), state, submission }));
         }
         Ok(match interruption {
             None => Step::Finish(Verdict::Consistent),

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::state::OwnerStatus;
 use vfq_net::proofs::MissingReason;
+use vfq_verify::VerifiedState;
 use vfq_verify::fraud::FraudProof;
 
 pub use self::baseline::Baselines;
@@ -89,6 +90,8 @@ pub enum Verdict {
     Fraud {
         /// The verified evidence.
         proof: Box<FraudProof>,
+        /// A state whose catalog holds the views of `proof`.
+        state: VerifiedState,
         /// The log index of the report that suspended the owner, or why there is none.
         submission: Result<u64, QueryError>,
     },

@@ -1,7 +1,10 @@
 //! One module for each command.
 
+mod audit;
 mod cluster;
 mod coordinator;
+mod evidence;
+mod monitor;
 mod owner;
 mod registry;
 
@@ -21,6 +24,12 @@ pub enum Command {
     /// Run a data owner and manage its rows
     #[command(subcommand)]
     Owner(owner::OwnerCommand),
+    /// Compare owners' views with each other and over time, and report fraud
+    Audit(audit::AuditCommand),
+    /// Replay the registry log and look for forks
+    Monitor(monitor::MonitorCommand),
+    /// Check the evidence of a fork or of an owner's fraud
+    Evidence(evidence::EvidenceCommand),
 }
 
 impl Command {
@@ -30,6 +39,9 @@ impl Command {
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
             Self::Owner(command) => command.run(),
+            Self::Audit(command) => command.run(),
+            Self::Monitor(command) => command.run(),
+            Self::Evidence(command) => command.run(),
         }
     }
 }

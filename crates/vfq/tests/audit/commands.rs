@@ -1,0 +1,53 @@
+//! `vfq audit`, `vfq monitor` and `vfq evidence`, run as processes.
+
+use tokio::process::Command;
+use vfq_client::audit::AuditOptions;
+
+use crate::dishonest::audit_owner;
+use crate::network::{Network, OWNER, wait_for};
+use crate::owners::Forger;
+
+/// Runs `vfq` in the network's directory, checks its exit code and returns its output.
+async fn run_command(network: &Network, arguments: &str, expected_code: i32) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
+    command.args(arguments.split(' ')).current_dir(network.directory.path()).kill_on_drop(true);
+    let output = wait_for(command.output()).await.unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_code), "vfq {arguments}: {text}");
+    text
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
+    let mut network = Network::start(2).await;
+    let audit = "audit --config analyst.toml --once --state baselines";
+    assert!(run_command(&network, audit, 0).await.contains("owner 0: consistent"));
+    run_command(&network, "audit --config analyst.toml --owner 2", 2).await;
+
+    network.corrupt_owner(Forger::change_sex(None)).await;
+    audit_owner(&network.create_auditor(AuditOptions::default())).await;
+    assert!(run_command(&network, audit, 4).await.contains("suspended at log index"));
+    let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
+    assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed false views"));
+    // The monitor verifies the logged fraud proof again.
+    run_command(&network, &format!("monitor --trust trust.toml {}", network.log_url), 0).await;
+
+    let path = network.directory.path().join("owner-0-version-2.fraud");
+    std::fs::write(&path, &std::fs::read(&path).unwrap()[..1_000]).unwrap();
+    run_command(&network, evidence, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn monitor_proves_fork_between_registries_that_share_keys() {
+    let (first, second) = (Network::start(1).await, Network::start(1).await);
+    let monitor = format!("monitor --trust trust.toml --state progress {}", first.log_url);
+    assert!(run_command(&first, &monitor, 0).await.contains("is consistent"));
+    first.append_rows(OWNER, 1).await;
+    run_command(&first, &monitor, 0).await;
+    run_command(&first, &format!("{monitor}/missing"), 5).await;
+
+    let output = run_command(&first, &format!("{monitor} {}", second.log_url), 4).await;
+    let (_, path) = output.trim_end().split_once("the evidence is in ").unwrap();
+    let finding = run_command(&first, &format!("evidence --trust trust.toml {path}"), 0).await;
+    assert!(finding.contains("signed both: registry-0+"), "{finding}");
+}

@@ -1,0 +1,7 @@
+//! Tests of audits and of the monitor on a running network.
+
+mod commands;
+mod dishonest;
+mod framing;
+mod network;
+mod owners;
