@@ -4,6 +4,7 @@ mod announce;
 mod audit;
 mod ingest;
 mod queries;
+mod reset;
 mod status;
 
 use std::path::PathBuf;
@@ -29,6 +30,8 @@ pub enum OwnerCommand {
     Audit(audit::Arguments),
     /// Print the log of who asked what, as CSV
     Queries(queries::Arguments),
+    /// As the steward, log that an owner starts a new row log, and lift its suspension
+    Reset(reset::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -63,6 +66,7 @@ impl OwnerCommand {
             Self::Status(arguments) => block_on(arguments.run()),
             Self::Audit(arguments) => block_on(arguments.run()),
             Self::Queries(arguments) => arguments.run(),
+            Self::Reset(arguments) => block_on(arguments.run()),
         }
     }
 }

@@ -1,0 +1,35 @@
+//! `vfq owner reset`: the steward's way out for an owner that cannot reload its committed rows.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use vfq_client::{ClientConfig, Session};
+use vfq_core::entry::Action;
+use vfq_core::ids::OwnerId;
+
+use crate::exit::{CommandResult, Failure};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The steward's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The owner to reset
+    owner_id: u32,
+}
+
+impl Arguments {
+    pub async fn run(self) -> CommandResult {
+        let config = ClientConfig::read(&self.config).map_err(Failure::usage)?;
+        let (session, owner) = (Session::connect(&config).await?, OwnerId(self.owner_id));
+        let row_count = (session.state().get_owner(owner).map(|record| record.row_count()))
+            .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
+        let receipt = session.submit_action(Action::ResetOwner(owner)).await?;
+        println!(
+            "reset owner {owner} at log index {}; its commitment to {row_count} rows is void, and \
+             it will publish the rows that it holds",
+            receipt.index()
+        );
+        Ok(())
+    }
+}
