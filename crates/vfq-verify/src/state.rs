@@ -12,9 +12,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, Signable, SignatureBatch, Signed};
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
-use vfq_core::state::{
-    Catalog, DeltaError, OwnerRecord, OwnerState, RecordsDelta, RegistryState, StateDelta,
-};
+use vfq_core::state::{Catalog, DeltaError, OwnerRecord, OwnerState, RegistryState, StateDelta};
 use vfq_core::sync::{Nonce, NonceProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope};
 
 use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint};
@@ -75,7 +73,10 @@ impl VerifiedState {
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
         let next = Self::apply_update(trust, previous, update)?;
-        verify_records(trust, &update.delta, |owner| previous?.get_owner(owner))?;
+        let owners = (update.delta.records.list_owners().into_iter()).filter_map(|owner| {
+            Some((next.get_owner(owner)?, previous.and_then(|known| known.get_owner(owner))))
+        });
+        verify_records(trust, &update.delta, owners)?;
         Ok(next)
     }
 
@@ -147,7 +148,11 @@ impl VerifiedOwnerState {
         if state.record().id() != owner {
             return Err(DeltaError::WrongScope.into());
         }
-        verify_records(trust, &update.delta, |_| Some(previous?.record()))?;
+        verify_records(
+            trust,
+            &update.delta,
+            [(state.record(), previous.map(|known| known.record()))],
+        )?;
         Ok(Self {
             checkpoint,
             seal: Arc::new(update.checkpoint.seal.clone()),
@@ -260,11 +265,11 @@ fn verify_nonce(seal: &Seal, nonce: &Nonce, proof: Option<&NonceProof>) -> Resul
     }
 }
 
-/// Verifies every signature in `delta` that is not also in the owner's known record.
+/// Verifies the new signatures in `delta`. `owners` has each changed record, and the known one.
 fn verify_records<'a>(
     trust: &Trust,
     delta: &StateDelta,
-    get_known_record: impl Fn(OwnerId) -> Option<&'a OwnerRecord>,
+    owners: impl IntoIterator<Item = (&'a OwnerRecord, Option<&'a OwnerRecord>)>,
 ) -> Result<(), SyncError> {
     let mut verifier = RecordVerifier {
         batch: SignatureBatch::new(),
@@ -272,17 +277,8 @@ fn verify_records<'a>(
         steward_key: trust.steward_key,
     };
     delta.catalog.coordinators.iter().for_each(|row| verifier.add_enrollment(&row.value));
-    match &delta.records {
-        RecordsDelta::Full { members, owners } => {
-            members.iter().for_each(|row| verifier.add_enrollment(&row.value.enrollment));
-            for row in owners {
-                verifier.add_owner(&row.value, get_known_record(row.value.id()))?;
-            }
-        }
-        RecordsDelta::Owner(proof) => {
-            verifier.add_owner(proof.record(), get_known_record(proof.record().id()))?
-        }
-    }
+    delta.records.members().iter().for_each(|row| verifier.add_enrollment(&row.value.enrollment));
+    owners.into_iter().try_for_each(|(record, known)| verifier.add_owner(record, known))?;
     verifier.batch.verify().map_err(|_| SyncError::InvalidRecordSignature)
 }
 

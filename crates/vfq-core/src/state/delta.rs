@@ -12,6 +12,8 @@ use super::{
 };
 use crate::hash::Hash;
 use crate::ids::{MemberId, OwnerId};
+use crate::keys::Signed;
+use crate::root::OwnerRoot;
 
 /// The changes to the state since some tree size.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +31,10 @@ pub enum RecordsDelta {
     Full {
         /// The changed members, ascending.
         members: Vec<Row<MemberRecord>>,
-        /// The changed owners, ascending.
+        /// The owners of which more than the root changed, ascending.
         owners: Vec<Row<OwnerRecord>>,
+        /// The new roots of the other changed owners, ascending.
+        roots: Vec<Row<Signed<OwnerRoot>>>,
     },
     /// One owner's record, whether or not it changed.
     Owner(Box<RecordProof>),
@@ -55,11 +59,17 @@ pub struct OwnerState {
 impl RegistryState {
     /// Returns the changes made by the entries from `tree_size` on. With 0, that is everything.
     pub fn delta_since(&self, tree_size: u64) -> StateDelta {
-        let (members, owners) =
-            (self.members.copy_changes(tree_size), self.owners.copy_changes(tree_size));
+        let members = self.members.copy_changes(tree_size);
+        let (mut owners, mut roots) = (Vec::new(), Vec::new());
+        for Row { index, changed_at, value: record } in self.owners.list_changes(tree_size) {
+            match record.root.as_ref().filter(|_| record.details_index < tree_size) {
+                Some(root) => roots.push(Row { index, changed_at, value: root.clone() }),
+                None => owners.push(Row { index, changed_at, value: record.clone() }),
+            }
+        }
         StateDelta {
             catalog: self.catalog.delta_since(tree_size),
-            records: RecordsDelta::Full { members, owners },
+            records: RecordsDelta::Full { members, owners, roots },
         }
     }
 
@@ -79,7 +89,7 @@ impl RegistryState {
 
     /// Returns the state that `delta` leads to from `previous`, or from nothing.
     pub fn apply_delta(previous: Option<&Self>, delta: &StateDelta) -> Result<Self, DeltaError> {
-        let RecordsDelta::Full { members, owners } = &delta.records else {
+        let RecordsDelta::Full { members, owners, roots } = &delta.records else {
             return Err(DeltaError::WrongScope);
         };
         let catalog = Catalog::apply_delta(previous.map(Self::catalog), &delta.catalog)?;
@@ -101,7 +111,35 @@ impl RegistryState {
         }
         state.members.apply_changes(members)?;
         state.owners.apply_changes(owners)?;
+        for &Row { index, changed_at, value: ref root } in roots {
+            let record = state.owners.get(index).filter(|record| record.id() == root.body.owner);
+            let record = record.ok_or(DeltaError::WrongIdentifier { index })?;
+            state.owners.set(index, changed_at, record.with_root(root, changed_at));
+        }
         Ok(state)
+    }
+}
+
+impl RecordsDelta {
+    /// Returns the members that the delta changes.
+    pub fn members(&self) -> &[Row<MemberRecord>] {
+        match self {
+            Self::Full { members, .. } => members,
+            Self::Owner(_) => &[],
+        }
+    }
+
+    /// Returns the owners that the delta changes.
+    pub fn list_owners(&self) -> Vec<OwnerId> {
+        match self {
+            Self::Full { owners, roots, .. } => owners
+                .iter()
+                .map(|row| row.index)
+                .chain(roots.iter().map(|row| row.index))
+                .map(OwnerId)
+                .collect(),
+            Self::Owner(proof) => vec![proof.record().id()],
+        }
     }
 }
 

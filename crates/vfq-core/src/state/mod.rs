@@ -298,7 +298,8 @@ impl RegistryState {
     }
 
     fn set_owner(&mut self, record: OwnerRecord) {
-        self.owners.set(record.id().0, self.tree_size(), record);
+        let details_index = self.tree_size();
+        self.owners.set(record.id().0, details_index, OwnerRecord { details_index, ..record });
     }
 }
 

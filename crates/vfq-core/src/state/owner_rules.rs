@@ -57,9 +57,8 @@ impl RegistryState {
         )
         .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
 
-        let mut record = record.clone();
-        record.root = Some(update.root.clone());
-        record.root_index = self.tree_size();
+        let with_new_root = record.with_root(&update.root, self.tree_size());
+        let mut record = with_new_root.clone();
         record.root_enrollment = None;
         record.is_reset = false;
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
@@ -70,7 +69,12 @@ impl RegistryState {
         {
             challenge.status = ChallengeStatus::Overdue;
         }
-        self.set_owner(record);
+        if record == with_new_root {
+            // `details_index` stays, so that deltas carry only the root.
+            self.owners.set(root.owner.0, self.tree_size(), record);
+        } else {
+            self.set_owner(record);
+        }
         Ok(Admission::New)
     }
 

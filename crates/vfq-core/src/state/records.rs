@@ -61,6 +61,8 @@ pub struct OwnerRecord {
     pub challenge: Option<Box<Challenge>>,
     /// The views that the owner has withdrawn in answer to challenges since its last reset.
     pub withdrawn_views: Vec<ViewId>,
+    /// The log index of the latest change to any field other than `root` and `root_index`.
+    pub(super) details_index: u64,
 }
 
 /// An attribute that an owner has announced.
@@ -157,6 +159,7 @@ impl OwnerRecord {
             suspensions: Vec::new(),
             challenge: None,
             withdrawn_views: Vec::new(),
+            details_index: enrollment_index,
         }
     }
 
@@ -253,6 +256,11 @@ impl OwnerRecord {
                 .current_root()
                 .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
         }
+    }
+
+    /// Returns a copy with `root`, admitted at log index `root_index`.
+    pub(super) fn with_root(&self, root: &Signed<OwnerRoot>, root_index: u64) -> Self {
+        Self { root: Some(root.clone()), root_index, ..self.clone() }
     }
 
     /// Returns whether the enrollment and the root both belong to `owner`.

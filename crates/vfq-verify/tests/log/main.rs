@@ -1,6 +1,7 @@
-//! Tests of checkpoint, receipt and state verification against dishonest relays and signers.
+//! Tests of checkpoints, receipts, state updates and fraud proofs against dishonest senders.
 
 mod checkpoints;
+mod fraud;
 mod updates;
 
 use vfq_core::hash::Hash;

@@ -3,6 +3,7 @@ use vfq_core::entry::{OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_core::root::OwnerRoot;
 use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
 use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_core::testing::{TestRegistry, derive_key};
@@ -10,11 +11,12 @@ use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, Verifie
 
 use crate::{OWNER, SLOTS, start_session};
 
-fn get_owner_rows(update: &mut StateUpdate) -> &mut Vec<Row<OwnerRecord>> {
-    match &mut update.delta.records {
-        RecordsDelta::Full { owners, .. } => owners,
-        RecordsDelta::Owner { .. } => panic!("expected the full scope"),
-    }
+fn replace_records(
+    update: &mut StateUpdate,
+    owners: Vec<Row<OwnerRecord>>,
+    roots: Vec<Row<Signed<OwnerRoot>>>,
+) {
+    update.delta.records = RecordsDelta::Full { members: Vec::new(), owners, roots };
 }
 
 /// Returns an update in which every registry node has signed a state with an edited record.
@@ -24,10 +26,17 @@ fn sign_false_state(
     edit: impl FnOnce(&mut OwnerRecord),
 ) -> StateUpdate {
     let mut update = registry.build_update(SyncScope::Full, known.tree_size());
-    let mut value = registry.state().get_owner(OWNER).unwrap().clone();
+    let (original, index, changed_at) =
+        (known.get_owner(OWNER).unwrap(), OWNER.0, known.tree_size());
+    let mut value = original.clone();
     edit(&mut value);
-    *get_owner_rows(&mut update) =
-        vec![Row { index: OWNER.0, changed_at: known.tree_size(), value }];
+    let is_root_change = original.enrollment == value.enrollment && value.root_enrollment.is_none();
+    match value.root.clone().filter(|_| is_root_change) {
+        Some(value) => {
+            replace_records(&mut update, Vec::new(), vec![Row { index, changed_at, value }])
+        }
+        None => replace_records(&mut update, vec![Row { index, changed_at, value }], Vec::new()),
+    }
     let mut seal = update.checkpoint.seal;
     if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
         seal.state_root = state.root();
@@ -41,11 +50,13 @@ fn sign_false_state(
 }
 
 #[test]
-fn update_carries_only_changed_records() {
+fn update_carries_only_changed_roots() {
     let (mut registry, trust, known) = start_session();
     registry.publish_root(OwnerId(2), 7, SLOTS).unwrap();
     let mut update = registry.build_update(SyncScope::Full, known.tree_size());
-    assert_eq!(get_owner_rows(&mut update).len(), 1);
+    assert!(
+        matches!(&update.delta.records, RecordsDelta::Full { owners, roots, .. } if owners.is_empty() && roots.len() == 1)
+    );
     let next = VerifiedState::advance(&trust, Some(&known), &update).unwrap();
     assert!(next.owners().map(OwnerRecord::row_count).eq([10, 0, 7]));
     assert!(known.owners().map(OwnerRecord::row_count).eq([10, 0, 0]));
@@ -56,7 +67,7 @@ fn update_carries_only_changed_records() {
         VerifiedState::advance(&trust, Some(&next), &unchanged).unwrap().root(),
         next.root()
     );
-    get_owner_rows(&mut update).clear();
+    replace_records(&mut update, Vec::new(), Vec::new());
     let result = VerifiedState::advance(&trust, Some(&known), &update);
     assert!(matches!(result, Err(SyncError::StateRootMismatch { .. })));
 }

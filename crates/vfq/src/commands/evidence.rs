@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use vfq_client::FORK_EVIDENCE_FORMAT;
 use vfq_core::aggregate::Aggregate;
+use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
 use vfq_core::sync::{StateUpdate, SyncScope};
-use vfq_core::value::format_decimal;
+use vfq_core::value::{Value, format_decimal};
 use vfq_files::{FileError, FileFormat, create_private_directory, read_toml};
 use vfq_verify::fraud::{AttributeRange, EvidenceError, FraudProof, Opening};
 use vfq_verify::{ForkEvidence, Trust, VerifiedOwnerState, VerifiedState};
@@ -68,22 +69,29 @@ pub fn describe_fraud(
     proof: &FraudProof,
 ) -> Result<String, EvidenceError> {
     let fraud = proof.verify(trust, catalog)?;
-    let describe_range = |AttributeRange { attribute, start, .. }: &AttributeRange| {
-        let attribute = catalog.attributes().get(attribute.index())?;
-        let value = attribute
-            .value_type
-            .domain()
-            .contains(start)
-            .then(|| attribute.value_type.format_value(start))?;
-        Some(format!("{} {}", attribute.name, if start.is_null() { "NULL" } else { &value }))
-    };
-    let ranges: Vec<_> = proof.region.iter().filter_map(describe_range).collect();
+    let ranges: Vec<_> =
+        proof.region.iter().filter_map(|range| describe_range(catalog, range)).collect();
     Ok(format!(
-        "in the group ({}), {} contradicts {}, which must include the same rows",
-        ranges.join(", "),
+        "for {}, {} contradicts {}, which must include the same rows",
+        if ranges.is_empty() { "the total".into() } else { ranges.join(" and ") },
         describe_opening(catalog, &proof.subset, &fraud.subset_total),
         describe_opening(catalog, &proof.superset, &fraud.superset_total)
     ))
+}
+
+fn describe_range(catalog: &Catalog, range: &AttributeRange) -> Option<String> {
+    let Attribute { name, value_type, .. } = catalog.attributes().get(range.attribute.index())?;
+    let format_value = |value: &Value| match value {
+        Value::Null => "NULL".into(),
+        _ if value_type.domain().contains(value) => value_type.format_value(value),
+        _ => format!("{value:?}"),
+    };
+    let start = format_value(&range.start);
+    Some(match &range.end {
+        end if *end == range.start.successor() => format!("{name} = {start}"),
+        Some(end) => format!("{start} <= {name} < {}", format_value(end)),
+        None => format!("{name} >= {start}"),
+    })
 }
 
 fn describe_opening(catalog: &Catalog, opening: &Opening, total: &Aggregate) -> String {

@@ -1,0 +1,135 @@
+use vfq_core::base_schema::SEX;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::{Action, Genesis, Write};
+use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::keys::Signed;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::state::{Rejection, StandingView};
+use vfq_core::sync::SyncScope;
+use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_verify::fraud::{
+    AttributeRange, EvidenceError, FraudProof, LoggedRoot, Opening, derive_scans,
+};
+use vfq_verify::{Trust, VerifiedState, authenticate_write};
+
+use crate::OWNER;
+
+/// Returns a registry whose only view counts rows by sex.
+fn start_registry() -> TestRegistry {
+    let dimensions = vec![Dimension::new(SEX, Level::Exact)];
+    let definition = ViewDefinition { dimensions, measures: Vec::new(), filter: Predicate::TRUE };
+    let views = vec![StandingView { definition, slot: 0, estimated_cell_count: 3 }];
+    TestRegistry::from_genesis(Genesis { views, ..build_genesis(2) })
+}
+
+fn select_female_rows() -> Vec<AttributeRange> {
+    vec![AttributeRange { attribute: SEX, start: "F".into(), end: Some("M".into()) }]
+}
+
+/// Publishes a root with one row for each letter of `sexes`, and opens its count of `F`.
+fn publish_rows(registry: &mut TestRegistry, owner: OwnerId, sexes: &str) -> Opening {
+    let view = registry.state().catalog().views()[0].view.clone();
+    let column =
+        Column::from_values(&view.dimension_types[0], sexes.matches(|_| true).map(Into::into));
+    let mut builder = ViewBuilder::new(view.clone());
+    builder.add_rows(&RowBatch { row_count: sexes.len(), columns: [(SEX, column)].into() });
+    let (map, mut proof) = (ViewMap::from_iter([builder.finish()]), Vec::new());
+    map.prove(&derive_scans(&select_female_rows(), &view, &view)[0], &mut proof).unwrap();
+    registry.publish_root(owner, sexes.len() as u64, map.slot_hashes()).unwrap();
+    let trust = Trust::from_catalog(registry.state().catalog());
+    let state =
+        VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
+    Opening { root: LoggedRoot::from_state(&state, owner).unwrap(), view: ViewId(0), proof }
+}
+
+fn build_proof(subset: &Opening, superset: &Opening) -> FraudProof {
+    FraudProof { region: select_female_rows(), subset: subset.clone(), superset: superset.clone() }
+}
+
+fn verify_counts(registry: &TestRegistry, proof: &FraudProof) -> Result<[u64; 2], EvidenceError> {
+    let catalog = registry.state().catalog();
+    proof
+        .verify(&Trust::from_catalog(catalog), catalog)
+        .map(|fraud| [fraud.subset_total.count, fraud.superset_total.count])
+}
+
+/// Returns a registry in which `OWNER` has lowered a count from 2 to 1, and the proof of that.
+fn commit_fraud() -> (TestRegistry, FraudProof) {
+    let mut registry = start_registry();
+    let [earlier, later] = ["FFM", "FMMM"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
+    let proof = build_proof(&earlier, &later);
+    assert_eq!(verify_counts(&registry, &proof), Ok([2, 1]));
+    (registry, proof)
+}
+
+#[test]
+fn honest_roots_are_no_evidence_in_any_combination() {
+    let mut registry = start_registry();
+    let [earlier, later] = ["FFM", "FFMF"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
+    let other_owner = ["M"; 3].map(|sexes| publish_rows(&mut registry, OwnerId(1), sexes));
+    registry.submit_action(Action::ResetOwner(OWNER), &derive_key("steward", 0)).unwrap();
+    let after_reset = publish_rows(&mut registry, OWNER, "M");
+    for (subset, superset, expected) in [
+        (&earlier, &later, EvidenceError::NoContradiction),
+        (&later, &later, EvidenceError::NoContradiction),
+        (&later, &earlier, EvidenceError::VersionOrder { subset_version: 2, superset_version: 1 }),
+        (&later, &other_owner[2], EvidenceError::UnrelatedRoots),
+        (&later, &after_reset, EvidenceError::UnrelatedRoots),
+    ] {
+        assert_eq!(verify_counts(&registry, &build_proof(subset, superset)), Err(expected));
+    }
+}
+
+#[test]
+fn signed_root_that_was_never_logged_is_no_evidence() {
+    let mut registry = start_registry();
+    let mut rejected = publish_rows(&mut registry.clone(), OWNER, "FF");
+    let logged = publish_rows(&mut registry, OWNER, "FM");
+    rejected.root = LoggedRoot { signed: rejected.root.signed, ..logged.root.clone() };
+    assert_eq!(
+        verify_counts(&registry, &build_proof(&rejected, &logged)),
+        Err(EvidenceError::RootNotLogged(1))
+    );
+}
+
+#[test]
+fn rejects_every_altered_byte_of_opening() {
+    let (registry, proof) = commit_fraud();
+    let bytes = encode(&proof.subset);
+    for index in 0..bytes.len() {
+        let mut altered = bytes.clone();
+        altered[index] ^= 1 << (index % 8);
+        if let Ok(subset) = decode(&altered) {
+            assert!(
+                verify_counts(&registry, &build_proof(&subset, &proof.superset)).is_err(),
+                "byte {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn report_must_name_proved_owner_and_use_current_key_set() {
+    let (mut registry, proof) = commit_fraud();
+    let is_accepted = |registry: &TestRegistry, owner, reset_count| {
+        let action = Action::ReportFraud { owner, reset_count, evidence: encode(&proof) };
+        let write =
+            Write::sign_request(action, registry.state().catalog(), &derive_key("analyst", 0));
+        let result = authenticate_write(registry.state(), &write);
+        assert!(matches!(result, Ok(()) | Err(Rejection::InvalidEvidence(_))));
+        result.is_ok()
+    };
+    assert!(is_accepted(&registry, OWNER, 0));
+    assert!(!is_accepted(&registry, OwnerId(1), 0));
+    assert!(!is_accepted(&registry, OWNER, 1));
+
+    let mut key_set = registry.state().catalog().key_set().body.clone();
+    key_set.sequence = 1;
+    let key_set = Signed::sign(key_set, registry.state().network(), &derive_key("steward", 0));
+    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    assert!(!is_accepted(&registry, OWNER, 0));
+}
