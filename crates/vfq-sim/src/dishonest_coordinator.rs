@@ -116,14 +116,19 @@ impl FaultHook for DishonestCoordinator {
                 Interception::Forward
             }
             (Some(ProveOlderVersion), Request::Prove(request)) => {
-                request.targets.iter_mut().for_each(|(_, version)| *version = version.saturating_sub(1));
+                request
+                    .targets
+                    .iter_mut()
+                    .for_each(|(_, version)| *version = version.saturating_sub(1));
                 Interception::Forward
             }
             (Some(RejectWrites), Request::Submit(_)) => {
-                let conflict = Rejection::RootConflict { current_version: u64::MAX, current_root: Hash::ZERO };
+                let conflict =
+                    Rejection::RootConflict { current_version: u64::MAX, current_root: Hash::ZERO };
                 Interception::Answer(Err(RequestError::Rejected(conflict)))
             }
-            (Some(ReplayReceipt), Request::Submit(_)) => match self.recorded_receipt.lock().clone() {
+            (Some(ReplayReceipt), Request::Submit(_)) => match self.recorded_receipt.lock().clone()
+            {
                 Some(receipt) => Interception::Answer(Ok(Response::Receipt(receipt))),
                 None => return Interception::Forward,
             },
@@ -144,7 +149,9 @@ impl FaultHook for DishonestCoordinator {
             (Response::State(update), _) => {
                 self.alter_value(update, |update| self.alter_update(behavior, update));
             }
-            (Response::Receipt(receipt), _) => *self.recorded_receipt.lock() = Some(receipt.clone()),
+            (Response::Receipt(receipt), _) => {
+                *self.recorded_receipt.lock() = Some(receipt.clone())
+            }
             _ => {}
         }
     }

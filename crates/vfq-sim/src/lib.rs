@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod data;
+pub mod dishonest_coordinator;
 pub mod hooks;
 pub mod node;
 pub mod oracle;
