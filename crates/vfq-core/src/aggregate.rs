@@ -32,13 +32,19 @@ impl Aggregate {
         if self.measures.len() != other.measures.len() {
             return None;
         }
-        let measures = self.measures.iter().zip(&other.measures).map(|(left, right)| {
-            Some(MeasureTotal {
-                non_null_count: left.non_null_count.checked_add(right.non_null_count)?,
-                sum: left.sum.checked_add(right.sum)?,
-            })
-        });
-        let measures = measures.collect::<Option<_>>()?;
+        let pairs = self.measures.iter().zip(&other.measures);
+        let measures =
+            pairs.map(|(left, right)| left.checked_add(*right)).collect::<Option<_>>()?;
         Some(Self { count: self.count.checked_add(other.count)?, measures })
+    }
+}
+
+impl MeasureTotal {
+    /// Returns the sum, or `None` on overflow.
+    pub fn checked_add(self, other: Self) -> Option<Self> {
+        Some(Self {
+            non_null_count: self.non_null_count.checked_add(other.non_null_count)?,
+            sum: self.sum.checked_add(other.sum)?,
+        })
     }
 }

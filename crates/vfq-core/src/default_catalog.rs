@@ -1,22 +1,156 @@
 //! The standing views that a network starts with, and those that each new attribute gets.
+//!
+//! Trees split in dimension order, so each view lists the attributes that queries fix to one value
+//! first, and ranges and groups last. Measures enlarge every node of a proof, so the most common
+//! counts have views without them.
 
-use crate::base_schema::build_base_schema;
+use crate::base_schema::{
+    AGE, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, PAYER,
+    SERVICE_DATE, SEX, build_base_schema,
+};
+use crate::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
 use crate::ids::AttributeId;
 use crate::level::Level;
 use crate::predicate::Predicate;
-use crate::schema::Attribute;
+use crate::schema::{Attribute, ValueType};
 use crate::state::{ATTRIBUTE_VIEW_SLOT, StandingView};
 use crate::view::{Dimension, ViewDefinition};
 
+/// The slot of the views that serve few queries each.
+pub const SHARED_SLOT: u8 = 10;
+
+/// The most keys in the automatic view of a numeric attribute.
+const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;
+
+const DAY: Dimension = Dimension::new(SERVICE_DATE, Level::Exact);
+const MONTH: Dimension = Dimension::new(SERVICE_DATE, Level::Month);
+const YEAR: Dimension = Dimension::new(SERVICE_DATE, Level::Year);
+const DIAGNOSIS: Dimension = Dimension::new(DIAGNOSIS_CODE, Level::Exact);
+const DIAGNOSIS_CATEGORY: Dimension = Dimension::new(DIAGNOSIS_CODE, Level::Prefix(3));
+const DIAGNOSIS_CHAPTER: Dimension = Dimension::new(DIAGNOSIS_CODE, Level::Prefix(1));
+const DRUG: Dimension = Dimension::new(DRUG_CODE, Level::Exact);
+const DRUG_CATEGORY: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(5));
+const DRUG_CLASS: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(3));
+const DRUG_CHAPTER: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(1));
+const AMOUNT_BAND: Dimension = Dimension::new(DISPENSE_AMOUNT, Level::Bucket(1_000));
+const SUPPLY: Dimension = Dimension::new(DAYS_SUPPLY, Level::Exact);
+const AGE_YEAR: Dimension = Dimension::new(AGE, Level::Exact);
+const AGE_BAND: Dimension = Dimension::new(AGE, Level::Bucket(5));
+const AGE_DECADE: Dimension = Dimension::new(AGE, Level::Bucket(10));
+const BY_SEX: Dimension = Dimension::new(SEX, Level::Exact);
+const BY_SETTING: Dimension = Dimension::new(CARE_SETTING, Level::Exact);
+const BY_PAYER: Dimension = Dimension::new(PAYER, Level::Exact);
+
+const COUNT: &[AttributeId] = &[];
+const AMOUNT: &[AttributeId] = &[DISPENSE_AMOUNT];
+const ALL_SUMS: &[AttributeId] = &[DISPENSE_AMOUNT, DAYS_SUPPLY, AGE];
+
+/// The slot, dimensions and measures of each default view. Within a slot, earlier views have
+/// shorter paths.
+const DEFAULT_VIEWS: &[(u8, &[Dimension], &[AttributeId])] = &[
+    // Counts, trends and sums of one code or category.
+    (0, &[DIAGNOSIS, YEAR], COUNT),
+    (1, &[DRUG, YEAR], COUNT),
+    (2, &[DIAGNOSIS_CATEGORY, MONTH], COUNT),
+    (3, &[DRUG_CATEGORY, MONTH], COUNT),
+    (4, &[DIAGNOSIS, YEAR], AMOUNT),
+    (4, &[DRUG, YEAR], AMOUNT),
+    (5, &[DIAGNOSIS_CATEGORY, MONTH], AMOUNT),
+    (5, &[DRUG_CATEGORY, MONTH], AMOUNT),
+    // Cohorts.
+    (6, &[DIAGNOSIS_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
+    (6, &[DIAGNOSIS_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
+    (7, &[DRUG_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
+    (7, &[DRUG_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
+    // Value histograms.
+    (8, &[DRUG_CLASS, AMOUNT_BAND], COUNT),
+    (8, &[DRUG_CLASS, SUPPLY], COUNT),
+    (8, &[DIAGNOSIS_CATEGORY, AGE_BAND], COUNT),
+    (8, &[DRUG_CATEGORY, AGE_BAND], COUNT),
+    (9, &[YEAR, AMOUNT_BAND], COUNT),
+    (9, &[YEAR, SUPPLY], COUNT),
+    (9, &[YEAR, AGE_BAND], COUNT),
+    // Totals and large tables.
+    (SHARED_SLOT, &[MONTH], ALL_SUMS),
+    (SHARED_SLOT, &[BY_SEX, AGE_BAND], COUNT),
+    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY], COUNT),
+    (SHARED_SLOT, &[DRUG_CATEGORY], COUNT),
+    (SHARED_SLOT, &[DIAGNOSIS], COUNT),
+    (SHARED_SLOT, &[DRUG], ALL_SUMS),
+    (SHARED_SLOT, &[DRUG_CLASS, YEAR], COUNT),
+    (SHARED_SLOT, &[YEAR, DIAGNOSIS_CATEGORY], COUNT),
+    (SHARED_SLOT, &[MONTH, AGE_DECADE], COUNT),
+    (SHARED_SLOT, &[DAY], ALL_SUMS),
+    // Mixes of up to four attributes.
+    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, MONTH], ALL_SUMS),
+    (SHARED_SLOT, &[BY_SEX, BY_SETTING, BY_PAYER, AGE_YEAR], ALL_SUMS),
+    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, AGE_BAND, MONTH], AMOUNT),
+    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, SUPPLY, MONTH], AMOUNT),
+    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, SUPPLY, AGE_BAND], AMOUNT),
+    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, SUPPLY, AMOUNT_BAND], AMOUNT),
+    (SHARED_SLOT, &[DIAGNOSIS_CHAPTER, DRUG_CHAPTER, BY_SETTING, BY_PAYER, BY_SEX], AMOUNT),
+    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, BY_SETTING, BY_PAYER, BY_SEX, AGE_BAND], AMOUNT),
+    (SHARED_SLOT, &[DRUG_CATEGORY, BY_SETTING, BY_PAYER, BY_SEX, AGE_BAND], AMOUNT),
+    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, BY_SETTING, BY_PAYER, BY_SEX, MONTH], AMOUNT),
+    (SHARED_SLOT, &[DRUG_CATEGORY, BY_SETTING, BY_PAYER, BY_SEX, MONTH], AMOUNT),
+    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, DRUG_CATEGORY], AMOUNT),
+];
+
+/// The dimensions and measures of the views that a recurring code set gets: those that serve the
+/// counts, sums, trends and cohorts of a single category.
+pub const CODE_SET_VIEWS: [(&[Dimension], &[AttributeId]); 3] = [
+    (&[MONTH], AMOUNT),
+    (&[YEAR, BY_SEX, AGE_DECADE], COUNT),
+    (&[YEAR, BY_SETTING, BY_PAYER], COUNT),
+];
+
+/// The levels at which analysts commonly filter. Other attributes are filtered by exact value.
+pub const COMMON_STRATA: [Dimension; 5] =
+    [MONTH, DIAGNOSIS_CATEGORY, DRUG_CATEGORY, AMOUNT_BAND, AGE_BAND];
+
 /// Returns the standing views of a new network.
 pub fn build_default_views() -> Vec<StandingView> {
-    let attributes = (0..).map(AttributeId).zip(build_base_schema());
-    attributes.flat_map(|(id, attribute)| build_attribute_views(id, &attribute)).collect()
+    let schema = build_base_schema();
+    DEFAULT_VIEWS
+        .iter()
+        .map(|&(slot, dimensions, measures)| build_view(slot, dimensions, measures, &schema))
+        .collect()
 }
 
-/// Returns the standing views that the announcement of `attribute` creates.
-pub fn build_attribute_views(id: AttributeId, _attribute: &Attribute) -> Vec<StandingView> {
-    let dimensions = vec![Dimension::new(id, Level::Exact)];
-    let definition = ViewDefinition { dimensions, measures: Vec::new(), filter: Predicate::TRUE };
-    vec![StandingView { definition, slot: ATTRIBUTE_VIEW_SLOT, estimated_cell_count: 1_000 }]
+/// Returns the standing views that the announcement of the attribute `id` of `schema` creates.
+///
+/// Registry nodes and monitors replay this function, so changing its result changes the log format.
+pub fn build_attribute_views(id: AttributeId, schema: &[Attribute]) -> Vec<StandingView> {
+    let build = |dimensions: &[Dimension], measures: &[AttributeId]| {
+        build_view(ATTRIBUTE_VIEW_SLOT, dimensions, measures, schema)
+    };
+    let exact = Dimension::new(id, Level::Exact);
+    match schema[id.index()].value_type {
+        ValueType::Integer { min, max } | ValueType::Decimal { min, max, .. } => {
+            let level = match (max - min) / MAX_NUMERIC_KEY_COUNT {
+                0 => Level::Exact,
+                excess => Level::Bucket(10i64.pow(excess.ilog10() + 1)),
+            };
+            vec![build(&[Dimension::new(id, level)], &[id]), build(&[MONTH], &[id])]
+        }
+        ValueType::Date => vec![build(&[exact], AMOUNT)],
+        _ => vec![build(&[exact], COUNT), build(&[exact, YEAR], AMOUNT)],
+    }
+}
+
+fn build_view(
+    slot: u8,
+    dimensions: &[Dimension],
+    measures: &[AttributeId],
+    schema: &[Attribute],
+) -> StandingView {
+    StandingView {
+        definition: ViewDefinition {
+            dimensions: dimensions.into(),
+            measures: measures.into(),
+            filter: Predicate::TRUE,
+        },
+        slot,
+        estimated_cell_count: estimate_cell_count(dimensions, schema, REFERENCE_ROW_COUNT),
+    }
 }

@@ -3,11 +3,11 @@
 //! Because every map is monotonic, a range of keys stands for a range of raw values, and a range
 //! lies within one coarser group exactly if its two ends do. NULL maps to NULL at every level.
 
-use chrono::Datelike;
+use chrono::{Datelike, NaiveDate};
 use serde::{Deserialize, Serialize};
 
 use crate::schema::{Domain, MAX_MAGNITUDE, ValueType};
-use crate::value::{Value, decode_date};
+use crate::value::{Value, decode_date, encode_date};
 
 /// The granularity at which a view or a query distinguishes an attribute's values.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,6 +89,19 @@ impl Level {
             _ if self == coarser => key,
             _ => key.div_euclid(coarser.width() / self.width()),
         }
+    }
+
+    /// Returns the least raw value with `key`, which must be the key of some valid raw value.
+    pub fn find_start(self, key: &Value) -> Value {
+        let Value::Integer(key) = key else { return key.clone() };
+        let start = key * self.width();
+        Value::Integer(match self {
+            Self::Year | Self::Quarter | Self::Month => {
+                let date = NaiveDate::from_ymd_opt((start / 12) as i32, (start % 12) as u32 + 1, 1);
+                encode_date(date.expect("the key of a valid date is a valid month"))
+            }
+            _ => start,
+        })
     }
 
     /// Returns the keys that the raw values in `domain` map to.

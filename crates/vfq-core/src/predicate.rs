@@ -66,6 +66,14 @@ impl<C: Copy + Ord> Predicate<C> {
         matches!(self, Self::Or(operands) if operands.is_empty())
     }
 
+    /// Returns the operands of a conjunction, or else the formula itself.
+    pub fn conjuncts(&self) -> &[Self] {
+        match self {
+            Self::And(operands) => operands,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
     /// Holds for exactly the rows where `self` does not. This is not SQL's NOT, which drops NULL.
     pub fn complement(&self) -> Self {
         match self {

@@ -103,6 +103,15 @@ impl ValueSet {
         self.0.partition_point(|boundary| boundary <= value) % 2 == 1
     }
 
+    /// Returns whether every member is in `other`.
+    pub fn is_subset(&self, other: &Self) -> bool {
+        self.ranges().all(|(start, end)| {
+            let index = other.0.partition_point(|boundary| boundary <= start);
+            index % 2 == 1
+                && other.0.get(index).is_none_or(|limit| end.is_some_and(|end| end <= limit))
+        })
+    }
+
     /// Returns whether the set has no members.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
@@ -197,6 +206,7 @@ mod tests {
             let [left, right]: [ValueSet; 2] =
                 std::array::from_fn(|_| list_values().filter(|_| rng.random()).collect());
             assert_eq!(decode(&encode(&left.union(&right))), Ok(left.union(&right)));
+            assert_eq!(left.is_subset(&right), left.union(&right) == right);
             let keys = left.to_level(&domain, level);
             let is_aligned = [-2, 0]
                 .into_iter()

@@ -43,7 +43,7 @@ impl Catalog {
         check_limit("attribute_count", self.attributes().len() as u64 + 1, MAX_ATTRIBUTES)?;
         let mut catalog = self.clone();
         let id = catalog.push_attribute(attribute.clone());
-        for view in build_attribute_views(id, attribute) {
+        for view in build_attribute_views(id, catalog.attributes()) {
             catalog.declare_standing_view(&view)?;
         }
         *self = catalog;

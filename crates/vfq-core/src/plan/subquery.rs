@@ -1,0 +1,241 @@
+//! Splits a query into the parts that one view each can serve.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::PlanError;
+use crate::ids::{AttributeId, OwnerId};
+use crate::level::Level;
+use crate::predicate::Predicate;
+use crate::query::{Query, QueryColumn, Term};
+use crate::scan::{Grouping, Scan};
+use crate::schema::Attribute;
+use crate::state::{OwnerRecord, RegistryState};
+use crate::value::Value;
+use crate::value_set::ValueSet;
+use crate::view::{Dimension, View};
+
+/// The most distinct row filters that a query's owner conditions can produce.
+pub const MAX_OWNER_CLASSES: usize = 64;
+
+/// A query as a list of subqueries. It depends only on the query and the registry state.
+#[derive(Debug, Clone)]
+pub struct Decomposition {
+    /// The subqueries. Within an owner class the row count comes last, since any scan yields it.
+    pub subqueries: Vec<Subquery>,
+    /// For each class of owners with the same row filter, its owners and their partitions.
+    pub owner_classes: Vec<Vec<(OwnerId, u32)>>,
+    /// For each partition, the keys of the query's groups on owner columns.
+    pub(super) partitions: Vec<Vec<Value>>,
+    /// The attributes that the query groups by, each at a level that determines all its groups.
+    pub(super) dimensions: Vec<Dimension>,
+}
+
+/// One quantity, by group, over the matching rows of one class of owners.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Subquery {
+    /// The index into [`Decomposition::owner_classes`].
+    pub owner_class: usize,
+    /// The condition on rows, in canonical form with normalized sets.
+    pub filter: Predicate<AttributeId>,
+    /// The grouping keys.
+    pub groups: Vec<Dimension>,
+    /// What to total.
+    pub quantity: Quantity,
+}
+
+/// What a subquery totals.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Quantity {
+    /// The count and the sum of the non-NULL values of a numeric attribute.
+    Measure(AttributeId),
+    /// The non-NULL values of another attribute. The subquery's filter excludes NULL.
+    Values(AttributeId),
+    /// The rows.
+    Rows,
+}
+
+impl Decomposition {
+    /// Evaluates the owner columns of `query` for each owner in `state` that is not revoked.
+    pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
+        let schema = state.catalog().attributes();
+        validate_query(query, schema)?;
+        let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
+        let mut owner_classes: Vec<Vec<_>> = Vec::new();
+        let mut assign_owner = |owner: &OwnerRecord| {
+            let filter = restrict_filter(query, owner);
+            // A condition that no row can satisfy is not a condition on owners.
+            if filter.is_false() && !query.filter.is_false() {
+                return None;
+            }
+            let keys = query.groups.iter().filter_map(|group| match group.column {
+                QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
+                QueryColumn::Attribute(_) => None,
+            });
+            let partition = intern_key(&mut partition_indexes, keys.collect::<Vec<_>>());
+            Some((intern_key(&mut class_indexes, filter), partition as u32))
+        };
+        let mut columns = query.filter.columns();
+        columns.extend(query.groups.iter().map(|group| group.column));
+        let has_owner_columns = columns.iter().any(|column| column.attribute().is_none());
+        let mut assignment = None;
+        for owner in state.owners().filter(|owner| !owner.enrollment.body.is_revoked) {
+            if has_owner_columns || assignment.is_none() {
+                assignment = assign_owner(owner);
+            }
+            let Some((class_index, partition)) = assignment else { continue };
+            if class_index == MAX_OWNER_CLASSES {
+                return Err(PlanError::TooManyOwnerClasses);
+            } else if class_index == owner_classes.len() {
+                owner_classes.push(Vec::new());
+            }
+            owner_classes[class_index].push((owner.id(), partition));
+        }
+
+        let dimensions = list_dimensions(query, schema);
+        let mut subqueries = Vec::new();
+        for (owner_class, filter) in list_interned_keys(class_indexes).into_iter().enumerate() {
+            for quantity in list_quantities(query, schema) {
+                let filter = match quantity {
+                    Quantity::Values(id) => {
+                        Predicate::and([filter.clone(), Predicate::In(id, ValueSet::non_null())])
+                    }
+                    _ => filter.clone(),
+                };
+                subqueries.push(Subquery {
+                    owner_class,
+                    filter,
+                    groups: dimensions.clone(),
+                    quantity,
+                });
+            }
+        }
+        Ok(Self {
+            subqueries,
+            owner_classes,
+            partitions: list_interned_keys(partition_indexes),
+            dimensions,
+        })
+    }
+}
+
+impl Subquery {
+    /// Returns the scan of `view` that totals exactly the subquery's rows, if there is one.
+    pub fn build_scan(&self, view: &View) -> Option<Scan> {
+        let definition = &view.definition;
+        if matches!(self.quantity, Quantity::Measure(id) if !definition.measures.contains(&id)) {
+            return None;
+        }
+        let groups = self.groups.iter().map(|group| {
+            let index = definition.find_dimension(group.attribute)?;
+            let grouping = Grouping { dimension: index as u8, level: group.level };
+            definition.dimensions[index].level.refines(group.level).then_some(grouping)
+        });
+        let groups = groups.collect::<Option<_>>()?;
+
+        // The view must hold every matching row, and its keys must decide the other conditions.
+        let (conditions, view_conditions) =
+            (self.filter.conjuncts(), definition.filter.conjuncts());
+        let is_implied = |required| conditions.iter().any(|condition| implies(condition, required));
+        if !view_conditions.iter().all(is_implied) {
+            return None;
+        }
+        let remaining = conditions.iter().filter(|condition| !view_conditions.contains(condition));
+        let key_conditions = remaining.map(|condition| {
+            condition.substitute(&mut |attribute, set| {
+                let index = definition.find_dimension(attribute)?;
+                let keys = set.to_level(
+                    &view.dimension_types[index].domain(),
+                    definition.dimensions[index].level,
+                )?;
+                Some(Predicate::in_set(index as u8, keys))
+            })
+        });
+        let filter = Predicate::and(key_conditions.collect::<Option<Vec<_>>>()?);
+        Some(Scan { view: view.id, filter, groups })
+    }
+}
+
+impl Quantity {
+    /// Returns the quantity from which `term` is computed.
+    pub(super) fn for_term(term: Term, schema: &[Attribute]) -> Self {
+        match term.attribute() {
+            Some(id) if schema[id.index()].value_type.numeric_scale().is_some() => {
+                Self::Measure(id)
+            }
+            Some(id) => Self::Values(id),
+            None => Self::Rows,
+        }
+    }
+}
+
+/// Returns true only if every row that satisfies `condition` satisfies `required`.
+fn implies(condition: &Predicate<AttributeId>, required: &Predicate<AttributeId>) -> bool {
+    match (condition, required) {
+        (Predicate::In(left, subset), Predicate::In(right, superset)) => {
+            left == right && subset.is_subset(superset)
+        }
+        _ => condition == required,
+    }
+}
+
+/// Checks every index and level in `query`, which can come from a file.
+fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> {
+    let is_valid_term = |term| match term {
+        Term::Key(index) => index < query.groups.len(),
+        Term::Sum(id) | Term::Average(id) => {
+            schema[id.index()].value_type.numeric_scale().is_some()
+        }
+        _ => true,
+    };
+    let is_valid = query.list_attributes().iter().all(|id| id.index() < schema.len())
+        && query.list_terms().into_iter().all(is_valid_term)
+        && query.groups.iter().all(|group| match (group.level, group.column.get_type(schema)) {
+            (Level::Prefix(_), value_type) => value_type.is_text(),
+            (level, value_type) => level.is_valid_for(value_type),
+        });
+    if is_valid { Ok(()) } else { Err(PlanError::InvalidQuery) }
+}
+
+/// Returns the condition that the filter of `query` puts on the rows of `owner`.
+fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId> {
+    let filter = query.filter.substitute(&mut |column, set| {
+        Some(match column {
+            QueryColumn::Attribute(id) => Predicate::In(id, set.clone()),
+            QueryColumn::Owner(column) if set.contains(&column.get_value(owner)) => Predicate::TRUE,
+            QueryColumn::Owner(_) => Predicate::FALSE,
+        })
+    });
+    filter.expect("every column has a replacement")
+}
+
+fn list_quantities(query: &Query, schema: &[Attribute]) -> BTreeSet<Quantity> {
+    let quantities = query.list_terms().into_iter().map(|term| Quantity::for_term(term, schema));
+    quantities.chain([Quantity::Rows]).collect()
+}
+
+fn list_dimensions(query: &Query, schema: &[Attribute]) -> Vec<Dimension> {
+    let mut levels = BTreeMap::<AttributeId, Level>::new();
+    for group in &query.groups {
+        let QueryColumn::Attribute(id) = group.column else { continue };
+        let level = if group.level.is_valid_for(group.column.get_type(schema)) {
+            group.level
+        } else {
+            Level::Exact
+        };
+        let finest = levels.entry(id).or_insert(level);
+        if !finest.refines(level) {
+            *finest = if level.refines(*finest) { level } else { Level::Exact };
+        }
+    }
+    levels.into_iter().map(|(id, level)| Dimension::new(id, level)).collect()
+}
+
+fn intern_key<K: Ord>(indexes: &mut BTreeMap<K, usize>, key: K) -> usize {
+    let next_index = indexes.len();
+    *indexes.entry(key).or_insert(next_index)
+}
+
+fn list_interned_keys<K>(indexes: BTreeMap<K, usize>) -> Vec<K> {
+    let keys: BTreeMap<_, _> = indexes.into_iter().map(|(key, index)| (index, key)).collect();
+    keys.into_values().collect()
+}

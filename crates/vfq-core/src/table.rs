@@ -1,0 +1,170 @@
+//! The typed result of a query.
+
+use std::cmp::Ordering;
+use std::fmt;
+
+use chrono::NaiveDate;
+use compact_str::CompactString;
+use serde::{Serialize, Serializer};
+
+use crate::query::Term;
+use crate::schema::ValueType;
+use crate::value::{decode_date, format_decimal};
+
+/// The rows of a result, in their final order.
+#[derive(Debug, Clone, PartialEq)]
+pub struct ResultTable {
+    /// The columns.
+    pub columns: Vec<ResultColumn>,
+    /// The rows.
+    pub rows: Vec<ResultRow>,
+}
+
+/// Describes one column of a result.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ResultColumn {
+    /// The heading.
+    pub name: String,
+    /// What the column computes.
+    pub term: Term,
+    /// The type of every cell that is not NULL.
+    pub cell_type: CellType,
+}
+
+/// One row of a result. It serializes as the list of its cells.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+#[serde(transparent)]
+pub struct ResultRow {
+    /// One cell for each column.
+    pub cells: Vec<Cell>,
+    /// For each cell, the number of records that it summarizes.
+    #[serde(skip)]
+    pub record_counts: Vec<u64>,
+}
+
+/// The type of a result column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant is the type of the `Cell` variant of the same name")]
+pub enum CellType {
+    Integer,
+    Decimal { scale: u8 },
+    Float,
+    Text,
+    Date,
+    Boolean,
+}
+
+/// One value of a result. Decimals and dates serialize as strings.
+#[derive(Debug, Clone, PartialEq)]
+pub enum Cell {
+    /// SQL NULL.
+    Null,
+    /// A count, an integer key or a sum of integers.
+    Integer(i128),
+    /// The exact number `unscaled / 10^scale`.
+    Decimal {
+        /// The digits without the point.
+        unscaled: i128,
+        /// The number of fractional digits.
+        scale: u8,
+    },
+    /// An average.
+    Float(f64),
+    /// A category, a code or a prefix.
+    Text(CompactString),
+    /// A day, or the first day of a period.
+    Date(NaiveDate),
+    /// A boolean key.
+    Boolean(bool),
+}
+
+impl CellType {
+    /// Converts a `stored` integer, or a sum of them, to a cell of this type.
+    pub(crate) fn build_cell(self, stored: i128) -> Cell {
+        match self {
+            Self::Decimal { scale } => Cell::Decimal { unscaled: stored, scale },
+            Self::Date => Cell::Date(decode_date(stored as i64)),
+            Self::Boolean => Cell::Boolean(stored != 0),
+            Self::Integer | Self::Float | Self::Text => Cell::Integer(stored),
+        }
+    }
+}
+
+impl From<&ValueType> for CellType {
+    fn from(value_type: &ValueType) -> Self {
+        match *value_type {
+            ValueType::Category { .. } | ValueType::Code { .. } => Self::Text,
+            ValueType::Integer { .. } => Self::Integer,
+            ValueType::Decimal { scale, .. } => Self::Decimal { scale },
+            ValueType::Date => Self::Date,
+            ValueType::Boolean => Self::Boolean,
+        }
+    }
+}
+
+impl Cell {
+    /// Compares as SQL does. Returns `None` if either cell is NULL or the types are unrelated.
+    pub fn compare(&self, other: &Self) -> Option<Ordering> {
+        match (self, other) {
+            (Self::Text(left), Self::Text(right)) => Some(left.cmp(right)),
+            (Self::Date(left), Self::Date(right)) => Some(left.cmp(right)),
+            (Self::Boolean(left), Self::Boolean(right)) => Some(left.cmp(right)),
+            _ => self
+                .compare_exactly(other)
+                .or_else(|| self.to_float()?.partial_cmp(&other.to_float()?)),
+        }
+    }
+
+    /// Returns the nearest floating-point number, if the cell is a number.
+    pub fn to_float(&self) -> Option<f64> {
+        match *self {
+            Self::Float(number) => Some(number),
+            _ => self
+                .to_decimal()
+                .map(|(unscaled, scale)| unscaled as f64 / 10f64.powi(scale.into())),
+        }
+    }
+
+    /// Returns `None` unless both are exact numbers that fit an `i128` at a common scale.
+    fn compare_exactly(&self, other: &Self) -> Option<Ordering> {
+        let (left, right) = (self.to_decimal()?, other.to_decimal()?);
+        let rescale = |(unscaled, scale): (i128, u8)| {
+            unscaled.checked_mul(10i128.checked_pow((left.1.max(right.1) - scale).into())?)
+        };
+        Some(rescale(left)?.cmp(&rescale(right)?))
+    }
+
+    fn to_decimal(&self) -> Option<(i128, u8)> {
+        match *self {
+            Self::Integer(integer) => Some((integer, 0)),
+            Self::Decimal { unscaled, scale } => Some((unscaled, scale)),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Cell {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Null => formatter.pad("NULL"),
+            Self::Integer(integer) => integer.fmt(formatter),
+            Self::Decimal { unscaled, scale } => formatter.pad(&format_decimal(*unscaled, *scale)),
+            Self::Float(number) => number.fmt(formatter),
+            Self::Text(text) => formatter.pad(text),
+            Self::Date(date) => date.fmt(formatter),
+            Self::Boolean(flag) => flag.fmt(formatter),
+        }
+    }
+}
+
+impl Serialize for Cell {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match *self {
+            Self::Null => serializer.serialize_none(),
+            Self::Integer(integer) => serializer.serialize_i128(integer),
+            Self::Float(number) => serializer.serialize_f64(number),
+            Self::Boolean(flag) => serializer.serialize_bool(flag),
+            Self::Decimal { .. } | Self::Text(_) | Self::Date(_) => serializer.collect_str(self),
+        }
+    }
+}
