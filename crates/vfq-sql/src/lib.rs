@@ -1,0 +1,15 @@
+//! Translates SQL to queries, and chooses the views that serve them.
+//!
+//! The parser is trusted: it defines what a statement means. The planner is not, because
+//! [`vfq_core::plan::bind_plan`] checks its choices.
+
+mod describe;
+mod parser;
+mod planner;
+
+pub use describe::describe_view;
+pub use parser::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
+pub use planner::{
+    MAX_ANSWER_BYTES, Outcome, PlanOptions, Planned, PlanningError, ViewRequest,
+    estimate_proof_bytes, plan_query,
+};

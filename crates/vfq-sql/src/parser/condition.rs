@@ -1,0 +1,348 @@
+//! Translates `WHERE` and `HAVING` conditions to the sets on which they are TRUE.
+//!
+//! `NOT` moves inward by De Morgan's laws, which hold in three-valued logic. A negated comparison
+//! is the opposite comparison, so it still excludes NULL.
+
+use std::cmp::Ordering;
+
+use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::query::{GroupExpression, HavingColumn, QueryColumn, Term};
+use vfq_core::schema::{CodeSystem, Domain, ValueType};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+
+use super::error::{Diagnostic, Translation};
+use super::expression::{Operand, Scope};
+use super::literal::{Literal, Position};
+use super::select::GroupScope;
+
+/// A condition on one expression, without connectives.
+pub(super) enum Test<'a> {
+    /// The expression has one of these orderings relative to the other expression.
+    Compare(&'static [Ordering], &'a Expr),
+    Like(&'a Expr),
+    IsNull,
+    IsTrue,
+}
+
+/// A clause in which conditions appear.
+pub(super) trait ConditionScope {
+    type Column: Copy + Ord;
+
+    /// Returns where `test` of `subject` has the value `truth`.
+    fn translate_test(
+        &self,
+        subject: &Expr,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<Self::Column>>;
+
+    /// Returns where `syntax` has the value `truth`.
+    fn translate_condition(
+        &self,
+        syntax: &Expr,
+        truth: bool,
+    ) -> Translation<Predicate<Self::Column>> {
+        use Ordering::{Equal, Greater, Less};
+        let compare = |left, orderings, right, truth| {
+            self.translate_test(left, Test::Compare(orderings, right), truth)
+        };
+        match syntax {
+            Expr::Nested(inner) => self.translate_condition(inner, truth),
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => {
+                self.translate_condition(expr, !truth)
+            }
+            Expr::BinaryOp {
+                op: connective @ (BinaryOperator::And | BinaryOperator::Or), ..
+            } => {
+                let operands = list_chain_operands(syntax, connective)
+                    .map(|operand| self.translate_condition(operand, truth));
+                combine_operands(operands, (*connective == BinaryOperator::And) == truth)
+            }
+            Expr::BinaryOp { left, op, right } => {
+                let (orderings, mirrored): (&[_], &[_]) = match op {
+                    BinaryOperator::Eq => (&[Equal], &[Equal]),
+                    BinaryOperator::NotEq => (&[Less, Greater], &[Less, Greater]),
+                    BinaryOperator::Lt => (&[Less], &[Greater]),
+                    BinaryOperator::Gt => (&[Greater], &[Less]),
+                    BinaryOperator::LtEq => (&[Less, Equal], &[Greater, Equal]),
+                    BinaryOperator::GtEq => (&[Greater, Equal], &[Less, Equal]),
+                    _ => {
+                        return Err(Diagnostic::at(
+                            syntax,
+                            format!("the operator {op} is not supported"),
+                        ));
+                    }
+                };
+                match Literal::parse(left)? {
+                    Some(_) => compare(right, mirrored, left, truth),
+                    None => compare(left, orderings, right, truth),
+                }
+            }
+            Expr::Between { expr, negated, low, high } => {
+                let truth = truth != *negated;
+                combine_operands(
+                    [
+                        compare(expr, &[Greater, Equal], low, truth),
+                        compare(expr, &[Less, Equal], high, truth),
+                    ],
+                    truth,
+                )
+            }
+            Expr::In { expr, target: InTarget::List(items), negated, global: false } => {
+                let truth = truth != *negated;
+                combine_operands(
+                    items.iter().map(|item| compare(expr, &[Equal], item, truth)),
+                    !truth,
+                )
+            }
+            Expr::In { .. } => Err(Diagnostic::at(
+                syntax,
+                "IN needs a list of literals; a subquery is not supported",
+            )),
+            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
+                self.translate_test(expr, Test::Like(pattern), truth != *negated)
+            }
+            Expr::IsNull(subject) => self.translate_test(subject, Test::IsNull, truth),
+            Expr::IsNotNull(subject) => self.translate_test(subject, Test::IsNull, !truth),
+            Expr::IsTrue(inner)
+            | Expr::IsNotTrue(inner)
+            | Expr::IsFalse(inner)
+            | Expr::IsNotFalse(inner) => {
+                let matching = self.translate_condition(
+                    inner,
+                    matches!(syntax, Expr::IsTrue(_) | Expr::IsNotTrue(_)),
+                )?;
+                let is_positive = matches!(syntax, Expr::IsTrue(_) | Expr::IsFalse(_)) == truth;
+                Ok(if is_positive { matching } else { matching.complement() })
+            }
+            _ => match Literal::parse(syntax)? {
+                Some(Literal::Boolean(value)) if value == truth => Ok(Predicate::TRUE),
+                Some(Literal::Boolean(_) | Literal::Null) => Ok(Predicate::FALSE),
+                _ => self.translate_test(syntax, Test::IsTrue, truth),
+            },
+        }
+    }
+}
+
+/// `WHERE`.
+impl ConditionScope for Scope<'_> {
+    type Column = QueryColumn;
+
+    fn translate_test(
+        &self,
+        subject: &Expr,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<QueryColumn>> {
+        let Operand::Scalar(scalar) = self.resolve_operand(subject)? else {
+            return Err(Diagnostic::at(subject, "WHERE cannot contain an aggregate; use HAVING"));
+        };
+        let value_type = scalar.column.get_type(self.schema);
+        let results = select_values(subject, value_type, test, truth)?;
+        Ok(Predicate::in_set(scalar.column, find_preimage(results, scalar, value_type)))
+    }
+}
+
+/// `HAVING`.
+impl ConditionScope for GroupScope<'_> {
+    type Column = HavingColumn;
+
+    fn translate_test(
+        &self,
+        subject: &Expr,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<HavingColumn>> {
+        let term = self.resolve_having_term(subject)?;
+        let has_only_literals = match test {
+            Test::Compare(_, other) => Literal::parse(other)?.is_some(),
+            _ => true,
+        };
+        if let (Term::Key(index), true) = (term, has_only_literals) {
+            let value_type = self.groups[index].column.get_type(self.names.schema);
+            return Ok(Predicate::in_set(
+                HavingColumn::Key(index),
+                select_values(subject, value_type, test, truth)?,
+            ));
+        }
+        let left = self.require_number(term, subject)?;
+        let (right, signs) = match test {
+            Test::IsNull => (left, select_nulls(truth)),
+            Test::Compare(orderings, other) => {
+                let right = match Literal::parse(other)? {
+                    None => self.require_number(self.resolve_having_term(other)?, other)?,
+                    Some(Literal::Number(number)) => {
+                        Term::Constant { unscaled: number.mantissa(), scale: number.scale() as u8 }
+                    }
+                    Some(Literal::Null) => return Ok(Predicate::FALSE),
+                    Some(_) => return Err(Diagnostic::unsupported(other, "a number")),
+                };
+                (
+                    right,
+                    select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),
+                )
+            }
+            Test::Like(_) | Test::IsTrue => {
+                return Err(Diagnostic::unsupported(subject, "a comparison"));
+            }
+        };
+        Ok(Predicate::in_set(HavingColumn::Difference(left, right), signs))
+    }
+}
+
+/// Iterates over a left-deep chain of `connective` without recursion.
+fn list_chain_operands<'a>(
+    chain: &'a Expr,
+    connective: &BinaryOperator,
+) -> impl Iterator<Item = &'a Expr> {
+    let mut remainder = Some(chain);
+    std::iter::from_fn(move || match remainder.take()? {
+        Expr::BinaryOp { left, op, right } if op == connective => {
+            remainder = Some(left);
+            Some(&**right)
+        }
+        first => Some(first),
+    })
+}
+
+fn combine_operands<C: Copy + Ord>(
+    operands: impl IntoIterator<Item = Translation<Predicate<C>>>,
+    is_conjunction: bool,
+) -> Translation<Predicate<C>> {
+    let operands = operands.into_iter().collect::<Translation<Vec<_>>>()?;
+    Ok(if is_conjunction { Predicate::and(operands) } else { Predicate::or(operands) })
+}
+
+/// Returns the values of `subject` for which `test` has the value `truth`.
+fn select_values(
+    subject: &Expr,
+    value_type: &ValueType,
+    test: Test,
+    truth: bool,
+) -> Translation<ValueSet> {
+    match test {
+        Test::IsNull => Ok(select_nulls(truth)),
+        Test::IsTrue if *value_type == ValueType::Boolean => {
+            Ok(ValueSet::single(i64::from(truth).into()))
+        }
+        Test::IsTrue => Err(Diagnostic::unsupported(subject, "a comparison or a boolean column")),
+        Test::Like(_) if !value_type.is_text() => {
+            Err(Diagnostic::at(subject, "LIKE needs a code or category column"))
+        }
+        Test::Like(syntax) => {
+            let Literal::Text(pattern) = Literal::require(syntax)? else {
+                return Err(Diagnostic::unsupported(
+                    syntax,
+                    "a LIKE pattern of the form 'prefix%'",
+                ));
+            };
+            let prefix = insert_icd_dot(pattern.trim_end_matches('%'), value_type);
+            if prefix.contains(['%', '_']) {
+                return Err(Diagnostic::unsupported(
+                    syntax,
+                    "a LIKE pattern of the form 'prefix%', without _",
+                ));
+            }
+            let matching = if pattern.ends_with('%') {
+                ValueSet::with_prefix(&prefix)
+            } else {
+                ValueSet::single(prefix.as_str().into())
+            };
+            Ok(if truth {
+                matching
+            } else {
+                matching.complement().intersection(&ValueSet::non_null())
+            })
+        }
+        Test::Compare(orderings, syntax) => {
+            let mut literal = Literal::require(syntax)?;
+            if let Literal::Text(text) = &mut literal {
+                let dotted = insert_icd_dot(text, value_type);
+                let is_equality =
+                    orderings.contains(&Ordering::Less) == orderings.contains(&Ordering::Greater);
+                if is_equality {
+                    *text = dotted;
+                } else if dotted != *text && text.as_bytes()[3].is_ascii_digit() {
+                    let message = format!(
+                        "the bound '{text}' is ambiguous, because codes are ordered with their dot: write '{dotted}'"
+                    );
+                    return Err(Diagnostic::at(syntax, message));
+                }
+            }
+            let position =
+                literal.locate(value_type).map_err(|message| Diagnostic::at(syntax, message))?;
+            Ok(position.map_or_else(ValueSet::empty, |position| {
+                select_orderings(position, orderings, truth)
+            }))
+        }
+    }
+}
+
+/// Adds the dot to an ICD code that is written without it. Returns any other text unchanged.
+fn insert_icd_dot(text: &str, value_type: &ValueType) -> String {
+    let is_undotted = text.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+    match value_type {
+        ValueType::Code { system: CodeSystem::Icd10, .. } if is_undotted => {
+            CodeSystem::Icd10.normalize_code(text).into()
+        }
+        _ => text.to_owned(),
+    }
+}
+
+fn select_nulls(is_null: bool) -> ValueSet {
+    if is_null { ValueSet::single(Value::Null) } else { ValueSet::non_null() }
+}
+
+fn select_orderings(
+    Position { start, end }: Position,
+    orderings: &[Ordering],
+    truth: bool,
+) -> ValueSet {
+    let ranges = [
+        (Ordering::Less, Value::MIN_NON_NULL, Some(start.clone())),
+        (Ordering::Equal, start, Some(end.clone())),
+        (Ordering::Greater, end, None),
+    ];
+    let selected =
+        ranges.into_iter().filter(|(ordering, ..)| orderings.contains(ordering) == truth);
+    selected
+        .map(|(_, start, end)| ValueSet::range(start, end))
+        .reduce(|left, right| left.union(&right))
+        .unwrap_or_default()
+}
+
+/// Returns the raw values that `scalar` maps into `results`.
+///
+/// The map is monotonic, so each boundary moves to the least raw value whose result reaches it.
+fn find_preimage(results: ValueSet, scalar: GroupExpression, value_type: &ValueType) -> ValueSet {
+    if scalar.level == Level::Exact {
+        return results;
+    }
+    let move_boundary = |boundary: &Value| match (boundary, value_type.domain()) {
+        (Value::Integer(_), Domain::Integers { min, max }) => {
+            let (mut low, mut high) = (min, max + 1);
+            while low < high {
+                let middle = low + (high - low) / 2;
+                if scalar.evaluate(&middle.into()) < *boundary {
+                    low = middle + 1
+                } else {
+                    high = middle
+                }
+            }
+            Some(low.into())
+        }
+        _ => match scalar.evaluate(boundary) {
+            Value::Text(prefix) if boundary.as_text() != Some(&prefix) => {
+                ValueSet::with_prefix(&prefix).boundaries().get(1).cloned()
+            }
+            _ => Some(boundary.clone()),
+        },
+    };
+    let ranges = results.ranges().filter_map(|(start, end)| {
+        Some(ValueSet::range(move_boundary(start)?, end.and_then(move_boundary)))
+    });
+    ValueSet::union_all(&ranges.collect::<Vec<_>>())
+}

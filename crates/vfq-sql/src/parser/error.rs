@@ -1,0 +1,59 @@
+//! Errors that point into the SQL text.
+
+use std::fmt::Display;
+use std::ops::Range;
+
+use sqlparser::ast::Spanned;
+use sqlparser::tokenizer::{Location, Span};
+
+/// The most characters of a statement that an error message quotes.
+const MAX_QUOTED_CHARACTERS: usize = 80;
+
+/// A statement is invalid or outside the supported SQL.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct SqlError {
+    /// What is wrong.
+    pub message: String,
+    /// The bytes of the statement that the message refers to, if known.
+    pub span: Option<Range<usize>>,
+}
+
+/// A [`SqlError`] whose position is still in lines and columns.
+pub(super) struct Diagnostic {
+    pub message: String,
+    pub span: Span,
+}
+
+pub(super) type Translation<T> = Result<T, Diagnostic>;
+
+impl Diagnostic {
+    pub fn new(message: impl Display) -> Self {
+        Self { message: message.to_string(), span: Span::empty() }
+    }
+
+    pub fn at(syntax: &impl Spanned, message: impl Display) -> Self {
+        Self { message: message.to_string(), span: syntax.span() }
+    }
+
+    /// Reports that `syntax` is not one of the `expected` forms.
+    pub fn unsupported(syntax: &(impl Spanned + Display), expected: &str) -> Self {
+        let text = syntax.to_string();
+        Self::at(
+            syntax,
+            format!("`{text:.MAX_QUOTED_CHARACTERS$}` is not supported here: expected {expected}"),
+        )
+    }
+
+    pub fn into_error(self, sql: &str) -> SqlError {
+        let offsets = find_offset(sql, self.span.start).zip(find_offset(sql, self.span.end));
+        SqlError { message: self.message, span: offsets.map(|(start, end)| start..end) }
+    }
+}
+
+fn find_offset(sql: &str, Location { line, column }: Location) -> Option<usize> {
+    let line_offset: usize =
+        sql.split_inclusive('\n').take(line.checked_sub(1)? as usize).map(str::len).sum();
+    let preceding = sql[line_offset..].chars().take(column.checked_sub(1)? as usize);
+    Some(line_offset + preceding.map(char::len_utf8).sum::<usize>())
+}

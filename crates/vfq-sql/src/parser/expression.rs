@@ -1,0 +1,242 @@
+//! Resolves columns, grouping expressions and aggregates.
+
+use rust_decimal::Decimal;
+use sqlparser::ast::{
+    BinaryOperator, CeilFloorKind, DateTimeField, DuplicateTreatment, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
+};
+use vfq_core::level::Level;
+use vfq_core::query::{GroupExpression, QueryColumn, Term};
+use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType};
+
+use super::error::{Diagnostic, Translation};
+use super::literal::{Literal, scale_number};
+
+const SUPPORTED_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), FLOOR(column / width) * width, COUNT, SUM or AVG";
+/// The least Jaro-Winkler similarity at which a column name is suggested.
+const MIN_SUGGESTION_SIMILARITY: f64 = 0.7;
+
+/// A resolved expression.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Operand {
+    /// A function of one row.
+    Scalar(GroupExpression),
+    /// A function of a group of rows.
+    Aggregate(Term),
+}
+
+/// The names that a statement can use.
+pub(super) struct Scope<'a> {
+    pub schema: &'a [Attribute],
+    pub table_name: &'a str,
+    /// The aliases of the outputs resolved so far.
+    pub aliases: Vec<(String, Operand)>,
+}
+
+impl Scope<'_> {
+    /// Resolves `syntax`. A column takes precedence over an alias with its name.
+    pub fn resolve_operand(&self, syntax: &Expr) -> Translation<Operand> {
+        match syntax {
+            Expr::Nested(inner) => self.resolve_operand(inner),
+            Expr::Identifier(name) => {
+                self.resolve_name(name).or_else(|error| self.find_alias(syntax).ok_or(error))
+            }
+            Expr::CompoundIdentifier(parts)
+                if parts.len() == 2 && parts[0].value.eq_ignore_ascii_case(self.table_name) =>
+            {
+                self.resolve_name(&parts[1])
+            }
+            Expr::Function(function) => self.resolve_function(function),
+            Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => {
+                let bucket =
+                    self.resolve_bucket(left, right)?.or(self.resolve_bucket(right, left)?);
+                bucket
+                    .ok_or_else(|| Diagnostic::unsupported(syntax, "FLOOR(column / width) * width"))
+            }
+            Expr::Subquery(_) | Expr::Exists { .. } => {
+                Err(Diagnostic::at(syntax, "a subquery is not supported"))
+            }
+            _ => Err(Diagnostic::unsupported(syntax, SUPPORTED_FORMS)),
+        }
+    }
+
+    /// Returns the output that `syntax` names, if it is an alias.
+    pub fn find_alias(&self, syntax: &Expr) -> Option<Operand> {
+        let Expr::Identifier(name) = strip_parentheses(syntax) else { return None };
+        self.aliases
+            .iter()
+            .rfind(|(alias, _)| alias.eq_ignore_ascii_case(&name.value))
+            .map(|&(_, operand)| operand)
+    }
+
+    fn resolve_name(&self, identifier: &Ident) -> Translation<Operand> {
+        let name = identifier.value.to_ascii_lowercase();
+        if let Some(column) = QueryColumn::find(self.schema, &name) {
+            return Ok(Operand::Scalar(GroupExpression { column, level: Level::Exact }));
+        }
+        let name = format!("{name:.80}");
+        let names =
+            self.schema.iter().map(|attribute| attribute.name.as_str()).chain(OWNER_COLUMN_NAMES);
+        let nearest = names
+            .map(|known| (strsim::jaro_winkler(known, &name), known))
+            .max_by(|left, right| left.0.total_cmp(&right.0));
+        let message = match nearest {
+            Some((similarity, known)) if similarity >= MIN_SUGGESTION_SIMILARITY => {
+                format!("unknown column {name:?}; did you mean {known}?")
+            }
+            _ => format!("unknown column {name:?}"),
+        };
+        Err(Diagnostic { message, span: identifier.span })
+    }
+
+    fn resolve_column(
+        &self,
+        syntax: &Expr,
+        expected: &str,
+        accepts: fn(&ValueType) -> bool,
+    ) -> Translation<QueryColumn> {
+        match self.resolve_operand(syntax)? {
+            Operand::Scalar(GroupExpression { column, level: Level::Exact })
+                if accepts(column.get_type(self.schema)) =>
+            {
+                Ok(column)
+            }
+            _ => Err(Diagnostic::unsupported(syntax, expected)),
+        }
+    }
+
+    fn resolve_numeric_column(&self, syntax: &Expr) -> Translation<QueryColumn> {
+        self.resolve_column(syntax, "an integer or decimal column", |value_type| {
+            value_type.numeric_scale().is_some()
+        })
+    }
+
+    fn resolve_function(&self, function: &Function) -> Translation<Operand> {
+        let name = function.name.to_string().to_ascii_lowercase();
+        let term = match (name.as_str(), list_arguments(function)?.as_slice()) {
+            ("count", [None]) => Term::CountRows,
+            ("count", [Some(argument)])
+                if Literal::parse(argument)?.is_some_and(|literal| literal != Literal::Null) =>
+            {
+                Term::CountRows
+            }
+            ("count", [Some(argument)]) => self
+                .resolve_column(argument, "a column or *", |_| true)?
+                .attribute()
+                .map_or(Term::CountRows, Term::Count),
+            ("sum" | "avg", [Some(argument)]) => {
+                let id = self.resolve_numeric_column(argument)?.attribute();
+                let id = id.ok_or_else(|| Diagnostic::unsupported(*argument, "an attribute"))?;
+                if name == "sum" { Term::Sum(id) } else { Term::Average(id) }
+            }
+            ("left", [Some(text), Some(length)]) => return self.resolve_prefix(text, length),
+            ("date_trunc", [Some(unit), Some(date)]) => return self.resolve_period(unit, date),
+            _ => return Err(Diagnostic::unsupported(function, SUPPORTED_FORMS)),
+        };
+        Ok(Operand::Aggregate(term))
+    }
+
+    fn resolve_prefix(&self, text: &Expr, length_syntax: &Expr) -> Translation<Operand> {
+        let column = self.resolve_column(text, "a code or category column", ValueType::is_text)?;
+        let length = match Literal::require(length_syntax)? {
+            Literal::Number(length) if length.is_integer() && length >= Decimal::ONE => {
+                length.try_into().unwrap_or(u8::MAX)
+            }
+            _ => return Err(Diagnostic::unsupported(length_syntax, "a positive whole number")),
+        };
+        Ok(Operand::Scalar(GroupExpression { column, level: Level::Prefix(length) }))
+    }
+
+    fn resolve_period(&self, unit: &Expr, date: &Expr) -> Translation<Operand> {
+        let column = self
+            .resolve_column(date, "a date column", |value_type| *value_type == ValueType::Date)?;
+        let level = match Literal::require(unit)? {
+            Literal::Text(name) if name.eq_ignore_ascii_case("year") => Level::Year,
+            Literal::Text(name) if name.eq_ignore_ascii_case("quarter") => Level::Quarter,
+            Literal::Text(name) if name.eq_ignore_ascii_case("month") => Level::Month,
+            Literal::Text(name) if name.eq_ignore_ascii_case("day") => Level::Exact,
+            _ => return Err(Diagnostic::unsupported(unit, "'year', 'quarter', 'month' or 'day'")),
+        };
+        Ok(Operand::Scalar(GroupExpression { column, level }))
+    }
+
+    /// Resolves `floor * factor`, or returns `None` unless it is `FLOOR(column / factor) * factor`.
+    fn resolve_bucket(&self, floor: &Expr, factor: &Expr) -> Translation<Option<Operand>> {
+        let Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } =
+            strip_parentheses(floor)
+        else {
+            return Ok(None);
+        };
+        let Expr::BinaryOp { left, op: BinaryOperator::Divide, right } = strip_parentheses(expr)
+        else {
+            return Ok(None);
+        };
+        let width = match (Literal::parse(right)?, Literal::parse(factor)?) {
+            (Some(Literal::Number(divisor)), Some(Literal::Number(factor)))
+                if divisor == factor =>
+            {
+                divisor
+            }
+            _ => return Ok(None),
+        };
+        let column = self.resolve_numeric_column(left)?;
+        let value_type = column.get_type(self.schema);
+        let stored_width = scale_number(width, value_type.numeric_scale().unwrap_or(0));
+        let level = match stored_width.try_into() {
+            Ok(1) => Level::Exact,
+            stored_width => Level::Bucket(stored_width.unwrap_or(0)),
+        };
+        if !stored_width.is_integer() || !level.is_valid_for(value_type) {
+            let unit = value_type.format_value(&1.into());
+            return Err(Diagnostic::at(
+                factor,
+                format!(
+                    "width {width} is not a positive multiple of {unit} within the range of numbers"
+                ),
+            ));
+        }
+        Ok(Some(Operand::Scalar(GroupExpression { column, level })))
+    }
+}
+
+fn strip_parentheses(mut syntax: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = syntax {
+        syntax = inner;
+    }
+    syntax
+}
+
+/// Returns the arguments of a plain call, with `None` for `*`.
+fn list_arguments(function: &Function) -> Translation<Vec<Option<&Expr>>> {
+    let reject_call = || {
+        Diagnostic::unsupported(
+            function,
+            "a call without DISTINCT, FILTER, a window or named arguments",
+        )
+    };
+    match function {
+        Function {
+            name: _,
+            uses_odbc_syntax: false,
+            parameters: FunctionArguments::None,
+            args:
+                FunctionArguments::List(FunctionArgumentList {
+                    duplicate_treatment: None | Some(DuplicateTreatment::All),
+                    args,
+                    clauses,
+                }),
+            within_group,
+            filter: None,
+            null_treatment: None,
+            over: None,
+        } if within_group.is_empty() && clauses.is_empty() => {
+            let arguments = args.iter().map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Ok(Some(argument)),
+                FunctionArg::Unnamed(FunctionArgExpr::Wildcard) => Ok(None),
+                _ => Err(reject_call()),
+            });
+            arguments.collect()
+        }
+        _ => Err(reject_call()),
+    }
+}

@@ -1,0 +1,134 @@
+//! Literals, and their position among the values of a column.
+
+use chrono::NaiveDate;
+use rust_decimal::{Decimal, RoundingStrategy};
+use sqlparser::ast::{self, CastKind, DataType, Expr, TypedString, UnaryOperator};
+use vfq_core::schema::ValueType;
+use vfq_core::value::{Value, encode_date};
+
+use super::error::{Diagnostic, Translation};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Literal {
+    Null,
+    Boolean(bool),
+    Number(Decimal),
+    Text(String),
+    Date(NaiveDate),
+}
+
+/// Where a literal falls among a column's values: those in `start..end` equal it.
+///
+/// The range is empty for a number between two stored values.
+pub(super) struct Position {
+    pub start: Value,
+    pub end: Value,
+}
+
+impl Literal {
+    /// Returns the literal that `syntax` denotes, or `None` if it is another kind of expression.
+    pub fn parse(syntax: &Expr) -> Translation<Option<Self>> {
+        let to_date = |literal| match literal {
+            Some(Self::Text(text)) => parse_date(&text)
+                .map(|date| Some(Self::Date(date)))
+                .map_err(|message| Diagnostic::at(syntax, message)),
+            _ => Ok(None),
+        };
+        Ok(match syntax {
+            Expr::Nested(inner) => Self::parse(inner)?,
+            Expr::Value(value) => match &value.value {
+                ast::Value::Null => Some(Self::Null),
+                ast::Value::Boolean(flag) => Some(Self::Boolean(*flag)),
+                ast::Value::SingleQuotedString(text) => Some(Self::Text(text.clone())),
+                ast::Value::Number(digits, false) => Some(Self::Number(
+                    parse_number(digits).map_err(|message| Diagnostic::at(syntax, message))?,
+                )),
+                _ => None,
+            },
+            Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
+                match Self::parse(expr)? {
+                    Some(Self::Number(number)) => {
+                        Some(Self::Number(if *op == UnaryOperator::Minus {
+                            -number
+                        } else {
+                            number
+                        }))
+                    }
+                    _ => None,
+                }
+            }
+            Expr::TypedString(TypedString { data_type: DataType::Date, value, .. }) => {
+                to_date(value.clone().into_string().map(Self::Text))?
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: DataType::Date,
+                format: None,
+            } => to_date(Self::parse(expr)?)?,
+            _ => None,
+        })
+    }
+
+    /// Like [`Literal::parse`], but another kind of expression is an error.
+    pub fn require(syntax: &Expr) -> Translation<Self> {
+        Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, "a literal"))
+    }
+
+    /// Locates the literal among the values of `value_type`. Returns `None` for NULL.
+    pub fn locate(&self, value_type: &ValueType) -> Result<Option<Position>, String> {
+        let value: Value = match (self, value_type, value_type.numeric_scale()) {
+            (Self::Null, ..) => return Ok(None),
+            (Self::Number(number), _, Some(scale)) => {
+                return Ok(Some(locate_number(*number, scale)));
+            }
+            // A quoted number is cast to the column's type, which rounds it.
+            (Self::Text(text), _, Some(scale)) => {
+                let number = parse_number(text.trim())?
+                    .round_dp_with_strategy(scale.into(), RoundingStrategy::MidpointAwayFromZero);
+                return Ok(Some(locate_number(number, scale)));
+            }
+            (Self::Text(text), ValueType::Category { .. } | ValueType::Code { .. }, _) => {
+                text.as_str().into()
+            }
+            (Self::Text(text), ValueType::Date, _) => encode_date(parse_date(text)?).into(),
+            (Self::Date(date), ValueType::Date, _) => encode_date(*date).into(),
+            (Self::Boolean(flag), ValueType::Boolean, _) => i64::from(*flag).into(),
+            (Self::Number(number), ValueType::Boolean, _) if number.is_integer() => {
+                return Ok(Some(locate_number(*number, 0)));
+            }
+            _ => {
+                return Err(format!(
+                    "this literal cannot be compared with a column of type {value_type}"
+                ));
+            }
+        };
+        Ok(value.successor().map(|end| Position { start: value, end }))
+    }
+}
+
+/// Returns `number * 10^scale`, saturating far outside every attribute's range.
+pub(super) fn scale_number(number: Decimal, scale: u8) -> Decimal {
+    let limit = Decimal::from(i64::MAX / 2);
+    number.saturating_mul(10u64.pow(scale.into()).into()).clamp(-limit, limit)
+}
+
+fn locate_number(number: Decimal, scale: u8) -> Position {
+    let scaled = scale_number(number, scale);
+    let [start, end] = [scaled.ceil(), scaled.floor() + Decimal::ONE]
+        .map(|bound| Value::Integer(bound.try_into().expect("scale_number saturates within i64")));
+    Position { start, end }
+}
+
+fn parse_number(text: &str) -> Result<Decimal, String> {
+    let number = if text.contains(['e', 'E']) {
+        Decimal::from_scientific(text)
+    } else {
+        Decimal::from_str_exact(text)
+    };
+    number.map_err(|_| format!("{text:?} is not a number of at most 28 digits"))
+}
+
+fn parse_date(text: &str) -> Result<NaiveDate, String> {
+    text.parse().map_err(|_| format!("{text:?} is not a valid date in the form YYYY-MM-DD"))
+}
