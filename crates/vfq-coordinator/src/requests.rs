@@ -140,8 +140,8 @@ impl RequestHandler {
         let update = sealed
             .build_update(scope, prefix_proof, nonce_proof)
             .ok_or_else(|| RequestError::Invalid(format!("{scope:?} is not enrolled")))?;
-        if let RecordsDelta::Full { members, owners } = &update.delta.records {
-            let request_count = (members.len() + owners.len()) / RECORDS_PER_REQUEST;
+        if let RecordsDelta::Full { members, owners, roots } = &update.delta.records {
+            let request_count = (members.len() + owners.len() + roots.len()) / RECORDS_PER_REQUEST;
             self.peer.account.charge_requests(request_count as u32, Instant::now());
         }
         Ok(Response::State(Box::new(update)))

@@ -99,7 +99,7 @@ impl DishonestCoordinator {
                 let signature = checkpoint.body.sign(&SecretKey::from_seed([0; 32]));
                 checkpoint.signatures.iter_mut().for_each(|entry| entry.signature = signature);
             }
-            (Some(HideRootUpdates), RecordsDelta::Full { owners, .. }) => owners.clear(),
+            (Some(HideRootUpdates), RecordsDelta::Full { roots, .. }) => roots.clear(),
             _ => *recorded = update.clone(),
         }
     }
