@@ -21,7 +21,7 @@ use vfq_core::merkle::{compute_root, prove_consistency};
 use vfq_core::root::OwnerRoot;
 use vfq_core::testing::{UniformTree, build_genesis, derive_key};
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::protocol::RequestError;
+use vfq_net::protocol::{Request, RequestError};
 use vfq_net::{Endpoint, RegistryClient, connect};
 use vfq_registry::{RegistryConfig, write_genesis_file};
 
@@ -55,8 +55,13 @@ async fn main() {
         measure_load(&nodes, &client, &mut roots, network, rate).await;
         let follower = (find_leader(&client).await + 1) % nodes.len();
         nodes[follower].child.kill().await.unwrap();
-        println!("  a killed follower serves again after {:.0?}", nodes[follower].restart().await);
+        println!("  a killed follower serves again after {:.2?}", nodes[follower].restart().await);
     }
+
+    let follower = (find_leader(&client).await + 1) % nodes.len();
+    nodes[follower].child.kill().await.unwrap();
+    std::fs::remove_dir_all(directory.path().join(follower.to_string())).unwrap();
+    println!("a follower with an empty disk serves after {:.1?}", nodes[follower].restart().await);
 
     let mut gaps = Vec::new();
     for _ in 0..FAILOVER_ROUND_COUNT {
@@ -112,7 +117,7 @@ async fn measure_load(
     let [p50, p99] = [50, 99]
         .map(|percent| latencies.get(latencies.len() * percent / 100).copied().unwrap_or_default());
     println!(
-        "offered {rate}/s: completed {:.0}/s, p50 {p50:.0?}, p99 {p99:.0?}",
+        "offered {rate}/s: completed {:.0}/s, p50 {p50:.1?}, p99 {p99:.1?}",
         latencies.len() as f64 / seconds
     );
     let usage = nodes.iter().map(NodeProcess::read_usage).zip(start_usage);
@@ -186,7 +191,7 @@ async fn wait_until_serving(endpoint: &Endpoint) {
 /// Only the leader accepts a nonce root.
 async fn find_leader(client: &RegistryClient) -> usize {
     for (index, link) in client.links().iter().enumerate().cycle() {
-        if link.call(vfq_net::protocol::Request::SealNonces(Hash::ZERO)).await.is_ok() {
+        if link.call(Request::SealNonces(Hash::ZERO)).await.is_ok() {
             return index;
         }
         sleep(Duration::from_millis(10)).await;

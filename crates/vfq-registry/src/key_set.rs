@@ -64,3 +64,37 @@ pub(crate) fn check_key_set(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::testing::{build_genesis, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn refuses_to_sign_an_unusable_key_set() {
+        let genesis = build_genesis(0);
+        let [new_key, used_key] =
+            ["replacement", "registry"].map(|role| derive_key(role, 0).public_key());
+        let cases = [
+            ("analyst", vec![(0, new_key)], KeySetError::NotSignedBySteward(genesis.steward_key)),
+            (
+                "steward",
+                vec![(5, new_key)],
+                KeySetError::UnknownNode { node_index: 5, node_count: 5 },
+            ),
+            ("steward", vec![(0, new_key), (1, used_key)], KeySetError::KeyInUse(used_key)),
+            ("steward", vec![(0, new_key), (1, new_key)], KeySetError::InvalidKeys(5)),
+        ];
+        for (role, replacements, expected) in cases {
+            let result = sign_next_key_set(
+                &genesis,
+                &genesis.key_set,
+                &replacements,
+                0,
+                &derive_key(role, 0),
+            );
+            assert_eq!(result, Err(expected));
+        }
+    }
+}

@@ -19,8 +19,6 @@ use crate::storage::raft_log::{LogId, LogImage, RaftLog, Snapshot};
 /// The time after which a recovering node asks for a log again.
 const LOG_REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
 
-const WAL_SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
-
 pub(super) enum Phase {
     Recovering(Box<Recovery>),
     Active(Box<Replica>),
@@ -90,9 +88,7 @@ impl Incarnation {
             }
             Phase::Active(replica) => {
                 replica.tick();
-                if self.tick_count.is_multiple_of(WAL_SCRUB_INTERVAL_TICKS) {
-                    self.store.scrub_wal(replica.get_log())?;
-                }
+                self.store.tick(replica.get_log())?;
             }
         }
         Ok(())
@@ -204,7 +200,8 @@ impl Incarnation {
         exemption: Option<Exemption>,
     ) -> Self {
         tracing::info!(tree_size = store.machine.state.tree_size(), "entering recovery");
-        let recovery = Recovery::new(&store.settings, nonce, log, lost_id, exemption);
+        let NodeSettings { node_index, key_set, .. } = &*store.settings;
+        let recovery = Recovery::new(*node_index, &key_set.body, nonce, log, lost_id, exemption);
         Self::new(Phase::Recovering(Box::new(recovery)), store, nonce)
     }
 

@@ -349,10 +349,6 @@ impl NodeSettings {
         self.key_set.body.keys.len()
     }
 
-    fn get_quorum_size(&self) -> usize {
-        self.key_set.body.quorum_size()
-    }
-
     fn broadcast_message(&self, environment: &mut dyn Environment, message: &PeerMessage) {
         for peer in (0..self.get_node_count()).filter(|&peer| peer != self.node_index) {
             environment.send_message(peer, message.clone());

@@ -15,9 +15,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::sync::Nonce;
 
-use super::{NodeSettings, count_ticks};
+use super::count_ticks;
 use crate::storage::raft_log::{LogId, RaftLog};
 
 const GENERATION_SHIFT: u32 = 32;
@@ -130,7 +131,8 @@ pub(super) struct Recovery {
 
 impl Recovery {
     pub fn new(
-        settings: &NodeSettings,
+        node_index: usize,
+        key_set: &RegistryKeySet,
         nonce: Nonce,
         log: RaftLog,
         lost_id: LogId,
@@ -139,9 +141,9 @@ impl Recovery {
         let min_term =
             exemption.as_ref().map_or(0, |exemption| exemption.generation << GENERATION_SHIFT);
         Self {
-            node_index: settings.node_index,
-            node_count: settings.get_node_count(),
-            quorum_size: settings.get_quorum_size(),
+            node_index,
+            node_count: key_set.keys.len(),
+            quorum_size: key_set.quorum_size(),
             own_report: RecoveryReport {
                 incarnation: nonce,
                 term: log.hard_state.term.max(min_term),
@@ -299,5 +301,79 @@ impl RecoveryReport {
 
     fn has_lost_entries_after(&self, last_id: LogId) -> bool {
         matches!(self.phase, ReportedPhase::Recovering { lost_id } if lost_id > last_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::testing::build_genesis;
+
+    use super::*;
+
+    const NONCE: Nonce = Nonce([0; 32]);
+
+    /// Node 0 of 5, on an empty disk.
+    fn start_recovery(exemption: Option<Exemption>) -> Recovery {
+        let key_set = build_genesis(0).key_set.body;
+        Recovery::new(0, &key_set, NONCE, RaftLog::default(), LogId::default(), exemption)
+    }
+
+    fn build_report(incarnation: u8, term: u64, last_term: u64, index: u64) -> RecoveryReport {
+        let phase = ReportedPhase::Recovering { lost_id: LogId::default() };
+        RecoveryReport {
+            incarnation: Nonce([incarnation; 32]),
+            term,
+            last_id: LogId { term: last_term, index },
+            phase,
+        }
+    }
+
+    /// Delivers `reports` from nodes 1, 2 and so on.
+    fn run_round(
+        recovery: &mut Recovery,
+        reports: &[RecoveryReport],
+    ) -> Option<(usize, RecoveryTarget)> {
+        for (peer, &report) in (1..).zip(reports) {
+            recovery.add_report(peer, NONCE, recovery.request.round, report);
+        }
+        recovery.find_target()
+    }
+
+    #[test]
+    fn adopts_highest_term_and_latest_log_after_two_rounds_without_a_restart() {
+        let mut recovery = start_recovery(None);
+        let mut reports = [(9, 2, 90), (4, 4, 20), (4, 4, 19), (1, 1, 1)]
+            .map(|(term, last_term, index)| build_report(1, term, last_term, index));
+        assert_eq!(run_round(&mut recovery, &reports), None);
+        reports[3] = build_report(2, 0, 0, 0);
+        assert_eq!(run_round(&mut recovery, &reports), None);
+        let expected = RecoveryTarget { nonce: NONCE, term: 9, last_id: reports[1].last_id };
+        assert_eq!(run_round(&mut recovery, &reports), Some((2, expected)));
+    }
+
+    #[test]
+    fn ignores_a_report_for_an_earlier_incarnation() {
+        let mut recovery = start_recovery(None);
+        let phase = ReportedPhase::Active { has_applied_nonce: true };
+        let report = RecoveryReport { phase, ..build_report(1, 3, 3, 7) };
+        recovery.add_report(1, Nonce([9; 32]), 0, report);
+        assert_eq!(recovery.find_target(), None);
+        assert!(run_round(&mut recovery, &[report]).is_some());
+    }
+
+    #[test]
+    fn skips_a_node_only_under_an_exemption_whose_generation_has_no_entries() {
+        let exemption = Exemption { generation: 1, missing_nodes: [4].into() };
+        let cases = [
+            (None, 3, false),
+            (Some(exemption.clone()), 3, true),
+            (Some(exemption), 1 << GENERATION_SHIFT, false),
+        ];
+        for (exemption, term, expected) in cases {
+            let mut recovery = start_recovery(exemption);
+            let reports = [build_report(1, term, term, 7); 3];
+            run_round(&mut recovery, &reports);
+            assert_eq!(run_round(&mut recovery, &reports).is_some(), expected);
+        }
     }
 }

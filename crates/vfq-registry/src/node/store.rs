@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::compute_root;
 
-use super::{HaltReason, NodeSettings, Stop};
+use super::{HaltReason, NodeSettings, Stop, count_ticks};
 use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
@@ -15,6 +15,9 @@ use crate::state_machine::StateMachine;
 use crate::storage::mark::Mark;
 use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog};
 use crate::storage::wal::{WAL_FILE_NAME, append_to_wal, load_wal, replace_wal};
+
+/// The longest time for which the write-ahead log is neither rewritten nor read back.
+const SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
 
 /// What a node knows about its disk when it starts.
 pub(super) enum DiskCondition {
@@ -40,6 +43,7 @@ pub(super) struct Store {
     snapshot_size_bytes: usize,
     /// The size of the records after that snapshot.
     appended_size_bytes: usize,
+    ticks_until_scrub: u64,
 }
 
 impl Store {
@@ -72,6 +76,7 @@ impl Store {
             snapshot_index: 0,
             snapshot_size_bytes: 0,
             appended_size_bytes: 0,
+            ticks_until_scrub: SCRUB_INTERVAL_TICKS,
         };
         Ok((store, log, condition))
     }
@@ -91,6 +96,7 @@ impl Store {
         self.snapshot_index = image.snapshot.last_id.index;
         self.snapshot_size_bytes = image.snapshot.data.len();
         self.appended_size_bytes = 0;
+        self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
     }
 
@@ -106,8 +112,13 @@ impl Store {
         self.rewrite_wal(log)
     }
 
-    /// Reads the write-ahead log back, and rewrites it from memory if it has been damaged.
-    pub fn scrub_wal(&mut self, log: &RaftLog) -> io::Result<()> {
+    /// Reads the write-ahead log back at intervals, and rewrites it from memory if it is damaged.
+    pub fn tick(&mut self, log: &RaftLog) -> io::Result<()> {
+        self.ticks_until_scrub -= 1;
+        if self.ticks_until_scrub > 0 {
+            return Ok(());
+        }
+        self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         let contents = load_wal(&*self.settings.disk)?;
         if !contents.is_damaged && Mark::from(&contents.log) == Mark::from(log) {
             return Ok(());

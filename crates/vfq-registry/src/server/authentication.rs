@@ -1,10 +1,10 @@
 //! Checks the signatures of writes in batches, off the consensus thread and in order of arrival.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
-use futures::channel::mpsc;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::keys::SignatureBatch;
@@ -21,7 +21,10 @@ const MAX_QUEUED_SIZE_BYTES: usize = 32 << 20;
 const MAX_BATCH_LENGTH: usize = 256;
 const MAX_CONCURRENT_BATCHES: usize = 3;
 
-/// The entry of the queue.
+/// The wait for more writes after the first. A batch costs less than half as much per signature.
+const BATCH_DELAY: Duration = Duration::from_millis(4);
+
+/// The sending side of the queue.
 #[derive(Clone)]
 pub(super) struct Authenticator {
     queue: mpsc::UnboundedSender<QueuedWrite>,
@@ -38,13 +41,13 @@ struct QueuedWrite {
 impl Authenticator {
     /// Also returns the task that drains the queue into `driver`.
     pub fn new(driver: DriverHandle) -> (Self, impl Future<Output = ()>) {
-        let (queue, writes) = mpsc::unbounded();
+        let (queue, writes) = mpsc::unbounded_channel();
         let task = async move {
-            let checks = writes.ready_chunks(MAX_BATCH_LENGTH).map(|writes| {
+            let checks = futures::stream::unfold(writes, receive_batch).map(|writes| {
                 let log = driver.get_latest_log();
                 tokio::task::spawn_blocking(|| Some(authenticate_batch(&log?.sealed.state, writes)))
             });
-            let mut results = checks.buffered(MAX_CONCURRENT_BATCHES);
+            let mut results = std::pin::pin!(checks.buffered(MAX_CONCURRENT_BATCHES));
             while let Some(result) = results.next().await {
                 if let Ok(Some((writes, permits))) = result {
                     driver.send_input(Input::Writes(writes, permits)).await;
@@ -70,9 +73,20 @@ impl Authenticator {
             })?;
         let submission = AuthenticatedWrite { encoded_write: encoded_write.into(), reply };
         // A failure drops `reply`, which its receiver reports.
-        let _ = self.queue.unbounded_send(QueuedWrite { write, submission, permit });
+        let _ = self.queue.send(QueuedWrite { write, submission, permit });
         Ok(())
     }
+}
+
+async fn receive_batch<T>(
+    mut queue: mpsc::UnboundedReceiver<T>,
+) -> Option<(Vec<T>, mpsc::UnboundedReceiver<T>)> {
+    let mut batch = vec![queue.recv().await?];
+    if queue.len() < MAX_BATCH_LENGTH {
+        tokio::time::sleep(BATCH_DELAY).await;
+    }
+    batch.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_BATCH_LENGTH - 1));
+    Some((batch, queue))
 }
 
 /// Rejects the writes that are not authentic, and returns the others.

@@ -1,8 +1,12 @@
 //! Fault sequences that must have one particular outcome.
 
+use vfq_core::keys::Signed;
+use vfq_core::testing::derive_key;
+
 use super::checker::{Checker, Violation};
 use super::cluster::Cluster;
 use super::faults::WRITE_FAULTS;
+use crate::node::message::PeerMessage;
 use crate::storage::memory_disk::Files;
 use crate::storage::wal::WAL_FILE_NAME;
 use crate::{NodeRole, RecoveryRefusal};
@@ -119,5 +123,27 @@ fn elects_a_leader_within_a_second_of_silence() -> Result<(), Violation> {
     cluster.hosts[leader].node = None;
     cluster.run_for(1_000)?;
     assert!(cluster.find_leader().is_some());
+    Ok(())
+}
+
+#[test]
+fn only_the_steward_can_replace_the_key_of_a_running_leader() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(8, 3)?;
+    let leader = cluster.find_leader().unwrap();
+    let new_key = derive_key("replacement", 0).public_key();
+    let mut key_set = cluster.genesis.body.key_set.body.clone();
+    (key_set.sequence, key_set.keys[leader].public_key) = (1, new_key);
+    for (role, is_replaced) in [("replacement", false), ("steward", true)] {
+        let signed =
+            Signed::sign(key_set.clone(), cluster.genesis.body.network(), &derive_key(role, 0));
+        let follower = (leader + 1) % 3;
+        cluster.step_node(follower, |node, effects| {
+            node.handle_message(new_key, PeerMessage::KeySet(signed), effects)
+        })?;
+        cluster.run_for(5_000)?;
+        let checkpoint = cluster.hosts[follower].latest_log.as_ref().unwrap().get_checkpoint();
+        assert_eq!(checkpoint.key_set.body == key_set, is_replaced);
+        assert_eq!(cluster.find_leader() != Some(leader), is_replaced);
+    }
     Ok(())
 }

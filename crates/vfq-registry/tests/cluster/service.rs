@@ -8,7 +8,7 @@ use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::Rejection;
 use vfq_core::testing::derive_key;
 use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::{ConnectError, Refusal, connect};
+use vfq_net::{ConnectError, Endpoint, Refusal, connect};
 use vfq_registry::{NodeRole, NodeStatus, Registry, RegistryConfig, RegistryOptions};
 
 use crate::harness::{Cluster, OWNER_COUNT, submit_write, wait_for};
@@ -179,5 +179,25 @@ async fn refuses_an_inconsistent_configuration() {
     for (config, expected) in cases {
         let error = Registry::start(config, RegistryOptions::default()).await.err().unwrap();
         assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_port_answers_a_command_only_under_a_registry_key() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let endpoint =
+        Endpoint { address: node.config.peer_listen_address.clone(), ..node.get_endpoint() };
+    // The encoding of a recovery command without missing nodes.
+    let command = [1u8, 0];
+    for (role, frame, is_answered) in [
+        ("registry", command, true),
+        ("registry", [0xff; 2], false),
+        ("coordinator", command, false),
+    ] {
+        let (mut reader, mut writer) =
+            connect(&endpoint, &derive_key(role, 0)).await.unwrap().into_split();
+        writer.write_message(&frame).await.unwrap();
+        assert_eq!(reader.read_frame(1024).await.is_ok(), is_answered, "role {role}");
     }
 }
