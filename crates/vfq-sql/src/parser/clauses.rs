@@ -4,13 +4,17 @@
 //! compile error here instead of a silently wrong result.
 
 use sqlparser::ast::{self, Distinct, SetExpr, TableFactor, TableWithJoins};
+use sqlparser::tokenizer::{Span, TokenWithSpan};
 
 use super::error::{Diagnostic, Translation};
 
 const TABLE_NAME: &str = "records";
 
 /// Returns the `SELECT` of `query` and the name that qualifies its columns.
-pub(super) fn check_clauses(query: &ast::Query) -> Translation<(&ast::Select, &str)> {
+pub(super) fn check_clauses<'a>(
+    query: &'a ast::Query,
+    tokens: &[TokenWithSpan],
+) -> Translation<(&'a ast::Select, &'a str)> {
     let ast::Query {
         with,
         body,
@@ -23,22 +27,25 @@ pub(super) fn check_clauses(query: &ast::Query) -> Translation<(&ast::Select, &s
         format_clause,
         pipe_operators,
     } = query;
-    reject_clauses(&[
-        ("WITH", with.is_some()),
-        ("FETCH", fetch.is_some()),
-        ("FOR", !locks.is_empty() || for_clause.is_some()),
-        ("SETTINGS", settings.is_some()),
-        ("FORMAT", format_clause.is_some()),
-        ("|>", !pipe_operators.is_empty()),
-    ])?;
+    reject_clauses(
+        tokens,
+        &[
+            ("WITH", with.is_some()),
+            ("FETCH", fetch.is_some()),
+            ("FOR", !locks.is_empty() || for_clause.is_some()),
+            ("SETTINGS", settings.is_some()),
+            ("FORMAT", format_clause.is_some()),
+            ("|>", !pipe_operators.is_empty()),
+        ],
+    )?;
     match &**body {
-        SetExpr::Select(select) => Ok((select, check_select(select)?)),
-        SetExpr::SetOperation { op, .. } => Err(Diagnostic::new(format!("{op} is not supported"))),
+        SetExpr::Select(select) => Ok((select, check_select(select, tokens)?)),
+        SetExpr::SetOperation { op, .. } => Err(report_clause(tokens, &op.to_string())),
         other => Err(Diagnostic::unsupported(other, "SELECT")),
     }
 }
 
-fn check_select(select: &ast::Select) -> Translation<&str> {
+fn check_select<'a>(select: &'a ast::Select, tokens: &[TokenWithSpan]) -> Translation<&'a str> {
     let ast::Select {
         select_token: _,
         optimizer_hints: _,
@@ -65,23 +72,26 @@ fn check_select(select: &ast::Select) -> Translation<&str> {
         value_table_mode,
         flavor: _,
     } = select;
-    reject_clauses(&[
-        ("DISTINCT", !matches!(distinct, None | Some(Distinct::All))),
-        ("JOIN", from.len() > 1 || from.iter().any(|table| !table.joins.is_empty())),
-        ("row selection", projection.is_empty()),
-        ("a SELECT modifier", select_modifiers.is_some() || value_table_mode.is_some()),
-        ("TOP", top.is_some()),
-        ("EXCLUDE", exclude.is_some()),
-        ("INTO", into.is_some()),
-        ("LATERAL VIEW", !lateral_views.is_empty()),
-        ("PREWHERE", prewhere.is_some()),
-        ("CONNECT BY", !connect_by.is_empty()),
-        ("CLUSTER BY", !cluster_by.is_empty()),
-        ("DISTRIBUTE BY", !distribute_by.is_empty()),
-        ("SORT BY", !sort_by.is_empty()),
-        ("WINDOW", !named_window.is_empty()),
-        ("QUALIFY", qualify.is_some()),
-    ])?;
+    reject_clauses(
+        tokens,
+        &[
+            ("DISTINCT", !matches!(distinct, None | Some(Distinct::All))),
+            ("JOIN", from.len() > 1 || from.iter().any(|table| !table.joins.is_empty())),
+            ("row selection", projection.is_empty()),
+            ("a SELECT modifier", select_modifiers.is_some() || value_table_mode.is_some()),
+            ("TOP", top.is_some()),
+            ("EXCLUDE", exclude.is_some()),
+            ("INTO", into.is_some()),
+            ("LATERAL VIEW", !lateral_views.is_empty()),
+            ("PREWHERE", prewhere.is_some()),
+            ("CONNECT BY", !connect_by.is_empty()),
+            ("CLUSTER BY", !cluster_by.is_empty()),
+            ("DISTRIBUTE BY", !distribute_by.is_empty()),
+            ("SORT BY", !sort_by.is_empty()),
+            ("WINDOW", !named_window.is_empty()),
+            ("QUALIFY", qualify.is_some()),
+        ],
+    )?;
     let [TableWithJoins { relation, .. }] = from.as_slice() else {
         return Err(Diagnostic::new(format!("the statement needs FROM {TABLE_NAME}")));
     };
@@ -97,9 +107,18 @@ fn check_select(select: &ast::Select) -> Translation<&str> {
     Err(Diagnostic::unsupported(relation, "the table `records`, not another table or a subquery"))
 }
 
-fn reject_clauses(clauses: &[(&str, bool)]) -> Translation<()> {
+fn reject_clauses(tokens: &[TokenWithSpan], clauses: &[(&str, bool)]) -> Translation<()> {
     match clauses.iter().find(|(_, is_present)| *is_present) {
-        Some((name, _)) => Err(Diagnostic::new(format!("{name} is not supported"))),
+        Some((name, _)) => Err(report_clause(tokens, name)),
         None => Ok(()),
+    }
+}
+
+/// The syntax tree has no positions for keywords, so the error points at the first token `name`.
+fn report_clause(tokens: &[TokenWithSpan], name: &str) -> Diagnostic {
+    let keyword = tokens.iter().find(|token| token.to_string().eq_ignore_ascii_case(name));
+    Diagnostic {
+        message: format!("{name} is not supported"),
+        span: keyword.map_or(Span::empty(), |token| token.span),
     }
 }

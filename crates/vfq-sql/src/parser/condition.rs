@@ -16,13 +16,15 @@ use vfq_core::value_set::ValueSet;
 use super::error::{Diagnostic, Translation};
 use super::expression::{Operand, Scope};
 use super::literal::{Literal, Position};
+use super::pattern::select_matches;
 use super::select::GroupScope;
 
 /// A condition on one expression, without connectives.
 pub(super) enum Test<'a> {
     /// The expression has one of these orderings relative to the other expression.
     Compare(&'static [Ordering], &'a Expr),
-    Like(&'a Expr),
+    /// The expression matches the pattern, which has this escape character.
+    Like(&'a Expr, Option<char>),
     IsNull,
     IsTrue,
 }
@@ -76,9 +78,16 @@ pub(super) trait ConditionScope {
                         ));
                     }
                 };
-                match Literal::parse(left)? {
-                    Some(_) => compare(right, mirrored, left, truth),
-                    None => compare(left, orderings, right, truth),
+                match (Literal::parse(left)?, Literal::parse(right)?) {
+                    (Some(left), Some(right)) => {
+                        let ordering = left
+                            .compare(&right)
+                            .map_err(|message| Diagnostic::at(syntax, message))?;
+                        let value = ordering.map(|ordering| orderings.contains(&ordering));
+                        Ok(if value == Some(truth) { Predicate::TRUE } else { Predicate::FALSE })
+                    }
+                    (Some(_), None) => compare(right, mirrored, left, truth),
+                    (None, _) => compare(left, orderings, right, truth),
                 }
             }
             Expr::Between { expr, negated, low, high } => {
@@ -102,15 +111,18 @@ pub(super) trait ConditionScope {
                 syntax,
                 "IN needs a list of literals; a subquery is not supported",
             )),
-            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
-                self.translate_test(expr, Test::Like(pattern), truth != *negated)
+            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+                let escape = escape_char.as_deref().map(parse_escape).transpose()?;
+                self.translate_test(expr, Test::Like(pattern, escape), truth != *negated)
             }
             Expr::IsNull(subject) => self.translate_test(subject, Test::IsNull, truth),
             Expr::IsNotNull(subject) => self.translate_test(subject, Test::IsNull, !truth),
             Expr::IsTrue(inner)
             | Expr::IsNotTrue(inner)
             | Expr::IsFalse(inner)
-            | Expr::IsNotFalse(inner) => {
+            | Expr::IsNotFalse(inner)
+                if !is_truth_test(inner) =>
+            {
                 let matching = self.translate_condition(
                     inner,
                     matches!(syntax, Expr::IsTrue(_) | Expr::IsNotTrue(_)),
@@ -162,7 +174,7 @@ impl ConditionScope for GroupScope<'_> {
             _ => true,
         };
         if let (Term::Key(index), true) = (term, has_only_literals) {
-            let value_type = self.groups[index].column.get_type(self.names.schema);
+            let value_type = self.get_key_type(index);
             return Ok(Predicate::in_set(
                 HavingColumn::Key(index),
                 select_values(subject, value_type, test, truth)?,
@@ -185,7 +197,7 @@ impl ConditionScope for GroupScope<'_> {
                     select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),
                 )
             }
-            Test::Like(_) | Test::IsTrue => {
+            Test::Like(..) | Test::IsTrue => {
                 return Err(Diagnostic::unsupported(subject, "a comparison"));
             }
         };
@@ -229,28 +241,17 @@ fn select_values(
             Ok(ValueSet::single(i64::from(truth).into()))
         }
         Test::IsTrue => Err(Diagnostic::unsupported(subject, "a comparison or a boolean column")),
-        Test::Like(_) if !value_type.is_text() => {
+        Test::Like(..) if !value_type.is_text() => {
             Err(Diagnostic::at(subject, "LIKE needs a code or category column"))
         }
-        Test::Like(syntax) => {
+        Test::Like(syntax, escape) => {
             let Literal::Text(pattern) = Literal::require(syntax)? else {
-                return Err(Diagnostic::unsupported(
-                    syntax,
-                    "a LIKE pattern of the form 'prefix%'",
-                ));
+                return Err(Diagnostic::unsupported(syntax, "a LIKE pattern such as 'prefix%'"));
             };
-            let prefix = insert_icd_dot(pattern.trim_end_matches('%'), value_type);
-            if prefix.contains(['%', '_']) {
-                return Err(Diagnostic::unsupported(
-                    syntax,
-                    "a LIKE pattern of the form 'prefix%', without _",
-                ));
-            }
-            let matching = if pattern.ends_with('%') {
-                ValueSet::with_prefix(&prefix)
-            } else {
-                ValueSet::single(prefix.as_str().into())
-            };
+            let (prefix, wildcards) = pattern.split_at(pattern.trim_end_matches('%').len());
+            let pattern = insert_icd_dot(prefix, value_type) + wildcards;
+            let matching = select_matches(&pattern, escape, value_type.domain())
+                .map_err(|message| Diagnostic::at(syntax, message))?;
             Ok(if truth {
                 matching
             } else {
@@ -278,6 +279,18 @@ fn select_values(
                 select_orderings(position, orderings, truth)
             }))
         }
+    }
+}
+
+/// A chain of these tests needs parentheses, so that the nesting limit bounds its cost.
+fn is_truth_test(syntax: &Expr) -> bool {
+    matches!(syntax, Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_))
+}
+
+fn parse_escape(syntax: &Expr) -> Translation<char> {
+    match Literal::require(syntax)? {
+        Literal::Text(text) if let Ok(character) = text.parse() => Ok(character),
+        _ => Err(Diagnostic::unsupported(syntax, "one ESCAPE character")),
     }
 }
 

@@ -4,10 +4,12 @@ use std::fmt::Display;
 use std::ops::Range;
 
 use sqlparser::ast::Spanned;
-use sqlparser::tokenizer::{Location, Span};
+use sqlparser::parser::ParserError;
+use sqlparser::tokenizer::{Location, Span, TokenizerError};
 
 /// The most characters of a statement that an error message quotes.
 const MAX_QUOTED_CHARACTERS: usize = 80;
+const MAX_MESSAGE_CHARACTERS: usize = 400;
 
 /// A statement is invalid or outside the supported SQL.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -47,8 +49,32 @@ impl Diagnostic {
 
     pub fn into_error(self, sql: &str) -> SqlError {
         let offsets = find_offset(sql, self.span.start).zip(find_offset(sql, self.span.end));
-        SqlError { message: self.message, span: offsets.map(|(start, end)| start..end) }
+        let message = format!("{:.MAX_MESSAGE_CHARACTERS$}", self.message);
+        SqlError { message, span: offsets.map(|(start, end)| start..end) }
     }
+}
+
+impl From<TokenizerError> for Diagnostic {
+    fn from(TokenizerError { message, location }: TokenizerError) -> Self {
+        Self { message: format!("syntax error: {message}"), span: location.span_to(location) }
+    }
+}
+
+impl From<ParserError> for Diagnostic {
+    fn from(error: ParserError) -> Self {
+        let (ParserError::TokenizerError(text) | ParserError::ParserError(text)) = error else {
+            return Self::new("the statement is nested too deeply");
+        };
+        let (message, location) = split_location(&text).unwrap_or((&text, Location::empty()));
+        TokenizerError { message: message.to_owned(), location }.into()
+    }
+}
+
+/// `sqlparser` reports the location of a syntax error only at the end of its `text`.
+fn split_location(text: &str) -> Option<(&str, Location)> {
+    let (message, location) = text.rsplit_once(" at Line: ")?;
+    let (line, column) = location.split_once(", Column: ")?;
+    Some((message, Location::new(line.parse().ok()?, column.parse().ok()?)))
 }
 
 fn find_offset(sql: &str, Location { line, column }: Location) -> Option<usize> {

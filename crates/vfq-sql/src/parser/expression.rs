@@ -12,7 +12,8 @@ use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType};
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
 
-const SUPPORTED_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), FLOOR(column / width) * width, COUNT, SUM or AVG";
+const SUPPORTED_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), \
+    FLOOR(column / width) * width, COUNT, SUM or AVG";
 /// The least Jaro-Winkler similarity at which a column name is suggested.
 const MIN_SUGGESTION_SIMILARITY: f64 = 0.7;
 
@@ -114,7 +115,7 @@ impl Scope<'_> {
     fn resolve_function(&self, function: &Function) -> Translation<Operand> {
         let name = function.name.to_string().to_ascii_lowercase();
         let term = match (name.as_str(), list_arguments(function)?.as_slice()) {
-            ("count", [None]) => Term::CountRows,
+            ("count", [] | [None]) => Term::CountRows,
             ("count", [Some(argument)])
                 if Literal::parse(argument)?.is_some_and(|literal| literal != Literal::Null) =>
             {
@@ -199,7 +200,7 @@ impl Scope<'_> {
     }
 }
 
-fn strip_parentheses(mut syntax: &Expr) -> &Expr {
+pub(super) fn strip_parentheses(mut syntax: &Expr) -> &Expr {
     while let Expr::Nested(inner) = syntax {
         syntax = inner;
     }
@@ -207,7 +208,7 @@ fn strip_parentheses(mut syntax: &Expr) -> &Expr {
 }
 
 /// Returns the arguments of a plain call, with `None` for `*`.
-fn list_arguments(function: &Function) -> Translation<Vec<Option<&Expr>>> {
+pub(super) fn list_arguments(function: &Function) -> Translation<Vec<Option<&Expr>>> {
     let reject_call = || {
         Diagnostic::unsupported(
             function,

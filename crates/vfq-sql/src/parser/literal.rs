@@ -1,7 +1,9 @@
 //! Literals, and their position among the values of a column.
 
+use std::cmp::Ordering;
+
 use chrono::NaiveDate;
-use rust_decimal::{Decimal, RoundingStrategy};
+use rust_decimal::Decimal;
 use sqlparser::ast::{self, CastKind, DataType, Expr, TypedString, UnaryOperator};
 use vfq_core::schema::ValueType;
 use vfq_core::value::{Value, encode_date};
@@ -75,6 +77,18 @@ impl Literal {
         Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, "a literal"))
     }
 
+    /// Compares two literals of one type, as in `1 = 1`. Returns `None` if either is NULL.
+    pub fn compare(&self, other: &Self) -> Result<Option<Ordering>, &'static str> {
+        Ok(Some(match (self, other) {
+            (Self::Null, _) | (_, Self::Null) => return Ok(None),
+            (Self::Boolean(left), Self::Boolean(right)) => left.cmp(right),
+            (Self::Number(left), Self::Number(right)) => left.cmp(right),
+            (Self::Text(left), Self::Text(right)) => left.cmp(right),
+            (Self::Date(left), Self::Date(right)) => left.cmp(right),
+            _ => return Err("literals of different types cannot be compared"),
+        }))
+    }
+
     /// Locates the literal among the values of `value_type`. Returns `None` for NULL.
     pub fn locate(&self, value_type: &ValueType) -> Result<Option<Position>, String> {
         let value: Value = match (self, value_type, value_type.numeric_scale()) {
@@ -82,10 +96,14 @@ impl Literal {
             (Self::Number(number), _, Some(scale)) => {
                 return Ok(Some(locate_number(*number, scale)));
             }
-            // A quoted number is cast to the column's type, which rounds it.
             (Self::Text(text), _, Some(scale)) => {
-                let number = parse_number(text.trim())?
-                    .round_dp_with_strategy(scale.into(), RoundingStrategy::MidpointAwayFromZero);
+                // DuckDB would round, or not, depending on the other operands.
+                let number = parse_number(text.trim())?;
+                if !scale_number(number, scale).is_integer() {
+                    return Err(format!(
+                        "'{text}' is more precise than the column: write it without quotes"
+                    ));
+                }
                 return Ok(Some(locate_number(number, scale)));
             }
             (Self::Text(text), ValueType::Category { .. } | ValueType::Code { .. }, _) => {
@@ -94,6 +112,11 @@ impl Literal {
             (Self::Text(text), ValueType::Date, _) => encode_date(parse_date(text)?).into(),
             (Self::Date(date), ValueType::Date, _) => encode_date(*date).into(),
             (Self::Boolean(flag), ValueType::Boolean, _) => i64::from(*flag).into(),
+            (Self::Text(text), ValueType::Boolean, _)
+                if matches!(text.as_str(), "true" | "false") =>
+            {
+                i64::from(text == "true").into()
+            }
             (Self::Number(number), ValueType::Boolean, _) if number.is_integer() => {
                 return Ok(Some(locate_number(*number, 0)));
             }

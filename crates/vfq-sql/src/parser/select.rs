@@ -1,29 +1,39 @@
 //! Assembles a query from the clauses of a `SELECT`.
 
+use std::cell::RefCell;
+
 use sqlparser::ast::{
     self, Expr, GroupByExpr, LimitClause, OrderByKind, OrderByOptions, OrderBySort, SelectItem,
 };
+use sqlparser::tokenizer::TokenWithSpan;
+use vfq_core::level::Level;
 use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
 use vfq_core::query::{GroupExpression, Output, Query, QueryColumn, SortKey, Term};
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::value_set::ValueSet;
 
 use super::clauses::check_clauses;
 use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::expression::{Operand, Scope};
+use super::heading::derive_heading;
 
 /// An output's syntax and its resolution.
 type Item<'a> = (&'a Expr, Operand);
 
 /// The names that the clauses after `GROUP BY` can use.
 pub(super) struct GroupScope<'a> {
-    pub names: &'a Scope<'a>,
-    pub groups: Vec<GroupExpression>,
+    names: &'a Scope<'a>,
+    /// A function of a grouped column is appended at its first use, which divides no group.
+    groups: RefCell<Vec<GroupExpression>>,
 }
 
-pub(super) fn translate_query(query: &ast::Query, schema: &[Attribute]) -> Translation<Query> {
-    let (select, table_name) = check_clauses(query)?;
+pub(super) fn translate_query(
+    query: &ast::Query,
+    tokens: &[TokenWithSpan],
+    schema: &[Attribute],
+) -> Translation<Query> {
+    let (select, table_name) = check_clauses(query, tokens)?;
     let mut names = Scope { schema, table_name, aliases: Vec::new() };
     let (mut items, mut headings) = (Vec::new(), Vec::new());
     for item in &select.projection {
@@ -40,12 +50,12 @@ pub(super) fn translate_query(query: &ast::Query, schema: &[Attribute]) -> Trans
                 names.aliases.push((alias.value.clone(), operand));
                 alias.value.clone()
             }
-            _ => derive_heading(expr, operand),
+            _ => derive_heading(expr),
         });
     }
 
-    let scope =
-        GroupScope { groups: translate_groups(&select.group_by, &items, &names)?, names: &names };
+    let groups = translate_groups(&select.group_by, &items, &names)?;
+    let scope = GroupScope { groups: groups.into(), names: &names };
     let terms = items
         .iter()
         .map(|&(syntax, operand)| scope.find_term(operand, syntax))
@@ -65,7 +75,7 @@ pub(super) fn translate_query(query: &ast::Query, schema: &[Attribute]) -> Trans
             .map_or(Ok(Predicate::TRUE), |syntax| translate_filter(syntax, &names))?,
         having: having.unwrap_or(Ok(Predicate::TRUE))?,
         order: order.transpose()?.unwrap_or_default(),
-        groups: scope.groups,
+        groups: scope.groups.into_inner(),
         offset: offset.unwrap_or(0),
         limit,
     })
@@ -78,15 +88,13 @@ impl GroupScope<'_> {
             .or_else(|error| self.find_term(self.names.find_alias(syntax).ok_or(error)?, syntax))
     }
 
+    pub fn get_key_type(&self, index: usize) -> &ValueType {
+        self.groups.borrow()[index].column.get_type(self.names.schema)
+    }
+
     pub fn require_number(&self, term: Term, syntax: &Expr) -> Translation<Term> {
         match term {
-            Term::Key(index)
-                if self.groups[index]
-                    .column
-                    .get_type(self.names.schema)
-                    .numeric_scale()
-                    .is_none() =>
-            {
+            Term::Key(index) if self.get_key_type(index).numeric_scale().is_none() => {
                 Err(Diagnostic::unsupported(syntax, "a number"))
             }
             _ => Ok(term),
@@ -94,12 +102,20 @@ impl GroupScope<'_> {
     }
 
     fn find_term(&self, operand: Operand, syntax: &Expr) -> Translation<Term> {
-        match operand {
-            Operand::Aggregate(term) => Ok(term),
-            Operand::Scalar(scalar) => self.groups.iter().position(|group| *group == scalar).map(Term::Key).ok_or_else(|| {
-                Diagnostic::at(syntax, format!("row selection is not supported: `{syntax}` must be in GROUP BY or inside COUNT, SUM or AVG"))
-            }),
+        let scalar = match operand {
+            Operand::Aggregate(term) => return Ok(term),
+            Operand::Scalar(scalar) => scalar,
+        };
+        let mut groups = self.groups.borrow_mut();
+        if !groups.contains(&scalar)
+            && groups.contains(&GroupExpression { level: Level::Exact, ..scalar })
+        {
+            groups.push(scalar);
         }
+        groups.iter().position(|group| *group == scalar).map(Term::Key).ok_or_else(|| {
+            let advice = "must be in GROUP BY or inside COUNT, SUM or AVG";
+            Diagnostic::at(syntax, format!("row selection is not supported: `{syntax}` {advice}"))
+        })
     }
 
     fn translate_order(
@@ -137,18 +153,6 @@ impl GroupScope<'_> {
             }
             OrderByKind::Expressions(_) => Err(reject_order()),
         }
-    }
-}
-
-/// Returns DuckDB's name for a column or an aggregate, and otherwise the expression's text.
-fn derive_heading(syntax: &Expr, operand: Operand) -> String {
-    match (syntax, operand) {
-        (Expr::Identifier(name), _) => name.value.to_ascii_lowercase(),
-        (Expr::CompoundIdentifier(parts), _) => parts[1].value.to_ascii_lowercase(),
-        (_, Operand::Aggregate(_)) => {
-            syntax.to_string().to_ascii_lowercase().replace("count(*)", "count_star()")
-        }
-        (_, Operand::Scalar(_)) => syntax.to_string(),
     }
 }
 

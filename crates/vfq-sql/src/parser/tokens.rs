@@ -1,0 +1,45 @@
+//! Splits a statement into tokens, and bounds the work of parsing them.
+//!
+//! A statement can come from another party's saved answer, so it is untrusted input.
+
+use sqlparser::dialect::DuckDbDialect;
+use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+use super::error::{Diagnostic, Translation};
+
+/// The longest statement.
+pub const MAX_SQL_BYTES: usize = 1 << 20;
+/// The most literals of a statement: 5,000 in conditions, and some for its other clauses.
+pub const MAX_LITERALS: usize = 5_100;
+
+const MAX_TOKENS: usize = 64_000;
+const BASE_STACK_BYTES: usize = 256 << 10;
+const STACK_BYTES_PER_OPERATOR: usize = 4 << 10;
+
+/// Returns the tokens of `sql` without white space and comments.
+pub(super) fn tokenize_statement(sql: &str) -> Translation<Vec<TokenWithSpan>> {
+    check_limit("bytes", sql.len(), MAX_SQL_BYTES)?;
+    let mut tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location()?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    check_limit("literals", tokens.iter().filter(|token| is_literal(token)).count(), MAX_LITERALS)?;
+    check_limit("tokens", tokens.len(), MAX_TOKENS)?;
+    Ok(tokens)
+}
+
+/// An operator chain is as deep as it is long, and `sqlparser` formats and drops it recursively.
+pub(super) fn estimate_stack_bytes(tokens: &[TokenWithSpan]) -> usize {
+    let operators = tokens.iter().filter(|token| !is_literal(token) && token.token != Token::Comma);
+    BASE_STACK_BYTES + operators.count() * STACK_BYTES_PER_OPERATOR
+}
+
+fn is_literal(token: &TokenWithSpan) -> bool {
+    matches!(token.token, Token::Number(..) | Token::SingleQuotedString(_))
+}
+
+fn check_limit(unit: &str, count: usize, limit: usize) -> Translation<()> {
+    if count > limit {
+        let message = format!("the statement has {count} {unit}; the limit is {limit}");
+        return Err(Diagnostic::new(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,3 @@
+//! Tests of parsing, planning and binding. `vfq`'s differential test compares results with DuckDB.
+
+mod parser;

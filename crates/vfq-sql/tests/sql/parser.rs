@@ -1,0 +1,152 @@
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::query::Query;
+use vfq_sql::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
+
+fn parse_statement(sql: &str) -> Result<Query, SqlError> {
+    parse_query(sql, &build_base_schema())
+}
+
+fn parse_condition(condition: &str) -> Result<Query, SqlError> {
+    parse_statement(&format!("SELECT COUNT(*) FROM records WHERE {condition}"))
+}
+
+/// Runs `test` on a stack that is too small for recursion over a long statement.
+fn run_on_small_stack(test: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().stack_size(128 << 10).spawn(test).unwrap().join().unwrap();
+}
+
+#[test]
+fn equivalent_conditions_have_one_canonical_form() {
+    for (left, right) in [
+        ("age BETWEEN 18 AND 64", "65 > age AND age >= 17.5"),
+        ("age <= 110", "age IS NOT NULL"),
+        ("age = 30.5", "FALSE"),
+        ("age <> 30.5", "age IS NOT NULL"),
+        ("age = '30'", "age = 3e1"),
+        ("age NOT IN (1, NULL)", "1 = 0"),
+        ("age IN (1, NULL)", "1 = 1 AND age = 1"),
+        ("NOT (NULL = 1)", "FALSE"),
+        ("NOT (age < 5 OR sex = 'F')", "sex IN ('U', 'M') AND age >= 5"),
+        ("(age < 5) IS NOT TRUE", "age >= 5 OR age IS NULL"),
+        ("dispense_amount > -0.005", "dispense_amount >= 0"),
+        ("FLOOR(dispense_amount / 10) * 10 = -10", "dispense_amount BETWEEN -10 AND -0.01"),
+        ("DATE_TRUNC('year', service_date) > '2020-01-01'", "service_date >= DATE '2021-01-01'"),
+        ("LEFT(diagnosis_code, 3) = 'E11'", "diagnosis_code LIKE 'E11%'"),
+        ("diagnosis_code IN ('E119', 'I4891')", "diagnosis_code IN ('I48.91', 'E11.9')"),
+        ("diagnosis_code NOT LIKE 'E116%'", "NOT diagnosis_code LIKE 'E11.6%'"),
+        ("payer LIKE 'self_%'", "payer = 'self_pay'"),
+        ("payer LIKE '%ica__'", "payer IN ('medicaid', 'medicare')"),
+        (r"drug_code LIKE 'A\_%' ESCAPE '\'", "LEFT(drug_code, 2) = 'A_'"),
+    ] {
+        assert_eq!(parse_condition(left).unwrap(), parse_condition(right).unwrap(), "{left}");
+    }
+}
+
+#[test]
+fn errors_name_the_construct_and_point_at_it() {
+    // `^` marks the expected start of the error's span.
+    for (marked_sql, expected_text) in [
+        ("SELECT ^* FROM records", "row selection"),
+        ("SELECT ^age FROM records", "row selection"),
+        ("SELECT ^DISTINCT sex FROM records", "DISTINCT"),
+        ("SELECT ^COUNT(DISTINCT age) FROM records", "DISTINCT"),
+        ("SELECT ^MAX(age) FROM records", "MAX"),
+        ("SELECT ^COUNT(*) OVER () FROM records", "window"),
+        ("SELECT ^COUNT(*) FILTER (WHERE age > 1) FROM records", "FILTER"),
+        ("SELECT SUM(^age + 1) FROM records", "age + 1"),
+        ("SELECT SUM(^sex) FROM records", "integer or decimal"),
+        ("SELECT COUNT(*) FROM records a ^JOIN records b ON TRUE", "JOIN"),
+        ("SELECT COUNT(*) FROM ^patients", "patients"),
+        ("SELECT COUNT(*) FROM ^records TABLESAMPLE (10)", "TABLESAMPLE"),
+        ("^WITH r AS (SELECT 1) SELECT COUNT(*) FROM records", "WITH"),
+        ("SELECT COUNT(*) FROM records ^UNION SELECT 1", "UNION"),
+        ("SELECT COUNT(*) FROM records WHERE ^age IN (SELECT 1)", "subquery"),
+        ("SELECT COUNT(*) FROM records WHERE ^COUNT(*) > 1", "HAVING"),
+        ("SELECT COUNT(*) FROM records WHERE age > ^days_supply", "a literal"),
+        ("SELECT COUNT(*) FROM records WHERE age = ^'30.4'", "without quotes"),
+        ("SELECT COUNT(*) FROM records WHERE sex = ^1", "category (F, M, U)"),
+        ("SELECT COUNT(*) FROM records WHERE service_date > ^'2021-02-30'", "YYYY-MM-DD"),
+        ("SELECT COUNT(*) FROM records WHERE drug_code LIKE ^'%A'", "LIKE"),
+        ("SELECT COUNT(*) FROM records WHERE drug_code LIKE ^'A_0%'", "wildcard _"),
+        ("SELECT COUNT(*) FROM records WHERE diagnosis_code >= ^'E119'", "'E11.9'"),
+        ("SELECT COUNT(*) FROM records GROUP BY DATE_TRUNC(^'week', service_date)", "week"),
+        ("SELECT COUNT(*) FROM records GROUP BY FLOOR(age / 0) * ^0", "width 0"),
+        ("SELECT COUNT(*) FROM records GROUP BY ^2", "position 2"),
+        ("SELECT COUNT(*) FROM records LIMIT ^1.5", "whole number"),
+        (
+            "SELECT COUNT(*) AS \"é\"\nFROM records /* é */ WHERE ^diagnosis = 'E11'",
+            "mean diagnosis_code?",
+        ),
+        ("SELECT COUNT(*) FROM records WHERE age > ^)", "syntax error"),
+        ("SELECT COUNT(*) FROM records WHERE sex = ^'F", "syntax error"),
+    ] {
+        let error = parse_statement(&marked_sql.replace('^', "")).unwrap_err();
+        assert!(error.message.contains(expected_text), "{marked_sql}: {error}");
+        assert_eq!(error.span.map(|span| span.start), marked_sql.find('^'), "{marked_sql}");
+    }
+}
+
+#[test]
+fn accepts_5000_literals_as_a_list_or_a_chain() {
+    run_on_small_stack(|| {
+        let codes: Vec<_> = (0..5_000).map(|index| format!("'A{index}'")).collect();
+        let list = parse_condition(&format!("drug_code IN ({})", codes.join(", ")));
+        let chain = parse_condition(&format!("drug_code = {}", codes.join(" OR drug_code = ")));
+        assert_eq!(list.unwrap(), chain.unwrap());
+    });
+}
+
+#[test]
+fn refuses_statements_above_the_size_limits() {
+    for (condition, expected_unit) in [
+        (format!("age IN (0{})", ", 0".repeat(MAX_LITERALS)), "literals"),
+        (format!("sex = '{}'", "F".repeat(MAX_SQL_BYTES)), "bytes"),
+        (format!("TRUE{}", " OR TRUE".repeat(40_000)), "tokens"),
+    ] {
+        assert!(parse_condition(&condition).unwrap_err().message.contains(expected_unit));
+    }
+}
+
+/// A parser that backtracks takes exponential time on some of these, and the test never ends.
+#[test]
+fn refuses_deep_nesting_and_long_chains_with_a_short_error() {
+    run_on_small_stack(|| {
+        for fragment in [
+            "(",
+            "NOT ",
+            "NOT (",
+            "- ",
+            "age + ",
+            "age.",
+            "FLOOR(",
+            "CAST(",
+            "f(",
+            "CASE WHEN ",
+            "CASE (",
+            "(SELECT ",
+            "(SELECT * FROM (",
+            "age IN (",
+            "INTERVAL ",
+            "[",
+            "ARRAY[",
+            "POSITION(",
+            "TRUE UNION SELECT ",
+            "age::date::",
+            "TRUE IS TRUE = ",
+            "STRUCT<",
+            "EXISTS (SELECT ",
+        ] {
+            for count in [20, 45, 90, 190, 10_000] {
+                let error = parse_condition(&(fragment.repeat(count) + "age")).unwrap_err();
+                assert!(error.message.len() < 1_000, "{fragment}");
+            }
+        }
+    });
+}
+
+#[test]
+fn refuses_a_chain_of_truth_tests() {
+    run_on_small_stack(|| {
+        parse_condition(&format!("(age = 1){}", " IS NOT TRUE".repeat(20_000))).unwrap_err();
+    });
+}
