@@ -11,10 +11,11 @@ use vfq_core::state::RegistryState;
 use vfq_net::assignment::select_coordinators;
 use vfq_net::{Endpoint, Link, LinkOptions};
 
-use crate::scatter::Route;
-
 /// How long a coordinator that trailed the others is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
+
+/// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
+pub(crate) type Route = [u16; 2];
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {

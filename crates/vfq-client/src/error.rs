@@ -4,12 +4,26 @@ use std::path::PathBuf;
 
 use vfq_core::state::Rejection;
 use vfq_files::FileError;
+use vfq_sql::{PlanningError, SqlError};
 use vfq_verify::ForkEvidence;
+use vfq_verify::answer::{AnswerError, AnswerSummary};
+
+use crate::AnswerStats;
 
 /// The reason that an operation of a session has no result.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum QueryError {
+    #[error("{error}")]
+    Sql { sql: String, error: SqlError },
+    #[error(transparent)]
+    Planning(#[from] PlanningError),
+    #[error(transparent)]
+    InvalidRequest(AnswerError),
+    #[error("{}", .summary.describe_refusal())]
+    Refused { summary: Box<AnswerSummary>, stats: AnswerStats },
+    #[error("verification failed: {0}")]
+    InvalidAnswer(String),
     #[error(transparent)]
     Input(FileError),
     #[error(transparent)]
@@ -43,8 +57,11 @@ impl QueryError {
     /// Classifies the error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Input(_) => ErrorKind::Usage,
-            Self::Fork { .. } => ErrorKind::Verification,
+            Self::Sql { .. } | Self::Planning(_) | Self::InvalidRequest(_) | Self::Input(_) => {
+                ErrorKind::Usage
+            }
+            Self::Refused { .. } => ErrorKind::Refused,
+            Self::InvalidAnswer(_) | Self::Fork { .. } => ErrorKind::Verification,
             Self::Unavailable(_) => ErrorKind::Unavailable,
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable

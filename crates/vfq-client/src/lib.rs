@@ -3,21 +3,27 @@
 //! This crate decides what to fetch, from where, and whether it is fresh. Every decision about
 //! what is true is made by `vfq-verify`. `docs/querying.md` describes the behavior.
 
+mod answer;
 pub mod audit;
 mod clock;
 mod config;
 mod coordinators;
 mod error;
 mod failover;
-mod fetch;
-mod scatter;
+mod query;
+mod report;
 mod session;
 mod session_file;
 mod synchronizer;
+mod view_usage;
 
+pub use answer::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_saved_answer};
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
+pub use query::{CrossCheckMode, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
+pub use report::{DiscreditedOwner, Masking, Report};
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use synchronizer::SyncStats;
+pub use vfq_verify::answer::{Basis, Coverage, CoverageScope, Exclusion, ExclusionReason};

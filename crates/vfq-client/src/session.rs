@@ -4,28 +4,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::SecretKey;
-use vfq_core::plan::BoundScan;
-use vfq_core::scan::ScanError;
+use vfq_core::state::Catalog;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions, LinkShape};
-use vfq_verify::answer::ScanProofs;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::fetch::{FetchLimits, fetch_proofs};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
+use crate::view_usage::ViewUsage;
 use crate::{ClientConfig, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
 /// The time without a receipt after which a write is also sent to another coordinator.
 const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The most view renewals and declarations in progress that no query waits for.
+const MAX_BACKGROUND_WRITES: u32 = 16;
 
 /// The settings of a [`Session`].
 #[derive(Clone)]
@@ -63,6 +63,8 @@ struct Shared {
     synchronizer: Arc<Synchronizer>,
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
+    view_usage: ViewUsage,
+    background_slots: Arc<Semaphore>,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
 
@@ -95,6 +97,8 @@ impl Session {
             key,
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
+            view_usage: ViewUsage::open(config.session_file.as_deref()),
+            background_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITES as usize)),
             _background_sync: background_sync,
         })))
     }
@@ -123,16 +127,7 @@ impl Session {
     ///
     /// After [`QueryError::Unavailable`], the write may still take effect.
     pub async fn submit(&self, write: Write) -> Result<VerifiedReceipt, QueryError> {
-        let synchronizer = self.synchronizer();
-        synchronizer.check_history()?;
-        let table = synchronizer.coordinators.get_table();
-        let timeouts = Timeouts { hedge_delay: SUBMIT_HEDGE_DELAY, total: synchronizer.timeout };
-        let write = &write;
-        let attempt = |link: Link| async move {
-            verify_receipt(self.trust(), write, &link.submit(write.clone()).await?)
-                .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
-        };
-        let receipt = ask_any_coordinator(&table, "no receipt", timeouts, attempt).await?;
+        let receipt = submit_write(self.synchronizer(), &write).await?;
         self.0.acknowledged_size.fetch_max(receipt.checkpoint().size(), Ordering::SeqCst);
         Ok(receipt)
     }
@@ -143,22 +138,26 @@ impl Session {
         self.submit(Write::sign_request(action, state.catalog(), &self.0.key)).await
     }
 
-    /// Fetches and verifies the proofs of `scans` at the roots in `state`, for at most `timeout`.
-    ///
-    /// Unlike a query, this judges neither coverage nor freshness.
-    pub async fn fetch_scans(
-        &self,
-        state: &VerifiedState,
-        scans: Vec<BoundScan>,
-        timeout: Duration,
-    ) -> Result<Vec<ScanProofs>, ScanError> {
-        let scans = scans.into_iter().map(|scan| ScanProofs::new(state, scan));
-        let mut scans = scans.collect::<Result<Vec<_>, _>>()?;
-        let deadline = Instant::now() + timeout;
-        let limits = FetchLimits { deadline, grace_period: timeout, expected_proof_bytes: None };
-        let table = self.synchronizer().coordinators.get_table();
-        fetch_proofs(&table, &mut scans, limits, |_| false).await;
-        Ok(scans)
+    /// Waits for the view renewals and declarations that queries have started in the background.
+    pub async fn flush_background_writes(&self) {
+        drop(self.0.background_slots.acquire_many(MAX_BACKGROUND_WRITES).await);
+    }
+
+    /// Submits `action` without waiting, or drops it if too many such writes are in progress.
+    pub(crate) fn submit_in_background(&self, action: Action, catalog: &Catalog) {
+        let Ok(slot) = self.0.background_slots.clone().try_acquire_owned() else { return };
+        let write = Write::sign_request(action, catalog, &self.0.key);
+        let synchronizer = self.0.synchronizer.clone();
+        tokio::spawn(async move {
+            if let Err(error) = submit_write(&synchronizer, &write).await {
+                tracing::debug!("background write failed: {error}");
+            }
+            drop(slot);
+        });
+    }
+
+    pub(crate) fn view_usage(&self) -> &ViewUsage {
+        &self.0.view_usage
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {
@@ -178,6 +177,20 @@ impl Session {
             None => synchronizer.sync().await,
         }
     }
+}
+
+async fn submit_write(
+    synchronizer: &Synchronizer,
+    write: &Write,
+) -> Result<VerifiedReceipt, QueryError> {
+    synchronizer.check_history()?;
+    let table = synchronizer.coordinators.get_table();
+    let timeouts = Timeouts { hedge_delay: SUBMIT_HEDGE_DELAY, total: synchronizer.timeout };
+    let attempt = |link: Link| async move {
+        verify_receipt(&synchronizer.trust, write, &link.submit(write.clone()).await?)
+            .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
+    };
+    ask_any_coordinator(&table, "no receipt", timeouts, attempt).await
 }
 
 async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) {

@@ -55,6 +55,18 @@ impl Level {
         }
     }
 
+    /// Returns the finest level that both this level and `other` refine.
+    pub fn find_common(self, other: Self) -> Option<Self> {
+        let (Self::Bucket(width), Self::Bucket(other_width)) = (self, other) else {
+            return Some(if self.refines(other) { other } else { self });
+        };
+        let (mut divisor, mut remainder) = (width, other_width);
+        while remainder != 0 {
+            (divisor, remainder) = (remainder, divisor % remainder);
+        }
+        (width / divisor).checked_mul(other_width).map(Self::Bucket)
+    }
+
     /// Returns the key of the `raw` value.
     pub fn apply(self, raw: &Value) -> Value {
         Self::Exact.coarsen(raw, self)

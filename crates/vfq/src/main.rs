@@ -2,6 +2,7 @@
 
 mod commands;
 mod exit;
+mod output;
 mod process;
 
 use std::process::ExitCode;

@@ -103,7 +103,7 @@ fn select_marginals(subset: &OpenedView, superset: &OpenedView) -> [Marginal; 2]
         .filter_map(|&Dimension { attribute, level }| {
             let other_level =
                 second.definition.dimensions[second.definition.find_dimension(attribute)?].level;
-            Some(Dimension::new(attribute, find_common_level(level, other_level)?))
+            Some(Dimension::new(attribute, level.find_common(other_level)?))
         })
         .collect();
     groups.sort();
@@ -113,18 +113,6 @@ fn select_marginals(subset: &OpenedView, superset: &OpenedView) -> [Marginal; 2]
         filter: Predicate::and(scope.cloned().into_iter().chain([scan.filter])),
         groups: groups.clone(),
     })
-}
-
-/// Returns the finest level that both `first` and `second` determine.
-fn find_common_level(first: Level, second: Level) -> Option<Level> {
-    let (Level::Bucket(first_width), Level::Bucket(second_width)) = (first, second) else {
-        return Some(if first.refines(second) { second } else { first });
-    };
-    let (mut divisor, mut remainder) = (first_width, second_width);
-    while remainder != 0 {
-        (divisor, remainder) = (remainder, divisor % remainder);
-    }
-    (first_width / divisor).checked_mul(second_width).map(Level::Bucket)
 }
 
 /// Fills in `totals`, and returns whether every requested cell of `view` is known.

@@ -14,6 +14,8 @@ pub struct Exclusion {
     pub reason: ExclusionReason,
     /// The `row_count` of the owner's logged root, or 0 if it has none.
     pub row_count: u64,
+    /// Whether the owner counts against coverage.
+    pub is_in_scope: bool,
 }
 
 /// Why an owner is excluded. All but `Reported` follow from the checkpoint or from proofs.

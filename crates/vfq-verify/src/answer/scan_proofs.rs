@@ -1,6 +1,7 @@
 //! Collects at most one verified proof from each target of one scan.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundScan;
 use vfq_core::root::OwnerRoot;
@@ -22,6 +23,15 @@ pub enum ContributionError {
     Proof(#[from] ProofError),
 }
 
+/// What the targets of one scan contributed, in the form in which it is saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanContributions {
+    /// The proofs, by ascending owner id.
+    pub proofs: Vec<(OwnerId, Bytes)>,
+    /// The other targets, by ascending owner id.
+    pub failures: Vec<(OwnerId, ReportedReason)>,
+}
+
 /// The verified proofs of one scan, each against its owner's root in one state.
 pub struct ScanProofs {
     state: VerifiedState,
@@ -29,8 +39,6 @@ pub struct ScanProofs {
     verifier: ScanVerifier,
     /// Indexed by owner id.
     slots: Vec<Slot>,
-    /// Whether `verifier` has added a proof that was removed afterwards.
-    has_stale_totals: bool,
 }
 
 #[derive(Clone)]
@@ -41,16 +49,14 @@ enum Slot {
 }
 
 impl ScanProofs {
-    /// Expects a proof from each target of `bound` that has a root in `state`.
-    pub fn new(state: &VerifiedState, bound: BoundScan) -> Result<Self, ScanError> {
+    /// Expects a proof from each target of `bound`, all of which have a root in `state`.
+    pub(super) fn new(state: &VerifiedState, bound: BoundScan) -> Result<Self, ScanError> {
         let mut slots = vec![Slot::Unexpected; state.owners().len()];
         for &(owner, partition) in &bound.targets {
-            if get_root(state, owner).is_some() {
-                slots[owner.index()] = Slot::Missing { partition, reason: ReportedReason::Timeout };
-            }
+            slots[owner.index()] = Slot::Missing { partition, reason: ReportedReason::Timeout };
         }
         let verifier = ScanVerifier::new(&bound.view, &bound.scan)?;
-        Ok(Self { state: state.clone(), bound, verifier, slots, has_stale_totals: false })
+        Ok(Self { state: state.clone(), bound, verifier, slots })
     }
 
     /// Returns the scan.
@@ -64,7 +70,7 @@ impl ScanProofs {
     }
 
     /// Verifies `contributions` as one batch, keeps the valid ones and returns the others.
-    pub fn add_contributions(
+    pub(super) fn add_contributions(
         &mut self,
         contributions: impl IntoIterator<Item = (OwnerId, Bytes)>,
     ) -> Vec<(OwnerId, ContributionError)> {
@@ -92,41 +98,29 @@ impl ScanProofs {
         rejections
     }
 
-    /// Verifies and adds the proofs in `earlier` of the owners whose roots have not changed.
-    pub fn reuse_proofs(&mut self, earlier: &Self) {
-        let unchanged: Vec<_> = (earlier.list_proofs())
-            .filter(|&(owner, _)| earlier.get_root(owner) == self.get_root(owner))
-            .map(|(owner, proof)| (owner, proof.clone()))
-            .collect();
-        self.add_contributions(unchanged);
-    }
-
     /// Records why the proof of `owner` is missing, if it is.
-    pub fn report_failure(&mut self, owner: OwnerId, reported: ReportedReason) {
+    pub(super) fn report_failure(&mut self, owner: OwnerId, reported: ReportedReason) {
         if let Some(Slot::Missing { reason, .. }) = self.slots.get_mut(owner.index()) {
             *reason = reported;
         }
     }
 
-    /// Stops expecting a proof from `owner`, and removes from the totals any that it has given.
-    pub fn remove_owner(&mut self, owner: OwnerId) {
-        if let Some(slot) = self.slots.get_mut(owner.index()) {
-            self.has_stale_totals |= matches!(slot, Slot::Filled { .. });
-            *slot = Slot::Unexpected;
-        }
+    /// Returns whether `owner` has given a valid proof.
+    pub fn has_proof(&self, owner: OwnerId) -> bool {
+        matches!(self.slots.get(owner.index()), Some(Slot::Filled { .. }))
     }
 
-    /// Returns the verified proof of `owner`.
-    pub fn get_proof(&self, owner: OwnerId) -> Option<&Bytes> {
-        match self.slots.get(owner.index())? {
-            Slot::Filled { proof, .. } => Some(proof),
+    pub(super) fn list_proofs(&self) -> impl Iterator<Item = (OwnerId, &Bytes)> {
+        self.list_owners().zip(&self.slots).filter_map(|(owner, slot)| match slot {
+            Slot::Filled { proof, .. } => Some((owner, proof)),
             _ => None,
-        }
+        })
     }
 
-    /// Iterates over the verified proofs, by ascending owner id.
-    pub fn list_proofs(&self) -> impl Iterator<Item = (OwnerId, &Bytes)> {
-        self.list_owners().filter_map(|owner| Some((owner, self.get_proof(owner)?)))
+    pub(super) fn to_contributions(&self) -> ScanContributions {
+        let mut proofs = Vec::with_capacity(self.bound.targets.len());
+        proofs.extend(self.list_proofs().map(|(owner, proof)| (owner, proof.clone())));
+        ScanContributions { proofs, failures: self.list_missing().collect() }
     }
 
     /// Iterates over the owners whose proofs are still expected, by ascending id.
@@ -139,24 +133,19 @@ impl ScanProofs {
 
     /// Returns the totals of the verified proofs, with each owner's id as its partition.
     /// This verifies the proofs a second time.
-    pub fn compute_totals_by_owner(&self) -> GroupTotals {
+    pub(super) fn compute_totals_by_owner(&self) -> GroupTotals {
         self.recompute_totals(|input| input.root.owner.0)
     }
 
-    /// Returns the totals of the verified proofs, and those proofs by ascending owner id.
-    pub fn finish(self) -> (GroupTotals, Vec<(OwnerId, Bytes)>) {
-        let totals = if self.has_stale_totals {
-            self.recompute_totals(|input| input.partition)
-        } else {
-            self.verifier.finish()
-        };
-        let mut proofs = Vec::with_capacity(self.bound.targets.len());
-        for (owner, slot) in (0..).map(OwnerId).zip(self.slots) {
-            if let Slot::Filled { proof, .. } = slot {
-                proofs.push((owner, proof));
-            }
+    /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
+    pub(super) fn finish(mut self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
+        let contributions = self.to_contributions();
+        if !excluded.iter().any(|&owner| self.has_proof(owner)) {
+            return (self.verifier.finish(), contributions);
         }
-        (totals, proofs)
+        // This is rare enough that verifying again is better than a way to subtract totals.
+        excluded.iter().for_each(|owner| self.slots[owner.index()] = Slot::Unexpected);
+        (self.recompute_totals(|input| input.partition), contributions)
     }
 
     fn recompute_totals(&self, get_partition: fn(&ProofInput) -> u32) -> GroupTotals {

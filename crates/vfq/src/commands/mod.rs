@@ -4,14 +4,25 @@ mod audit;
 mod cluster;
 mod coordinator;
 mod evidence;
+mod listing;
 mod monitor;
 mod owner;
+mod query;
 mod registry;
+mod verify;
 
 use crate::exit::CommandResult;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run SQL over all owners and verify the answer
+    Query(query::QueryCommand),
+    /// Verify a saved answer offline
+    Verify(verify::VerifyCommand),
+    /// List the attributes that can be queried
+    Attributes(listing::ListingCommand),
+    /// List the owners and their logged roots
+    Owners(listing::ListingCommand),
     /// Run a simulated network as local processes
     #[command(subcommand)]
     Cluster(Box<cluster::ClusterCommand>),
@@ -35,6 +46,10 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> CommandResult {
         match self {
+            Self::Query(command) => command.run(),
+            Self::Verify(command) => command.run(),
+            Self::Attributes(command) => command.list_attributes(),
+            Self::Owners(command) => command.list_owners(),
             Self::Cluster(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),

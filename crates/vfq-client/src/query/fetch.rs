@@ -11,21 +11,18 @@ use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
 use vfq_net::protocol::RequestError;
 use vfq_net::{LinkError, ProofStream};
-use vfq_verify::answer::{ReportedReason, ScanProofs};
+use vfq_sql::MAX_ANSWER_BYTES;
+use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 
+use super::scatter::{RequestId, Scatter, Step};
+use crate::AnswerStats;
 use crate::clock::measure_cpu_time;
 use crate::coordinators::RoutingTable;
-use crate::scatter::{RequestId, Scatter, Step};
-
-/// The largest estimated size of an answer, and the most bytes read for any one request.
-pub const MAX_ANSWER_BYTES: u64 = 512 << 20;
 
 /// A proof may be this many times larger than the planner's estimate,
 const PROOF_SIZE_TOLERANCE: usize = 64;
 /// and may always have this size.
 const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
-/// The estimate passed to coordinators when the caller has none.
-const DEFAULT_PROOF_BYTES: u32 = 4 << 10;
 /// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
 const MAX_FRAMING_BYTES: usize = 32;
 /// How long one answer's verification runs before other tasks on its thread get a turn.
@@ -36,28 +33,22 @@ const MAX_TIMER_LAG: Duration = Duration::from_millis(3);
 const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
-pub(crate) struct FetchLimits {
-    pub deadline: Instant,
+pub(super) struct FetchLimits {
     /// How long to wait for late owners after the last proof, once coverage is met.
     pub grace_period: Duration,
-    pub expected_proof_bytes: Option<u32>,
+    /// The estimated mean size of one proof.
+    pub expected_proof_bytes: u32,
 }
 
-#[derive(Default)]
-pub(crate) struct FetchStats {
-    /// The size of all chunks received, including duplicates and invalid proofs.
-    pub received_bytes: u64,
-    pub verify_cpu_time: Duration,
-}
-
-/// Requests every proof that `scans` lack, and records a reason for each one that stays missing.
-pub(crate) async fn fetch_proofs(
+/// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
+pub(super) async fn fetch_proofs(
     table: &RoutingTable,
-    scans: &mut [ScanProofs],
+    verifier: &mut AnswerVerifier,
     limits: FetchLimits,
-    is_coverage_met: impl Fn(&[ScanProofs]) -> bool,
-) -> FetchStats {
+    stats: &mut AnswerStats,
+) {
     let routes = table.get_routes();
+    let scans = verifier.scans();
     let owners_by_scan = scans.iter().map(|scan| {
         scan.list_missing().map(|(owner, _)| owner).filter(|owner| owner.index() < routes.len())
     });
@@ -65,27 +56,25 @@ pub(crate) async fn fetch_proofs(
         scatter: Scatter::new(&routes, owners_by_scan, limits.grace_period),
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
         table,
-        scans,
+        verifier,
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
-        stats: FetchStats::default(),
+        stats,
     };
-    while Instant::now() < limits.deadline
-        && let Step::WaitUntil(time) =
-            fetch.scatter.poll(fetch.start.elapsed(), || is_coverage_met(fetch.scans))
+    while let Step::WaitUntil(time) =
+        fetch.scatter.poll(fetch.start.elapsed(), || fetch.verifier.is_coverage_met(|_| false))
     {
         fetch.send_requests();
-        fetch.receive_replies(limits.deadline.min(fetch.start + time)).await;
+        fetch.receive_replies(fetch.start + time).await;
     }
 
     for (scan_index, owner, reason) in fetch.scatter.list_failures() {
-        fetch.scans[scan_index].report_failure(owner, reason);
+        fetch.verifier.report_failure(scan_index, owner, reason);
     }
     for coordinator in fetch.scatter.list_slow_coordinators() {
         table.peers[usize::from(coordinator)].demote();
     }
-    fetch.stats
 }
 
 /// A chunk, or the reason that the request will yield no more chunks.
@@ -93,31 +82,30 @@ type Reply = (RequestId, Result<ProofChunk, ReportedReason>);
 
 struct Fetch<'a> {
     table: &'a RoutingTable,
-    scans: &'a mut [ScanProofs],
+    verifier: &'a mut AnswerVerifier,
     encoded_scans: Vec<Bytes>,
     limits: FetchLimits,
     start: Instant,
     scatter: Scatter<'a>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
-    stats: FetchStats,
+    stats: &'a mut AnswerStats,
 }
 
 impl Fetch<'_> {
     fn send_requests(&mut self) {
-        let max_proof_bytes = self.limits.expected_proof_bytes.map_or(MAX_PROOF_BYTES, |bytes| {
-            (bytes as usize * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES)
-        });
+        let expected_proof_bytes = self.limits.expected_proof_bytes;
+        let max_proof_bytes = (expected_proof_bytes as usize * PROOF_SIZE_TOLERANCE)
+            .clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
         while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
             let request = self.scatter.get_request(id);
-            let scan = &self.scans[request.scan_index];
+            let scan = &self.verifier.scans()[request.scan_index];
             let roots = request.owners.iter().filter_map(|&owner| scan.get_root(owner));
             let link = &self.table.peers[usize::from(request.coordinator)].link;
             let chunks = link.prove(ProveRequest {
                 scan: self.encoded_scans[request.scan_index].clone(),
                 targets: roots.map(|root| (root.owner, root.version)).collect(),
-                expected_proof_bytes: (self.limits.expected_proof_bytes)
-                    .unwrap_or(DEFAULT_PROOF_BYTES),
+                expected_proof_bytes,
                 max_proof_bytes: max_proof_bytes as u32,
             });
             let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
@@ -156,7 +144,7 @@ impl Fetch<'_> {
 
     /// Returns whether `chunk` held a proof that was awaited.
     fn handle_chunk(&mut self, id: RequestId, chunk: &ProofChunk) -> bool {
-        self.stats.received_bytes += chunk.0.len() as u64;
+        self.stats.answer_bytes += chunk.0.len() as u64;
         let mut proofs = Vec::new();
         // An owner has at most two outcomes: `Late` and a final one.
         let max_item_count = 2 * self.scatter.get_request(id).owners.len();
@@ -174,17 +162,18 @@ impl Fetch<'_> {
             return false;
         }
 
-        let scan = &mut self.scans[self.scatter.get_request(id).scan_index];
+        let scan_index = self.scatter.get_request(id).scan_index;
         let contributions = proofs.iter().map(|&(owner, proof)| (owner, chunk.0.slice_ref(proof)));
-        let cpu_time = &mut self.stats.verify_cpu_time;
-        for (owner, error) in measure_cpu_time(cpu_time, || scan.add_contributions(contributions)) {
+        let verify_batch = || self.verifier.add_contributions(scan_index, contributions);
+        for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
             tracing::debug!("rejected a contribution of owner {owner}: {error}");
         }
         let now = self.start.elapsed();
         for (owner, _) in proofs {
-            match scan.get_proof(owner) {
-                Some(_) => self.scatter.record_verified(id, owner, now),
-                None => self.scatter.record_failure(id, owner, ReportedReason::InvalidProof),
+            if self.verifier.scans()[scan_index].has_proof(owner) {
+                self.scatter.record_verified(id, owner, now);
+            } else {
+                self.scatter.record_failure(id, owner, ReportedReason::InvalidProof);
             }
         }
         true

@@ -10,6 +10,8 @@ use std::time::Duration;
 use vfq_core::ids::OwnerId;
 use vfq_verify::answer::ReportedReason;
 
+use crate::coordinators::Route;
+
 /// Shortest time by which a coordinator must trail the others before its owners are hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// Time without any progress after which owners are hedged although no coordinator is ahead.
@@ -19,16 +21,13 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time without progress after which the fetch ends although coverage is not met.
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
-pub(crate) type Route = [u16; 2];
-
 /// Identifies a request within one fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct RequestId(u32);
+pub(super) struct RequestId(u32);
 
 /// Asks one coordinator for one scan's proofs from `owners`.
 #[derive(Debug)]
-pub(crate) struct Request {
+pub(super) struct Request {
     pub scan_index: usize,
     pub coordinator: u16,
     pub owners: Vec<OwnerId>,
@@ -39,14 +38,14 @@ pub(crate) struct Request {
 
 /// What the caller does after sending the new requests.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Step {
+pub(super) enum Step {
     /// Wait for a reply, at most until this time.
     WaitUntil(Duration),
     Finish,
 }
 
 /// The progress of one fetch.
-pub(crate) struct Scatter<'a> {
+pub(super) struct Scatter<'a> {
     routes: &'a [Route],
     grace_period: Duration,
     /// Indexed by scan, then by owner id.

@@ -1,0 +1,81 @@
+//! An analyst's choices for one query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use vfq_verify::answer::{CoveragePolicy, CoverageScope};
+
+/// The settings of one query.
+#[derive(Clone)]
+pub struct QueryOptions {
+    /// The least fraction of owners, and of rows, that the answer must include.
+    pub min_coverage: f64,
+    /// The owners of which that fraction is taken.
+    pub coverage_scope: CoverageScope,
+    /// Whether to fail rather than use or declare an on-demand view.
+    pub standing_only: bool,
+    /// When to check an on-demand view against standing views.
+    pub cross_check: CrossCheckMode,
+    /// The timeout of the whole query, including any wait for a view or for its quota.
+    pub timeout: Duration,
+    /// How long to wait, after the last proof, for owners that both of their coordinators report
+    /// as overdue. Owners that coverage needs get longer.
+    pub grace_period: Duration,
+    /// Called while the query waits for a view.
+    pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
+}
+
+/// When answers from an on-demand view are cross-checked.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum CrossCheckMode {
+    /// Until one of the session's answers from that view has passed, within a small byte budget.
+    #[default]
+    FirstUse,
+    /// Every time, within a large byte budget. Use it for an answer that is saved or published.
+    Always,
+    /// Never.
+    Never,
+}
+
+/// What a query is waiting for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Progress {
+    /// The analyst's quota or the catalog is full.
+    Queued {
+        /// The time until the view is declared again.
+        delay: Duration,
+    },
+    /// Owners are building a view.
+    BuildingView {
+        /// The owners that have committed it.
+        ready_count: usize,
+        /// The owners that are expected to.
+        owner_count: usize,
+    },
+}
+
+impl Default for QueryOptions {
+    fn default() -> Self {
+        Self {
+            min_coverage: 0.95,
+            coverage_scope: CoverageScope::default(),
+            standing_only: false,
+            cross_check: CrossCheckMode::default(),
+            timeout: Duration::from_secs(120),
+            grace_period: Duration::from_millis(50),
+            on_progress: None,
+        }
+    }
+}
+
+impl QueryOptions {
+    pub(super) fn get_policy(&self) -> CoveragePolicy {
+        CoveragePolicy { min_coverage: self.min_coverage, scope: self.coverage_scope }
+    }
+
+    pub(super) fn report_progress(&self, progress: Progress) {
+        if let Some(on_progress) = &self.on_progress {
+            on_progress(progress);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What a session remembers about on-demand views.
+//!
+//! Losing an update costs one more cross-check or declaration, so the file needs no lock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::state::{Catalog, REQUEST_LIFETIME_MS};
+use vfq_core::view::{View, ViewDefinition};
+use vfq_files::FileFormat;
+
+const USAGE_FORMAT: FileFormat = FileFormat { magic: b"vfq-view-usage\n", version: 1 };
+
+pub(crate) struct ViewUsage {
+    path: Option<PathBuf>,
+    content: Mutex<Content>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Content {
+    /// The digests of the views whose latest cross-check no owner failed.
+    checked_views: BTreeSet<Hash>,
+    /// The registry clock at each recent background declaration, by the definition's hash.
+    learned_at_ms: BTreeMap<Hash, u64>,
+}
+
+impl ViewUsage {
+    pub fn open(session_path: Option<&Path>) -> Self {
+        let path = session_path.map(|path| path.with_added_extension("views"));
+        let content = path.as_ref().and_then(|path| USAGE_FORMAT.read(path).ok());
+        Self { path, content: Mutex::new(content.unwrap_or_default()) }
+    }
+
+    pub fn is_checked(&self, view: &View) -> bool {
+        self.content.lock().checked_views.contains(&view.digest)
+    }
+
+    /// After a failure the view stays unchecked, so that the next answer excludes that owner too.
+    pub fn record_cross_check(&self, view: &View, has_passed: bool, catalog: &Catalog) {
+        let mut content = self.content.lock();
+        let views = &mut content.checked_views;
+        if if has_passed { views.insert(view.digest) } else { views.remove(&view.digest) } {
+            views.retain(|digest| catalog.views().iter().any(|other| other.view.digest == *digest));
+            self.store_content(&content);
+        }
+    }
+
+    /// Returns whether to declare `definition` in the background. Such declarations use at most
+    /// half of the quota, which leaves the rest to queries that cannot run without a view.
+    pub fn admit_learning(&self, definition: &ViewDefinition, catalog: &Catalog) -> bool {
+        let digest = hash_value("vfq/learned-view/v1", definition);
+        let mut content = self.content.lock();
+        let recent = &mut content.learned_at_ms;
+        recent.retain(|_, time_ms| catalog.clock_ms().abs_diff(*time_ms) < REQUEST_LIFETIME_MS);
+        let limit = catalog.limits().new_views_per_minute as usize / 2;
+        if recent.len() >= limit || recent.contains_key(&digest) {
+            return false;
+        }
+        recent.insert(digest, catalog.clock_ms());
+        self.store_content(&content);
+        true
+    }
+
+    fn store_content(&self, content: &Content) {
+        if let Some(Err(error)) = self.path.as_ref().map(|path| USAGE_FORMAT.write(path, content)) {
+            tracing::warn!("cannot record the use of views: {error}");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Freshness, session order and forks.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
+use vfq_verify::ForkEvidence;
+
+use crate::network::*;
+
+/// Replaces the log by one that branched off before `connect` ran.
+async fn fork_around<T>(network: &MockNetwork, connect: impl Future<Output = T>) -> T {
+    let mut branch = network.lock().registry.clone();
+    let result = connect.await;
+    while branch.state().tree_size() < network.lock().registry.state().tree_size() {
+        branch.seal(Vec::new());
+    }
+    network.lock().registry = branch;
+    result
+}
+
+#[tokio::test]
+async fn accepts_a_checkpoint_at_the_age_limit() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let pinned = session.state();
+    network.lock().before_next_proof = Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE));
+    let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    assert_eq!(answer.checkpoint(), pinned.checkpoint());
+}
+
+#[tokio::test]
+async fn moves_a_slow_query_to_a_newer_checkpoint_by_refetching_changed_owners() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let pinned_size = session.state().tree_size();
+    network.lock().before_next_proof = Some(|backend| {
+        backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
+        backend.set_rows(5, 1_000);
+    });
+    let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    assert!(answer.checkpoint().size() > pinned_size);
+    assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
+    assert_eq!(answer.stats.reused_proof_count, OWNER_COUNT as usize - 1);
+}
+
+#[tokio::test]
+async fn syncs_before_a_query_after_a_suspend() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    network.lock().set_rows(5, 1_000);
+    network.lock().clock.advance(Duration::from_secs(3_600));
+    let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    assert_eq!(get_counts(&answer), [count_rows_except(&[5]) + 1_000]);
+    assert_eq!(answer.stats.reused_proof_count, 0);
+}
+
+#[tokio::test]
+async fn judges_freshness_by_nonces_and_not_by_timestamps() {
+    let network = MockNetwork::start();
+    for timestamp_ms in [0, 4_000_000_000_000] {
+        network.lock().registry.timestamp_ms = timestamp_ms;
+        network.connect().await.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    }
+    network.lock().behaviors = [Behavior::IgnoresNonces; 2];
+    let error = network.connect_within(Duration::from_secs(1)).await.err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+}
+
+#[tokio::test]
+async fn advances_past_a_coordinator_that_sends_invalid_updates() {
+    use Behavior::*;
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    for behavior in [Lagging, IgnoresNonces, ClaimsFork] {
+        network.lock().behaviors = [behavior, Honest];
+        // Coordinators are chosen at random. Two requests show that the faulty one was asked.
+        network.lock().sync_count = 0;
+        while std::mem::take(&mut network.lock().sync_count) < 2 {
+            let known_size = session.state().tree_size();
+            assert!(session.sync().await.unwrap().tree_size() > known_size, "{behavior:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn stops_at_a_fork_and_keeps_the_evidence() {
+    let network = MockNetwork::start().with_session_file();
+    let connect = async { (network.connect().await, network.lock().registry.clone()) };
+    let (session, original) = fork_around(&network, connect).await;
+    let Err(QueryError::Fork { path: Some(path), .. }) = session.sync().await else {
+        panic!("the fork was not reported");
+    };
+    let evidence: ForkEvidence = FORK_EVIDENCE_FORMAT.read(&path).unwrap();
+    assert_eq!(evidence.verify(session.trust()).unwrap().len(), 5);
+
+    network.lock().registry = original;
+    let result = session.query(COUNT_ALL, &require_coverage(0.0)).await;
+    assert!(matches!(result, Err(QueryError::Fork { .. })));
+    let restarted = network.connect_within(Duration::from_secs(60)).await;
+    assert!(matches!(restarted, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn detects_a_fork_across_a_restart() {
+    let network = MockNetwork::start().with_session_file();
+    drop(fork_around(&network, network.connect()).await);
+    let restarted = network.connect_within(Duration::from_secs(60)).await;
+    assert!(matches!(restarted, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn concurrent_users_of_a_session_file_see_every_earlier_write() {
+    let network = MockNetwork::start().with_session_file();
+    for row_count in [1_000, 2_000] {
+        network.lock().set_rows(0, row_count);
+        for session in join_all((0..12).map(|_| network.connect())).await {
+            assert_eq!(session.state().owners().next().unwrap().row_count(), row_count);
+        }
+    }
+}
+
+#[tokio::test]
+async fn fetches_only_changes_after_a_restart_unless_the_file_is_damaged() {
+    let network = MockNetwork::start().with_session_file();
+    network.connect().await;
+    let state_bytes = std::fs::read(network.config.session_file.as_ref().unwrap()).unwrap();
+    let half_size = state_bytes.len() / 2;
+    assert!(network.connect().await.sync_stats().bytes < half_size as u64);
+
+    std::fs::write(network.config.session_file.as_ref().unwrap(), &state_bytes[..half_size])
+        .unwrap();
+    assert!(network.connect().await.sync_stats().bytes > half_size as u64);
+}

@@ -1,0 +1,8 @@
+//! Runs real sessions over TLS against mock coordinators, which can misbehave.
+
+mod answers;
+mod faults;
+mod history;
+mod network;
+mod saved_answers;
+mod views;

@@ -1,0 +1,338 @@
+//! Two mock coordinators in front of an in-memory registry and owners with real trees.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use tempfile::TempDir;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+use vfq_client::{Answer, ClientConfig, Clock, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema};
+use vfq_core::encoding::decode;
+use vfq_core::entry::{Limits, Role};
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::keys::Signed;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::scan::Scan;
+use vfq_core::state::ViewKind;
+use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
+use vfq_core::value::Value;
+use vfq_files::{write_secret_key, write_toml};
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
+use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
+use vfq_net::{Endpoint, Listener, Responder, serve_requests};
+use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_verify::Trust;
+
+pub const OWNER_COUNT: u32 = 20;
+pub const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
+/// The date of each owner's first row: 2026-01-01.
+const FIRST_DATE: i64 = 20_454;
+
+/// How a mock coordinator behaves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Answers pings but no request.
+    Silent,
+    Overloaded,
+    ClaimsOffline,
+    ClaimsLate,
+    DropsProofs,
+    AltersProofs,
+    DuplicatesProofs,
+    SwapsProofs,
+    SendsOldVersions,
+    /// Has not reached the session's checkpoint, and sends the first one.
+    Lagging,
+    /// Sends the latest checkpoint without sealing the nonce.
+    IgnoresNonces,
+    /// Claims another root for the session's checkpoint, without a valid proof.
+    ClaimsFork,
+}
+
+/// A clock that moves only when a test advances it.
+#[derive(Debug, Default)]
+pub struct ManualClock(Mutex<Duration>);
+
+impl ManualClock {
+    pub fn advance(&self, duration: Duration) {
+        *self.0.lock() += duration;
+    }
+}
+
+impl Clock for ManualClock {
+    fn now(&self) -> Duration {
+        *self.0.lock()
+    }
+}
+
+#[derive(Default)]
+pub struct MockOwner {
+    pub is_offline: bool,
+    pub alters_proofs: bool,
+    /// The rows from which a dishonest owner builds its on-demand views.
+    pub on_demand_rows: Option<RowBatch>,
+    rows: RowBatch,
+    versions: BTreeMap<u64, ViewMap>,
+}
+
+/// Everything behind the coordinators.
+pub struct Backend {
+    pub registry: TestRegistry,
+    pub owners: Vec<MockOwner>,
+    pub behaviors: [Behavior; 2],
+    pub clock: Arc<ManualClock>,
+    /// Runs once, when the next request for proofs arrives.
+    pub before_next_proof: Option<fn(&mut Backend)>,
+    pub sync_count: usize,
+    first_registry: TestRegistry,
+}
+
+pub struct MockNetwork {
+    pub config: ClientConfig,
+    pub directory: TempDir,
+    pub servers: Vec<AbortOnDropHandle<()>>,
+    backend: Arc<Mutex<Backend>>,
+}
+
+impl MockNetwork {
+    /// Starts a network in which owner `n` has `get_row_count(n)` rows.
+    pub fn start() -> Self {
+        Self::start_with(Limits::default())
+    }
+
+    pub fn start_with(limits: Limits) -> Self {
+        let steward_key = derive_key("steward", 0);
+        let sockets = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut genesis = build_genesis(OWNER_COUNT);
+        genesis.limits = limits;
+        let (network, mut coordinators) = (genesis.network(), Vec::new());
+        for (member, socket) in genesis.members[2..].iter_mut().zip(&sockets) {
+            let address = socket.local_addr().unwrap().to_string();
+            member.body.role = Role::Coordinator { address: address.clone() };
+            *member = Signed::sign(member.body.clone(), network, &steward_key);
+            coordinators.push(Endpoint { address, public_key: member.body.public_key });
+        }
+
+        let registry = TestRegistry::from_genesis(genesis);
+        let backend = Arc::new(Mutex::new(Backend {
+            first_registry: registry.clone(),
+            registry,
+            owners: (0..OWNER_COUNT).map(|_| MockOwner::default()).collect(),
+            behaviors: [Behavior::Honest; 2],
+            clock: Arc::default(),
+            before_next_proof: None,
+            sync_count: 0,
+        }));
+        (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
+        let servers = (0..).zip(sockets).map(|(index, socket)| {
+            AbortOnDropHandle::new(tokio::spawn(run_coordinator(index, socket, backend.clone())))
+        });
+
+        let directory = tempfile::tempdir().unwrap();
+        let [key_file, trust_file] = ["key", "trust.toml"].map(|name| directory.path().join(name));
+        write_secret_key(&key_file, &derive_key("analyst", 0)).unwrap();
+        write_toml(&trust_file, &Trust::new(ORIGIN, steward_key.public_key())).unwrap();
+        let config = ClientConfig { key_file, trust_file, session_file: None, coordinators };
+        Self { config, directory, servers: servers.collect(), backend }
+    }
+
+    pub fn with_session_file(mut self) -> Self {
+        self.config.session_file = Some(self.directory.path().join("analyst.session"));
+        self
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Backend> {
+        self.backend.lock()
+    }
+
+    pub async fn connect(&self) -> Session {
+        self.connect_within(Duration::from_secs(60)).await.unwrap()
+    }
+
+    pub async fn connect_within(&self, request_timeout: Duration) -> Result<Session, QueryError> {
+        let clock = self.lock().clock.clone();
+        let options =
+            SessionOptions { sync_interval: None, request_timeout, clock, link_shape: None };
+        Session::connect_with(&self.config, options).await
+    }
+}
+
+impl Backend {
+    /// Grows `owner` to `row_count` rows and publishes its root.
+    pub fn set_rows(&mut self, owner: u32, row_count: u64) {
+        self.owners[owner as usize].rows = build_rows(row_count, ["E11.9", "I10", "J45.909"]);
+        self.publish_root(owner);
+    }
+
+    pub fn publish_root(&mut self, owner: u32) {
+        let mock = &mut self.owners[owner as usize];
+        let trees = self.registry.state().catalog().views().iter().map(|record| {
+            let false_rows = mock.on_demand_rows.as_ref();
+            let false_rows = false_rows.filter(|_| record.kind == ViewKind::OnDemand);
+            let mut builder = ViewBuilder::new(record.view.clone());
+            builder.add_rows(false_rows.unwrap_or(&mock.rows));
+            builder.finish()
+        });
+        let views: ViewMap = trees.collect();
+        let row_count = mock.rows.row_count as u64;
+        self.registry.publish_root(OwnerId(owner), row_count, views.slot_hashes()).unwrap();
+        mock.versions.insert(mock.versions.len() as u64 + 1, views);
+    }
+
+    fn handle_sync(&mut self, behavior: Behavior, request: SyncRequest) -> Response {
+        let SyncRequest { scope, known_size, nonce } = request;
+        self.sync_count += 1;
+        self.publish_new_views();
+        let mut update = match behavior {
+            Behavior::Lagging => self.first_registry.build_update(scope, 0),
+            Behavior::IgnoresNonces => self.registry.build_update(scope, known_size),
+            _ => self.registry.build_fresh_update(scope, known_size, nonce.unwrap()),
+        };
+        if let (Behavior::ClaimsFork, Some(prefix)) = (behavior, &mut update.prefix_proof) {
+            prefix.root.0[0] ^= 1;
+        }
+        Response::State(Box::new(update))
+    }
+
+    /// Lets at most half of the owners commit new views, so that a client sees them in progress.
+    fn publish_new_views(&mut self) {
+        let state = self.registry.state().clone();
+        let roots = state.owners().filter_map(|record| record.active_root());
+        let outdated = roots.filter(|root| {
+            root.view_count < state.catalog().view_count()
+                && !self.owners[root.owner.index()].is_offline
+        });
+        for root in outdated.take(OWNER_COUNT as usize / 2).collect::<Vec<_>>() {
+            self.publish_root(root.owner.0);
+        }
+    }
+
+    fn handle_prove(&mut self, behavior: Behavior, request: &ProveRequest) -> ProofChunk {
+        if let Some(hook) = self.before_next_proof.take() {
+            hook(self);
+        }
+        let scan: Scan = decode(&request.scan).unwrap();
+        let prove = |&(owner, version): &(OwnerId, u64)| {
+            let (source, version) = match behavior {
+                Behavior::SwapsProofs => (owner.index() ^ 1, 1),
+                Behavior::SendsOldVersions => (owner.index(), 1),
+                _ => (owner.index(), version),
+            };
+            let mut proof = Vec::new();
+            self.owners[source].versions[&version].prove(&scan, &mut proof).ok()?;
+            if behavior == Behavior::AltersProofs || self.owners[source].alters_proofs {
+                *proof.last_mut().unwrap() ^= 1;
+            }
+            Some(proof)
+        };
+        let proofs: Vec<_> = request.targets.iter().map(prove).collect();
+        let items = request.targets.iter().zip(&proofs).flat_map(|(&(owner, _), proof)| {
+            let is_offline =
+                behavior == Behavior::ClaimsOffline || self.owners[owner.index()].is_offline;
+            let outcome = match proof {
+                _ if behavior == Behavior::ClaimsLate => Outcome::Late,
+                Some(proof) if !is_offline || behavior == Behavior::AltersProofs => {
+                    Outcome::Proof(proof)
+                }
+                _ if is_offline => Outcome::Missing(MissingReason::Offline),
+                _ => Outcome::Missing(MissingReason::MissingView),
+            };
+            match behavior {
+                Behavior::DropsProofs => Vec::new(),
+                Behavior::DuplicatesProofs => vec![(owner, outcome); 2],
+                _ => vec![(owner, outcome)],
+            }
+        });
+        items.collect()
+    }
+}
+
+async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Backend>>) {
+    let mut listener =
+        Listener::new(socket, &derive_key("coordinator", index), |_| Ok(())).unwrap();
+    let mut connections = JoinSet::new();
+    loop {
+        let (connection, ()) = listener.accept().await;
+        let backend = backend.clone();
+        connections.spawn(serve_requests(connection, move |request, responder| {
+            let result = handle_request(&mut backend.lock(), index, request, &responder);
+            async move {
+                match result {
+                    Some(result) => result,
+                    None => std::future::pending().await,
+                }
+            }
+        }));
+    }
+}
+
+/// Returns `None` to leave the request open.
+fn handle_request(
+    backend: &mut Backend,
+    coordinator_index: u32,
+    request: Request,
+    responder: &Responder,
+) -> Option<Result<Response, RequestError>> {
+    match (backend.behaviors[coordinator_index as usize], request) {
+        (Behavior::Silent, _) => None,
+        (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
+        (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
+        (behavior, Request::Prove(request)) => {
+            responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));
+            (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
+        }
+        (_, Request::Submit(write)) => {
+            let receipt = backend.registry.submit(&write).map_err(RequestError::Rejected);
+            Some(receipt.map(|receipt| Response::Receipt(Box::new(receipt))))
+        }
+        _ => Some(Err(RequestError::Forbidden)),
+    }
+}
+
+/// Builds rows on consecutive days, with alternating sexes and rotating diagnosis `codes`.
+pub fn build_rows(row_count: u64, codes: [&str; 3]) -> RowBatch {
+    let schema = build_base_schema();
+    let build_column = |attribute: AttributeId, get_value: &dyn Fn(usize) -> Value| {
+        let values = (0..row_count as usize).map(get_value);
+        (attribute, Column::from_values(&schema[attribute.index()].value_type, values))
+    };
+    let columns = [
+        build_column(SERVICE_DATE, &|index| (FIRST_DATE + index as i64).into()),
+        build_column(DIAGNOSIS_CODE, &|index| codes[index % 3].into()),
+        build_column(AGE, &|index| (index as i64 % 100).into()),
+        build_column(SEX, &|index| ["F", "M"][index % 2].into()),
+    ];
+    RowBatch { row_count: row_count as usize, columns: columns.into() }
+}
+
+pub fn get_row_count(owner: u32) -> u64 {
+    60 + 6 * u64::from(owner)
+}
+
+/// Returns the initial number of rows of all owners except `excluded`.
+pub fn count_rows_except(excluded: &[u32]) -> u64 {
+    (0..OWNER_COUNT).filter(|owner| !excluded.contains(owner)).map(get_row_count).sum()
+}
+
+pub fn require_coverage(min_coverage: f64) -> QueryOptions {
+    QueryOptions { min_coverage, ..QueryOptions::default() }
+}
+
+/// Returns the first value of each statement's result.
+pub fn get_counts(answer: &Answer) -> Vec<u64> {
+    answer
+        .tables()
+        .iter()
+        .map(|table| table.rows[0].cells[0].to_string().parse().unwrap())
+        .collect()
+}
+
+/// Returns each exclusion of the first statement as `"OWNER REASON"`.
+pub fn list_exclusions(answer: &Answer) -> Vec<String> {
+    answer.excluded().iter().map(|other| format!("{} {}", other.owner, other.reason)).collect()
+}

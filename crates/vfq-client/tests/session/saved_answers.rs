@@ -1,0 +1,94 @@
+//! Offline verification of saved answers, intact, damaged and forged.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use vfq_client::{ANSWER_FORMAT, Answer, ErrorKind, SavedAnswer, verify_saved_answer};
+use vfq_core::ids::OwnerId;
+use vfq_core::testing::derive_key;
+use vfq_verify::Trust;
+use vfq_verify::answer::ReportedReason;
+
+use crate::network::*;
+
+const STATEMENTS: [&str; 2] = ["SELECT COUNT(*) FROM records WHERE sex = 'F'", COUNT_ALL];
+
+/// Saves an answer from which owner 2 is missing.
+async fn save_answer(network: &MockNetwork) -> (Answer, PathBuf, Trust) {
+    network.lock().owners[2].is_offline = true;
+    let session = network.connect().await;
+    let answer = session.query_group(&STATEMENTS, &require_coverage(0.9)).await.unwrap();
+    let path = network.directory.path().join("answer");
+    answer.save(&path).unwrap();
+    (answer, path, session.trust().clone())
+}
+
+#[tokio::test]
+async fn reproduces_the_live_answer_from_a_private_file() {
+    let network = MockNetwork::start();
+    let (live, path, mut trust) = save_answer(&network).await;
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let offline = verify_saved_answer(&path, &trust).unwrap();
+    assert_eq!(offline.tables(), live.tables());
+    assert_eq!(offline.summary().statements, live.summary().statements);
+    assert_eq!(offline.checkpoint(), live.checkpoint());
+
+    trust.steward_key = derive_key("analyst", 0).public_key();
+    assert_eq!(verify_saved_answer(&path, &trust).unwrap_err().kind(), ErrorKind::Verification);
+}
+
+#[tokio::test]
+async fn rejects_altered_truncated_and_extended_files() {
+    let network = MockNetwork::start();
+    let (_, path, trust) = save_answer(&network).await;
+    let original = std::fs::read(&path).unwrap();
+    for index in (0..original.len()).step_by(101) {
+        let mut altered = original.clone();
+        altered[index] ^= 1;
+        let extended = [&original, &original[..=index]].concat();
+        for damaged in [&altered, &original[..index], &extended] {
+            std::fs::write(&path, damaged).unwrap();
+            let error = verify_saved_answer(&path, &trust).unwrap_err();
+            assert_eq!(error.kind(), ErrorKind::Verification, "index {index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn rejects_forgeries_with_a_valid_checksum() {
+    type Forgery = fn(&mut SavedAnswer);
+    let forgeries: [(&str, Forgery); 10] = [
+        ("already contributed", |saved| saved.scans[0].proofs.extend_from_within(..1)),
+        ("does not expect", |saved| saved.scans[0].proofs[0].0 = OwnerId(OWNER_COUNT)),
+        ("owner 2", |saved| saved.scans[0].proofs[0].0 = OwnerId(2)),
+        ("owner 0", |saved| saved.scans[0].proofs[0].1.truncate(1)),
+        ("missing proofs", |saved| drop(saved.scans[0].proofs.pop())),
+        ("missing proofs", |saved| saved.scans[0].failures.clear()),
+        ("2 scans", |saved| drop(saved.scans.pop())),
+        ("min_coverage", |saved| saved.policy.min_coverage = 0.99),
+        ("min_coverage", |saved| saved.policy.min_coverage = f64::NAN),
+        ("plan", |saved| saved.statements[0].sql += " AND service_date = '2026-01-01'"),
+    ];
+    let network = MockNetwork::start();
+    let (_, path, trust) = save_answer(&network).await;
+    let original: SavedAnswer = ANSWER_FORMAT.read(&path).unwrap();
+    for (expected, forge) in forgeries {
+        let mut forged = original.clone();
+        forge(&mut forged);
+        let message = forged.verify(&trust).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
+}
+
+#[tokio::test]
+async fn counts_an_owner_in_no_scan_if_it_is_missing_from_one() {
+    let network = MockNetwork::start();
+    let (_, path, trust) = save_answer(&network).await;
+    let mut saved: SavedAnswer = ANSWER_FORMAT.read(&path).unwrap();
+    saved.scans[1].proofs.remove(0);
+    saved.scans[1].failures.insert(0, (OwnerId(0), ReportedReason::Declined));
+    let answer = saved.verify(&trust).unwrap();
+    let row_count = count_rows_except(&[0, 2]);
+    assert_eq!(get_counts(&answer), [row_count / 2, row_count]);
+    assert_eq!(list_exclusions(&answer), ["0 declined", "2 offline"]);
+}

@@ -1,0 +1,90 @@
+//! On-demand views and their cross-checks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use vfq_client::{Basis, ErrorKind, Progress, QueryOptions, verify_saved_answer};
+use vfq_core::entry::Limits;
+
+use crate::network::*;
+
+/// No standing view has exact days. Each owner has 14 such rows.
+const COUNT_BY_DAYS: &str = "SELECT COUNT(*) FROM records \
+    WHERE diagnosis_code LIKE 'E11%' AND service_date BETWEEN '2026-01-01' AND '2026-02-11'";
+
+#[tokio::test]
+async fn declares_a_view_and_waits_for_every_online_owner() {
+    let network = MockNetwork::start().with_session_file();
+    network.lock().owners[6].is_offline = true;
+    let events = Arc::new(Mutex::new(Vec::new()));
+    let sink = events.clone();
+    let mut options = require_coverage(0.3);
+    options.on_progress = Some(Arc::new(move |progress| sink.lock().push(progress)));
+
+    let first = network.connect().await.query(COUNT_BY_DAYS, &options).await.unwrap();
+    assert_eq!(get_counts(&first), [19 * 14]);
+    assert_eq!(list_exclusions(&first), ["6 missing_view"]);
+    assert_eq!((first.basis(), first.stats.waited_for_view), (Basis::OnDemandBounded, true));
+    assert!(events.lock().contains(&Progress::BuildingView { ready_count: 19, owner_count: 20 }));
+
+    let second = network.connect().await.query(COUNT_BY_DAYS, &options).await.unwrap();
+    assert_eq!(second.tables(), first.tables());
+    assert_eq!((second.basis(), second.stats.waited_for_view), (Basis::OnDemand, false));
+}
+
+#[tokio::test]
+async fn keeps_excluding_owners_whose_view_is_above_or_below_its_bounds() {
+    let network = MockNetwork::start();
+    network.lock().owners[1].on_demand_rows = Some(build_rows(60, ["E11.9"; 3]));
+    network.lock().owners[2].on_demand_rows = Some(build_rows(60, ["I10"; 3]));
+    let session = network.connect().await;
+    let path = network.directory.path().join("answer");
+    for _ in 0..2 {
+        let live = session.query(COUNT_BY_DAYS, &require_coverage(0.9)).await.unwrap();
+        live.save(&path).unwrap();
+        for answer in [live, verify_saved_answer(&path, session.trust()).unwrap()] {
+            assert_eq!(get_counts(&answer), [18 * 14]);
+            assert_eq!(list_exclusions(&answer), ["1 cross_check_failed", "2 cross_check_failed"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn standing_only_neither_declares_nor_uses_an_on_demand_view() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let options = QueryOptions { standing_only: true, ..QueryOptions::default() };
+    for _ in 0..2 {
+        let view_count = session.sync().await.unwrap().catalog().view_count();
+        let error = session.query(COUNT_BY_DAYS, &options).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
+        assert_eq!(session.sync().await.unwrap().catalog().view_count(), view_count);
+        session.query(COUNT_BY_DAYS, &QueryOptions::default()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn renews_a_view_that_it_uses() {
+    let network =
+        MockNetwork::start_with(Limits { view_lifetime_ms: 120_000, ..Limits::default() });
+    for round in 0..3 {
+        let session = network.connect().await;
+        let answer = session.query(COUNT_BY_DAYS, &QueryOptions::default()).await.unwrap();
+        assert_eq!(answer.stats.waited_for_view, round == 0);
+        session.flush_background_writes().await;
+        network.lock().registry.advance_clock(80_000);
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_view_whose_quota_does_not_recover_within_the_timeout() {
+    let network = MockNetwork::start_with(Limits { new_views_per_minute: 1, ..Limits::default() });
+    let session = network.connect().await;
+    let options = QueryOptions { timeout: Duration::from_secs(30), ..QueryOptions::default() };
+    session.query(COUNT_BY_DAYS, &options).await.unwrap();
+    let sql = "SELECT COUNT(*) FROM records WHERE service_date > '2026-01-17' AND drug_code = 'A'";
+    let error = session.query(sql, &options).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    assert!(error.to_string().contains("quota"), "{error}");
+}

@@ -1,0 +1,174 @@
+//! How much of the network an answer covers.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::entry::OwnerEnrollment;
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::state::RegistryState;
+
+use super::{Exclusion, ExclusionReason};
+
+/// The coverage below which an answer is refused.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct CoveragePolicy {
+    /// The least fraction of owners, and of rows, from 0 to 1.
+    pub min_coverage: f64,
+    /// The owners of which those fractions are taken.
+    pub scope: CoverageScope,
+}
+
+/// The denominator of coverage. Revoked owners are never part of it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CoverageScope {
+    /// The owners that the statement's conditions on owner columns select.
+    #[default]
+    All,
+    /// Those of them that hold every attribute that is read.
+    Holders,
+}
+
+/// A number of owners, and of their logged rows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct OwnerTotals {
+    /// The number of owners.
+    pub owner_count: u64,
+    /// The sum of their roots' `row_count`.
+    pub row_count: u64,
+}
+
+/// The included owners' share of the owners in scope.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct Coverage {
+    /// The fraction of owners, or 1 if none is in scope.
+    pub owners: f64,
+    /// The fraction of rows, or 1 if none is in scope.
+    pub rows: f64,
+    /// The numerators.
+    #[serde(skip)]
+    pub included: OwnerTotals,
+    /// The denominators.
+    #[serde(skip)]
+    pub in_scope: OwnerTotals,
+}
+
+/// The owners that one statement selects, divided into included and excluded ones.
+#[derive(Debug, Clone, PartialEq)]
+pub struct CoverageReport {
+    /// The owners whose rows the result counts, ascending.
+    pub included: Vec<OwnerId>,
+    /// The other owners, ascending.
+    pub excluded: Vec<Exclusion>,
+    /// The overall coverage.
+    pub coverage: Coverage,
+}
+
+/// What an answer knows about one owner that has not been revoked.
+#[derive(Clone, Copy)]
+pub(super) struct Participant {
+    pub row_count: u64,
+    pub exclusion: Option<ExclusionReason>,
+    pub is_in_scope: bool,
+}
+
+impl CoveragePolicy {
+    /// Returns whether both fractions of `coverage` reach the threshold.
+    pub fn is_met_by(&self, coverage: &Coverage) -> bool {
+        coverage.owners >= self.min_coverage && coverage.rows >= self.min_coverage
+    }
+}
+
+impl Coverage {
+    /// Adds up the owners in scope, each given as its row count and whether it is included.
+    fn compute(owners: impl IntoIterator<Item = (u64, bool)>) -> Self {
+        let (mut included, mut in_scope) = (OwnerTotals::default(), OwnerTotals::default());
+        for (row_count, is_included) in owners {
+            in_scope.add_owner(row_count);
+            if is_included {
+                included.add_owner(row_count);
+            }
+        }
+        let divide = |part, whole| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
+        let owners = divide(included.owner_count, in_scope.owner_count);
+        Self { owners, rows: divide(included.row_count, in_scope.row_count), included, in_scope }
+    }
+}
+
+/// Percentages are rounded down, so that 100% means all.
+impl fmt::Display for Coverage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [owners, rows] =
+            [self.owners, self.rows].map(|fraction| (fraction * 1000.0 + 1e-9).floor() / 10.0);
+        let (included, total) = (self.included.owner_count, self.in_scope.owner_count);
+        write!(formatter, "{included} of {total} owners ({owners:.1}%), {rows:.1}% of rows")
+    }
+}
+
+impl OwnerTotals {
+    fn add_owner(&mut self, row_count: u64) {
+        self.owner_count += 1;
+        self.row_count = self.row_count.saturating_add(row_count);
+    }
+}
+
+impl CoverageReport {
+    /// `participants` is indexed by owner id.
+    pub(super) fn new(selected_owners: &[OwnerId], participants: &[Option<Participant>]) -> Self {
+        let selected =
+            selected_owners.iter().filter_map(|&owner| Some((owner, participants[owner.index()]?)));
+        let (mut included, mut excluded) = (Vec::with_capacity(selected_owners.len()), Vec::new());
+        for (owner, Participant { row_count, exclusion, is_in_scope }) in selected.clone() {
+            match exclusion {
+                None => included.push(owner),
+                Some(reason) => excluded.push(Exclusion { owner, reason, row_count, is_in_scope }),
+            }
+        }
+        let in_scope = selected.filter(|(_, participant)| participant.is_in_scope);
+        let coverage = Coverage::compute(
+            in_scope
+                .map(|(_, participant)| (participant.row_count, participant.exclusion.is_none())),
+        );
+        Self { included, excluded, coverage }
+    }
+
+    /// Returns the most that the excluded owners could add to any count: their logged rows.
+    pub fn count_excluded_rows(&self) -> u64 {
+        self.excluded.iter().fold(0, |total, exclusion| total.saturating_add(exclusion.row_count))
+    }
+
+    /// Returns how many rows of included owners predate `attribute`, and so hold NULL in it.
+    pub fn count_predating_rows(&self, state: &RegistryState, attribute: AttributeId) -> u64 {
+        let records = self.included.iter().filter_map(|&owner| state.get_owner(owner));
+        records.filter_map(|record| record.count_predating_rows(attribute)).sum()
+    }
+
+    /// Returns the coverage of each group of owners that have the same key, such as a region.
+    pub fn compute_coverage_by(
+        &self,
+        state: &RegistryState,
+        get_key: impl Fn(&OwnerEnrollment) -> &str,
+    ) -> BTreeMap<String, Coverage> {
+        let included = self.included.iter().map(|&owner| (owner, true));
+        let excluded = self.excluded.iter().filter(|exclusion| exclusion.is_in_scope);
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (owner, is_included) in included.chain(excluded.map(|other| (other.owner, false))) {
+            if let Some(record) = state.get_owner(owner) {
+                let group = groups.entry(get_key(&record.enrollment.body)).or_default();
+                group.push((record.row_count(), is_included));
+            }
+        }
+        groups
+            .into_iter()
+            .map(|(key, owners)| (key.to_owned(), Coverage::compute(owners)))
+            .collect()
+    }
+}
+
+impl Participant {
+    /// Of several reasons, the least is kept. So a verified reason prevails over a reported one.
+    pub fn exclude(&mut self, reason: ExclusionReason) {
+        self.exclusion = Some(self.exclusion.map_or(reason, |earlier| earlier.min(reason)));
+    }
+}

@@ -1,0 +1,143 @@
+//! Compares an on-demand view's contributions with what the same owners' standing views imply.
+//!
+//! An owner commits to an on-demand view after the question is known. Its standing views bound
+//! each result group from both sides, and determine it where the two bounds coincide.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::aggregate::Aggregate;
+use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
+use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::level::Level;
+use vfq_core::plan::{BoundPlan, Quantity, ScanRole};
+use vfq_core::scan::{GroupKey, GroupTotals, Grouping, Scan};
+use vfq_core::state::{Catalog, ViewKind};
+use vfq_core::view::View;
+
+/// Selects a standing view against which one scan of a plan is checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrossCheck {
+    /// The index into the bound plan's scans.
+    pub scan_index: usize,
+    /// The standing view.
+    pub view: ViewId,
+}
+
+/// The scans of a standing view that bound one scan of another view.
+#[derive(Debug, Clone)]
+pub struct BoundCrossCheck {
+    /// The cells that may hold matching rows, then, if that is another non-empty set, the cells
+    /// that hold only matching rows.
+    pub scans: Vec<Scan>,
+    /// The standing view.
+    pub standing_view: Arc<View>,
+    /// Whether the standing view determines every total that the query uses.
+    pub is_exact: bool,
+    checked_view: Arc<View>,
+    /// The index into `scans` of the lower bound, unless that bound is zero.
+    lower_index: Option<usize>,
+    shared_groups: Vec<SharedGroup>,
+}
+
+/// A grouping key of the checked scan that the standing view also distinguishes.
+#[derive(Debug, Clone, Copy)]
+struct SharedGroup {
+    key_index: usize,
+    key_level: Level,
+    standing: Grouping,
+}
+
+impl BoundCrossCheck {
+    /// Returns `None` unless `check` names a scan of `plan` and an unfiltered standing view.
+    pub fn new(check: CrossCheck, plan: &BoundPlan, catalog: &Catalog) -> Option<Self> {
+        let checked = plan.scans.get(check.scan_index)?;
+        let ScanRole { row_filter, quantities, .. } = &plan.scan_roles[check.scan_index];
+        let standing = catalog.get_view(check.view)?;
+        let (view, definition) = (&standing.view, &standing.view.definition);
+        if standing.kind != ViewKind::Standing || !definition.filter.is_true() {
+            return None;
+        }
+        let share_group = |(key_index, grouping): (usize, &Grouping)| {
+            let dimension = checked.view.definition.dimensions[usize::from(grouping.dimension)];
+            let index = definition.find_dimension(dimension.attribute)?;
+            let level = grouping.level.find_common(definition.dimensions[index].level)?;
+            let standing = Grouping { dimension: index as u8, level };
+            let group = SharedGroup { key_index, key_level: grouping.level, standing };
+            level.is_valid_for(&view.dimension_types[index]).then_some(group)
+        };
+        let groups = &checked.scan.groups;
+        let shared_groups: Vec<_> = groups.iter().enumerate().filter_map(share_group).collect();
+
+        let mut filters = vec![bound_filter(row_filter, view, Bound::Upper)];
+        let lower = bound_filter(row_filter, view, Bound::Lower);
+        if lower != filters[0] && !lower.is_false() {
+            filters.push(lower.clone());
+        }
+        let lower_index = filters.iter().position(|filter| *filter == lower);
+        let is_exact = lower_index == Some(0)
+            && shared_groups.len() == groups.len()
+            && shared_groups.iter().all(|group| group.standing.level == group.key_level)
+            && quantities.iter().all(|quantity| match quantity {
+                Quantity::Measure(attribute) => definition.measures.contains(attribute),
+                Quantity::Values(_) | Quantity::Rows => true,
+            });
+
+        let groups: Vec<_> = shared_groups.iter().map(|group| group.standing).collect();
+        let build_scan = |filter| Scan { view: view.id, filter, groups: groups.clone() };
+        Some(Self {
+            scans: filters.into_iter().map(build_scan).collect(),
+            standing_view: view.clone(),
+            is_exact,
+            checked_view: checked.view.clone(),
+            lower_index,
+            shared_groups,
+        })
+    }
+
+    /// Returns the owners whose totals in `checked` lie outside their bounds. `standing` has the
+    /// totals of each of [`Self::scans`]. All totals are partitioned by owner id.
+    pub(super) fn find_contradicting_owners(
+        &self,
+        checked: &GroupTotals,
+        standing: &[GroupTotals],
+    ) -> BTreeSet<OwnerId> {
+        let checked = (&self.coarsen_totals(checked), &*self.checked_view);
+        let get_bound = |index: usize| (&standing[index], &*self.standing_view);
+        let mut owners: BTreeSet<_> = list_violations(checked, get_bound(0)).collect();
+        if let Some(index) = self.lower_index {
+            owners.extend(list_violations(get_bound(index), checked));
+        }
+        owners
+    }
+
+    fn coarsen_totals(&self, totals: &GroupTotals) -> GroupTotals {
+        let mut coarsened = GroupTotals::new();
+        for (key, aggregate) in totals {
+            let values = self.shared_groups.iter().map(|group| {
+                group.key_level.coarsen(&key.values[group.key_index], group.standing.level)
+            });
+            coarsened
+                .entry(GroupKey { partition: key.partition, values: values.collect() })
+                .and_modify(|total| {
+                    *total = total.checked_add(aggregate).expect("one owner's totals are bounded");
+                })
+                .or_insert_with(|| aggregate.clone());
+        }
+        coarsened
+    }
+}
+
+/// Yields the owner of each group whose rows in the first totals cannot be among the second's.
+fn list_violations(
+    (subsets, subset_view): (&GroupTotals, &View),
+    (supersets, superset_view): (&GroupTotals, &View),
+) -> impl Iterator<Item = OwnerId> {
+    let empty = Aggregate::zero(superset_view.definition.measures.len());
+    subsets.iter().filter_map(move |(key, subset)| {
+        let superset = supersets.get(key).unwrap_or(&empty);
+        let is_valid = is_valid_subset(subset, subset_view, superset, superset_view);
+        (!is_valid).then_some(OwnerId(key.partition))
+    })
+}

@@ -1,0 +1,325 @@
+//! The only constructor of [`VerifiedAnswer`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::OwnerId;
+use vfq_core::plan::{BoundPlan, BoundScan, PlanError, bind_plan};
+use vfq_core::query::Query;
+use vfq_core::scan::ScanError;
+use vfq_core::state::{OwnerRecord, OwnerStatus, ViewKind};
+
+use super::coverage::Participant;
+use super::{
+    AnswerSummary, Basis, BoundCrossCheck, ContributionError, CoveragePolicy, CoverageReport,
+    CoverageScope, CrossCheck, ExclusionReason, ReportedReason, ScanContributions, ScanProofs,
+    Statement, StatementSummary, VerifiedAnswer,
+};
+use crate::VerifiedState;
+
+/// The most statements in one answer.
+pub const MAX_STATEMENTS: usize = 64;
+/// The most scans in one answer, cross-checks included.
+pub const MAX_SCANS: usize = 1_024;
+
+/// The reason that there is no verified answer.
+#[derive(Debug, Clone, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum AnswerError {
+    #[error("min_coverage {0} is not between 0 and 1")]
+    InvalidThreshold(f64),
+    #[error("there are {0} statements, expected 1 to {MAX_STATEMENTS}")]
+    StatementCount(usize),
+    #[error("the statements need more than {MAX_SCANS} scans")]
+    TooManyScans,
+    #[error("the plan does not compute the statement: {0}")]
+    Plan(PlanError),
+    #[error(transparent)]
+    Scan(#[from] ScanError),
+    #[error("view {} cannot cross-check scan {}", .0.view, .0.scan_index)]
+    InvalidCrossCheck(CrossCheck),
+    #[error("there are contributions to {actual} scans, but the plans have {expected} scans")]
+    ScanCount { expected: usize, actual: usize },
+    #[error("the contribution of owner {owner} is rejected: {error}")]
+    Contribution { owner: OwnerId, error: ContributionError },
+    #[error("the failures listed for scan {0} do not match its missing proofs")]
+    UnreportedExclusion(usize),
+    #[error("{}", .0.describe_refusal())]
+    Refused(Box<AnswerSummary>),
+}
+
+/// Collects the contributions to one or more statements at one state.
+pub struct AnswerVerifier {
+    state: VerifiedState,
+    policy: CoveragePolicy,
+    statements: Vec<BoundStatement>,
+    /// Indexed by owner id, with the exclusions that follow from the state alone.
+    participants: Vec<Option<Participant>>,
+    scans: Vec<ScanProofs>,
+}
+
+/// A statement whose ranges are indexes into the scans of the whole answer.
+struct BoundStatement {
+    statement: Statement,
+    plan: BoundPlan,
+    scan_range: Range<usize>,
+    /// One element for each of `statement.cross_checks`.
+    cross_checks: Vec<(BoundCrossCheck, Range<usize>)>,
+}
+
+/// Checks the parts of a request that do not depend on the registry state.
+pub fn validate_request(policy: CoveragePolicy, statement_count: usize) -> Result<(), AnswerError> {
+    if !(0.0..=1.0).contains(&policy.min_coverage) {
+        return Err(AnswerError::InvalidThreshold(policy.min_coverage));
+    }
+    if !(1..=MAX_STATEMENTS).contains(&statement_count) {
+        return Err(AnswerError::StatementCount(statement_count));
+    }
+    Ok(())
+}
+
+impl AnswerVerifier {
+    /// Checks that each plan computes its query, which the caller has parsed from the statement.
+    pub fn new(
+        state: &VerifiedState,
+        policy: CoveragePolicy,
+        statements: Vec<(Statement, Query)>,
+    ) -> Result<Self, AnswerError> {
+        validate_request(policy, statements.len())?;
+        let mut scans = Vec::new();
+        let statements = (statements.into_iter())
+            .map(|(statement, query)| BoundStatement::new(statement, &query, state, &mut scans))
+            .collect::<Result<Vec<_>, _>>()?;
+        let participants = assess_owners(state, policy.scope, &statements, &scans);
+        let expect_proofs = |mut scan: BoundScan| {
+            scan.targets.retain(|(owner, _)| {
+                participants[owner.index()].is_some_and(|other| other.exclusion.is_none())
+            });
+            ScanProofs::new(state, scan)
+        };
+        let scans = scans.into_iter().map(expect_proofs).collect::<Result<_, _>>()?;
+        Ok(Self { state: state.clone(), policy, statements, participants, scans })
+    }
+
+    /// Returns the scans of all plans and cross-checks.
+    pub fn scans(&self) -> &[ScanProofs] {
+        &self.scans
+    }
+
+    /// Verifies `contributions` to one scan as a batch, keeps the valid ones and returns the others.
+    pub fn add_contributions(
+        &mut self,
+        scan_index: usize,
+        contributions: impl IntoIterator<Item = (OwnerId, Bytes)>,
+    ) -> Vec<(OwnerId, ContributionError)> {
+        self.scans[scan_index].add_contributions(contributions)
+    }
+
+    /// Records why the contribution of `owner` to one scan is missing, if it is.
+    pub fn report_failure(&mut self, scan_index: usize, owner: OwnerId, reason: ReportedReason) {
+        self.scans[scan_index].report_failure(owner, reason);
+    }
+
+    /// Adds the proofs of `earlier` that also verify at this state, and returns their number.
+    pub fn reuse_proofs(&mut self, earlier: &Self) -> usize {
+        for (scan, earlier) in self.scans.iter_mut().zip(&earlier.scans) {
+            if scan.bound().scan == earlier.bound().scan {
+                scan.add_contributions(earlier.to_contributions().proofs);
+            }
+        }
+        self.scans.iter().map(|scan| scan.list_proofs().count()).sum()
+    }
+
+    /// Adds the result of [`VerifiedAnswer::contributions`]. Every proof must be valid, and every
+    /// missing one must be listed.
+    pub fn add_saved_contributions(
+        &mut self,
+        saved: Vec<ScanContributions>,
+    ) -> Result<(), AnswerError> {
+        if saved.len() != self.scans.len() {
+            return Err(AnswerError::ScanCount { expected: self.scans.len(), actual: saved.len() });
+        }
+        for (index, (scan, saved)) in self.scans.iter_mut().zip(saved).enumerate() {
+            if let Some((owner, error)) = scan.add_contributions(saved.proofs).into_iter().next() {
+                return Err(AnswerError::Contribution { owner, error });
+            }
+            saved.failures.iter().for_each(|&(owner, reason)| scan.report_failure(owner, reason));
+            if !scan.list_missing().eq(saved.failures) {
+                return Err(AnswerError::UnreportedExclusion(index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the contributions so far meet the threshold, or would if the missing ones
+    /// arrived whose reason satisfies `is_expected`. Cross-checks are not evaluated.
+    pub fn is_coverage_met(&self, is_expected: impl Fn(ReportedReason) -> bool) -> bool {
+        let participants = self.exclude_missing_owners(is_expected);
+        self.statements.iter().all(|statement| {
+            let report = CoverageReport::new(&statement.plan.selected_owners, &participants);
+            self.policy.is_met_by(&report.coverage)
+        })
+    }
+
+    /// Excludes every owner that lacks a contribution or fails a cross-check, and computes the
+    /// results from the others.
+    pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
+        let mut participants = self.exclude_missing_owners(|_| false);
+        for statement in &self.statements {
+            for owner in statement.run_cross_checks(&self.scans) {
+                exclude_owner(&mut participants, owner, ExclusionReason::CrossCheckFailed);
+            }
+        }
+        let summarize = |bound: &BoundStatement| StatementSummary {
+            statement: bound.statement.clone(),
+            attributes: bound.plan.required_attributes.clone(),
+            basis: bound.find_basis(&self.state),
+            owners: CoverageReport::new(&bound.plan.selected_owners, &participants),
+        };
+        let statements = self.statements.iter().map(summarize).collect();
+        let summary = AnswerSummary { state: self.state, policy: self.policy, statements };
+        if summary.find_uncovered_statement().is_some() {
+            return Err(AnswerError::Refused(Box::new(summary)));
+        }
+
+        let exclusions = summary.statements.iter().flat_map(|statement| &statement.owners.excluded);
+        let excluded: Vec<_> = exclusions.map(|exclusion| exclusion.owner).collect();
+        let (mut totals, contributions): (Vec<_>, _) =
+            self.scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
+        let build_table = |bound: &BoundStatement| {
+            let totals = totals[bound.scan_range.clone()].iter_mut().map(std::mem::take);
+            bound.plan.build_table(totals.collect())
+        };
+        let tables = self.statements.iter().map(build_table).collect();
+        Ok(VerifiedAnswer { summary, tables, contributions })
+    }
+
+    fn exclude_missing_owners(
+        &self,
+        is_expected: impl Fn(ReportedReason) -> bool,
+    ) -> Vec<Option<Participant>> {
+        let mut participants = self.participants.clone();
+        for (owner, reason) in self.scans.iter().flat_map(ScanProofs::list_missing) {
+            if !is_expected(reason) {
+                exclude_owner(&mut participants, owner, ExclusionReason::Reported(reason));
+            }
+        }
+        participants
+    }
+}
+
+impl BoundStatement {
+    /// Appends the scans of the plan and of its cross-checks to `scans`.
+    fn new(
+        statement: Statement,
+        query: &Query,
+        state: &VerifiedState,
+        scans: &mut Vec<BoundScan>,
+    ) -> Result<Self, AnswerError> {
+        let mut append_scans = |additions: Vec<BoundScan>| {
+            let range = scans.len()..scans.len() + additions.len();
+            scans.extend(additions);
+            if range.end <= MAX_SCANS { Ok(range) } else { Err(AnswerError::TooManyScans) }
+        };
+        let plan = bind_plan(query, &statement.plan, state).map_err(AnswerError::Plan)?;
+        let scan_range = append_scans(plan.scans.clone())?;
+        let mut cross_checks = Vec::new();
+        for &check in &statement.cross_checks {
+            let bound = BoundCrossCheck::new(check, &plan, state.catalog())
+                .ok_or(AnswerError::InvalidCrossCheck(check))?;
+            let bind_scan = |scan| BoundScan {
+                view: bound.standing_view.clone(),
+                scan,
+                targets: plan.scans[check.scan_index].targets.clone(),
+            };
+            let range = append_scans(bound.scans.iter().cloned().map(bind_scan).collect())?;
+            cross_checks.push((bound, range));
+        }
+        Ok(Self { statement, plan, scan_range, cross_checks })
+    }
+
+    /// Returns the owners that gave every proof of some cross-check and fail it.
+    fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<OwnerId> {
+        let (mut owners, mut totals_by_scan) = (Vec::new(), BTreeMap::new());
+        for (check, (bound, range)) in self.statement.cross_checks.iter().zip(&self.cross_checks) {
+            let checked = &scans[self.scan_range.start + check.scan_index];
+            let standing = &scans[range.clone()];
+            let totals = totals_by_scan
+                .entry(check.scan_index)
+                .or_insert_with(|| checked.compute_totals_by_owner());
+            let bounds: Vec<_> = standing.iter().map(ScanProofs::compute_totals_by_owner).collect();
+            let has_all_proofs = |owner: &OwnerId| {
+                standing.iter().chain([checked]).all(|scan| scan.has_proof(*owner))
+            };
+            let contradicting = bound.find_contradicting_owners(totals, &bounds);
+            owners.extend(contradicting.into_iter().filter(has_all_proofs));
+        }
+        owners
+    }
+
+    fn find_basis(&self, state: &VerifiedState) -> Basis {
+        let find_scan_basis = |(scan_index, scan): (usize, &BoundScan)| {
+            let record = state.catalog().get_view(scan.view.id);
+            let checks = self.statement.cross_checks.iter().zip(&self.cross_checks);
+            let checks = checks.filter(|(check, _)| check.scan_index == scan_index);
+            match checks.map(|(_, (bound, _))| bound.is_exact).max() {
+                _ if record.is_some_and(|view| view.kind == ViewKind::Standing) => Basis::Standing,
+                Some(true) => Basis::OnDemandExact,
+                Some(false) => Basis::OnDemandBounded,
+                None => Basis::OnDemand,
+            }
+        };
+        self.plan.scans.iter().enumerate().map(find_scan_basis).min().unwrap_or(Basis::Standing)
+    }
+}
+
+/// Finds the owners that cannot contribute, whatever they send.
+fn assess_owners(
+    state: &VerifiedState,
+    scope: CoverageScope,
+    statements: &[BoundStatement],
+    scans: &[BoundScan],
+) -> Vec<Option<Participant>> {
+    let records: Vec<_> = state.owners().collect();
+    let mut participants: Vec<_> = records.iter().copied().map(assess_status).collect();
+    for BoundStatement { plan, .. } in statements {
+        let attributes = plan.required_attributes.iter();
+        for &attribute in attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT) {
+            for index in plan.selected_owners.iter().map(|owner| owner.index()) {
+                if let Some(participant) = &mut participants[index]
+                    && !records[index].has_attribute(attribute)
+                {
+                    participant.exclude(ExclusionReason::MissingAttribute);
+                    participant.is_in_scope = scope == CoverageScope::All;
+                }
+            }
+        }
+    }
+    for scan in scans {
+        for &(owner, _) in &scan.targets {
+            if !records[owner.index()].has_view(&scan.view) {
+                exclude_owner(&mut participants, owner, ExclusionReason::MissingView);
+            }
+        }
+    }
+    participants
+}
+
+fn assess_status(record: &OwnerRecord) -> Option<Participant> {
+    let exclusion = match record.get_status() {
+        OwnerStatus::Active => None,
+        OwnerStatus::NoRoot => Some(ExclusionReason::NoRoot),
+        OwnerStatus::ChallengeOverdue => Some(ExclusionReason::ChallengeOverdue),
+        OwnerStatus::Suspended => Some(ExclusionReason::Suspended),
+        OwnerStatus::Revoked => return None,
+    };
+    Some(Participant { row_count: record.row_count(), exclusion, is_in_scope: true })
+}
+
+fn exclude_owner(participants: &mut [Option<Participant>], id: OwnerId, reason: ExclusionReason) {
+    if let Some(participant) = &mut participants[id.index()] {
+        participant.exclude(reason);
+    }
+}

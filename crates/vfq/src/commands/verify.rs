@@ -1,0 +1,55 @@
+//! `vfq verify`: checks a saved answer.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use vfq_client::{DiscreditedOwner, verify_saved_answer};
+use vfq_files::read_toml;
+
+use super::query::open_session;
+use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::AnswerOutput;
+use crate::process::block_on;
+
+#[derive(clap::Args)]
+pub struct VerifyCommand {
+    /// The network's trust file
+    #[arg(long, value_name = "FILE")]
+    trust: PathBuf,
+    /// Also fetch a current checkpoint as this analyst, and fail if a fraud proof has since
+    /// discredited an included owner
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    output: AnswerOutput,
+    /// A file written by `vfq query --save`
+    answer_file: PathBuf,
+}
+
+impl VerifyCommand {
+    pub fn run(self) -> CommandResult {
+        let trust = read_toml(&self.trust).map_err(Failure::usage)?;
+        let answer = verify_saved_answer(&self.answer_file, &trust)?;
+        let mut reports = answer.build_reports(self.output.min_cell_count);
+        let mut discredited = Vec::new();
+        if let Some(path) = &self.config {
+            let current = block_on(async { Ok(open_session(path, None).await?.state()) })?;
+            if current.network() != trust.network() {
+                return Err(Failure::usage(anyhow!("{} names another network", path.display())));
+            }
+            discredited = (answer.list_discredited_owners(&current).into_iter())
+                .map(|(owner_id, log_index)| DiscreditedOwner { owner_id, log_index })
+                .collect();
+            reports.iter_mut().for_each(|report| report.discredited = Some(discredited.clone()));
+        }
+        self.output.print_reports(&reports, answer.tables())?;
+        let Some(DiscreditedOwner { owner_id, log_index }) = discredited.first() else {
+            return Ok(());
+        };
+        let error = anyhow!(
+            "the answer includes owner {owner_id}, which the fraud proof at log index {log_index} \
+             has since suspended"
+        );
+        Err(Failure::new(FailureKind::Verification, error))
+    }
+}

@@ -1,0 +1,132 @@
+//! Writes rows as an aligned table or as CSV.
+//!
+//! Owners choose names and category values. Such text must stay text: it may neither control a
+//! terminal nor become a formula in a spreadsheet.
+
+use std::borrow::Cow;
+use std::io::{self, Write};
+
+use unicode_width::UnicodeWidthStr;
+
+/// One value of a [`Grid`].
+#[derive(Debug, Clone, PartialEq)]
+pub enum Field {
+    Null,
+    /// A number that this program formatted. It is aligned right and never escaped.
+    Number(String),
+    Text(String),
+}
+
+impl Field {
+    pub fn number(value: impl ToString) -> Self {
+        Self::Number(value.to_string())
+    }
+
+    pub fn text(value: impl ToString) -> Self {
+        Self::Text(value.to_string())
+    }
+}
+
+/// Rows with one field for each of `column_names`.
+pub struct Grid {
+    pub column_names: Vec<String>,
+    pub rows: Vec<Vec<Field>>,
+}
+
+impl Grid {
+    pub fn write_table(&self, output: &mut impl Write) -> io::Result<()> {
+        let mut lines = vec![String::new(); self.rows.len() + 2];
+        for (index, name) in self.column_names.iter().enumerate() {
+            let fields = self.rows.iter().map(|row| &row[index]);
+            let is_numeric = fields.clone().any(|field| matches!(field, Field::Number(_)));
+            let mut texts = vec![escape_for_terminal(name)];
+            texts.extend(fields.map(|field| match field {
+                Field::Null => "NULL".to_owned(),
+                Field::Number(text) | Field::Text(text) => escape_for_terminal(text),
+            }));
+            let width = texts.iter().map(|text| text.width()).max().unwrap_or(0);
+            texts.insert(1, if name.is_empty() { String::new() } else { "-".repeat(width) });
+            for (line, text) in lines.iter_mut().zip(texts) {
+                let padding = " ".repeat(width - text.width());
+                line.extend(if is_numeric { [padding, text] } else { [text, padding] });
+                line.push_str("  ");
+            }
+        }
+        lines.iter().try_for_each(|line| writeln!(output, "{}", line.trim_end()))
+    }
+
+    pub fn write_csv(&self, output: &mut impl Write) -> io::Result<()> {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        let names = self.column_names.iter();
+        writer.write_record(names.map(|name| escape_for_spreadsheet(name).into_owned()))?;
+        for row in &self.rows {
+            writer.write_record(row.iter().map(|field| match field {
+                Field::Null => String::new(),
+                Field::Number(text) => text.clone(),
+                Field::Text(text) => escape_for_spreadsheet(text).into_owned(),
+            }))?;
+        }
+        output.write_all(&writer.into_inner().map_err(|error| error.into_error())?)
+    }
+}
+
+/// Replaces control characters, line separators and bidirectional overrides by `\u{…}`.
+pub fn escape_for_terminal(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        let changes_layout = matches!(
+            character,
+            '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+        );
+        if character.is_control() || changes_layout {
+            escaped.extend(character.escape_unicode());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Prefixes an apostrophe to text that a spreadsheet would evaluate.
+fn escape_for_spreadsheet(text: &str) -> Cow<'_, str> {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) {
+        format!("'{text}").into()
+    } else {
+        text.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn render(rows: Vec<Vec<Field>>, write: fn(&Grid, &mut Vec<u8>) -> io::Result<()>) -> String {
+        let mut output = Vec::new();
+        write(&Grid { column_names: vec!["name".into(), "n".into()], rows }, &mut output).unwrap();
+        String::from_utf8(output).unwrap()
+    }
+
+    #[test]
+    fn aligns_wide_characters_and_numbers() {
+        let rows = vec![
+            vec![Field::text("診療所"), Field::number(5)],
+            vec![Field::Null, Field::number(-120)],
+        ];
+        let expected = "name       n\n------  ----\n診療所     5\nNULL    -120\n";
+        assert_eq!(render(rows, Grid::write_table), expected);
+    }
+
+    #[test]
+    fn keeps_text_from_controlling_the_terminal() {
+        assert_eq!(escape_for_terminal("é\x1b[2J\u{202e}\n"), r"é\u{1b}[2J\u{202e}\u{a}");
+    }
+
+    #[test]
+    fn keeps_text_from_becoming_a_formula_but_leaves_negative_numbers() {
+        let rows = vec![
+            vec![Field::text("=SUM(1,2)"), Field::number("-1.50")],
+            vec![Field::text(" @x"), Field::Null],
+        ];
+        assert_eq!(render(rows, Grid::write_csv), "name,n\n\"'=SUM(1,2)\",-1.50\n' @x,\n");
+    }
+}
