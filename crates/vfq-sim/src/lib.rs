@@ -1,5 +1,6 @@
 //! Synthetic data, local clusters, load generation, fault injection and history checking.
 
+pub mod bench;
 pub mod cluster;
 pub mod data;
 pub mod dishonest_coordinator;

@@ -32,7 +32,7 @@ use crate::cluster::{ClusterDirectory, ClusterSettings, LoadSettings};
 use crate::hooks::Hooks;
 use crate::time::{read_unix_time_ms, sleep_until_unix_time};
 
-const WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(40);
+pub(crate) const WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(40);
 const WAN_UPLINK_BITS_PER_SECOND: u64 = 20_000_000;
 const MIN_OWNERS_PER_RUNTIME: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

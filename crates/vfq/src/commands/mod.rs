@@ -1,6 +1,7 @@
 //! One module for each command.
 
 mod audit;
+mod bench;
 mod cluster;
 mod coordinator;
 mod evidence;
@@ -26,6 +27,8 @@ pub enum Command {
     /// Run a simulated network as local processes
     #[command(subcommand)]
     Cluster(Box<cluster::ClusterCommand>),
+    /// Measure a cluster under a query load
+    Bench(Box<bench::BenchCommand>),
     /// Run a coordinator
     #[command(subcommand)]
     Coordinator(coordinator::CoordinatorCommand),
@@ -51,6 +54,7 @@ impl Command {
             Self::Attributes(command) => command.list_attributes(),
             Self::Owners(command) => command.list_owners(),
             Self::Cluster(command) => command.run(),
+            Self::Bench(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
             Self::Owner(command) => command.run(),

@@ -1,0 +1,93 @@
+//! The raw measurements of a run, which generators on separate machines can store and merge.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use vfq_core::ids::OwnerId;
+use vfq_core::schema::Attribute;
+use vfq_core::state::OwnerRecord;
+use vfq_files::FileFormat;
+
+use crate::oracle::{OwnerRows, check_answer};
+
+/// The file format of a [`RunRecord`].
+pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 1 };
+
+/// Everything that a run measured.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RunRecord {
+    pub(super) seconds: f64,
+    pub(super) samples: Vec<Sample>,
+    pub(super) sync_bytes: u64,
+    pub(super) sync_cpu_ms: f64,
+    /// The answers to compare with a row scan.
+    pub(super) answers: Vec<RecordedAnswer>,
+    /// The schema and the owners at the end of the run, if there are `answers`.
+    pub(super) registry: Option<(Vec<Attribute>, Vec<OwnerRecord>)>,
+}
+
+/// The outcome of one query.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Sample {
+    pub at_ms: f64,
+    pub class: Option<String>,
+    pub shape: Option<String>,
+    /// From the scheduled time to the verified answer. A miss has at least the query timeout.
+    pub latency_ms: f64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Outcome {
+    Verified(AnswerCosts),
+    Refused,
+    Failed(String),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct AnswerCosts {
+    pub proof_bytes: u64,
+    pub verify_cpu_ms: f64,
+    pub owner_coverage: f64,
+    pub waited_for_view: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RecordedAnswer {
+    pub sql: String,
+    pub rows_json: String,
+    /// Each included owner with the `row_count` of its root.
+    pub included: Vec<(OwnerId, u64)>,
+}
+
+impl RunRecord {
+    /// Adds the record of another generator that ran at the same time.
+    pub fn merge(&mut self, other: Self) {
+        self.seconds = self.seconds.max(other.seconds);
+        self.samples.extend(other.samples);
+        self.sync_bytes += other.sync_bytes;
+        self.sync_cpu_ms += other.sync_cpu_ms;
+        self.answers.extend(other.answers);
+        self.registry = self.registry.take().or(other.registry);
+    }
+
+    /// Compares each recorded answer with a scan of the rows that `open_rows` supplies.
+    pub fn check_answers(
+        &self,
+        open_rows: impl Fn(&OwnerRecord) -> anyhow::Result<OwnerRows>,
+    ) -> anyhow::Result<()> {
+        let Some((schema, records)) = &self.registry else { return Ok(()) };
+        let rows = records.iter().map(|record| Ok((record.id(), open_rows(record)?)));
+        let rows_by_owner = rows.collect::<anyhow::Result<BTreeMap<_, _>>>()?;
+        for answer in &self.answers {
+            let owners = answer.included.iter().map(|&(owner, row_count)| {
+                let rows = rows_by_owner.get(&owner).context("an included owner has no record")?;
+                Ok(OwnerRows { row_count, ..rows.clone() })
+            });
+            let rows: Vec<_> = serde_json::from_str(&answer.rows_json)?;
+            check_answer(&answer.sql, schema, &owners.collect::<anyhow::Result<Vec<_>>>()?, &rows)?;
+        }
+        Ok(())
+    }
+}

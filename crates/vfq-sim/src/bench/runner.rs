@@ -1,0 +1,182 @@
+//! Opens the analysts' sessions and sends each query at its scheduled time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::ensure;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use vfq_client::{Answer, ErrorKind, QueryOptions, Session, SessionOptions};
+use vfq_net::LinkShape;
+
+use super::record::{AnswerCosts, Outcome, RecordedAnswer, RunRecord, Sample};
+use crate::cluster::ClusterDirectory;
+use crate::owner_host::WAN_ROUND_TRIP_TIME;
+use crate::workload::ScheduledQuery;
+
+const WAN_BITS_PER_SECOND: u64 = 100_000_000;
+const CONCURRENT_CONNECTS: usize = 16;
+
+/// The settings of a [`Bench`].
+#[derive(Clone, Default)]
+pub struct BenchOptions {
+    /// The leading part of a schedule that is sent but not measured.
+    pub warm_up: Duration,
+    /// The number of answers of each class to keep for comparison with a row scan.
+    pub checks_per_class: usize,
+    /// When to start, in seconds since 1970, so that generators on separate machines agree.
+    pub start_at: Option<u64>,
+    /// The options of every query. A query's own `min_coverage` takes precedence.
+    pub query: QueryOptions,
+}
+
+/// Connected sessions, ready to run workloads.
+pub struct Bench {
+    sessions: BTreeMap<usize, Session>,
+    options: BenchOptions,
+}
+
+impl Bench {
+    /// Opens a session for each of `analysts`. On a WAN cluster, each gets a shaped link.
+    pub async fn connect(
+        cluster: &ClusterDirectory,
+        analysts: BTreeSet<usize>,
+        options: BenchOptions,
+    ) -> anyhow::Result<Self> {
+        let analyst_count = cluster.settings().analyst_count;
+        ensure!(analyst_count > 0, "the cluster has no analysts for load generation");
+        let connect_analyst = async |analyst: usize| {
+            let rate = Some(WAN_BITS_PER_SECOND);
+            let link_shape = cluster
+                .get_load()
+                .0
+                .is_wan
+                .then(|| LinkShape::new(WAN_ROUND_TRIP_TIME, rate, rate));
+            let options = SessionOptions { link_shape, ..Default::default() };
+            let config = cluster.get_analyst_config(analyst % analyst_count);
+            let session =
+                tokio::spawn(async move { Session::connect_with(&config, options).await });
+            anyhow::Ok((analyst, session.await??))
+        };
+        let sessions =
+            stream::iter(analysts).map(connect_analyst).buffer_unordered(CONCURRENT_CONNECTS);
+        Ok(Self { sessions: sessions.try_collect().await?, options })
+    }
+
+    /// Sends the `queries` of the connected analysts, which must be in order of time.
+    pub async fn run_workload(
+        &self,
+        mut queries: Vec<ScheduledQuery>,
+    ) -> anyhow::Result<RunRecord> {
+        queries.retain(|query| self.sessions.contains_key(&query.analyst));
+        let warm_up_ms = convert_to_ms(self.options.warm_up);
+        let measured = queries.split_off(queries.partition_point(|query| query.at_ms < warm_up_ms));
+        let checked_indexes = select_checked_indexes(&measured, self.options.checks_per_class);
+        let seconds = measured.last().map_or(0.0, |last| (last.at_ms - warm_up_ms) / 1e3);
+        let start_at = Duration::from_secs(self.options.start_at.unwrap_or(0));
+        let start = Instant::now() + start_at.saturating_sub(UNIX_EPOCH.elapsed()?);
+
+        let _warm_up_tasks = self.send_queries(queries, start, &BTreeSet::new()).await;
+        sleep_until(start + self.options.warm_up).await;
+        let (initial_sync_bytes, initial_sync_cpu_ms) = self.sum_sync_costs();
+        let results = self.send_queries(measured, start, &checked_indexes).await;
+        let (sync_bytes, sync_cpu_ms) = self.sum_sync_costs();
+        let (samples, answers): (Vec<_>, Vec<_>) = results.join_all().await.into_iter().unzip();
+
+        let states =
+            self.sessions.values().filter(|_| !checked_indexes.is_empty()).map(Session::state);
+        let latest = states.max_by_key(|state| state.tree_size());
+        Ok(RunRecord {
+            seconds,
+            samples,
+            sync_bytes: sync_bytes - initial_sync_bytes,
+            sync_cpu_ms: sync_cpu_ms - initial_sync_cpu_ms,
+            answers: answers.into_iter().flatten().collect(),
+            registry: latest.map(|state| {
+                (state.catalog().attributes().to_vec(), state.owners().cloned().collect())
+            }),
+        })
+    }
+
+    async fn send_queries(
+        &self,
+        queries: Vec<ScheduledQuery>,
+        start: Instant,
+        checked_indexes: &BTreeSet<usize>,
+    ) -> JoinSet<(Sample, Option<RecordedAnswer>)> {
+        let mut tasks = JoinSet::new();
+        for (index, query) in queries.into_iter().enumerate() {
+            let scheduled = start + Duration::from_secs_f64(query.at_ms / 1e3);
+            let session = self.sessions[&query.analyst].clone();
+            let mut options = self.options.query.clone();
+            options.min_coverage = query.min_coverage.unwrap_or(options.min_coverage);
+            sleep_until(scheduled).await;
+            tasks.spawn(measure_query(
+                session,
+                query,
+                options,
+                scheduled,
+                checked_indexes.contains(&index),
+            ));
+        }
+        tasks
+    }
+
+    fn sum_sync_costs(&self) -> (u64, f64) {
+        let stats = self.sessions.values().map(Session::sync_stats);
+        stats.fold((0, 0.0), |(bytes, cpu_ms), stats| {
+            (bytes + stats.bytes, cpu_ms + convert_to_ms(stats.cpu_time))
+        })
+    }
+}
+
+async fn measure_query(
+    session: Session,
+    query: ScheduledQuery,
+    options: QueryOptions,
+    scheduled: Instant,
+    is_checked: bool,
+) -> (Sample, Option<RecordedAnswer>) {
+    let ScheduledQuery { at_ms, sql, class, shape, .. } = query;
+    let result = session.query(&sql, &options).await;
+    let latency =
+        scheduled.elapsed().max(if result.is_ok() { Duration::ZERO } else { options.timeout });
+    let outcome = match &result {
+        Ok(answer) => Outcome::Verified(AnswerCosts {
+            proof_bytes: answer.stats.answer_bytes,
+            verify_cpu_ms: convert_to_ms(answer.stats.verify_cpu_time),
+            owner_coverage: answer.coverage().owners,
+            waited_for_view: answer.stats.waited_for_view,
+        }),
+        Err(error) if error.kind() == ErrorKind::Refused => Outcome::Refused,
+        Err(error) => Outcome::Failed(error.to_string()),
+    };
+    let answer = result.ok().filter(|_| is_checked).map(|answer| record_answer(sql, &answer));
+    (Sample { at_ms, class, shape, latency_ms: convert_to_ms(latency), outcome }, answer)
+}
+
+fn record_answer(sql: String, answer: &Answer) -> RecordedAnswer {
+    RecordedAnswer {
+        sql,
+        rows_json: serde_json::to_string(&answer.table().rows).expect("cells serialize to JSON"),
+        included: answer.included().map(|root| (root.owner, root.row_count)).collect(),
+    }
+}
+
+/// Selects `count` evenly spaced queries of each class.
+fn select_checked_indexes(queries: &[ScheduledQuery], count: usize) -> BTreeSet<usize> {
+    let mut indexes_by_class = BTreeMap::<_, Vec<_>>::new();
+    for (index, query) in queries.iter().enumerate() {
+        indexes_by_class.entry(&query.class).or_default().push(index);
+    }
+    let select_evenly = |indexes: Vec<usize>| {
+        let count = count.min(indexes.len());
+        (0..count).map(move |rank| indexes[(2 * rank + 1) * indexes.len() / (2 * count)])
+    };
+    indexes_by_class.into_values().flat_map(select_evenly).collect()
+}
+
+fn convert_to_ms(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1e3
+}

@@ -1,0 +1,189 @@
+//! `vfq bench`.
+
+use std::collections::BTreeSet;
+use std::io::{self, BufWriter, Write};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use vfq_client::QueryOptions;
+use vfq_sim::bench::{Bench, BenchOptions, RECORD_FORMAT, RateSearch, Report, RunRecord};
+use vfq_sim::cluster::ClusterDirectory;
+use vfq_sim::workload::{
+    QueryClass, ScheduledQuery, WorkloadConfig, generate_workload, read_workload, write_workload,
+};
+
+use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::process::block_on;
+
+#[derive(clap::Args)]
+pub struct BenchCommand {
+    /// The cluster's directory
+    #[arg(long)]
+    dir: PathBuf,
+    /// Send the queries in this JSON Lines file instead of generated ones
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
+    /// Generated queries per second
+    #[arg(long, value_name = "QPS", default_value_t = 300.0, value_parser = parse_rate)]
+    rate: f64,
+    /// The measured duration of a generated workload
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    seconds: u64,
+    /// Seconds of load to send before measuring
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=86_400))]
+    warm_up: u64,
+    /// The classes to generate
+    #[arg(long, value_delimiter = ',', default_values_t = QueryClass::ALL.to_vec())]
+    classes: Vec<QueryClass>,
+    /// The seed of the generated workload
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Never use or declare an on-demand view
+    #[arg(long)]
+    standing_only: bool,
+    /// The number of answers of each class to compare with a scan of the rows
+    #[arg(long, value_name = "COUNT", default_value_t = 2)]
+    checks: usize,
+    /// Repeat the run, starting at --rate, and report the highest rate that is sustained
+    #[arg(long, conflicts_with_all = ["workload", "record"])]
+    find_max_rate: bool,
+    /// A rate is sustained if every query is answered and the standard p99 is at most this
+    #[arg(long, value_name = "MS", default_value_t = 750.0)]
+    max_p99_ms: f64,
+    /// Print the generated workload instead of running it
+    #[arg(long, conflicts_with = "workload")]
+    print_workload: bool,
+    #[arg(long, value_enum, default_value_t = ReportFormat::Table)]
+    format: ReportFormat,
+    #[command(flatten)]
+    generators: GeneratorArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Generators on separate machines")]
+struct GeneratorArguments {
+    /// The number of generators that share the workload
+    #[arg(long, value_name = "COUNT", default_value_t = NonZeroUsize::MIN)]
+    shards: NonZeroUsize,
+    /// This generator's index, from 0
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    shard: usize,
+    /// When all generators start, in seconds since 1970
+    #[arg(long, value_name = "SECONDS")]
+    start_at: Option<u64>,
+    /// Write the raw measurements to this file instead of a report
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
+    /// Report on these recorded files instead of sending queries
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    merge: Vec<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ReportFormat {
+    Table,
+    Json,
+}
+
+impl BenchCommand {
+    pub fn run(self) -> CommandResult {
+        let cluster = ClusterDirectory::open(&self.dir).map_err(Failure::usage)?;
+        if self.print_workload {
+            return Ok(write_workload(
+                &self.generate_queries(&cluster, self.rate),
+                BufWriter::new(io::stdout()),
+            )?);
+        }
+        let mut record = RunRecord::default();
+        for path in &self.generators.merge {
+            record.merge(RECORD_FORMAT.read(path).map_err(Failure::usage)?);
+        }
+        if self.generators.merge.is_empty() {
+            record = block_on(self.measure_cluster(&cluster))?;
+        }
+        if let Some(path) = &self.generators.record {
+            return Ok(RECORD_FORMAT.write(path, &record)?);
+        }
+        record.check_answers(|owner| cluster.regenerate_owner_rows(owner)).map_err(|error| {
+            Failure::new(FailureKind::Verification, error.context("the run is void"))
+        })?;
+        let report = Report::new(&record);
+        match self.format {
+            ReportFormat::Table => writeln!(io::stdout(), "{report}")?,
+            ReportFormat::Json => {
+                writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?
+            }
+        }
+        Ok(())
+    }
+
+    async fn measure_cluster(&self, cluster: &ClusterDirectory) -> CommandResult<RunRecord> {
+        let GeneratorArguments { shards, shard, start_at, .. } = self.generators;
+        if shard >= shards.get() {
+            return Err(Failure::usage(anyhow!("--shard {shard} is not below --shards {shards}")));
+        }
+        let scheduled =
+            self.workload.as_deref().map(read_workload).transpose().map_err(Failure::usage)?;
+        let mut analysts: BTreeSet<_> = match &scheduled {
+            Some(queries) => queries.iter().map(|query| query.analyst).collect(),
+            None => (0..cluster.settings().analyst_count).collect(),
+        };
+        analysts.retain(|&analyst| analyst % shards == shard);
+        let options = BenchOptions {
+            warm_up: Duration::from_secs(self.warm_up),
+            checks_per_class: self.checks,
+            start_at,
+            query: QueryOptions { standing_only: self.standing_only, ..Default::default() },
+        };
+        let bench = Bench::connect(cluster, analysts, options).await?;
+        if self.find_max_rate {
+            return self.search_rates(&bench, cluster).await;
+        }
+        Ok(bench
+            .run_workload(scheduled.unwrap_or_else(|| self.generate_queries(cluster, self.rate)))
+            .await?)
+    }
+
+    async fn search_rates(
+        &self,
+        bench: &Bench,
+        cluster: &ClusterDirectory,
+    ) -> CommandResult<RunRecord> {
+        let (mut search, mut next_rate, mut best_record) =
+            (RateSearch::default(), Some(self.rate), None);
+        while let Some(rate) = next_rate {
+            let record = bench.run_workload(self.generate_queries(cluster, rate)).await?;
+            let report = Report::new(&record);
+            let (total, is_sustained) = (&report.total, report.is_sustained(self.max_p99_ms));
+            let verdict = if is_sustained { "sustained" } else { "not sustained" };
+            eprintln!(
+                "{rate:.0} queries/s {verdict}: {} of {} verified, p99 {:.0} ms",
+                total.verified, total.sent, total.p99_ms
+            );
+            best_record = is_sustained.then_some(record).or(best_record);
+            next_rate = search.record_run(rate, is_sustained);
+        }
+        best_record
+            .ok_or_else(|| Failure::new(FailureKind::Unavailable, anyhow!("no rate was sustained")))
+    }
+
+    fn generate_queries(&self, cluster: &ClusterDirectory, rate: f64) -> Vec<ScheduledQuery> {
+        let config = WorkloadConfig {
+            seed: self.seed,
+            queries_per_second: rate,
+            duration: Duration::from_secs(self.warm_up + self.seconds),
+            analyst_count: cluster.settings().analyst_count.max(1),
+            classes: self.classes.clone(),
+        };
+        generate_workload(cluster.dataset(), &config)
+    }
+}
+
+fn parse_rate(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|rate| (0.001..=100_000.0).contains(rate))
+        .ok_or("expected a number from 0.001 to 100000")
+}
