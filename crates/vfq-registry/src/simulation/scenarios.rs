@@ -1,12 +1,14 @@
 //! Fault sequences that must have one particular outcome.
 
+use raft::eraftpb::{Message, MessageType};
 use vfq_core::keys::Signed;
 use vfq_core::testing::derive_key;
 
 use super::checker::{Checker, Violation};
 use super::cluster::Cluster;
 use super::faults::WRITE_FAULTS;
-use crate::node::message::PeerMessage;
+use super::host::{Effects, Host};
+use crate::node::message::{PeerMessage, RaftMessage};
 use crate::storage::memory_disk::Files;
 use crate::storage::wal::WAL_FILE_NAME;
 use crate::{NodeRole, RecoveryRefusal};
@@ -106,13 +108,23 @@ fn survives_power_loss_on_all_nodes_at_each_disk_write() -> Result<(), Violation
 fn follower_catches_up_from_the_archive_after_compaction() -> Result<(), Violation> {
     let mut cluster = Cluster::start(6, 3)?;
     let leader = cluster.find_leader().unwrap();
-    cluster.isolate_nodes(&[(leader + 1) % 3]);
+    let follower = (leader + 1) % 3;
+    cluster.isolate_nodes(&[follower]);
     cluster.run_for(60_000)?;
     let files = cluster.hosts[leader].disk.copy_files();
     assert!(files[WAL_FILE_NAME].len() * 5 < files["entries-000000.blocks"].len());
     cluster.event_counts.clear();
+    cluster.end_faults();
+
+    // The first snapshot is lost in transit.
+    while !cluster.event_counts.contains_key("snapshot") {
+        cluster.run_for(1)?;
+        assert!(cluster.network.now_ms < 70_000, "the leader sends no snapshot");
+    }
+    cluster.kill_node(follower);
+    cluster.run_for(100)?;
     cluster.check_after_faults()?;
-    assert!(cluster.event_counts["snapshot"] > 0 && cluster.event_counts["block transfer"] > 0);
+    assert!(cluster.event_counts["snapshot"] > 1 && cluster.event_counts["block transfer"] > 0);
     Ok(())
 }
 
@@ -145,5 +157,40 @@ fn only_the_steward_can_replace_the_key_of_a_running_leader() -> Result<(), Viol
         assert_eq!(checkpoint.key_set.body == key_set, is_replaced);
         assert_eq!(cluster.find_leader() != Some(leader), is_replaced);
     }
+    Ok(())
+}
+
+#[test]
+fn recovered_node_refuses_to_vote_in_the_term_that_it_adopted() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(9, 3)?;
+    cluster.restart_after_power_loss(&[].into());
+    // Only node 0 reaches all others, so only it leaves recovery, and it knows no leader.
+    cluster.network.blocked_links = [(1, 2), (2, 1)].into();
+    cluster.wait_until("recovery", |cluster| {
+        cluster.hosts[0].get_role() == Some(NodeRole::Follower)
+    })?;
+
+    let [Host { node: Some(node), .. }, candidate, _] = &mut cluster.hosts[..] else {
+        unreachable!()
+    };
+    let term = node.get_status().term;
+    let request = Message {
+        msg_type: MessageType::MsgRequestVote,
+        term,
+        log_term: term,
+        index: 1_000,
+        ..Message::default()
+    };
+    let mut effects = Effects::default();
+    node.handle_message(
+        candidate.key.public_key(),
+        PeerMessage::Raft(RaftMessage::from_library(request).unwrap()),
+        &mut effects,
+    );
+    node.flush(&mut effects);
+    let Some((1, PeerMessage::Raft(response))) = effects.messages.pop() else {
+        panic!("node 0 does not answer")
+    };
+    assert!(response.into_library().unwrap().reject);
     Ok(())
 }
