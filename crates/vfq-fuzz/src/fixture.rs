@@ -1,0 +1,60 @@
+//! A small honest network from which seeds are built, and against which inputs are checked.
+
+use std::sync::LazyLock;
+
+use vfq_core::ids::OwnerId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::sync::SyncScope;
+use vfq_core::testing::TestRegistry;
+use vfq_sim::data::{Dataset, DatasetConfig};
+use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_verify::{Trust, VerifiedState};
+
+/// The first of two owners, which have committed the same rows.
+pub const OWNER: OwnerId = OwnerId(0);
+const ROW_COUNT: usize = 300;
+
+pub static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::new);
+
+pub struct Fixture {
+    pub registry: TestRegistry,
+    pub trust: Trust,
+    /// The state of the genesis.
+    pub first_state: VerifiedState,
+    /// The state after an announcement and both owners' first roots.
+    pub state: VerifiedState,
+    pub rows: RowBatch,
+    pub views: ViewMap,
+    pub root: OwnerRoot,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let mut registry = TestRegistry::new(2);
+        let trust = Trust::from_catalog(registry.state().catalog());
+        let first_state = verify_state(&registry);
+        let dataset = Dataset::new(DatasetConfig::default()).unwrap();
+        let rows = dataset.owner(OWNER).generate_appended_rows(0, ROW_COUNT);
+        registry.announce_attribute(OWNER, Attribute::new("smoker", ValueType::Boolean)).unwrap();
+        let views = build_views(&registry, &rows);
+        let (root, _) = registry.build_root(OWNER, ROW_COUNT as u64, views.slot_hashes());
+        for owner in [OWNER, OwnerId(1)] {
+            registry.publish_root(owner, root.row_count, root.view_slots).unwrap();
+        }
+        Self { state: verify_state(&registry), registry, trust, first_state, rows, views, root }
+    }
+}
+
+pub fn verify_state(registry: &TestRegistry) -> VerifiedState {
+    let trust = Trust::from_catalog(registry.state().catalog());
+    VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap()
+}
+
+fn build_views(registry: &TestRegistry, rows: &RowBatch) -> ViewMap {
+    let records = registry.state().catalog().views().iter();
+    let empty_views: ViewMap =
+        records.map(|record| ViewBuilder::new(record.view.clone()).finish()).collect();
+    empty_views.append_rows(rows)
+}

@@ -1,0 +1,44 @@
+//! Fuzz targets: valid inputs for each decoder, and the invariants that any input must keep.
+//!
+//! `cargo test -p vfq-fuzz` runs them with seeded mutations, and `fuzz/` runs them under libFuzzer.
+
+mod fixture;
+mod messages;
+mod registry;
+mod text;
+mod trees;
+
+/// One decoder, with the code that consumes its result.
+pub struct Target {
+    /// The name of the target in `fuzz/`.
+    pub name: &'static str,
+    /// Returns inputs that the decoder accepts.
+    pub build_seeds: fn() -> Vec<Vec<u8>>,
+    /// Returns `Some` if the input is accepted, and panics if it breaks an invariant.
+    pub check_input: fn(&[u8]) -> Option<()>,
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    messages::CLIENT_MESSAGE,
+    messages::SERVER_MESSAGE,
+    registry::WRITE,
+    registry::LOG_LEAF,
+    registry::STATE_UPDATE,
+    registry::CHECKPOINT_NOTE,
+    trees::SCAN,
+    trees::PROOF,
+    trees::TREE_SNAPSHOT,
+    trees::FRAUD_PROOF,
+    text::SQL,
+    text::CSV,
+];
+
+/// Runs the target called `name` on `input`.
+///
+/// # Panics
+/// If `input` breaks an invariant, or there is no such target.
+pub fn run_target(name: &str, input: &[u8]) {
+    let target = TARGETS.iter().find(|target| target.name == name).expect("the target exists");
+    (target.check_input)(input);
+}

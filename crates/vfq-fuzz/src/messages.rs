@@ -1,0 +1,114 @@
+//! The messages of the wire protocol.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::ids::MemberId;
+use vfq_core::state::Rejection;
+use vfq_core::sync::{Nonce, SealedState, SyncScope};
+use vfq_net::proofs::{
+    MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest, decode_items,
+};
+use vfq_net::protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
+    SyncRequest,
+};
+
+use crate::Target;
+use crate::fixture::{FIXTURE, OWNER};
+use crate::registry::build_writes;
+
+const OUTCOMES: [Outcome<'static>; 2] =
+    [Outcome::Proof(b"proof"), Outcome::Missing(MissingReason::Declined)];
+
+pub const CLIENT_MESSAGE: Target = Target {
+    name: "client_message",
+    build_seeds: build_client_messages,
+    check_input: check_client_message,
+};
+pub const SERVER_MESSAGE: Target = Target {
+    name: "server_message",
+    build_seeds: build_server_messages,
+    check_input: check_server_message,
+};
+
+fn build_client_messages() -> Vec<Vec<u8>> {
+    let sync = SyncRequest {
+        scope: SyncScope::Owner(OWNER),
+        known_size: 300,
+        nonce: Some(Nonce([1; 32])),
+    };
+    let prove = ProveRequest {
+        scan: "scan".into(),
+        targets: vec![(OWNER, 1)],
+        expected_proof_bytes: 400,
+        max_proof_bytes: 4000,
+    };
+    let submissions = build_writes().into_iter().map(|write| Request::Submit(write.into()));
+    let requests = submissions.chain([Request::Sync(sync), Request::Prove(prove)]);
+    let outcomes = OwnerMessage::Outcomes(encode(&OUTCOMES).into());
+    let messages = requests.map(|request| ClientMessage::Request(RequestId(1), request));
+    messages.chain([ClientMessage::Owner(outcomes)]).map(|message| encode(&message)).collect()
+}
+
+fn check_client_message(input: &[u8]) -> Option<()> {
+    match decode_stably(input)? {
+        ClientMessage::Owner(OwnerMessage::Outcomes(batch)) => {
+            decode_items::<Outcome<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
+        }
+        _ => Some(()),
+    }
+}
+
+fn build_server_messages() -> Vec<Vec<u8>> {
+    let registry = &FIXTURE.registry;
+    let SealedState { checkpoint, state } = registry.sealed().clone();
+    let responses = [
+        Response::State(registry.build_update(SyncScope::Owner(OWNER), 2).into()),
+        Response::Receipt(registry.clone().submit(&build_writes()[0]).unwrap().into()),
+        Response::Proofs(ProofChunk::from_iter(OUTCOMES.map(|outcome| (OWNER, outcome)))),
+        Response::Entries {
+            leaves: registry.leaves()[1..].to_vec(),
+            checkpoint: checkpoint.signed.clone().into(),
+        },
+        Response::Snapshot {
+            checkpoint: checkpoint.into(),
+            state: state.into(),
+            frontier: registry.log().frontier(),
+        },
+    ];
+    let request = ProofRequest { analyst: MemberId(0), version: 1, scan: b"scan" };
+    let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
+    let others = [
+        ServerMessage::ProofRequests(encode(&request).into()),
+        ServerMessage::Final(RequestId(1), Err(rejection)),
+    ];
+    let partials = responses.map(|response| ServerMessage::Partial(RequestId(1), response));
+    partials.iter().chain(&others).map(encode).collect()
+}
+
+fn check_server_message(input: &[u8]) -> Option<()> {
+    match decode_stably(input)? {
+        ServerMessage::Partial(_, Response::Proofs(chunk)) => {
+            chunk.iter().try_for_each(|item| item.ok().map(drop))
+        }
+        ServerMessage::ProofRequests(batch) => {
+            decode_items::<ProofRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
+        }
+        // A coordinator hashes a snapshot before it has verified it.
+        ServerMessage::Partial(_, Response::Snapshot { state, .. }) => {
+            (state.root() == FIXTURE.state.root()).then_some(())
+        }
+        // Members format the errors that a coordinator sends.
+        ServerMessage::Final(_, Err(error)) => (!error.to_string().is_empty()).then_some(()),
+        _ => Some(()),
+    }
+}
+
+/// Decodes `input`, and checks that the value survives another encoding and decoding.
+fn decode_stably<T: Serialize + DeserializeOwned>(input: &[u8]) -> Option<T> {
+    let encoding = encode(&decode::<T>(input).ok()?);
+    let value = decode(&encoding).expect("a decoded value has a valid encoding");
+    assert_eq!(encode(&value), encoding);
+    Some(value)
+}
