@@ -221,8 +221,12 @@ impl Node {
         }
     }
 
-    pub fn submit_nonce_root(&mut self, root: Hash) -> Result<(), RequestError> {
-        self.get_sequencer()?.add_nonce_root(root)
+    pub fn submit_nonce_root(
+        &mut self,
+        client_key: PublicKey,
+        root: Hash,
+    ) -> Result<(), RequestError> {
+        self.get_sequencer()?.add_nonce_root(client_key, root)
     }
 
     /// Starts disaster recovery without `missing_nodes`, on an operator's command.

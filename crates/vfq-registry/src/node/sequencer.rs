@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use vfq_core::entry::MAX_NONCE_ROOTS;
 use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
 use vfq_core::state::{Applied, Rejection};
 use vfq_core::sync::{Nonce, Receipt};
 use vfq_net::protocol::RequestError;
@@ -23,9 +24,11 @@ const IDLE_SEAL_INTERVAL_TICKS: u64 = count_ticks(900);
 /// A batch ends with the write that reaches this size.
 const FULL_BATCH_SIZE_BYTES: usize = 1 << 20;
 
-/// Writes beyond these limits are refused as overload.
-const MAX_QUEUED_SIZE_BYTES: usize = 32 << 20;
+/// Further writes are refused as overload. The server limits the queued ones, for each client.
 const MAX_UNSIGNED_WRITE_COUNT: usize = 1 << 17;
+
+/// One coordinator must not be able to keep the nonces of the others out of a seal.
+const MAX_NONCE_ROOTS_PER_CLIENT: usize = 64;
 
 /// Receives the outcome of a write. It is dropped if the node stops leading first.
 pub(crate) type WriteReply = oneshot::Sender<Result<Receipt, RequestError>>;
@@ -41,7 +44,7 @@ pub(crate) struct AuthenticatedWrite {
 pub(super) struct Sequencer {
     queued_writes: VecDeque<AuthenticatedWrite>,
     queued_size_bytes: usize,
-    nonce_roots: BTreeSet<Hash>,
+    nonce_roots: BTreeMap<PublicKey, BTreeSet<Hash>>,
     queued_recovery_nonces: BTreeMap<usize, Nonce>,
     latest_recovery_nonces: BTreeMap<usize, Nonce>,
     /// `None` before the first batch, which is due at once.
@@ -64,11 +67,8 @@ impl Sequencer {
     }
 
     pub fn add_write(&mut self, write: AuthenticatedWrite) {
-        if self.queued_size_bytes >= MAX_QUEUED_SIZE_BYTES
-            || self.unsigned_writes.len() >= MAX_UNSIGNED_WRITE_COUNT
-        {
-            let write_count = self.queued_writes.len() + self.unsigned_writes.len();
-            let reason = format!("{write_count} writes wait for a checkpoint");
+        if self.unsigned_writes.len() >= MAX_UNSIGNED_WRITE_COUNT {
+            let reason = format!("{MAX_UNSIGNED_WRITE_COUNT} writes wait for a checkpoint");
             let _ = write.reply.send(Err(RequestError::Overloaded(reason)));
             return;
         }
@@ -76,13 +76,20 @@ impl Sequencer {
         self.queued_writes.push_back(write);
     }
 
-    pub fn add_nonce_root(&mut self, root: Hash) -> Result<(), RequestError> {
-        if self.nonce_roots.len() >= MAX_NONCE_ROOTS {
+    pub fn add_nonce_root(
+        &mut self,
+        client_key: PublicKey,
+        root: Hash,
+    ) -> Result<(), RequestError> {
+        let total_count: usize = self.nonce_roots.values().map(BTreeSet::len).sum();
+        let roots = self.nonce_roots.entry(client_key).or_default();
+        if total_count >= MAX_NONCE_ROOTS || roots.len() >= MAX_NONCE_ROOTS_PER_CLIENT {
             return Err(RequestError::Overloaded(format!(
-                "the next seal has {MAX_NONCE_ROOTS} nonce roots"
+                "the next seal has {total_count} nonce roots, {} of them from this key",
+                roots.len()
             )));
         }
-        self.nonce_roots.insert(root);
+        roots.insert(root);
         Ok(())
     }
 
@@ -117,7 +124,7 @@ impl Sequencer {
         self.ticks_since_batch = Some(0);
         Some(Batch {
             writes,
-            nonce_roots: std::mem::take(&mut self.nonce_roots).into_iter().collect(),
+            nonce_roots: std::mem::take(&mut self.nonce_roots).into_values().flatten().collect(),
             recovery_nonces: std::mem::take(&mut self.queued_recovery_nonces).into_iter().collect(),
             timestamp_ms,
         })
@@ -154,5 +161,54 @@ impl Sequencer {
             };
             let _ = write.reply.send(outcome);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of ticks before the next batch, and the number of writes in it.
+    fn tick_until_batch(sequencer: &mut Sequencer) -> (u64, usize) {
+        for tick_count in 0..=IDLE_SEAL_INTERVAL_TICKS {
+            if let Some(batch) = sequencer.take_batch(1, 0) {
+                return (tick_count, batch.writes.len());
+            }
+            sequencer.tick();
+        }
+        panic!("no batch within IDLE_SEAL_INTERVAL_TICKS");
+    }
+
+    #[test]
+    fn seals_sooner_as_more_waits() {
+        let mut sequencer = Sequencer::default();
+        let cases = [
+            (0, (0, 0)),
+            (0, (IDLE_SEAL_INTERVAL_TICKS, 0)),
+            (1, (BUSY_SEAL_INTERVAL_TICKS, 1)),
+            (3, (0, 2)),
+        ];
+        for (write_count, expected) in cases {
+            for _ in 0..write_count {
+                let encoded_write = vec![0; FULL_BATCH_SIZE_BYTES / 2].into();
+                sequencer
+                    .add_write(AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 });
+            }
+            assert_eq!(tick_until_batch(&mut sequencer), expected);
+        }
+    }
+
+    #[test]
+    fn limits_nonce_roots_for_each_client_and_in_total() {
+        let mut sequencer = Sequencer::default();
+        let mut count_accepted_roots = |client| {
+            let is_accepted = |&byte: &u8| {
+                sequencer.add_nonce_root(PublicKey([client; 32]), Hash([byte; 32])).is_ok()
+            };
+            (0..=u8::MAX).filter(is_accepted).count()
+        };
+        let counts: Vec<_> = (0..100).map(&mut count_accepted_roots).collect();
+        assert_eq!(counts[..2], [MAX_NONCE_ROOTS_PER_CLIENT; 2]);
+        assert_eq!(sequencer.take_batch(1, 0).unwrap().nonce_roots.len(), MAX_NONCE_ROOTS);
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use vfq_core::encoding::encode;
@@ -15,8 +16,12 @@ use vfq_verify::{authenticate_write, verify_evidence};
 use super::driver::{DriverHandle, Input};
 use crate::node::sequencer::{AuthenticatedWrite, WriteReply};
 
-/// Further writes are refused as overload.
-const MAX_QUEUED_SIZE_BYTES: usize = 32 << 20;
+/// The quota of one client for writes that are not yet in a Raft entry. It is not shared, so a
+/// coordinator that floods the registry cannot make it refuse the others.
+const MAX_QUEUED_SIZE_BYTES: usize = 16 << 20;
+
+/// A smaller write counts as this size, because its signature check costs the same.
+const MIN_CHARGED_SIZE_BYTES: usize = 1024;
 
 const MAX_BATCH_LENGTH: usize = 256;
 const MAX_CONCURRENT_BATCHES: usize = 3;
@@ -24,7 +29,7 @@ const MAX_CONCURRENT_BATCHES: usize = 3;
 /// The wait for more writes after the first. A batch costs less than half as much per signature.
 const BATCH_DELAY: Duration = Duration::from_millis(4);
 
-/// The sending side of the queue.
+/// The sending side of the queue. Clones share one quota.
 #[derive(Clone)]
 pub(super) struct Authenticator {
     queue: mpsc::UnboundedSender<QueuedWrite>,
@@ -35,7 +40,12 @@ struct QueuedWrite {
     write: Write,
     /// Passed to the node only if `write` is authentic.
     submission: AuthenticatedWrite,
-    permit: OwnedSemaphorePermit,
+}
+
+/// Counts toward a quota until it is dropped.
+struct ChargedBytes {
+    bytes: Vec<u8>,
+    _permit: OwnedSemaphorePermit,
 }
 
 impl Authenticator {
@@ -49,17 +59,24 @@ impl Authenticator {
             });
             let mut results = std::pin::pin!(checks.buffered(MAX_CONCURRENT_BATCHES));
             while let Some(result) = results.next().await {
-                if let Ok(Some((writes, permits))) = result {
-                    driver.send_input(Input::Writes(writes, permits)).await;
+                if let Ok(Some(writes)) = result {
+                    driver.send_input(Input::Writes(writes)).await;
                 }
             }
         };
         (Self { queue, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)) }, task)
     }
 
+    pub fn clone_with_new_quota(&self) -> Self {
+        Self {
+            queue: self.queue.clone(),
+            free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)),
+        }
+    }
+
     pub fn queue_write(&self, write: Write, reply: WriteReply) -> Result<(), RequestError> {
-        let encoded_write = encode(&write);
-        let size_bytes = encoded_write.len();
+        let bytes = encode(&write);
+        let size_bytes = bytes.len().max(MIN_CHARGED_SIZE_BYTES);
         if size_bytes > MAX_WRITE_BYTES {
             return Err(RequestError::Invalid(format!(
                 "the write has {size_bytes} bytes, the limit is {MAX_WRITE_BYTES}"
@@ -68,13 +85,20 @@ impl Authenticator {
         let permit =
             self.free_bytes.clone().try_acquire_many_owned(size_bytes as u32).map_err(|_| {
                 RequestError::Overloaded(format!(
-                    "{MAX_QUEUED_SIZE_BYTES} bytes of writes wait for a signature check"
+                    "{MAX_QUEUED_SIZE_BYTES} bytes of this key's writes are queued"
                 ))
             })?;
-        let submission = AuthenticatedWrite { encoded_write: encoded_write.into(), reply };
+        let encoded_write = Bytes::from_owner(ChargedBytes { bytes, _permit: permit });
+        let submission = AuthenticatedWrite { encoded_write, reply };
         // A failure drops `reply`, which its receiver reports.
-        let _ = self.queue.send(QueuedWrite { write, submission, permit });
+        let _ = self.queue.send(QueuedWrite { write, submission });
         Ok(())
+    }
+}
+
+impl AsRef<[u8]> for ChargedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -90,10 +114,7 @@ async fn receive_batch<T>(
 }
 
 /// Rejects the writes that are not authentic, and returns the others.
-fn authenticate_batch(
-    state: &RegistryState,
-    writes: Vec<QueuedWrite>,
-) -> (Vec<AuthenticatedWrite>, Vec<OwnedSemaphorePermit>) {
+fn authenticate_batch(state: &RegistryState, writes: Vec<QueuedWrite>) -> Vec<AuthenticatedWrite> {
     let mut batch = SignatureBatch::new();
     for queued in &writes {
         queued.write.queue_signature(&mut batch, state.network(), state.catalog().steward_key());
@@ -101,11 +122,11 @@ fn authenticate_batch(
     let check_write = if batch.verify().is_ok() { verify_evidence } else { authenticate_write };
     let authentic_writes =
         writes.into_iter().filter_map(|queued| match check_write(state, &queued.write) {
-            Ok(()) => Some((queued.submission, queued.permit)),
+            Ok(()) => Some(queued.submission),
             Err(rejection) => {
                 let _ = queued.submission.reply.send(Err(RequestError::Rejected(rejection)));
                 None
             }
         });
-    authentic_writes.unzip()
+    authentic_writes.collect()
 }

@@ -1,5 +1,6 @@
 //! Serves coordinators and the steward. Everyone else reaches the registry through a coordinator.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use futures::FutureExt;
@@ -39,9 +40,13 @@ pub(super) fn accept_clients(
     })?;
     Ok(async move {
         let mut connections = JoinSet::new();
+        let mut authenticators = BTreeMap::new();
         loop {
             let (connection, ()) = listener.accept().await;
             while connections.try_join_next().is_some() {}
+            let authenticator = authenticators
+                .entry(connection.peer_key())
+                .or_insert_with(|| authenticator.clone_with_new_quota());
             connections.spawn(serve_client(driver.clone(), authenticator.clone(), connection));
         }
     })
@@ -59,7 +64,7 @@ async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connec
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
     let handle_request = |request, responder| match request {
         Request::Submit(write) => submit_write(&driver, &authenticator, *write),
-        Request::SealNonces(root) => submit_nonce_root(&driver, root).boxed(),
+        Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
         Request::Follow => send_feed(&driver, responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
             ready(prove_consistency(&driver, old_size, new_size)).boxed()
@@ -100,9 +105,13 @@ fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError> {
     })
 }
 
-async fn submit_nonce_root(driver: &DriverHandle, root: Hash) -> RequestResult {
+async fn submit_nonce_root(
+    driver: &DriverHandle,
+    client_key: PublicKey,
+    root: Hash,
+) -> RequestResult {
     let (reply, outcome) = oneshot::channel();
-    driver.send_input(Input::NonceRoot(root, reply)).await;
+    driver.send_input(Input::NonceRoot(client_key, root, reply)).await;
     outcome.await.map_err(|_| build_out_of_service_error())?.map(|()| Response::Done)
 }
 

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use tokio::sync::{OwnedSemaphorePermit, broadcast, mpsc, oneshot, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::hash::Hash;
@@ -29,9 +29,8 @@ const MAX_QUEUED_CHECKPOINTS: usize = 128;
 pub(super) enum Input {
     Message(PublicKey, PeerMessage),
     Disconnect(PublicKey),
-    /// The permits count the writes toward a byte limit until the node has taken them.
-    Writes(Vec<AuthenticatedWrite>, Vec<OwnedSemaphorePermit>),
-    NonceRoot(Hash, oneshot::Sender<Result<(), RequestError>>),
+    Writes(Vec<AuthenticatedWrite>),
+    NonceRoot(PublicKey, Hash, oneshot::Sender<Result<(), RequestError>>),
     ForceRecovery(BTreeSet<usize>, oneshot::Sender<Result<(), RecoveryRefusal>>),
 }
 
@@ -136,10 +135,8 @@ fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironme
             node.handle_message(sender_key, message, environment)
         }
         Input::Disconnect(peer_key) => node.handle_disconnect(peer_key),
-        Input::Writes(writes, _permits) => {
-            writes.into_iter().for_each(|write| node.submit_write(write))
-        }
-        Input::NonceRoot(root, reply) => drop(reply.send(node.submit_nonce_root(root))),
+        Input::Writes(writes) => writes.into_iter().for_each(|write| node.submit_write(write)),
+        Input::NonceRoot(key, root, reply) => drop(reply.send(node.submit_nonce_root(key, root))),
         Input::ForceRecovery(missing_nodes, reply) => {
             drop(reply.send(node.force_recovery(missing_nodes, environment)))
         }
