@@ -16,8 +16,7 @@ use vfq_core::sync::PrefixProof;
 use vfq_verify::{CheckpointError, ForkEvidence, Trust, VerifiedCheckpoint};
 
 use crate::replay::Replay;
-use crate::source::Tiles;
-pub use crate::source::{HttpSource, LogSource, SourceError};
+pub use crate::source::{HttpSource, LogSource, SourceError, Tiles};
 
 /// Follows one history of the log.
 #[derive(Debug)]

@@ -73,8 +73,10 @@ impl From<MerkleError> for SourceError {
 }
 
 /// The tiles of the first `tree_size` leaves at one source.
-pub(crate) struct Tiles<'a> {
+pub struct Tiles<'a> {
+    /// The server of the tiles.
     pub source: &'a dyn LogSource,
+    /// The size of a checkpoint that `source` has served.
     pub tree_size: u64,
 }
 

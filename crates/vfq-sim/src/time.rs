@@ -1,12 +1,18 @@
 //! The wall clock that a simulation's processes share, and polling with a timeout.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
+
+use vfq_client::{BootClock, Clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-/// Returns the milliseconds since 1970.
+/// Returns the milliseconds since 1970. Setting the wall clock after the first call has no effect.
 pub fn read_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    static BOOT_TIME: LazyLock<Duration> = LazyLock::new(|| {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(BootClock.now())
+    });
+    (*BOOT_TIME + BootClock.now()).as_millis() as u64
 }
 
 /// Sleeps until `unix_time_ms`.

@@ -26,7 +26,7 @@ pub enum ForgedNode {
 }
 
 /// A defect that can be given to any view. Each is in the root, so any scan that opens it fails.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Forgery {
     /// One cell has a negative count, which lets another exceed the owner's row count.
     NegativeCount,

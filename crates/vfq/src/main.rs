@@ -21,7 +21,8 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    process::initialize_process();
+    let is_demo = matches!(arguments.command, commands::Command::Demo);
+    process::initialize_process(if is_demo { "error" } else { "warn,vfq=info" });
     match arguments.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),

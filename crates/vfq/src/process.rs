@@ -8,8 +8,8 @@ use tracing_subscriber::EnvFilter;
 use crate::exit::CommandResult;
 
 /// Sends logs to standard error, filtered by `VFQ_LOG`, and raises the open file limit.
-pub fn initialize_process() {
-    let filter = EnvFilter::try_from_env("VFQ_LOG").unwrap_or_else(|_| "warn,vfq=info".into());
+pub fn initialize_process(default_log_filter: &str) {
+    let filter = EnvFilter::try_from_env("VFQ_LOG").unwrap_or_else(|_| default_log_filter.into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

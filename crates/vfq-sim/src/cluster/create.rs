@@ -29,6 +29,8 @@ use crate::time::read_unix_time_ms;
 
 /// The `max_rows` in every owner's enrollment, unless its history needs more.
 pub(super) const MAX_OWNER_ROWS: u64 = 100_000_000;
+/// Names the directory of a registry node's restart mark.
+pub(crate) const MARK_EXTENSION: &str = "mark";
 const AUDITOR_NAME: &str = "auditor";
 const GENESIS_FILE: &str = "genesis.bin";
 
@@ -112,7 +114,7 @@ impl ClusterDirectory {
                 genesis_file: GENESIS_FILE.into(),
                 key_set_file: None,
                 data_directory: get_relative_data_directory(&name),
-                mark_directory: Some(get_relative_run_path(&name, "mark")),
+                mark_directory: Some(get_relative_run_path(&name, MARK_EXTENSION)),
                 listen_address: client.listen,
                 peer_listen_address: peer.listen.clone(),
                 http_listen_address: http.listen,

@@ -200,6 +200,11 @@ impl ClusterDirectory {
         self.path.join(format!("logs/{name}.log"))
     }
 
+    /// Returns the directory in which this machine's processes record their history.
+    pub fn get_history_directory(&self) -> PathBuf {
+        self.path.join("history")
+    }
+
     /// Returns the path of run-time state of the process called `name`, which no backup includes.
     pub(crate) fn get_run_path(&self, name: &str, extension: &str) -> PathBuf {
         self.path.join(get_relative_run_path(name, extension))

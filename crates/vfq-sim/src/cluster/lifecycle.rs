@@ -91,7 +91,8 @@ impl ClusterDirectory {
         self.check_running(&[process]).map(|()| is_ready)
     }
 
-    fn check_running(&self, processes: &[&ProcessSpec]) -> anyhow::Result<()> {
+    /// Fails with the end of its log if one of `processes` has exited.
+    pub(crate) fn check_running(&self, processes: &[&ProcessSpec]) -> anyhow::Result<()> {
         match processes.iter().find(|process| self.find_pid(&process.name).is_none()) {
             Some(ProcessSpec { name, .. }) => {
                 bail!("{name} has exited; {}", self.describe_log(name))

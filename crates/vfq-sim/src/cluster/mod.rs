@@ -6,6 +6,7 @@
 mod add_owner;
 mod create;
 mod directory;
+mod export;
 mod in_process;
 mod lifecycle;
 mod ports;
@@ -14,7 +15,10 @@ mod rows;
 mod settings;
 mod status;
 
+pub(crate) use create::MARK_EXTENSION;
 pub use directory::{ClusterDirectory, ProcessKind, ProcessSpec};
 pub use in_process::InProcessCluster;
+pub(crate) use process::open_for_append;
 pub use settings::{ClusterSettings, LoadSettings, OWNER_REGIONS, Placement, RemoteHosts};
 pub use status::{ClusterStatus, ProcessStatus};
+pub(crate) use status::{fetch_node_file, fetch_node_status};

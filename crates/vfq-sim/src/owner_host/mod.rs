@@ -36,6 +36,8 @@ pub(crate) const WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(40);
 const WAN_UPLINK_BITS_PER_SECOND: u64 = 20_000_000;
 const MIN_OWNERS_PER_RUNTIME: usize = 16;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Replaces [`POLL_INTERVAL`] once the host is ready.
+const STEADY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Running simulated owners. Dropping the host stops them.
 pub struct OwnerHost {
@@ -139,21 +141,26 @@ impl OwnerHost {
     }
 
     /// Runs as the process called `name`: reports the host's progress, and follows the load
-    /// settings in `directory` once the owners have committed. It calls `on_poll` periodically.
+    /// settings in `directory` once the owners have committed.
     pub async fn follow_directory(
         &mut self,
         mut directory: ClusterDirectory,
         name: &str,
-        mut on_poll: impl FnMut(&Self),
     ) -> anyhow::Result<Infallible> {
         let mut report = HostReport { pid: std::process::id(), ..Default::default() };
         let (mut applied_load, mut written_report) = (None, None);
         loop {
             directory.reload()?;
             let (load, start_ms) = directory.get_load();
+            let statuses: Vec<Status> =
+                self.owners.iter().map(|owner| owner.handle.get_status()).collect();
+            report.ready_owner_count = statuses.iter().filter(|status| status.is_ready).count();
+            report.row_loss_count =
+                statuses.iter().filter(|status| status.row_loss.is_some()).count();
             if applied_load != Some((load, start_ms)) {
-                report.ready_owner_count = self.count_started_owners();
-                if applied_load.is_some() || report.ready_owner_count == self.owners.len() {
+                // An owner that has lost rows needs the load, which appends them again.
+                let started_count = report.ready_owner_count + report.row_loss_count;
+                if applied_load.is_some() || started_count == self.owners.len() {
                     self.apply_load(load, start_ms);
                     applied_load = Some((load, start_ms));
                 }
@@ -166,8 +173,12 @@ impl OwnerHost {
                     Err(error) => tracing::warn!(%error, "cannot report the host's progress"),
                 }
             }
-            on_poll(self);
-            sleep(POLL_INTERVAL).await;
+            sleep(if report.load_start_ms.is_some() {
+                STEADY_POLL_INTERVAL
+            } else {
+                POLL_INTERVAL
+            })
+            .await;
         }
     }
 
@@ -203,6 +214,8 @@ impl OwnerHost {
     fn spawn_announcements(&mut self, start_ms: u64, interval_ms: u64) {
         let (owners, owner_count) = (self.owners.clone(), self.settings.owner_count);
         let mut rng = ChaCha8Rng::seed_from_u64(self.settings.dataset.seed);
+        // Fault runs restore lost rows from the seed, which determines only the base attributes.
+        let should_append_values = !self.settings.is_instrumented;
         let past_count = read_unix_time_ms().saturating_sub(start_ms) / interval_ms;
         self.load_tasks.spawn(async move {
             for number in 1.. {
@@ -212,17 +225,10 @@ impl OwnerHost {
                 }
                 sleep_until_unix_time(start_ms + number * interval_ms).await;
                 if let Some(owner) = announcer {
-                    owner.add_attribute(number).await.ok();
+                    tokio::spawn(owner.clone().add_attribute(number, should_append_values));
                 }
             }
         });
-    }
-
-    /// Counts the owners that have compared their rows with the registry. One that has lost rows
-    /// counts too, since the update load restores them.
-    fn count_started_owners(&self) -> usize {
-        let statuses = self.owners.iter().map(|owner| owner.handle.get_status());
-        statuses.filter(|status| status.is_ready || status.row_loss.is_some()).count()
     }
 
     fn is_connected(&self) -> bool {

@@ -13,6 +13,8 @@ pub(crate) struct HostReport {
     pub pid: u32,
     /// The number of owners that can answer at a logged root.
     pub ready_owner_count: usize,
+    /// The number of owners that report lost rows.
+    pub row_loss_count: usize,
     /// Identifies the load in effect, once every owner that is not in an outage has connected.
     pub load_start_ms: Option<u64>,
 }

@@ -75,13 +75,15 @@ impl SimulatedOwner {
             due_time = if next_time.elapsed() > MAX_BACKLOG { Instant::now() } else { next_time };
             sleep_until(due_time).await;
             if self.is_online() {
-                self.append_rows(None).await.ok();
+                // In its own task, the append completes even if the load is replaced.
+                let owner = self.clone();
+                tokio::spawn(async move { owner.append_rows(None).await }).await.ok();
             }
         }
     }
 
-    /// Announces the attribute `score_NUMBER`, and appends its first rows.
-    pub async fn add_attribute(&self, number: u64) -> Result<Publication, OwnerError> {
+    /// Announces the attribute `score_NUMBER`, and optionally appends its first rows.
+    pub async fn add_attribute(self: Arc<Self>, number: u64, should_append_values: bool) {
         let name = format!("score_{number}");
         let attribute = Attribute::new(&name, ValueType::Integer { min: 0, max: MAX_SCORE });
         let mut attribute_id = None;
@@ -90,8 +92,11 @@ impl SimulatedOwner {
             attribute_id = Some(id);
             Ok(publication)
         };
-        self.run_write(Change::AnnounceAttribute(name), announcement).await?;
-        self.append_rows(attribute_id).await
+        if self.run_write(Change::AnnounceAttribute(name), announcement).await.is_ok()
+            && should_append_values
+        {
+            self.append_rows(attribute_id).await.ok();
+        }
     }
 
     /// Appends the next 1 to 500 seeded rows. Their number and content depend only on the first

@@ -2,8 +2,10 @@
 
 mod audit;
 mod bench;
+mod chaos;
 mod cluster;
 mod coordinator;
+mod demo;
 mod evidence;
 mod listing;
 mod monitor;
@@ -24,6 +26,10 @@ pub enum Command {
     Attributes(listing::ListingCommand),
     /// List the owners and their logged roots
     Owners(listing::ListingCommand),
+    /// Start a network, query it, show a forgery rejected, and clean up
+    Demo,
+    /// Inject seeded faults under load, and check the recorded history against the promises
+    Chaos(chaos::ChaosCommand),
     /// Run a simulated network as local processes
     #[command(subcommand)]
     Cluster(Box<cluster::ClusterCommand>),
@@ -53,6 +59,8 @@ impl Command {
             Self::Verify(command) => command.run(),
             Self::Attributes(command) => command.list_attributes(),
             Self::Owners(command) => command.list_owners(),
+            Self::Demo => demo::run_demo(),
+            Self::Chaos(command) => command.run(),
             Self::Cluster(command) => command.run(),
             Self::Bench(command) => command.run(),
             Self::Coordinator(command) => command.run(),

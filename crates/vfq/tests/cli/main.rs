@@ -1,4 +1,5 @@
 //! End-to-end tests that drive the `vfq` binary as a user does, against real processes.
 
+mod chaos;
 mod cluster;
 mod harness;

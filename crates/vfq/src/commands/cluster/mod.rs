@@ -3,10 +3,13 @@
 mod arguments;
 
 use std::env::current_exe;
+use std::fs::File;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use vfq_client::verify_saved_answer;
+use vfq_files::FileError;
 use vfq_sim::cluster::{ClusterDirectory, ClusterStatus, OWNER_REGIONS, Placement, ProcessSpec};
 
 use self::arguments::{HostArguments, NetworkArguments};
@@ -69,6 +72,17 @@ pub enum ClusterCommand {
         #[arg(long, default_value = OWNER_REGIONS[0], value_parser = OWNER_REGIONS)]
         region: String,
     },
+    /// Write all rows of the owners that a saved answer includes, at the versions that it names
+    Export {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// A file written by `vfq query --save`
+        #[arg(long, value_name = "FILE")]
+        answer: PathBuf,
+        /// The CSV file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
     /// Stop every process on this machine and keep the data
     Down {
         #[command(flatten)]
@@ -124,9 +138,12 @@ impl ClusterCommand {
             Self::AddOwner { directory, name, kind, region } => {
                 add_owner(directory.open()?, &name, &kind, &region)
             }
+            Self::Export { directory, answer, output } => {
+                export_rows(&directory.open()?, &answer, &output)
+            }
             Self::Down { directory } => Ok(directory.open()?.stop_all()?),
             Self::Run { directory, name } => block_on(async {
-                Ok(vfq_sim::node::run_node(directory.open()?, &name, wait_for_shutdown_signal())
+                Ok(vfq_sim::chaos::run_node(&directory.open()?, &name, wait_for_shutdown_signal())
                     .await?)
             }),
         }
@@ -190,6 +207,7 @@ fn start_process(cluster: &ClusterDirectory, name: &str) -> CommandResult {
 }
 
 fn add_owner(mut cluster: ClusterDirectory, name: &str, kind: &str, region: &str) -> CommandResult {
+    cluster.check_new_name(name).map_err(Failure::usage)?;
     let owner = block_on(async { Ok(cluster.add_owner(name, kind, region).await?) })?;
     let process = cluster.find_process(name)?;
     cluster.start_process(&current_exe()?, process)?;
@@ -200,6 +218,18 @@ fn add_owner(mut cluster: ClusterDirectory, name: &str, kind: &str, region: &str
         "{name} is up as owner {owner}; its configuration is {}",
         config.display()
     )?)
+}
+
+fn export_rows(
+    cluster: &ClusterDirectory,
+    answer_file: &Path,
+    output_file: &Path,
+) -> CommandResult {
+    let answer = verify_saved_answer(answer_file, &cluster.read_trust()?)?;
+    let output = File::create(output_file).map_err(FileError::with_path(output_file))?;
+    let row_count = cluster.export_rows(&answer, output)?;
+    eprintln!("wrote {row_count} rows to {}", output_file.display());
+    Ok(())
 }
 
 fn print_status(status: &ClusterStatus, format: StatusFormat) -> CommandResult {

@@ -1,0 +1,165 @@
+//! Checks that service is complete whenever no fault excuses its absence.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use vfq_core::ids::OwnerId;
+use vfq_registry::NodeRole;
+
+use super::{CheckResult, Evidence, encloses, list_expectations, list_queries, list_recordings};
+use crate::chaos::history::{Event, Expectation, FaultRecord, Impact, QueryOutcome, QueryRecord};
+use crate::hooks::OwnerWrite;
+
+/// The time after the end of a fault within which service must resume.
+pub(crate) const RECOVERY_TIMEOUT_MS: u64 = 10_000;
+/// The additional time for a query that may wait for owners to build a view.
+const NEW_VIEW_TIMEOUT_MS: u64 = 20_000;
+
+pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
+    let faults = Faults::new(evidence.events);
+    list_queries(evidence.events).for_each(|query| check_query(&faults, query, result));
+    check_writes(evidence, &faults, result);
+    let expectations = list_expectations(evidence.events);
+    for (period_ms, _) in
+        expectations.filter(|(_, expected)| **expected == Expectation::OperatorRequested)
+    {
+        let was_requested = evidence.events.iter().any(|event| {
+            matches!(event, Event::Role { time_ms, role: NodeRole::NeedsOperator, .. } if period_ms.contains(time_ms))
+        });
+        result.assert(was_requested, || format!("no node asked for an operator in {period_ms:?}"));
+    }
+}
+
+/// A query returns in time, and omits only what a fault excuses.
+fn check_query(faults: &Faults, query: &QueryRecord, result: &mut CheckResult) {
+    let QueryRecord { period_ms, request, outcome, .. } = query;
+    let timeout_ms =
+        RECOVERY_TIMEOUT_MS + if request.is_standing_only { 0 } else { NEW_VIEW_TIMEOUT_MS };
+    // A query may wait for an absent owner without which it would be refused.
+    let may_delay = |impact: &Impact| *impact != Impact::Tolerated;
+    let deadline_ms = faults.compute_deadline(period_ms.start, timeout_ms, may_delay);
+    result.assert(period_ms.end <= deadline_ms, || {
+        format!("{query} returned after {deadline_ms}{}", faults.describe(period_ms))
+    });
+    let problem = match outcome {
+        QueryOutcome::Failed(message) => Some(message.clone()),
+        QueryOutcome::Unavailable(message) => (!faults
+            .excuses(period_ms, |impact| *impact == Impact::Outage))
+        .then(|| message.clone()),
+        QueryOutcome::Answered(answer) | QueryOutcome::Refused(answer) => {
+            // Once its threshold is met, a query does not wait for the rest to build a new view.
+            let is_partial_view_allowed =
+                !request.is_standing_only && matches!(outcome, QueryOutcome::Answered(_));
+            (answer.excluded.iter())
+                .filter(|excluded| !(is_partial_view_allowed && excluded.reason == "missing_view"))
+                .find(|excluded| {
+                    !faults.excuses(period_ms, |impact| affects_owner(impact, excluded.owner_id))
+                })
+                .map(|excluded| {
+                    format!(
+                        "healthy owner {} is excluded as {}",
+                        excluded.owner_id, excluded.reason
+                    )
+                })
+        }
+    };
+    result.assert(problem.is_none(), || {
+        format!("{query}{}: {}", faults.describe(period_ms), problem.unwrap_or_default())
+    });
+}
+
+/// A write is acknowledged in time, unless its process died or a fault excuses its refusal.
+fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) {
+    let (mut writes, mut restarts) = (Vec::new(), Vec::new());
+    let mut returns: HashMap<&OwnerWrite, _> = HashMap::new();
+    for event in evidence.events {
+        match event {
+            Event::WriteSent(write) => writes.push(write),
+            Event::WriteReturned { time_ms, write, result } => {
+                returns.insert(write, (*time_ms, result));
+            }
+            Event::OwnersStarted { time_ms, owners } => restarts.push((time_ms, owners)),
+            _ => {}
+        }
+    }
+    let recordings: Vec<_> = list_recordings(evidence.events).collect();
+    for write in writes {
+        let is_relevant = |impact: &Impact| affects_owner(impact, write.owner);
+        let allowed_ms = write.sent_at_ms
+            ..faults.compute_deadline(write.sent_at_ms, RECOVERY_TIMEOUT_MS, is_relevant);
+        if !recordings.iter().any(|recording| encloses(recording, &allowed_ms)) {
+            continue;
+        }
+        let problem = match returns.get(write).filter(|(time_ms, _)| *time_ms <= allowed_ms.end) {
+            Some((_, Ok(_))) => None,
+            Some((time_ms, Err(message))) => {
+                (!faults.excuses(&(write.sent_at_ms..*time_ms), is_relevant)).then_some(&**message)
+            }
+            None => {
+                let was_restarted = (restarts.iter()).any(|(time_ms, owners)| {
+                    owners.contains(&write.owner.0) && allowed_ms.contains(time_ms)
+                });
+                (!was_restarted).then_some("it did not return in time")
+            }
+        };
+        result.assert(problem.is_none(), || {
+            format!("{write:?}{}: {}", faults.describe(&allowed_ms), problem.unwrap_or_default())
+        });
+    }
+}
+
+fn affects_owner(impact: &Impact, owner: OwnerId) -> bool {
+    match impact {
+        Impact::Tolerated => false,
+        Impact::Owners(owners) => owners.contains(&owner),
+        Impact::Outage => true,
+    }
+}
+
+/// The faults of a history, by ascending start time.
+struct Faults<'a>(Vec<&'a FaultRecord>);
+
+impl<'a> Faults<'a> {
+    fn new(events: &'a [Event]) -> Self {
+        let get_fault =
+            |event: &'a Event| if let Event::Fault(fault) = event { Some(fault) } else { None };
+        let mut faults: Vec<_> = events.iter().filter_map(get_fault).collect();
+        faults.sort_by_key(|fault| fault.period_ms.start);
+        Self(faults)
+    }
+
+    /// Returns whether `period_ms` overlaps a relevant fault, or the recovery from one.
+    fn excuses(&self, period_ms: &Range<u64>, is_relevant: impl Fn(&Impact) -> bool) -> bool {
+        self.list_overlapping(period_ms).any(|fault| is_relevant(&fault.impact))
+    }
+
+    /// Returns the end of the first `timeout_ms` after `start_ms` that are free of relevant faults.
+    fn compute_deadline(
+        &self,
+        start_ms: u64,
+        timeout_ms: u64,
+        is_relevant: impl Fn(&Impact) -> bool,
+    ) -> u64 {
+        let mut deadline_ms = start_ms + timeout_ms;
+        for fault in &self.0 {
+            if fault.period_ms.start < deadline_ms && is_relevant(&fault.impact) {
+                deadline_ms = deadline_ms.max(fault.period_ms.end.saturating_add(timeout_ms));
+            }
+        }
+        deadline_ms
+    }
+
+    /// Names the first fault that overlaps `period_ms`, as a hint to the cause of a violation.
+    fn describe(&self, period_ms: &Range<u64>) -> String {
+        let fault = self.list_overlapping(period_ms).next();
+        fault.map(|fault| format!(" (near {})", fault.description)).unwrap_or_default()
+    }
+
+    fn list_overlapping(&self, period_ms: &Range<u64>) -> impl Iterator<Item = &FaultRecord> {
+        let started =
+            self.0.iter().copied().take_while(|fault| fault.period_ms.start <= period_ms.end);
+        started.filter(|fault| {
+            period_ms.start.saturating_sub(RECOVERY_TIMEOUT_MS) < fault.period_ms.end
+        })
+    }
+}

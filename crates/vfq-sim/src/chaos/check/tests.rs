@@ -1,0 +1,340 @@
+//! Shows that each check fails on a history that violates it, and only on such a history.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use vfq_core::entry::Write;
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_owner::Publication;
+use vfq_registry::NodeRole;
+
+use super::promises::describe_root;
+use super::*;
+use crate::chaos::history::{
+    CheckpointRecord, CoverageRecord, ExcludedOwner, QueryOutcome, QueryRequest,
+};
+use crate::data::{Dataset, DatasetConfig};
+use crate::hooks::{Change, OwnerWrite};
+
+const APPEND_ROW_COUNT: u64 = 100;
+
+/// Builds a history of two owners, in which each operation takes 100 ms.
+struct HistoryBuilder {
+    registry: TestRegistry,
+    events: Vec<Event>,
+    time_ms: u64,
+}
+
+impl HistoryBuilder {
+    /// Starts with one append by each owner, and one query.
+    fn new() -> Self {
+        let mut builder = Self { registry: TestRegistry::new(2), events: Vec::new(), time_ms: 1 };
+        builder.append_rows(0);
+        builder.append_rows(1);
+        builder.add_answer(|_| {});
+        builder
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) -> Range<u64> {
+        self.time_ms += duration_ms + 1;
+        self.time_ms - duration_ms..self.time_ms
+    }
+
+    fn send_write(&mut self, owner: OwnerId, rows: Range<u64>) -> OwnerWrite {
+        let write = OwnerWrite {
+            owner,
+            sent_at_ms: self.advance_time(100).start,
+            change: Change::AppendRows(rows),
+        };
+        self.events.push(Event::WriteSent(write.clone()));
+        write
+    }
+
+    fn append_rows(&mut self, owner_index: u32) {
+        let (owner, state) = (OwnerId(owner_index), self.registry.state());
+        let first_row = state.get_owner(owner).unwrap().row_count();
+        let rows = first_row..first_row + APPEND_ROW_COUNT;
+        let (root, proof) = self.registry.build_root(owner, rows.end, Default::default());
+        let signed =
+            Write::sign_root(root, proof, state.network(), &derive_key("owner", owner_index));
+        let receipt = self.registry.submit(&signed).unwrap();
+        let Write::UpdateRoot(update) = signed else { unreachable!() };
+        let write = self.send_write(owner, rows);
+        let result = Ok(Box::new(Publication { update: *update, receipt }));
+        self.events.push(Event::WriteReturned { time_ms: self.time_ms, write, result });
+    }
+
+    /// Returns the right answer to a count at the latest checkpoint.
+    fn build_answer(&self) -> AnswerRecord {
+        let (state, body) = (self.registry.state(), &self.registry.sealed().checkpoint.signed.body);
+        AnswerRecord {
+            rows: vec![vec![json!(state.owners().map(OwnerRecord::row_count).sum::<u64>())]],
+            checkpoint: CheckpointRecord { size: body.size, root: body.format_root() },
+            coverage: CoverageRecord { owners: 1.0, rows: 1.0 },
+            included: state.owners().filter_map(|record| describe_root(state, record)).collect(),
+            excluded: Vec::new(),
+        }
+    }
+
+    fn add_answer(&mut self, alter: impl FnOnce(&mut AnswerRecord)) {
+        let mut answer = self.build_answer();
+        alter(&mut answer);
+        self.add_query(0.5, 100, QueryOutcome::Answered(answer));
+    }
+
+    fn add_query(&mut self, min_coverage: f64, duration_ms: u64, outcome: QueryOutcome) {
+        let sql = "SELECT COUNT(*) FROM records".to_owned();
+        let request = QueryRequest { sql, min_coverage, is_standing_only: true };
+        let period_ms = self.advance_time(duration_ms);
+        self.events.push(Event::Query(Box::new(QueryRecord {
+            session: "a".into(),
+            period_ms,
+            request,
+            outcome,
+        })));
+    }
+
+    /// Adds a fault that lasts 1 s, and so excuses the next 10 s.
+    fn add_fault(&mut self, impact: Impact) {
+        let period_ms = self.advance_time(1_000);
+        self.events.push(Event::Fault(FaultRecord {
+            description: "test".into(),
+            period_ms,
+            impact,
+        }));
+    }
+
+    /// Adds an expectation that starts now.
+    fn add_expectation(&mut self, duration_ms: u64, expectation: Expectation) {
+        let period_ms = self.time_ms + 1..self.time_ms + 1 + duration_ms;
+        self.events.push(Event::Expectation { period_ms, expectation });
+    }
+}
+
+/// Correctly leaves owner 1 out of an answer over the initial rows.
+fn exclude_owner(answer: &mut AnswerRecord) {
+    let owner = answer.included.pop().unwrap();
+    answer.excluded.push(ExcludedOwner {
+        owner_id: owner.owner_id,
+        reason: "offline".into(),
+        row_count: owner.row_count,
+    });
+    answer.coverage = CoverageRecord { owners: 0.5, rows: 0.5 };
+    answer.rows = vec![vec![json!(APPEND_ROW_COUNT)]];
+}
+
+/// Asserts that exactly the `expected` checks fail once `extend_history` has run.
+#[track_caller]
+fn assert_failed_checks(expected: &[Check], extend_history: impl FnOnce(&mut HistoryBuilder)) {
+    let mut builder = HistoryBuilder::new();
+    extend_history(&mut builder);
+    builder.events.push(Event::Recording { period_ms: 0..builder.time_ms + 60_000 });
+    let history = History { events: builder.events, log: builder.registry.leaves().to_vec() };
+    let dataset =
+        Dataset::new(DatasetConfig { min_rows: 1_000, max_rows: 1_000, ..Default::default() })
+            .unwrap();
+    let get_owner_rows = |record: &OwnerRecord| {
+        let (id, (kind, region)) = (record.id(), Default::default());
+        Ok(OwnerRows {
+            id,
+            kind,
+            region,
+            source: Arc::new(dataset.owner(id)),
+            row_count: record.row_count(),
+        })
+    };
+    let trust = Trust::from_catalog(builder.registry.state().catalog());
+    let report = run_checks(&history, &trust, &get_owner_rows).unwrap();
+    assert_eq!(report.list_failed_checks(), expected, "{report}");
+}
+
+#[test]
+fn accepts_a_correct_history_with_excused_losses_of_service() {
+    assert_failed_checks(&[], |history| {
+        history.add_fault(Impact::Owners(vec![OwnerId(1)]));
+        history.add_answer(exclude_owner);
+        history.add_fault(Impact::Outage);
+        history.add_query(1.0, 9_000, QueryOutcome::Unavailable("no checkpoint".into()));
+        history.append_rows(0);
+        history.add_answer(|_| {});
+    });
+}
+
+#[test]
+fn rejects_a_history_with_nothing_to_check() {
+    assert_failed_checks(<Check as strum::VariantArray>::VARIANTS, |history| {
+        history.events.clear()
+    });
+}
+
+#[test]
+fn detects_a_rolled_back_write() {
+    assert_failed_checks(&[Check::Durability, Check::OneHistory], |history| {
+        let backup = history.registry.clone();
+        history.append_rows(0);
+        history.registry = backup;
+        history.append_rows(1);
+    });
+}
+
+#[test]
+fn detects_an_acknowledgment_that_proves_too_little() {
+    let alterations: [fn(&mut OwnerWrite, &mut Publication); 3] = [
+        |_, publication| publication.receipt.checkpoint.signatures.truncate(2),
+        |write, _| write.change = Change::AppendRows(100..201),
+        |write, _| write.change = Change::AnnounceAttribute("weight".into()),
+    ];
+    for alter in alterations {
+        assert_failed_checks(&[Check::Durability], |history| {
+            history.append_rows(0);
+            let mut event = history.events.last().cloned().unwrap();
+            if let Event::WriteReturned { write, result: Ok(publication), .. } = &mut event {
+                alter(write, publication);
+            }
+            history.events.push(event);
+        });
+    }
+}
+
+#[test]
+fn detects_a_fork_shown_to_an_analyst_or_served_by_a_node() {
+    for is_shown_to_analyst in [true, false] {
+        assert_failed_checks(&[Check::OneHistory], |history| {
+            let mut fork = history.registry.clone();
+            let forked = &fork.seal(vec![Hash::ZERO]).checkpoint.signed;
+            history.registry.seal(Vec::new());
+            if is_shown_to_analyst {
+                history.add_answer(|answer| answer.checkpoint.root = forked.body.format_root());
+            } else {
+                history.events.push(Event::Checkpoint {
+                    time_ms: 500,
+                    node: "n".into(),
+                    note: forked.to_note(),
+                });
+            }
+        });
+    }
+}
+
+#[test]
+fn detects_a_write_acknowledged_without_a_majority() {
+    assert_failed_checks(&[Check::OneHistory], |history| {
+        history.add_expectation(1_000, Expectation::WritesRefused);
+        history.append_rows(0);
+    });
+}
+
+#[test]
+fn detects_a_root_that_the_checkpoint_does_not_hold() {
+    assert_failed_checks(&[Check::VerifiableAnswers], |history| {
+        history.add_answer(|answer| answer.included[0].root.0[0] ^= 1);
+    });
+}
+
+#[test]
+fn detects_an_included_dishonest_owner() {
+    assert_failed_checks(&[Check::VerifiableAnswers], |history| {
+        history.add_expectation(
+            1_000,
+            Expectation::OwnersExcluded { session: "a".into(), owners: vec![OwnerId(1)] },
+        );
+        history.add_answer(|_| {});
+    });
+}
+
+#[test]
+fn detects_a_checkpoint_older_than_ten_seconds() {
+    for (delay_ms, expected) in [(9_800, &[][..]), (10_000, &[Check::Freshness])] {
+        assert_failed_checks(expected, |history| {
+            history.advance_time(delay_ms);
+            history.add_answer(|_| {});
+        });
+    }
+}
+
+#[test]
+fn detects_a_session_that_goes_backwards() {
+    assert_failed_checks(&[Check::Freshness], |history| {
+        let earlier_answer = history.build_answer();
+        history.append_rows(0);
+        history.add_answer(|_| {});
+        history.add_answer(|answer| *answer = earlier_answer);
+    });
+}
+
+#[test]
+fn detects_a_checkpoint_from_before_a_suspend() {
+    assert_failed_checks(&[Check::Freshness], |history| {
+        history.add_expectation(0, Expectation::CheckpointsExpired { session: "a".into() });
+        history.add_answer(|_| {});
+    });
+}
+
+#[test]
+fn detects_misreported_coverage_and_wrong_refusals() {
+    type BuildOutcome = fn(AnswerRecord) -> QueryOutcome;
+    let outcomes: [(f64, BuildOutcome); 4] = [
+        (0.5, |answer| QueryOutcome::Answered(AnswerRecord { excluded: Vec::new(), ..answer })),
+        (0.5, |answer| {
+            QueryOutcome::Answered(AnswerRecord {
+                coverage: CoverageRecord { owners: 0.5, rows: 0.6 },
+                ..answer
+            })
+        }),
+        (0.6, QueryOutcome::Answered),
+        (0.5, QueryOutcome::Refused),
+    ];
+    for (min_coverage, build_outcome) in outcomes {
+        assert_failed_checks(&[Check::Coverage], |history| {
+            history.add_fault(Impact::Outage);
+            let mut answer = history.build_answer();
+            exclude_owner(&mut answer);
+            history.add_query(min_coverage, 100, build_outcome(answer));
+        });
+    }
+}
+
+#[test]
+fn detects_a_wrong_count() {
+    assert_failed_checks(&[Check::Values], |history| {
+        history.add_answer(|answer| answer.rows[0][0] = json!(201))
+    });
+}
+
+#[test]
+fn detects_every_unexcused_loss_of_service() {
+    let losses: [fn(&mut HistoryBuilder); 7] = [
+        |history| {
+            history.add_fault(Impact::Outage);
+            history.advance_time(10_000);
+            history.add_query(1.0, 100, QueryOutcome::Unavailable("no checkpoint".into()));
+        },
+        |history| {
+            history.add_fault(Impact::Tolerated);
+            history.add_query(1.0, 100, QueryOutcome::Unavailable("no checkpoint".into()));
+        },
+        |history| {
+            history.add_fault(Impact::Outage);
+            history.add_query(1.0, 10_001, QueryOutcome::Unavailable("no checkpoint".into()));
+        },
+        |history| {
+            history.add_fault(Impact::Outage);
+            history.add_query(1.0, 100, QueryOutcome::Failed("fork".into()));
+        },
+        |history| {
+            history.add_fault(Impact::Owners(vec![OwnerId(0)]));
+            history.add_answer(exclude_owner);
+        },
+        |history| drop(history.send_write(OwnerId(0), 100..200)),
+        |history| {
+            history.add_expectation(1_000, Expectation::OperatorRequested);
+            let (time_ms, role) = (history.time_ms + 500, NodeRole::Recovering);
+            history.events.push(Event::Role { time_ms, node: "n".into(), role });
+        },
+    ];
+    for add_loss in losses {
+        assert_failed_checks(&[Check::Liveness], add_loss);
+    }
+}

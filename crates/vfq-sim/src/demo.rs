@@ -1,0 +1,62 @@
+//! The small network of `vfq demo`, in which one owner can be made to forge its contributions.
+
+use std::sync::Arc;
+
+use vfq_core::ids::OwnerId;
+use vfq_owner::{Availability, OwnerOptions};
+
+use crate::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
+use crate::data::Dataset;
+use crate::dishonest_owner::{DishonestOwner, OwnerBehavior};
+use crate::hooks::Hooks;
+
+/// The owner that is offline throughout.
+pub const OFFLINE_OWNER: OwnerId = OwnerId(41);
+/// The owner that [`DemoNetwork::start_forging`] makes dishonest.
+pub const FORGING_OWNER: OwnerId = OwnerId(7);
+/// The number of rows by which that owner inflates its contributions.
+pub const FORGED_ROW_COUNT: usize = 1_000;
+/// Two owners of the largest size are still under 5% of the rows.
+const OWNER_COUNT: u32 = 100;
+
+/// A running network. Dropping it stops it and deletes its files.
+pub struct DemoNetwork {
+    /// The parties.
+    pub cluster: InProcessCluster,
+    forger: Arc<DishonestOwner>,
+}
+
+struct ForgerHooks(Arc<DishonestOwner>);
+
+impl DemoNetwork {
+    /// Returns the size of the network.
+    pub fn build_settings() -> ClusterSettings {
+        ClusterSettings { owner_count: OWNER_COUNT, analyst_count: 1, ..Default::default() }
+    }
+
+    /// Starts honest parties, and disconnects [`OFFLINE_OWNER`] once it has committed its rows.
+    pub async fn start() -> anyhow::Result<Self> {
+        let settings = Self::build_settings();
+        let data = Dataset::new(settings.dataset.clone())?.owner(FORGING_OWNER);
+        let forger =
+            Arc::new(DishonestOwner::new(data.generate_appended_rows(0, FORGED_ROW_COUNT)));
+        let hooks = Arc::new(ForgerHooks(forger.clone()));
+        let cluster =
+            InProcessCluster::start_with(settings, LoadSettings::default(), hooks).await?;
+        cluster.owners.set_availability(OFFLINE_OWNER, Availability::Offline);
+        Ok(Self { cluster, forger })
+    }
+
+    /// Has [`FORGING_OWNER`] answer from trees that count rows which its logged root does not.
+    pub fn start_forging(&self) {
+        self.forger.set_behavior(Some(OwnerBehavior::ProveUnloggedRows));
+    }
+}
+
+impl Hooks for ForgerHooks {
+    fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
+        if owner == FORGING_OWNER {
+            options.interceptor = Some(self.0.clone());
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! `vfq demo`: starts a network, queries it, shows a forgery rejected and cleans up.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use vfq_client::{Answer, ErrorKind, ExclusionReason, QueryOptions, Session};
+use vfq_sim::demo::{DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, OFFLINE_OWNER};
+use vfq_verify::answer::ReportedReason;
+
+use crate::exit::CommandResult;
+use crate::output::AnswerOutput;
+use crate::process::{block_on, wait_for_shutdown_signal};
+
+const COUNT_SQL: &str = "SELECT sex, COUNT(*) AS n FROM records GROUP BY sex ORDER BY sex";
+const SUM_SQL: &str = "SELECT SUM(dispense_amount) AS total FROM records WHERE drug_code LIKE 'A%'";
+const HISTOGRAM_SQL: &str = "SELECT FLOOR(age / 10) * 10 AS decade, COUNT(*) AS n FROM records \
+    WHERE diagnosis_code LIKE 'E11%' GROUP BY decade ORDER BY decade";
+/// All parties share this machine, so any owner can be slow.
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+
+pub fn run_demo() -> CommandResult {
+    let settings = DemoNetwork::build_settings();
+    print_heading(format!(
+        "1. Start {} registry nodes, {} coordinators and {} owners of synthetic records",
+        settings.registry_node_count, settings.coordinator_count, settings.owner_count
+    ))?;
+    block_on(async {
+        let run_and_clean_up = async {
+            let network = DemoNetwork::start().await?;
+            let outcome = run_queries(&network).await;
+            network.cluster.shutdown().await?;
+            outcome
+        };
+        // Dropping the network also deletes its files.
+        tokio::select! {
+            outcome = run_and_clean_up => outcome,
+            _ = wait_for_shutdown_signal() => Err(anyhow!("interrupted").into()),
+        }
+    })?;
+    Ok(writeln!(
+        io::stdout(),
+        "\nThe network is stopped and its files are deleted. `vfq cluster up` starts one that stays."
+    )?)
+}
+
+async fn run_queries(network: &DemoNetwork) -> CommandResult {
+    let session = network.cluster.connect_analyst(0).await?;
+    let row_count: u64 = session.state().owners().map(|owner| owner.row_count()).sum();
+    writeln!(
+        io::stdout(),
+        "The log holds signed roots over {row_count} rows. Owner {OFFLINE_OWNER} has gone offline.\n"
+    )?;
+
+    print_heading("2. Verify a count, a sum and a histogram against those roots")?;
+    for sql in [COUNT_SQL, SUM_SQL, HISTOGRAM_SQL] {
+        print_answer(&session, sql).await?;
+    }
+
+    print_heading(format!(
+        "3. Owner {FORGING_OWNER} inflates its contribution by {FORGED_ROW_COUNT} rows"
+    ))?;
+    network.start_forging();
+    let answer = print_answer(&session, COUNT_SQL).await?;
+    let expected = (FORGING_OWNER, ExclusionReason::Reported(ReportedReason::InvalidProof));
+    if !answer.excluded().iter().any(|excluded| (excluded.owner, excluded.reason) == expected) {
+        return Err(anyhow!("the forged contribution was not rejected as invalid").into());
+    }
+    writeln!(
+        io::stdout(),
+        "The forged contribution does not match the owner's logged root, so it is rejected.\n"
+    )?;
+
+    print_heading("4. Ask again with --min-coverage 0.99")?;
+    match session.query(COUNT_SQL, &QueryOptions { min_coverage: 0.99, ..Default::default() }).await
+    {
+        Err(error) if error.kind() == ErrorKind::Refused => Ok(writeln!(io::stdout(), "{error}")?),
+        Err(error) => Err(error.into()),
+        Ok(_) => Err(anyhow!("the query was answered below its coverage threshold").into()),
+    }
+}
+
+async fn print_answer(session: &Session, sql: &str) -> CommandResult<Answer> {
+    writeln!(io::stdout(), "> {sql}")?;
+    let answer = session
+        .query(sql, &QueryOptions { grace_period: GRACE_PERIOD, ..Default::default() })
+        .await?;
+    AnswerOutput::default().print_reports(&answer.build_reports(None), answer.tables())?;
+    writeln!(io::stdout())?;
+    Ok(answer)
+}
+
+fn print_heading(text: impl std::fmt::Display) -> io::Result<()> {
+    writeln!(io::stdout(), "== {text} ==")
+}
