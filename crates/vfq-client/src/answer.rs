@@ -70,6 +70,10 @@ impl Answer {
 
     /// Writes the answer to `path`. The file holds per-owner cells, so only its owner can read it.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        // The write renames a new file over `path`, which would destroy a device, a pipe or a link.
+        if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(FileError::invalid(path, "expected the path of a regular file"));
+        }
         ANSWER_FORMAT.write(path, &self.to_saved())
     }
 }

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use vfq_client::{ErrorKind, QueryError};
 
+use crate::output::escape_for_terminal;
+
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 other error, 2 bad usage, SQL or input \
     file, 3 refused for coverage, 4 verification failed, 5 unavailable.";
 
@@ -43,7 +45,10 @@ impl Failure {
         // A reader such as `head` closes the pipe on purpose, which needs no message.
         let io_error_kind = self.error.downcast_ref().map(io::Error::kind);
         if io_error_kind != Some(io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {:#}", self.error);
+            // Messages can quote text from coordinators and from files.
+            for line in format!("error: {:#}", self.error).lines() {
+                eprintln!("{}", escape_for_terminal(line));
+            }
         }
         ExitCode::from(self.kind as u8)
     }

@@ -35,9 +35,23 @@ const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
 #[derive(Clone, Copy)]
 pub(super) struct FetchLimits {
     /// How long to wait for late owners after the last proof, once coverage is met.
-    pub grace_period: Duration,
+    grace_period: Duration,
     /// The estimated mean size of one proof.
-    pub expected_proof_bytes: u32,
+    expected_proof_bytes: u32,
+    /// The size above which coordinators drop a proof, so that one owner cannot saturate the link.
+    pub max_proof_bytes: usize,
+}
+
+impl FetchLimits {
+    /// Derives the limits from the `estimated_bytes` of all proofs that `verifier` expects.
+    pub fn new(verifier: &AnswerVerifier, estimated_bytes: u64, grace_period: Duration) -> Self {
+        let proof_count: usize =
+            verifier.scans().iter().map(|scan| scan.bound().targets.len()).sum();
+        let mean_bytes = (estimated_bytes as usize / proof_count.max(1)).min(MAX_PROOF_BYTES);
+        let max_proof_bytes =
+            (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
+        Self { grace_period, expected_proof_bytes: mean_bytes as u32, max_proof_bytes }
+    }
 }
 
 /// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
@@ -94,9 +108,7 @@ struct Fetch<'a> {
 
 impl Fetch<'_> {
     fn send_requests(&mut self) {
-        let expected_proof_bytes = self.limits.expected_proof_bytes;
-        let max_proof_bytes = (expected_proof_bytes as usize * PROOF_SIZE_TOLERANCE)
-            .clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
+        let FetchLimits { expected_proof_bytes, max_proof_bytes, .. } = self.limits;
         while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
             let request = self.scatter.get_request(id);
             let scan = &self.verifier.scans()[request.scan_index];

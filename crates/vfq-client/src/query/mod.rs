@@ -11,6 +11,7 @@ mod view_wait;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
+use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
 
 use self::fetch::{FetchLimits, fetch_proofs};
@@ -96,12 +97,9 @@ impl Session {
         options: &QueryOptions,
         stats: &mut AnswerStats,
     ) -> Result<(), QueryError> {
-        let proof_count: usize =
-            verifier.scans().iter().map(|scan| scan.bound().targets.len()).sum();
-        let expected_proof_bytes = (estimated_bytes / proof_count.max(1) as u64) as u32;
-        let limits = FetchLimits { grace_period: options.grace_period, expected_proof_bytes };
-        let is_transient =
-            |reason| matches!(reason, ReportedReason::Stalled | ReportedReason::Unreachable);
+        use ReportedReason::{ProofTooLarge, Stalled, Unreachable};
+        let is_transient = |reason| matches!(reason, ProofTooLarge | Stalled | Unreachable);
+        let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
         let mut delays = REFETCH_DELAYS.into_iter();
         loop {
             let table = self.synchronizer().coordinators.get_table();
@@ -113,6 +111,7 @@ impl Session {
                 Some(delay) if verifier.is_coverage_met(is_transient) => sleep(delay).await,
                 _ => break,
             }
+            limits.max_proof_bytes = MAX_PROOF_BYTES;
         }
         let mut reasons = verifier.scans().iter().flat_map(|scan| scan.list_missing());
         match reasons.find(|(_, reason)| reason.is_coordinator_failure()) {

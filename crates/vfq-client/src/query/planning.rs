@@ -70,7 +70,9 @@ pub(super) async fn plan_statements(
                 if is_ready {
                     break draft;
                 }
-                plan_options.accept_incomplete_views = true;
+                if !std::mem::replace(&mut plan_options.accept_incomplete_views, true) {
+                    continue;
+                }
             }
             sleep(POLL_INTERVAL).await;
         }

@@ -20,6 +20,8 @@ const IDLE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time without progress after which the fetch ends although coverage is not met.
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The grace period is at least the duration of the fetch so far divided by this.
+const GRACE_DIVISOR: u32 = 4;
 
 /// Identifies a request within one fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,7 +182,10 @@ impl<'a> Scatter<'a> {
             self.last_progress = now;
         }
         let timeout = if is_any_pending { COORDINATOR_TIMEOUT } else { Duration::ZERO };
-        let covered_deadline = self.last_progress + timeout.max(self.grace_period);
+        // A fetch that was slow for everyone gives its last owners proportionally longer.
+        let grace_period =
+            self.grace_period.max((self.last_progress / GRACE_DIVISOR).min(COORDINATOR_TIMEOUT));
+        let covered_deadline = self.last_progress + timeout.max(grace_period);
         let uncovered_deadline = self.last_progress + COVERAGE_TIMEOUT;
         if now < covered_deadline {
             Step::WaitUntil(covered_deadline)
@@ -339,13 +344,7 @@ impl Target {
             Attempt::Late(_) => Some(ReportedReason::Stalled),
             Attempt::Failed(reason) => Some(*reason),
         });
-        reasons.min_by_key(|reason| match reason {
-            // Ranked last, so that one coordinator cannot make an owner look dishonest.
-            ReportedReason::InvalidProof => 3,
-            ReportedReason::Unreachable | ReportedReason::Overloaded => 2,
-            ReportedReason::Timeout => 1,
-            _ => 0,
-        })
+        reasons.min()
     }
 }
 

@@ -26,6 +26,8 @@ use crate::Session;
 const PUBLICATION_PERIOD_MS: u64 = 15_000;
 /// After that period, a query that could run waits only while owners keep publishing this often.
 const MAX_PUBLICATION_GAP_MS: u64 = 2_000;
+/// The least time without a publication before a query is refused for lack of a new view.
+const REFUSAL_DELAY_MS: u64 = 10_000;
 /// The time for which a probe waits for a connected owner to reply.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most owners that one probe asks, sampled evenly.
@@ -52,7 +54,8 @@ impl ViewWait {
         let Some(newest) = views.last() else { return false };
         let clock_ms = state.catalog().clock_ms();
         let is_old = clock_ms.saturating_sub(newest.declared_at_ms) >= PUBLICATION_PERIOD_MS;
-        if is_ready && is_old && self.last_change.is_none() {
+        let is_settled = is_old && self.last_change.is_none();
+        if is_ready && is_settled {
             return false;
         }
 
@@ -61,13 +64,19 @@ impl ViewWait {
         let owner_count = builders.len();
         builders.retain(|root| root.view_count <= newest.view.id.0);
         let ready_count = owner_count - builders.len();
-        if !is_ready || self.last_change.is_some() {
+        if (!is_ready && !is_settled) || self.last_change.is_some() {
             options.report_progress(Progress::BuildingView { ready_count, owner_count });
         }
         self.last_change.take_if(|(earlier_count, _)| *earlier_count != ready_count);
         let (_, changed_at_ms) = *self.last_change.get_or_insert((ready_count, clock_ms));
-        let is_idle = clock_ms.saturating_sub(changed_at_ms) >= MAX_PUBLICATION_GAP_MS;
-        !(is_ready && is_old && is_idle) && is_any_connected(session, newest, &builders).await
+        let idle_ms = clock_ms.saturating_sub(changed_at_ms);
+        if is_ready && is_old && idle_ms >= MAX_PUBLICATION_GAP_MS {
+            return false;
+        }
+        // A probe misses owners that are briefly stalled, so it does not decide a refusal alone.
+        let is_covered = ready_count as f64 >= options.min_coverage * owner_count as f64;
+        (!is_covered && !is_settled && idle_ms < REFUSAL_DELAY_MS)
+            || is_any_connected(session, newest, &builders).await
     }
 }
 

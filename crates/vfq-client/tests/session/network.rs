@@ -10,7 +10,9 @@ use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_client::{Answer, ClientConfig, Clock, QueryError, QueryOptions, Session, SessionOptions};
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema};
+use vfq_core::base_schema::{
+    AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
+};
 use vfq_core::encoding::decode;
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
@@ -305,6 +307,7 @@ pub fn build_rows(row_count: u64, codes: [&str; 3]) -> RowBatch {
         build_column(SERVICE_DATE, &|index| (FIRST_DATE + index as i64).into()),
         build_column(DIAGNOSIS_CODE, &|index| codes[index % 3].into()),
         build_column(AGE, &|index| (index as i64 % 100).into()),
+        build_column(DAYS_SUPPLY, &|index| (index as i64 % 7 - 2).into()),
         build_column(SEX, &|index| ["F", "M"][index % 2].into()),
     ];
     RowBatch { row_count: row_count as usize, columns: columns.into() }

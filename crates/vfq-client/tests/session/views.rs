@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use vfq_client::{Basis, ErrorKind, Progress, QueryOptions, verify_saved_answer};
+use vfq_client::{Basis, CrossCheckMode, ErrorKind, Progress, QueryOptions, verify_saved_answer};
 use vfq_core::entry::Limits;
 
 use crate::network::*;
@@ -87,4 +87,31 @@ async fn refuses_a_view_whose_quota_does_not_recover_within_the_timeout() {
     let error = session.query(sql, &options).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
     assert!(error.to_string().contains("quota"), "{error}");
+}
+
+#[tokio::test]
+async fn cross_checks_accuse_no_honest_owner() {
+    let conditions = [
+        "service_date > '2026-02-07' OR sex = 'F'",
+        "NOT (diagnosis_code < 'I10.5' AND service_date <= '2026-03-09')",
+        "diagnosis_code IN ('E11.9', 'J45') AND payer IS NULL AND service_date <> '2026-01-04'",
+        "diagnosis_code NOT LIKE 'J45.9%' AND (drug_code = 'A' OR service_date < '2026-03-02')",
+    ];
+    let keys =
+        ["sex", "LEFT(diagnosis_code, 2)", "DATE_TRUNC('quarter', service_date)", "owner_kind"];
+    let network = MockNetwork::start_with(Limits { new_views_per_minute: 99, ..Limits::default() });
+    let session = network.connect().await;
+    let options = QueryOptions { cross_check: CrossCheckMode::Always, ..require_coverage(1.0) };
+    for condition in conditions {
+        let statements = keys.map(|key| {
+            format!(
+                "SELECT {key}, COUNT(*), SUM(days_supply) FROM records WHERE {condition} GROUP BY 1"
+            )
+        });
+        let answer =
+            session.query_group(&statements.each_ref().map(String::as_str), &options).await;
+        for summary in &answer.unwrap().summary().statements {
+            assert_eq!(summary.basis, Basis::OnDemandBounded, "{}", summary.statement.sql);
+        }
+    }
 }

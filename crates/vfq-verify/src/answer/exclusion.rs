@@ -38,6 +38,9 @@ pub enum ExclusionReason {
 }
 
 /// An unverifiable account, by coordinators or by the client, of why no valid proof arrived.
+///
+/// Where two coordinators disagree, the lesser reason is reported. `InvalidProof` is the greatest,
+/// so one coordinator cannot make an owner look dishonest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReportedReason {
     /// The owner is not connected.
@@ -52,14 +55,14 @@ pub enum ReportedReason {
     OwnerError,
     /// The owner's proof exceeds the size limit.
     ProofTooLarge,
-    /// Each of the owner's coordinators delivered a proof that failed verification.
-    InvalidProof,
     /// The owner's coordinators did not reply in time.
     Timeout,
     /// The owner's coordinators could not be reached.
     Unreachable,
     /// The owner's coordinators refused the query because of their load.
     Overloaded,
+    /// Each of the owner's coordinators delivered a proof that failed verification.
+    InvalidProof,
 }
 
 impl ExclusionReason {

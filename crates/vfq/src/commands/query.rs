@@ -13,6 +13,8 @@ use crate::exit::{CommandResult, Failure};
 use crate::output::{AnswerOutput, locate_sql_error};
 use crate::process::block_on;
 
+/// Longer than the library's default, because a command already takes about this long to sync.
+const GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// How long the command stays after the answer, for view renewals and declarations.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between progress lines when standard error is not a terminal.
@@ -106,8 +108,8 @@ impl QueryCommand {
             standing_only: self.standing_only,
             cross_check,
             timeout: Duration::from_secs(self.timeout),
+            grace_period: GRACE_PERIOD,
             on_progress: Some(Arc::new(move |progress| display.show_progress(progress))),
-            ..QueryOptions::default()
         }
     }
 }

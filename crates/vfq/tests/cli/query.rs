@@ -1,0 +1,158 @@
+//! The `vfq query`, `verify`, `attributes` and `owners` commands.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Output, TestCluster, run_vfq, wait_until};
+
+const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
+
+/// Runs a command that takes `--config` with the file `config_name` of `cluster`.
+fn run_as(cluster: &TestCluster, config_name: &str, arguments: &[&str]) -> Output {
+    run_vfq([arguments, &["--config", &cluster.get_path(config_name)]].concat())
+}
+
+fn run_verify(cluster: &TestCluster, answer_file: &str) -> Output {
+    run_vfq(["verify", "--trust", &cluster.get_path("trust.toml"), "--format", "json", answer_file])
+}
+
+fn ingest_rows(cluster: &TestCluster, csv: &str) {
+    let path = cluster.get_path("rows.csv");
+    std::fs::write(&path, csv).unwrap();
+    run_as(cluster, "clinic.toml", &["owner", "ingest", &path]).assert_success();
+}
+
+fn parse_without_stats(output: &Output) -> Value {
+    let mut report = output.assert_success().parse_json();
+    report.as_object_mut().unwrap().remove("stats").unwrap();
+    report
+}
+
+fn sum_row_counts(owners: &Value) -> u64 {
+    owners.as_array().unwrap().iter().map(|owner| owner["row_count"].as_u64().unwrap()).sum()
+}
+
+#[test]
+fn answers_refuses_and_verifies_offline() {
+    let cluster = TestCluster::start("--owners 8 --registry-nodes 1 --offline 0.125");
+    let refusal = cluster.run_query(&[], COUNT_ALL).assert_exit_code(3).parse_json();
+    assert_eq!((refusal.get("columns"), refusal.get("rows")), (None, None));
+    assert_eq!(refusal["coverage"]["owners"], 0.875);
+    assert_eq!(refusal["excluded"][0]["reason_verified"], false);
+
+    let path = cluster.get_path("answer");
+    let flags = ["--min-coverage", "0.76", "--save", &path];
+    let live = parse_without_stats(&cluster.run_query(&flags, COUNT_ALL));
+    assert_eq!(live["rows"], json!([[sum_row_counts(&live["included"])]]));
+    assert_eq!(live["max_excluded_count"], sum_row_counts(&live["excluded"]));
+
+    cluster.run_query(&[], "SELECT SUM(agee) FROM records").assert_failure(2, "           ^^^^");
+    cluster.run_query(&["--min-coverage", "95"], COUNT_ALL).assert_failure(2, "min_coverage 95");
+    cluster.run_cluster_command("down").assert_success();
+    cluster.run_query(&["--timeout", "1"], COUNT_ALL).assert_failure(5, "no fresh checkpoint");
+
+    assert_eq!(parse_without_stats(&run_verify(&cluster, &path)), live);
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[500] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    run_verify(&cluster, &path).assert_failure(4, "damaged");
+    run_verify(&cluster, &cluster.get_path("absent")).assert_failure(2, "absent");
+}
+
+#[test]
+fn concurrent_calls_keep_session_order_and_survive_a_coordinator() {
+    let cluster = TestCluster::start("--owners 8 --registry-nodes 1 --update-rate 10");
+    let run_query = || {
+        let output = cluster.run_query(&["--min-coverage", "1"], COUNT_ALL);
+        let report = output.assert_success().parse_json();
+        assert_eq!(report["rows"][0][0], sum_row_counts(&report["included"]));
+        report["checkpoint"]["size"].as_u64().unwrap()
+    };
+    let run_concurrently = || {
+        std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(run_query)).map(|call| call.join().unwrap())
+        })
+    };
+    let earlier_sizes = run_concurrently();
+    cluster.open_directory().kill_processes(&["coordinator-0"]).unwrap();
+    assert!(run_concurrently().iter().min() > earlier_sizes.iter().max());
+}
+
+#[test]
+fn builds_an_on_demand_view_and_states_each_cross_check() {
+    let cluster = TestCluster::start("--owners 4 --registry-nodes 1");
+    let [before, after] = ["<", ">="].map(|operator| format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare' AND service_date {operator} '2023-05-17'"));
+    cluster.run_query(&["--standing-only"], &before).assert_failure(2, "no standing view");
+    let path = cluster.get_path("answer");
+    for (flags, expected) in [
+        (&["--no-cross-check"][..], "on_demand"),
+        (&[], "on_demand_bounded"),
+        (&[], "on_demand"),
+        (&["--cross-check"], "on_demand_bounded"),
+        (&["--save", &path], "on_demand_bounded"),
+    ] {
+        let report = cluster.run_query(flags, &before).assert_success().parse_json();
+        assert_eq!(report["basis"], expected, "{flags:?}");
+    }
+    assert_eq!(run_verify(&cluster, &path).parse_json()["basis"], "on_demand_bounded");
+
+    let total = format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare'");
+    let group = cluster.run_query(&[&before, &after], &total).assert_success().parse_json();
+    let counts = [0, 1, 2].map(|index| group[index]["rows"][0][0].as_u64().unwrap());
+    assert!(counts[1] > 0 && counts[0] == counts[1] + counts[2], "{counts:?}");
+    assert_eq!(group[0]["checkpoint"], group[2]["checkpoint"]);
+}
+
+#[test]
+fn reports_a_new_attribute_and_keeps_its_values_text() {
+    let cluster = TestCluster::start("--owners 2 --registry-nodes 1");
+    cluster.run_cluster_command("add-owner clinic").assert_success();
+    ingest_rows(&cluster, "age\n40\n41\n");
+    let announce = ["owner", "announce", "ward", "--type", "category"];
+    run_as(&cluster, "clinic.toml", &announce).assert_success();
+    ingest_rows(&cluster, "age,ward\n1,=1+1\n2,=1+1\n3,=1+1\n");
+
+    let sql = "SELECT ward, COUNT(*) AS n FROM records GROUP BY ward";
+    let refusal = cluster.run_query(&[], sql).assert_exit_code(3).parse_json();
+    assert_eq!(refusal["excluded"][1]["reason"], "missing_attribute");
+    let report = cluster.run_query(&["--holders-only"], sql).assert_success().parse_json();
+    assert_eq!(report["rows"], json!([["=1+1", 3], [null, 2]]));
+    assert_eq!(report["coverage_scope"], "holders");
+    assert_eq!(report["predating_rows"], json!({"ward": 2}));
+
+    let print_output = |arguments: &[&str]| {
+        run_as(&cluster, "analyst.toml", arguments).assert_success().stdout.clone()
+    };
+    let print_masked = |format| {
+        print_output(&["query", sql, "--holders-only", "--min-cell-count", "3", "--format", format])
+    };
+    assert_eq!(print_masked("csv"), "ward,n\n'=1+1,3\n,\n");
+    let expected_rows = format!("=1+1  3  {}\nNULL  *\n", "█".repeat(30));
+    assert!(print_masked("table").contains(&expected_rows));
+    assert!(print_output(&["attributes", "--format", "csv"]).ends_with("\nward,1,,category\n"));
+    let owners = run_as(&cluster, "analyst.toml", &["owners", "--format", "json"]).parse_json();
+    assert_eq!((&owners[2]["status"], &owners[2]["row_count"]), (&json!("active"), &json!(5)));
+}
+
+#[test]
+fn learns_a_code_set_in_the_background_and_checks_it_exactly() {
+    let cluster = TestCluster::new();
+    let up = "up --owners 2 --rows 200000..200000 --registry-nodes 1 --analysts 8";
+    cluster.run_cluster_command(up).assert_success();
+    let codes = cluster.query_rows(
+        "SELECT diagnosis_code, COUNT(*) FROM records WHERE diagnosis_code IS NOT NULL \
+         GROUP BY 1 ORDER BY 2 DESC LIMIT 40",
+    );
+    let codes: Vec<_> =
+        codes.as_array().unwrap().iter().filter_map(|row| row[0].as_str()).collect();
+    let sql = format!("{COUNT_ALL} WHERE diagnosis_code IN ('{}')", codes.join("', '"));
+    let run_query = |flags: &[&str]| cluster.run_query(flags, &sql).assert_success().parse_json();
+
+    let standing = run_query(&[]);
+    assert_eq!(standing["basis"], "standing");
+    wait_until("the learned view is used", || run_query(&[])["basis"] == "on_demand_exact");
+    let learned = run_query(&[]);
+    assert_eq!((&learned["basis"], &learned["rows"]), (&json!("on_demand"), &standing["rows"]));
+    let [before, after] =
+        [standing, learned].map(|report| report["stats"]["answer_bytes"].as_u64());
+    assert!(after.unwrap() * 4 < before.unwrap(), "{before:?} bytes, then {after:?}");
+}
