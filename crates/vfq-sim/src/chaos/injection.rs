@@ -26,6 +26,8 @@ use crate::time::read_unix_time_ms;
 pub(super) const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 };
 pub(super) const FAULTS_EXTENSION: &str = "faults";
 const UNLOGGED_ROW_COUNT: usize = 10;
+/// About 30 appends. Runs are short, and faults should meet snapshots and journal compaction.
+const MAX_REPLAY_COST: u64 = 10_000_000;
 
 /// The faults in force in one process.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -114,6 +116,7 @@ impl Hooks for Instrumentation {
 
     fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
         options.interceptor = Some(self.owners[&owner].clone());
+        options.max_replay_cost = MAX_REPLAY_COST;
         options.disk = Arc::new(FaultyDisk { owner, faults: self.faults.clone() });
     }
 

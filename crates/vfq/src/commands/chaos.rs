@@ -73,7 +73,7 @@ struct RunArguments {
     #[arg(long, value_name = "N", default_value_t = 24)]
     owners: u32,
     /// Appends over all owners
-    #[arg(long, value_name = "PER_SECOND", default_value_t = 40.0)]
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 24.0)]
     update_rate: f64,
     #[command(flatten)]
     load: LoadArguments,

@@ -7,7 +7,7 @@ use crate::harness::{TestCluster, run_vfq};
 
 #[track_caller]
 fn run_chaos(arguments: &str) {
-    let arguments = format!("chaos --owners 12 --update-rate 20 --rate 10 {arguments}");
+    let arguments = format!("chaos --owners 12 --update-rate 12 --rate 10 {arguments}");
     run_vfq(arguments.split_whitespace()).assert_success();
 }
 
