@@ -14,6 +14,11 @@ use vfq_files::FileFormat;
 
 const USAGE_FORMAT: FileFormat = FileFormat { magic: b"vfq-view-usage\n", version: 1 };
 
+/// The view of a query shape is learned once this many of a session's queries would have used it,
+const RECURRENCE_COUNT: u32 = 3;
+/// within this time from the first of them.
+const RECURRENCE_WINDOW_MS: u64 = 10 * 60_000;
+
 pub(crate) struct ViewUsage {
     path: Option<PathBuf>,
     content: Mutex<Content>,
@@ -25,6 +30,8 @@ struct Content {
     checked_views: BTreeSet<Hash>,
     /// The registry clock at each recent background declaration, by the definition's hash.
     learned_at_ms: BTreeMap<Hash, u64>,
+    /// The registry clock at the first query that would have used a view, and the number of them.
+    occurrences: BTreeMap<Hash, (u64, u32)>,
 }
 
 impl ViewUsage {
@@ -48,10 +55,22 @@ impl ViewUsage {
         }
     }
 
+    /// Counts a query that `definition` would have served better, and returns whether they recur.
+    pub fn record_occurrence(&self, definition: &ViewDefinition, catalog: &Catalog) -> bool {
+        let (clock_ms, mut content) = (catalog.clock_ms(), self.content.lock());
+        let recent = &mut content.occurrences;
+        recent.retain(|_, (first_ms, _)| clock_ms.abs_diff(*first_ms) < RECURRENCE_WINDOW_MS);
+        let (_, count) = recent.entry(hash_definition(definition)).or_insert((clock_ms, 0));
+        *count += 1;
+        let is_recurring = *count >= RECURRENCE_COUNT;
+        self.store_content(&content);
+        is_recurring
+    }
+
     /// Returns whether to declare `definition` in the background. Such declarations use at most
     /// half of the quota, which leaves the rest to queries that cannot run without a view.
     pub fn admit_learning(&self, definition: &ViewDefinition, catalog: &Catalog) -> bool {
-        let digest = hash_value("vfq/learned-view/v1", definition);
+        let digest = hash_definition(definition);
         let mut content = self.content.lock();
         let recent = &mut content.learned_at_ms;
         recent.retain(|_, time_ms| catalog.clock_ms().abs_diff(*time_ms) < REQUEST_LIFETIME_MS);
@@ -69,4 +88,8 @@ impl ViewUsage {
             tracing::warn!("cannot record the use of views: {error}");
         }
     }
+}
+
+fn hash_definition(definition: &ViewDefinition) -> Hash {
+    hash_value("vfq/learned-view/v1", definition)
 }

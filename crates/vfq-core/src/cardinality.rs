@@ -45,10 +45,10 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
 }
 
 /// Estimates the number of cells that `row_count` rows occupy in a view with `dimensions`.
-pub fn estimate_cell_count(dimensions: &[Dimension], schema: &[Attribute], row_count: f64) -> u64 {
+pub fn estimate_cell_count(dimensions: &[Dimension], schema: &[Attribute], row_count: f64) -> f64 {
     let key_count: f64 =
         dimensions.iter().map(|&dimension| estimate_key_count(dimension, schema)).product();
     // Skewed rows fill the key space slowly: the count approaches the smaller of the two limits.
     let inverse_root = key_count.sqrt().recip() + row_count.sqrt().recip();
-    (inverse_root * inverse_root).recip().ceil() as u64
+    (inverse_root * inverse_root).recip()
 }

@@ -105,8 +105,11 @@ pub const CODE_SET_VIEWS: [(&[Dimension], &[AttributeId]); 3] = [
 ];
 
 /// The levels at which analysts commonly filter. Other attributes are filtered by exact value.
-pub const COMMON_STRATA: [Dimension; 5] =
+pub const FILTER_STRATA: [Dimension; 5] =
     [MONTH, DIAGNOSIS_CATEGORY, DRUG_CATEGORY, AMOUNT_BAND, AGE_BAND];
+
+/// The dimensions by which analysts most often break a result down, most common first.
+pub const DRILL_DOWN_STRATA: [Dimension; 4] = [YEAR, BY_SEX, AGE_DECADE, BY_SETTING];
 
 /// Returns the standing views of a new network.
 pub fn build_default_views() -> Vec<StandingView> {
@@ -151,6 +154,7 @@ fn build_view(
             filter: Predicate::TRUE,
         },
         slot,
-        estimated_cell_count: estimate_cell_count(dimensions, schema, REFERENCE_ROW_COUNT),
+        estimated_cell_count: estimate_cell_count(dimensions, schema, REFERENCE_ROW_COUNT).ceil()
+            as u64,
     }
 }

@@ -10,6 +10,7 @@ use crate::predicate::Predicate;
 use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use crate::state::OwnerRecord;
 use crate::value::Value;
+use crate::view::Dimension;
 
 /// What an analyst asks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +173,15 @@ impl OwnerColumn {
 }
 
 impl GroupExpression {
+    /// Returns the coarsest dimension that determines the expression, or `None` for an owner column.
+    pub fn to_dimension(self, schema: &[Attribute]) -> Option<Dimension> {
+        let is_valid = self.level.is_valid_for(self.column.get_type(schema));
+        Some(Dimension::new(
+            self.column.attribute()?,
+            if is_valid { self.level } else { Level::Exact },
+        ))
+    }
+
     /// Returns the SQL value of the expression for `raw`: the least raw value of its group.
     pub fn evaluate(self, raw: &Value) -> Value {
         match (raw, self.level) {

@@ -43,7 +43,7 @@ fn check_sql(input: &[u8]) -> Option<()> {
     let query = query.map_err(|error| error.to_string()).ok()?;
     let options =
         PlanOptions { min_coverage: 0.95, standing_only: false, accept_incomplete_views: false };
-    if let Outcome::Ready { plan, .. } = plan_query(&query, state, &options).ok()?.outcome {
+    if let Outcome::Ready(plan) = plan_query(&query, state, &options).ok()?.outcome {
         let plan = bind_plan(&query, &plan, state).expect("the plan computes the query");
         let totals = plan.scans.iter().map(|bound| {
             verify_proof(&bound.scan, &prove_scan(&FIXTURE.views, &bound.scan), &FIXTURE.root)

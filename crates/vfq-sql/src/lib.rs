@@ -3,13 +3,13 @@
 //! The parser is trusted: it defines what a statement means. The planner is not, because
 //! [`vfq_core::plan::bind_plan`] checks its choices.
 
-mod describe;
 mod parser;
 mod planner;
+mod view_sql;
 
-pub use describe::describe_view;
 pub use parser::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
 pub use planner::{
     MAX_ANSWER_BYTES, Outcome, PlanOptions, Planned, PlanningError, ViewRequest,
     estimate_proof_bytes, plan_query,
 };
+pub use view_sql::{describe_view, parse_view};

@@ -37,6 +37,7 @@ struct Draft {
     estimated_bytes: u64,
     required_views: Vec<ViewRequest>,
     views_to_learn: Vec<ViewRequest>,
+    views_to_learn_if_recurring: Vec<ViewRequest>,
 }
 
 pub(super) async fn plan_statements(
@@ -103,14 +104,15 @@ impl Draft {
                 .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
             let planned = plan_query(&query, state, options)?;
             match planned.outcome {
-                Outcome::Ready { plan, estimated_bytes } => {
+                Outcome::Ready(plan) => {
                     let sql = sql.to_owned();
                     draft.statements.push(Statement { sql, plan, cross_checks: Vec::new() });
-                    draft.estimated_bytes += estimated_bytes;
                 }
                 Outcome::NeedsViews(requests) => draft.required_views.extend(requests),
             }
+            draft.estimated_bytes += planned.estimated_bytes;
             draft.views_to_learn.extend(planned.views_to_learn);
+            draft.views_to_learn_if_recurring.extend(planned.views_to_learn_if_recurring);
             draft.queries.push(query);
         }
         if draft.estimated_bytes > MAX_ANSWER_BYTES {
@@ -120,13 +122,15 @@ impl Draft {
         Ok(draft)
     }
 
-    /// Returns the on-demand views in the catalog that the statements use or require.
+    /// Returns the on-demand views that the statements use, and the declared views that they await.
     fn list_on_demand_views<'a>(&self, state: &'a VerifiedState) -> Vec<&'a ViewRecord> {
         let catalog = state.catalog();
         let used = self.statements.iter().flat_map(|statement| &statement.plan.views);
         let required = self.required_views.iter().map(|other| catalog.find_view(&other.definition));
-        let records = used.map(|&id| catalog.get_view(id)).chain(required).flatten();
-        let mut records: Vec<_> = records.filter(|view| view.kind == ViewKind::OnDemand).collect();
+        let used = used
+            .filter_map(|&id| catalog.get_view(id))
+            .filter(|view| view.kind == ViewKind::OnDemand);
+        let mut records: Vec<_> = used.chain(required.flatten()).collect();
         records.sort_by_key(|record| record.view.id);
         records.dedup_by_key(|record| record.view.id);
         records
@@ -140,9 +144,14 @@ impl Draft {
                 session.submit_in_background(Action::RenewView(id), catalog);
             }
         }
-        for request in &self.views_to_learn {
-            if session.view_usage().admit_learning(&request.definition, catalog) {
-                session.submit_in_background(build_declaration(request), catalog);
+        let usage = session.view_usage();
+        let recurring = self
+            .views_to_learn_if_recurring
+            .iter()
+            .filter(|request| usage.record_occurrence(&request.definition, catalog));
+        for request in self.views_to_learn.iter().chain(recurring) {
+            if usage.admit_learning(&request.definition, catalog) {
+                session.submit_in_background(request.clone().into(), catalog);
             }
         }
     }
@@ -156,7 +165,7 @@ async fn declare_view(
     query_start: Instant,
 ) -> Result<(), QueryError> {
     loop {
-        let result = session.submit_action(build_declaration(request)).await;
+        let result = session.submit_action(request.clone().into()).await;
         let Err(QueryError::Rejected(rejection)) = &result else { return result.map(drop) };
         match rejection.retry_after_ms().map(Duration::from_millis) {
             Some(delay) if delay < options.timeout.saturating_sub(query_start.elapsed()) => {
@@ -166,9 +175,4 @@ async fn declare_view(
             _ => return result.map(drop),
         }
     }
-}
-
-fn build_declaration(request: &ViewRequest) -> Action {
-    let ViewRequest { definition, estimated_cell_count } = request.clone();
-    Action::DeclareView { definition, estimated_cell_count }
 }

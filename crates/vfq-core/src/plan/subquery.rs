@@ -122,7 +122,7 @@ impl Subquery {
     /// Returns the scan of `view` that totals exactly the subquery's rows, if there is one.
     pub fn build_scan(&self, view: &View) -> Option<Scan> {
         let definition = &view.definition;
-        if matches!(self.quantity, Quantity::Measure(id) if !definition.measures.contains(&id)) {
+        if !self.quantity.is_held_by(view) {
             return None;
         }
         let groups = self.groups.iter().map(|group| {
@@ -156,6 +156,11 @@ impl Subquery {
 }
 
 impl Quantity {
+    /// Returns whether the totals of `view` include this quantity.
+    pub fn is_held_by(self, view: &View) -> bool {
+        !matches!(self, Self::Measure(id) if !view.definition.measures.contains(&id))
+    }
+
     /// Returns the quantity from which `term` is computed.
     pub(super) fn for_term(term: Term, schema: &[Attribute]) -> Self {
         match term.attribute() {
@@ -210,18 +215,14 @@ fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId>
 
 fn list_quantities(query: &Query, schema: &[Attribute]) -> BTreeSet<Quantity> {
     let quantities = query.list_terms().into_iter().map(|term| Quantity::for_term(term, schema));
-    quantities.chain([Quantity::Rows]).collect()
+    // A group exists if it has rows, even if they are NULL in every counted attribute.
+    quantities.chain((!query.groups.is_empty()).then_some(Quantity::Rows)).collect()
 }
 
 fn list_dimensions(query: &Query, schema: &[Attribute]) -> Vec<Dimension> {
     let mut levels = BTreeMap::<AttributeId, Level>::new();
-    for group in &query.groups {
-        let QueryColumn::Attribute(id) = group.column else { continue };
-        let level = if group.level.is_valid_for(group.column.get_type(schema)) {
-            group.level
-        } else {
-            Level::Exact
-        };
+    let dimensions = query.groups.iter().filter_map(|group| group.to_dimension(schema));
+    for Dimension { attribute: id, level } in dimensions {
         let finest = levels.entry(id).or_insert(level);
         if !finest.refines(level) {
             *finest = if level.refines(*finest) { level } else { Level::Exact };

@@ -218,12 +218,17 @@ impl OwnerRecord {
             .map(|announced| announced.first_row_index)
     }
 
-    /// Returns whether the current root has processed `view` and holds all of its attributes, and
-    /// the owner has not withdrawn it.
+    /// Returns whether the current root has processed the view `id`, and the owner has not
+    /// withdrawn it.
+    pub fn has_processed_view(&self, id: ViewId) -> bool {
+        self.current_root().is_some_and(|root| id.0 < root.view_count)
+            && !self.withdrawn_views.contains(&id)
+    }
+
+    /// Returns whether the owner has processed `view` and holds all of its attributes.
     pub fn has_view(&self, view: &View) -> bool {
         let definition = &view.definition;
-        let mut has_view = self.current_root().is_some_and(|root| view.id.0 < root.view_count)
-            && !self.withdrawn_views.contains(&view.id)
+        let mut has_view = self.has_processed_view(view.id)
             && definition
                 .dimensions
                 .iter()

@@ -3,31 +3,37 @@
 //! The choice is a function of the query, the options and the registry state alone, so neither an
 //! owner nor a coordinator can steer two analysts to different views.
 
+mod candidates;
 mod cost;
 mod on_demand;
-mod readiness;
+mod selectivity;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use vfq_core::disclosure::DisclosureError;
-use vfq_core::ids::{AttributeId, ViewId};
+use vfq_core::ids::AttributeId;
 use vfq_core::plan::{Decomposition, Plan, PlanError, Quantity, Subquery};
 use vfq_core::query::Query;
-use vfq_core::scan::Scan;
-use vfq_core::state::{RegistryState, ViewKind};
+use vfq_core::state::RegistryState;
 use vfq_core::tree_format::MAX_PROOF_BYTES;
-use vfq_core::view::{MAX_MEASURES, ViewDefinition, ViewError};
+use vfq_core::view::{MAX_MEASURES, View, ViewError};
 
+use self::candidates::{Candidate, CandidateSearch, Candidates};
 use self::cost::CostModel;
 pub use self::cost::estimate_proof_bytes;
-use self::on_demand::Designer;
-use self::readiness::{Readiness, assess_view};
+pub use self::on_demand::ViewRequest;
+use self::on_demand::{Design, Designer};
 use crate::describe_view;
 
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
 /// Above this estimate, waiting for a view with much smaller proofs is faster than downloading.
 const MAX_IMMEDIATE_BYTES: u64 = 64_000_000;
+/// The same for one owner. The margin below the proof limit allows for owners larger than the mean.
+const MAX_IMMEDIATE_PROOF_BYTES: u64 = MAX_PROOF_BYTES as u64 / 16;
 /// A view is not worth building to shrink one owner's proof by less than this.
-const MIN_SAVED_BYTES: u64 = 600;
+const MIN_SAVED_BYTES: u64 = 500;
 
 /// The analyst's choices that affect planning.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -45,31 +51,21 @@ pub struct PlanOptions {
 pub struct Planned {
     /// What to do for this query.
     pub outcome: Outcome,
-    /// Views that are not in the catalog and would serve queries like this one much better.
+    /// The estimated size of all proofs, once any required views exist.
+    pub estimated_bytes: u64,
+    /// The views of the query's code set, if they are not in the catalog and would help much.
     pub views_to_learn: Vec<ViewRequest>,
+    /// Other such views, which pay off only if queries of this shape recur.
+    pub views_to_learn_if_recurring: Vec<ViewRequest>,
 }
 
 /// Whether a query can run now.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Outcome {
-    /// It can.
-    Ready {
-        /// The views to read.
-        plan: Plan,
-        /// The estimated size of all proofs.
-        estimated_bytes: u64,
-    },
+    /// It can, with this plan.
+    Ready(Plan),
     /// These views must be declared, unless they already are, and built. Then plan again.
     NeedsViews(Vec<ViewRequest>),
-}
-
-/// The content of an on-demand view declaration.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct ViewRequest {
-    /// The definition.
-    pub definition: ViewDefinition,
-    /// The expected number of cells at one owner.
-    pub estimated_cell_count: u64,
 }
 
 /// The reason that a valid statement is not answered.
@@ -98,29 +94,24 @@ pub enum PlanningError {
     },
 }
 
-/// A view in the catalog that serves a subquery.
-struct Candidate {
-    scan: Scan,
+/// The view for one subquery.
+struct Choice {
+    view: Arc<View>,
+    /// The bytes that the subquery adds to one owner's proofs.
     proof_bytes: u64,
-    readiness: Readiness,
+    is_built: bool,
 }
 
 struct Planner<'a> {
     state: &'a RegistryState,
     options: &'a PlanOptions,
     decomposition: &'a Decomposition,
-    attributes: Vec<AttributeId>,
-    costs: CostModel<'a>,
-}
-
-/// The choices made so far.
-#[derive(Default)]
-struct Choices {
-    /// The owner class and the scan of each subquery that can run now.
-    scans: Vec<(usize, Scan)>,
-    estimated_bytes: u64,
-    required_views: Vec<ViewRequest>,
+    attributes: &'a BTreeSet<AttributeId>,
+    costs: &'a CostModel<'a>,
+    /// One for each subquery planned so far.
+    choices: Vec<Choice>,
     views_to_learn: Vec<ViewRequest>,
+    views_to_learn_if_recurring: Vec<ViewRequest>,
 }
 
 /// Chooses the views with the smallest estimated answer among those that owners have built.
@@ -129,136 +120,128 @@ pub fn plan_query(
     state: &RegistryState,
     options: &PlanOptions,
 ) -> Result<Planned, PlanningError> {
-    let decomposition = &Decomposition::new(query, state)?;
-    let attributes = query.list_attributes().into_iter().collect();
-    let planner =
-        Planner { state, options, decomposition, attributes, costs: CostModel::new(state) };
-    let mut choices = Choices::default();
-    for subquery in &decomposition.subqueries {
-        let proof_bytes = planner.plan_subquery(subquery, &mut choices)?;
-        choices.estimated_bytes += proof_bytes * planner.count_targets(subquery);
-        if choices.estimated_bytes > MAX_ANSWER_BYTES || proof_bytes > MAX_PROOF_BYTES as u64 {
-            return Err(PlanningError::TooLarge { estimated_bytes: choices.estimated_bytes });
-        }
-    }
-    let Choices { scans, estimated_bytes, required_views, mut views_to_learn } = choices;
-    views_to_learn.retain(|request| {
-        !required_views.contains(request)
-            && state.catalog().find_view(&request.definition).is_none()
-    });
-    let views: Vec<ViewId> = scans.into_iter().map(|(_, scan)| scan.view).collect();
-    let outcome = match required_views.is_empty() {
-        true => Outcome::Ready { plan: Plan { views }, estimated_bytes },
-        false => Outcome::NeedsViews(required_views),
+    let (catalog, decomposition) = (state.catalog(), &Decomposition::new(query, state)?);
+    let mut planner = Planner {
+        state,
+        options,
+        decomposition,
+        attributes: &query.list_attributes(),
+        costs: &CostModel::new(state),
+        choices: Vec::new(),
+        views_to_learn: Vec::new(),
+        views_to_learn_if_recurring: Vec::new(),
     };
-    Ok(Planned { outcome, views_to_learn })
+    let (mut estimated_bytes, mut required_views) = (0, Vec::new());
+    for subquery in &decomposition.subqueries {
+        let choice = planner.choose_view(subquery)?;
+        estimated_bytes += choice.proof_bytes * planner.count_targets(subquery);
+        if estimated_bytes > MAX_ANSWER_BYTES || choice.proof_bytes > MAX_PROOF_BYTES as u64 {
+            return Err(PlanningError::TooLarge { estimated_bytes });
+        }
+        if !choice.is_built {
+            let request = ViewRequest::new(choice.view.definition.clone(), catalog.attributes());
+            extend_distinct(&mut required_views, [request]);
+        }
+        planner.choices.push(choice);
+    }
+
+    let Planner { choices, mut views_to_learn, mut views_to_learn_if_recurring, .. } = planner;
+    let is_new = |request: &ViewRequest| {
+        !required_views.contains(request) && catalog.find_view(&request.definition).is_none()
+    };
+    views_to_learn.retain(is_new);
+    views_to_learn_if_recurring.retain(is_new);
+    let outcome = if required_views.is_empty() {
+        Outcome::Ready(Plan { views: choices.iter().map(|choice| choice.view.id).collect() })
+    } else {
+        Outcome::NeedsViews(required_views)
+    };
+    Ok(Planned { outcome, estimated_bytes, views_to_learn, views_to_learn_if_recurring })
+}
+
+impl Choice {
+    fn new(Candidate { record, proof_bytes }: Candidate, is_built: bool) -> Self {
+        Self { view: record.view.clone(), proof_bytes, is_built }
+    }
 }
 
 impl Planner<'_> {
-    /// Adds the choice for `subquery`, and returns the bytes that it adds to one owner's proofs.
-    fn plan_subquery(
-        &self,
-        subquery: &Subquery,
-        choices: &mut Choices,
-    ) -> Result<u64, PlanningError> {
-        let catalog = self.state.catalog();
-        let designer = Designer {
-            subquery,
-            measures: self.select_measures(subquery),
-            catalog,
-            costs: &self.costs,
-        };
+    fn choose_view(&mut self, subquery: &Subquery) -> Result<Choice, PlanningError> {
+        if let Some(choice) = self.find_shared_scan(subquery) {
+            return Ok(choice);
+        }
+        let Self { state, options, costs, attributes, decomposition, .. } = *self;
+        let (catalog, measures) = (state.catalog(), &self.select_measures(subquery));
+        let designer = Designer { subquery, measures, catalog, costs };
         let minimal_definition = designer.build_minimal_definition();
         catalog.limits().disclosure.check(&minimal_definition, catalog.attributes())?;
 
-        let cannot_wait = self.options.standing_only || self.options.accept_incomplete_views;
-        let candidate = self.find_candidate(subquery, choices);
-        let mut candidate = candidate
-            .filter(|candidate| cannot_wait || candidate.readiness != Readiness::Incomplete);
-        let current_bytes = candidate.as_ref().map_or(u64::MAX, |candidate| candidate.proof_bytes);
-        if !self.options.standing_only && current_bytes > MIN_SAVED_BYTES {
-            let design = designer.design_view()?;
-            if current_bytes >= (2 * design.proof_bytes).max(design.proof_bytes + MIN_SAVED_BYTES) {
-                candidate.take_if(|_| !cannot_wait && !self.is_affordable(subquery, current_bytes));
-                let reusable = design.is_reusable.then(|| design.request.clone());
-                extend_distinct(
-                    &mut choices.views_to_learn,
-                    reusable.into_iter().chain(design.companions),
-                );
-                if candidate.is_none() {
-                    let is_shared = choices.required_views.contains(&design.request);
-                    extend_distinct(&mut choices.required_views, [design.request]);
-                    return Ok(if is_shared { 0 } else { design.proof_bytes });
+        let targets = &decomposition.owner_classes[subquery.owner_class];
+        let search = CandidateSearch { state, options, costs, attributes, targets };
+        let Candidates { complete, sufficient, incomplete } =
+            search.find_candidates(subquery, measures);
+        let can_wait = !options.standing_only && !options.accept_incomplete_views;
+        // A newer view replaces an older one only once that costs no coverage, unless the older
+        // one is too large to download.
+        let max_total_bytes =
+            if options.standing_only { MAX_ANSWER_BYTES } else { MAX_IMMEDIATE_BYTES };
+        let max_proof_bytes = MAX_IMMEDIATE_PROOF_BYTES.min(max_total_bytes / targets.len() as u64);
+        let usable = [complete, sufficient, incomplete.filter(|_| !can_wait)].into_iter().flatten();
+        let current = usable.clone().find(|candidate| candidate.proof_bytes <= max_proof_bytes);
+        let current = current.or_else(|| usable.min_by_key(|candidate| candidate.proof_bytes));
+        let current_bytes = current.map_or(u64::MAX, |candidate| candidate.proof_bytes);
+
+        if !options.standing_only
+            && let Some(design) = self.propose_views(&designer, current_bytes)?
+            && (current.is_none() || (can_wait && current_bytes > max_proof_bytes))
+        {
+            return Ok(match incomplete {
+                Some(pending) if !is_much_smaller(design.proof_bytes, pending.proof_bytes) => {
+                    Choice::new(pending, false)
                 }
-            }
+                _ => Choice { view: design.view, proof_bytes: design.proof_bytes, is_built: false },
+            });
         }
-        let describe_need = || {
+        current.map(|candidate| Choice::new(candidate, true)).ok_or_else(|| {
             PlanningError::NoStandingView(describe_view(&minimal_definition, catalog.attributes()))
-        };
-        let Candidate { scan, proof_bytes, .. } = candidate.ok_or_else(describe_need)?;
-        choices.scans.push((subquery.owner_class, scan));
-        Ok(proof_bytes)
+        })
     }
 
-    /// Returns the cheapest view among those with the best readiness. So a new view replaces an
-    /// older one only once that costs no coverage.
-    fn find_candidate(&self, subquery: &Subquery, choices: &Choices) -> Option<Candidate> {
-        let records = self.state.catalog().views().iter();
-        let records = records
-            .filter(|record| !self.options.standing_only || record.kind == ViewKind::Standing);
-        let mut serving: Vec<_> = records
-            .filter_map(|record| {
-                let scan = subquery.build_scan(&record.view)?;
-                let is_chosen = choices
-                    .scans
-                    .iter()
-                    .any(|(class, chosen)| *class == subquery.owner_class && *chosen == scan);
-                let proof_bytes = if is_chosen {
-                    0
-                } else {
-                    self.costs.estimate_proof_bytes(
-                        &record.view,
-                        record.estimated_cell_count,
-                        &scan,
-                    )
-                };
-                Some((proof_bytes, record, scan))
-            })
-            .collect();
-        // A standing view was committed before the question was known, so it wins a close call.
-        serving.sort_by_key(|&(proof_bytes, record, _)| match record.kind {
-            ViewKind::Standing => proof_bytes,
-            ViewKind::OnDemand => proof_bytes + proof_bytes.min(MIN_SAVED_BYTES / 2),
-        });
+    /// Returns an earlier choice whose scan also yields the quantity of `subquery`.
+    fn find_shared_scan(&self, subquery: &Subquery) -> Option<Choice> {
+        let mut earlier = self.decomposition.subqueries.iter().zip(&self.choices);
+        let (_, choice) = earlier.find(|(other, choice)| {
+            is_sibling(other, subquery) && subquery.quantity.is_held_by(&choice.view)
+        })?;
+        Some(Choice { view: choice.view.clone(), proof_bytes: 0, is_built: choice.is_built })
+    }
 
-        let targets = &self.decomposition.owner_classes[subquery.owner_class];
-        let mut best: Option<Candidate> = None;
-        for (proof_bytes, record, scan) in serving {
-            let readiness = assess_view(
-                record,
-                targets,
-                &self.attributes,
-                self.state,
-                self.options.min_coverage,
-            );
-            if best.as_ref().is_none_or(|best| {
-                readiness < best.readiness && self.is_affordable(subquery, proof_bytes)
-            }) {
-                best = Some(Candidate { scan, proof_bytes, readiness });
-            }
-            if readiness == Readiness::Complete {
-                break;
-            }
+    /// Returns a view with proofs much smaller than `current_bytes`, and records what to learn.
+    fn propose_views(
+        &mut self,
+        designer: &Designer,
+        current_bytes: u64,
+    ) -> Result<Option<Design>, PlanningError> {
+        if !is_much_smaller(0, current_bytes) {
+            return Ok(None);
         }
-        best
+        let is_worthwhile = |design: &Design| is_much_smaller(design.proof_bytes, current_bytes);
+        if let Some((design, requests)) = designer.design_code_set_views() {
+            let design = Some(design).filter(is_worthwhile);
+            return Ok(design.inspect(|_| extend_distinct(&mut self.views_to_learn, requests)));
+        }
+        let design = Some(designer.design_small_view()?).filter(is_worthwhile);
+        Ok(design.inspect(|design| {
+            let shape = designer.list_shape_designs().find(is_worthwhile);
+            let request = shape.map_or_else(|| design.request.clone(), |shape| shape.request);
+            extend_distinct(&mut self.views_to_learn_if_recurring, [request]);
+        }))
     }
 
     /// Returns the measures of a new view for `subquery`, so that one view serves its siblings too.
     fn select_measures(&self, subquery: &Subquery) -> Vec<AttributeId> {
         let siblings = self.decomposition.subqueries.iter();
-        let siblings = siblings.filter(|other| {
-            other.owner_class == subquery.owner_class && other.filter == subquery.filter
-        });
+        let siblings = siblings.filter(|other| is_sibling(other, subquery));
         let measures: Vec<_> = siblings
             .filter_map(
                 |other| if let Quantity::Measure(id) = other.quantity { Some(id) } else { None },
@@ -272,16 +255,18 @@ impl Planner<'_> {
         chunk.unwrap_or_default().to_vec()
     }
 
-    /// Returns whether to download proofs of `proof_bytes` rather than wait for a better view.
-    fn is_affordable(&self, subquery: &Subquery, proof_bytes: u64) -> bool {
-        // The margin below the proof limit allows for owners that are larger than the estimate.
-        proof_bytes <= MAX_PROOF_BYTES as u64 / 16
-            && proof_bytes * self.count_targets(subquery) <= MAX_IMMEDIATE_BYTES
-    }
-
     fn count_targets(&self, subquery: &Subquery) -> u64 {
         self.decomposition.owner_classes[subquery.owner_class].len() as u64
     }
+}
+
+/// Returns whether two subqueries total the same rows, so that one scan can serve both.
+fn is_sibling(left: &Subquery, right: &Subquery) -> bool {
+    left.owner_class == right.owner_class && left.filter == right.filter
+}
+
+fn is_much_smaller(proof_bytes: u64, current_bytes: u64) -> bool {
+    current_bytes >= proof_bytes + proof_bytes.max(MIN_SAVED_BYTES)
 }
 
 fn extend_distinct(

@@ -1,128 +1,181 @@
-//! Designs the on-demand view for a subquery.
+//! Designs the on-demand views for a subquery.
 //!
-//! A view that applies the whole filter has the smallest proofs but serves one question. A view
-//! that turns conditions into dimensions serves every question of that shape. The design takes the
-//! most reusable definition that stays small.
+//! A view that applies the whole filter has the smallest proofs but serves one question. Each
+//! condition that becomes a dimension makes it serve more questions, and makes it larger.
 
-use vfq_core::cardinality::{estimate_cell_count, estimate_key_count};
-use vfq_core::default_catalog::{CODE_SET_VIEWS, COMMON_STRATA};
+use std::sync::Arc;
+
+use vfq_core::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
+use vfq_core::default_catalog::{CODE_SET_VIEWS, DRILL_DOWN_STRATA, FILTER_STRATA};
+use vfq_core::entry::Action;
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::plan::Subquery;
 use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::state::{Catalog, ON_DEMAND_SLOTS};
+use vfq_core::state::{Catalog, ON_DEMAND_SLOTS, ViewKind};
 use vfq_core::view::{Dimension, View, ViewDefinition};
 
-use super::cost::{CostModel, estimate_selectivity};
-use super::{PlanningError, ViewRequest};
+use super::PlanningError;
+use super::cost::CostModel;
+use super::selectivity::{estimate_filter_share, estimate_key_share};
 
-/// The most cells of a view that is larger than its query needs.
-const MAX_REUSABLE_CELL_COUNT: u64 = 60_000;
-/// The most proof bytes that reusability may add for one owner.
-const MAX_REUSE_OVERHEAD_BYTES: u64 = 1_500;
+/// The most cells of a view that is larger than its query needs, until queries like it recur.
+const MAX_SPECULATIVE_CELL_COUNT: u64 = 1_500;
+/// The most bytes that such a view may add to one owner's proof.
+const MAX_SPECULATIVE_OVERHEAD_BYTES: u64 = 300;
+/// Strata are added up to this many dimensions, so that owners with a tight limit accept the view.
+const MAX_STRATIFIED_DIMENSIONS: usize = 3;
+/// The views of query shapes leave the rest of the storage budget to code sets and required views.
+const SHAPE_BUDGET_PERCENT: u64 = 70;
 
-/// A proposed view.
+/// The content of a view declaration.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ViewRequest {
+    /// The definition.
+    pub definition: ViewDefinition,
+    /// The expected number of cells at an owner with [`REFERENCE_ROW_COUNT`] rows.
+    pub estimated_cell_count: u64,
+}
+
+/// A view that would serve the subquery.
 pub(super) struct Design {
+    pub view: Arc<View>,
     pub request: ViewRequest,
-    /// The estimated size of one owner's proof of the subquery.
+    /// The estimated size of one owner's proof.
     pub proof_bytes: u64,
-    /// Whether the view serves other filters, so that building it in the background pays off.
-    pub is_reusable: bool,
-    /// Views that the next questions on the same code set are likely to need.
-    pub companions: Vec<ViewRequest>,
 }
 
 pub(super) struct Designer<'a> {
     pub subquery: &'a Subquery,
     /// The measures that the view should have.
-    pub measures: Vec<AttributeId>,
+    pub measures: &'a [AttributeId],
     pub catalog: &'a Catalog,
     pub costs: &'a CostModel<'a>,
+}
+
+impl ViewRequest {
+    /// Estimates the size of the view. Every attribute of `definition` must be in `schema`.
+    pub fn new(definition: ViewDefinition, schema: &[Attribute]) -> Self {
+        let row_count = REFERENCE_ROW_COUNT * estimate_filter_share(&definition.filter, schema);
+        let cell_count = estimate_cell_count(&definition.dimensions, schema, row_count);
+        Self { definition, estimated_cell_count: cell_count.ceil() as u64 }
+    }
+}
+
+impl From<ViewRequest> for Action {
+    fn from(ViewRequest { definition, estimated_cell_count }: ViewRequest) -> Self {
+        Self::DeclareView { definition, estimated_cell_count }
+    }
 }
 
 impl Designer<'_> {
     /// Returns the coarsest view that serves the subquery.
     pub fn build_minimal_definition(&self) -> ViewDefinition {
-        ViewDefinition {
-            dimensions: self.subquery.groups.clone(),
-            measures: self.measures.clone(),
-            filter: self.subquery.filter.clone(),
-        }
+        self.build_definition(|_| false)
     }
 
-    pub fn design_view(&self) -> Result<Design, PlanningError> {
-        let minimal = self
-            .evaluate_definition(self.build_minimal_definition())?
-            .expect("the minimal view serves its subquery");
-        let conditions = self.subquery.filter.conjuncts();
-        let code_filter = Predicate::and(
-            conditions.iter().filter(|condition| self.is_code_condition(condition)).cloned(),
+    /// Returns the most reusable view that costs little more than the minimal one.
+    pub fn design_small_view(&self) -> Result<Design, PlanningError> {
+        let minimal = self.evaluate_definition(self.build_minimal_definition())?;
+        let minimal = minimal.expect("the minimal view serves its subquery");
+        let general = self.build_definition(|condition| !self.is_code_condition(condition));
+        let definitions = [add_strata(&general), general, add_strata(&minimal.request.definition)];
+        let reusable = self.list_designs(definitions).find(|design| {
+            design.request.estimated_cell_count <= MAX_SPECULATIVE_CELL_COUNT
+                && design.proof_bytes <= minimal.proof_bytes + MAX_SPECULATIVE_OVERHEAD_BYTES
+        });
+        Ok(reusable.unwrap_or(minimal))
+    }
+
+    /// Returns the one of the [`CODE_SET_VIEWS`] for the subquery's codes that serves it, and the
+    /// requests for all of them.
+    pub fn design_code_set_views(&self) -> Option<(Design, Vec<ViewRequest>)> {
+        let conditions = self.subquery.filter.conjuncts().iter();
+        let codes = Predicate::and(
+            conditions.filter(|condition| self.is_code_condition(condition)).cloned(),
         );
-        let family: Vec<_> = CODE_SET_VIEWS
-            .iter()
-            .filter(|_| !code_filter.is_true())
-            .map(|&(dimensions, measures)| ViewDefinition {
-                dimensions: dimensions.into(),
-                measures: measures.into(),
-                filter: code_filter.clone(),
-            })
-            .collect();
-        let generalized =
-            [true, false].map(|includes_codes| self.generalize_conditions(includes_codes));
-        for definition in family.iter().cloned().chain(generalized) {
-            let is_in_family = family.contains(&definition);
-            let is_reusable = is_in_family || definition.filter.is_true();
-            if let Ok(Some(design)) = self.evaluate_definition(definition)
-                && design.request.estimated_cell_count <= MAX_REUSABLE_CELL_COUNT
-                && design.proof_bytes <= minimal.proof_bytes + MAX_REUSE_OVERHEAD_BYTES
-            {
-                let companions = family
-                    .into_iter()
-                    .filter(|_| is_in_family)
-                    .map(|definition| self.build_request(definition));
-                return Ok(Design { is_reusable, companions: companions.collect(), ..design });
-            }
+        if codes.columns().is_empty() {
+            return None;
         }
-        Ok(minimal)
+        let definitions = CODE_SET_VIEWS.map(|(dimensions, measures)| ViewDefinition {
+            dimensions: dimensions.into(),
+            measures: measures.into(),
+            filter: codes.clone(),
+        });
+        let design = self.list_designs(definitions.iter().cloned()).next()?;
+        Some((
+            design,
+            definitions.map(|definition| ViewRequest::new(definition, self.schema())).into(),
+        ))
     }
 
-    /// Turns each condition that follows a common stratum into a dimension.
-    fn generalize_conditions(&self, includes_codes: bool) -> ViewDefinition {
+    /// Iterates over the views that serve the subquery with other constants too, most general
+    /// first. They use only spare storage, so declaring one evicts nothing.
+    pub fn list_shape_designs(&self) -> impl Iterator<Item = Design> {
+        let records =
+            self.catalog.views().iter().filter(|record| record.kind == ViewKind::OnDemand);
+        let spare_cell_count = records.fold(
+            self.catalog.limits().max_on_demand_cells / 100 * SHAPE_BUDGET_PERCENT,
+            |count, record| count.saturating_sub(record.estimated_cell_count),
+        );
+        let definitions = [
+            self.build_definition(|_| true),
+            self.build_definition(|condition| self.is_code_condition(condition)),
+            self.build_definition(|condition| !self.is_code_condition(condition)),
+        ];
+        self.list_designs(definitions)
+            .filter(move |design| design.request.estimated_cell_count <= spare_cell_count)
+    }
+
+    /// Builds a view in which each condition on one attribute that `is_variable` accepts is a
+    /// dimension, if it follows the attribute's usual level. The others form the view's filter.
+    fn build_definition(
+        &self,
+        is_variable: impl Fn(&Predicate<AttributeId>) -> bool,
+    ) -> ViewDefinition {
         let schema = self.schema();
-        let (mut filtered, mut grouped, mut remaining) =
-            (Vec::new(), self.subquery.groups.clone(), Vec::new());
+        // Each dimension with the share of its keys that the subquery selects.
+        let mut dimensions: Vec<_> =
+            self.subquery.groups.iter().map(|&group| (group, 1.0)).collect();
+        let mut fixed_conditions = Vec::new();
         for condition in self.subquery.filter.conjuncts() {
-            if let Predicate::In(id, set) = condition
-                && (includes_codes || !self.is_code_condition(condition))
-                && let stratum = find_stratum(*id)
+            if let &Predicate::In(id, ref set) = condition
+                && is_variable(condition)
+                && let stratum = find_filter_stratum(id)
                 && let Some(keys) =
                     set.to_level(&schema[id.index()].value_type.domain(), stratum.level)
-                && grouped
+                && dimensions
                     .iter()
-                    .all(|group| group.attribute != *id || stratum.level.refines(group.level))
+                    .all(|(group, _)| group.attribute != id || stratum.level.refines(group.level))
             {
-                grouped.retain(|group| group.attribute != *id);
-                let selected_key_count = estimate_selectivity(&keys, stratum, schema)
-                    * estimate_key_count(stratum, schema);
-                filtered.push((selected_key_count.round() as u64, stratum));
+                dimensions.retain(|(group, _)| group.attribute != id);
+                dimensions.push((stratum, estimate_key_share(&keys, stratum, schema)));
             } else {
-                remaining.push(condition.clone());
+                fixed_conditions.push(condition.clone());
             }
         }
-        // A proof visits each selected key of every dimension but the last, so few keys come first.
-        filtered.extend(
-            grouped.into_iter().map(|group| (estimate_key_count(group, schema) as u64, group)),
-        );
-        filtered.sort_by_key(|&(key_count, dimension)| {
-            (key_count > 1, estimate_key_count(dimension, schema) as u64, dimension)
+        // Codes, then categories, ranges and groups: the earlier a condition, the more it prunes.
+        // The order ignores the widths of ranges, so queries of one shape get one definition.
+        dimensions.sort_by_key(|&(dimension, share)| {
+            let is_range = !schema[dimension.attribute.index()].value_type.is_text();
+            (share == 1.0, is_range, share > 0.1 && !is_range, dimension)
         });
-        let dimensions = filtered.into_iter().map(|(_, dimension)| dimension).collect();
         ViewDefinition {
-            dimensions,
-            measures: self.measures.clone(),
-            filter: Predicate::and(remaining),
+            dimensions: dimensions.into_iter().map(|(dimension, _)| dimension).collect(),
+            measures: self.measures.into(),
+            filter: Predicate::and(fixed_conditions),
         }
+    }
+
+    /// Iterates over those of `definitions` that are permitted and serve the subquery.
+    fn list_designs(
+        &self,
+        definitions: impl IntoIterator<Item = ViewDefinition>,
+    ) -> impl Iterator<Item = Design> {
+        definitions
+            .into_iter()
+            .filter_map(|definition| self.evaluate_definition(definition).ok()?)
     }
 
     /// Returns `None` if `definition` does not serve the subquery.
@@ -131,29 +184,19 @@ impl Designer<'_> {
         definition: ViewDefinition,
     ) -> Result<Option<Design>, PlanningError> {
         self.catalog.limits().disclosure.check(&definition, self.schema())?;
-        let view = View::new(
-            ViewId(self.catalog.view_count()),
-            ON_DEMAND_SLOTS.start,
-            definition.clone(),
-            self.schema(),
-        )?;
-        Ok(self.subquery.build_scan(&view).map(|scan| {
-            let request = self.build_request(definition);
-            let proof_bytes =
-                self.costs.estimate_proof_bytes(&view, request.estimated_cell_count, &scan);
-            Design { request, proof_bytes, is_reusable: false, companions: Vec::new() }
+        let id = ViewId(self.catalog.view_count());
+        let view = View::new(id, ON_DEMAND_SLOTS.start, definition, self.schema())?;
+        Ok(self.subquery.build_scan(&view).map(|scan| Design {
+            request: ViewRequest::new(view.definition.clone(), self.schema()),
+            proof_bytes: self.costs.estimate_proof_bytes(&view, &scan),
+            view: Arc::new(view),
         }))
     }
 
-    fn build_request(&self, definition: ViewDefinition) -> ViewRequest {
-        ViewRequest::new(definition, self.schema(), self.costs.mean_row_count())
-    }
-
     fn is_code_condition(&self, condition: &Predicate<AttributeId>) -> bool {
-        condition
-            .columns()
-            .iter()
-            .all(|id| matches!(self.schema()[id.index()].value_type, ValueType::Code { .. }))
+        let mut types =
+            condition.columns().into_iter().map(|id| &self.schema()[id.index()].value_type);
+        types.all(|value_type| matches!(value_type, ValueType::Code { .. }))
     }
 
     fn schema(&self) -> &[Attribute] {
@@ -161,30 +204,19 @@ impl Designer<'_> {
     }
 }
 
-impl ViewRequest {
-    /// Estimates the size of the view at an owner with `row_count` rows.
-    pub fn new(definition: ViewDefinition, schema: &[Attribute], row_count: f64) -> Self {
-        // Queried values are the frequent ones, so they hold more rows than their share of keys.
-        let selectivities = definition.filter.columns().into_iter().map(|id| {
-            estimate_selectivity(
-                &definition.filter.project(id),
-                Dimension::new(id, Level::Exact),
-                schema,
-            )
-            .sqrt()
-        });
-        let estimated_cell_count = estimate_cell_count(
-            &definition.dimensions,
-            schema,
-            row_count * selectivities.product::<f64>(),
-        );
-        Self { definition, estimated_cell_count }
-    }
+/// Appends the dimensions by which analysts most often drill down.
+fn add_strata(definition: &ViewDefinition) -> ViewDefinition {
+    let attributes = definition.attributes();
+    let strata =
+        DRILL_DOWN_STRATA.into_iter().filter(|stratum| !attributes.contains(&stratum.attribute));
+    let mut stratified = definition.clone();
+    stratified
+        .dimensions
+        .extend(strata.take(MAX_STRATIFIED_DIMENSIONS.saturating_sub(definition.dimensions.len())));
+    stratified
 }
 
-fn find_stratum(id: AttributeId) -> Dimension {
-    COMMON_STRATA
-        .into_iter()
-        .find(|stratum| stratum.attribute == id)
-        .unwrap_or(Dimension::new(id, Level::Exact))
+fn find_filter_stratum(id: AttributeId) -> Dimension {
+    let stratum = FILTER_STRATA.into_iter().find(|stratum| stratum.attribute == id);
+    stratum.unwrap_or(Dimension::new(id, Level::Exact))
 }

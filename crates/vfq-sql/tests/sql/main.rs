@@ -1,3 +1,6 @@
 //! Tests of parsing, planning and binding. `vfq`'s differential test compares results with DuckDB.
 
+mod binding;
+mod network;
 mod parser;
+mod planner;

@@ -18,7 +18,7 @@ pub struct ListingCommand {
     config: PathBuf,
     /// The output format
     #[arg(long, value_enum, default_value_t)]
-    format: Format,
+    pub format: Format,
 }
 
 impl ListingCommand {
@@ -58,7 +58,7 @@ impl ListingCommand {
         Ok(print_listing(&column_names, &items.collect::<Vec<_>>(), self.format)?)
     }
 
-    fn fetch_state(&self) -> CommandResult<VerifiedState> {
+    pub fn fetch_state(&self) -> CommandResult<VerifiedState> {
         block_on(async { Ok(open_session(&self.config, None).await?.state()) })
     }
 }

@@ -7,12 +7,14 @@ mod cluster;
 mod coordinator;
 mod demo;
 mod evidence;
+mod explain;
 mod listing;
 mod monitor;
 mod owner;
 mod query;
 mod registry;
 mod verify;
+mod view;
 
 use crate::exit::CommandResult;
 
@@ -22,6 +24,11 @@ pub enum Command {
     Query(query::QueryCommand),
     /// Verify a saved answer offline
     Verify(verify::VerifyCommand),
+    /// Show the views that a statement would read, and the estimated size of its answer
+    Explain(explain::ExplainCommand),
+    /// List, declare and retire views
+    #[command(subcommand)]
+    View(view::ViewCommand),
     /// List the attributes that can be queried
     Attributes(listing::ListingCommand),
     /// List the owners and their logged roots
@@ -57,6 +64,8 @@ impl Command {
         match self {
             Self::Query(command) => command.run(),
             Self::Verify(command) => command.run(),
+            Self::Explain(command) => command.run(),
+            Self::View(command) => command.run(),
             Self::Attributes(command) => command.list_attributes(),
             Self::Owners(command) => command.list_owners(),
             Self::Demo => demo::run_demo(),

@@ -12,12 +12,24 @@ pub use self::answer::AnswerOutput;
 pub use self::grid::{Field, Grid, escape_for_terminal};
 pub use self::sql_error::locate_sql_error;
 
+const MAX_TABLE_TEXT_CHARACTERS: usize = 240;
+
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Format {
     #[default]
     Table,
     Csv,
     Json,
+}
+
+impl Format {
+    /// Shortens a long `text` for a table. The other formats keep all of it.
+    pub fn abbreviate_text(self, text: String) -> String {
+        match text.char_indices().nth(MAX_TABLE_TEXT_CHARACTERS) {
+            Some((offset, _)) if self == Self::Table => format!("{}...", &text[..offset]),
+            _ => text,
+        }
+    }
 }
 
 /// Prints `items`, which serialize as flat objects with the members `column_names`.
@@ -47,7 +59,7 @@ pub fn print_listing(
     output.flush()
 }
 
-fn write_json(value: &impl Serialize, output: &mut impl Write) -> io::Result<()> {
+pub fn write_json(value: &impl Serialize, output: &mut impl Write) -> io::Result<()> {
     serde_json::to_writer(&mut *output, value)?;
     writeln!(output)
 }

@@ -2,5 +2,7 @@
 
 mod chaos;
 mod cluster;
+mod differential;
 mod harness;
 mod query;
+mod views;

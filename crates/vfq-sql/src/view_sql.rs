@@ -1,12 +1,46 @@
-//! Shows view definitions as SQL.
+//! Converts between view definitions and the statements whose results they hold.
+
+use std::collections::BTreeSet;
 
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::query::Term;
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
+
+use crate::{SqlError, parse_query};
+
+/// Returns the view that holds the result of `sql`, with its dimensions in `GROUP BY` order.
+pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, SqlError> {
+    let query = parse_query(sql, schema)?;
+    let reject = |construct: &str| SqlError {
+        message: format!("a view cannot have {construct}"),
+        span: None,
+    };
+    if !query.having.is_true()
+        || !query.order.is_empty()
+        || query.limit.is_some()
+        || query.offset > 0
+    {
+        return Err(reject("HAVING, ORDER BY, LIMIT or OFFSET"));
+    }
+    let measures: BTreeSet<_> =
+        query.list_terms().into_iter().filter_map(Term::attribute).collect();
+    if measures.iter().any(|id| schema[id.index()].value_type.numeric_scale().is_none()) {
+        return Err(reject("COUNT of a column that is not numeric: group by the column instead"));
+    }
+    let dimensions = query.groups.iter().map(|group| group.to_dimension(schema)).collect();
+    let filter = query
+        .filter
+        .substitute(&mut |column, set| Some(Predicate::In(column.attribute()?, set.clone())));
+    let (filter, dimensions) = filter
+        .zip(dimensions)
+        .ok_or_else(|| reject("owner columns: queries can use them with any view"))?;
+    Ok(ViewDefinition { dimensions, measures: measures.into_iter().collect(), filter })
+}
 
 /// Returns the statement whose result is the view. Every attribute must be in `schema`.
 pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> String {
@@ -16,7 +50,10 @@ pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> Strin
     let outputs: Vec<_> = dimensions.chain(["COUNT(*)".to_owned()]).chain(sums).collect();
     let mut sql = format!("SELECT {} FROM records", outputs.join(", "));
     if !definition.filter.is_true() {
-        sql += &format!(" WHERE {}", describe_filter(&definition.filter, schema));
+        let conditions = definition.filter.conjuncts().iter();
+        let conditions: Vec<_> =
+            conditions.map(|condition| describe_filter(condition, schema)).collect();
+        sql += &format!(" WHERE {}", conditions.join(" AND "));
     }
     if !definition.dimensions.is_empty() {
         sql += " GROUP BY ALL";

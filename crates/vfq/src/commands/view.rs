@@ -1,0 +1,124 @@
+//! `vfq view`: lists, declares and retires views while the network runs.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow};
+use serde_json::json;
+use vfq_client::{QueryError, Session};
+use vfq_core::default_catalog::SHARED_SLOT;
+use vfq_core::entry::Action;
+use vfq_core::ids::ViewId;
+use vfq_core::state::{ATTRIBUTE_VIEW_SLOT, Rejection, StandingView};
+use vfq_sql::{ViewRequest, describe_view, parse_view};
+
+use super::listing::ListingCommand;
+use super::query::open_session;
+use crate::exit::{CommandResult, Failure};
+use crate::output::{locate_sql_error, print_listing};
+use crate::process::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum ViewCommand {
+    /// List the views, and how many owners have built each
+    List(ListingCommand),
+    /// Declare a view. Queries use it once owners have built it
+    Create(CreateArguments),
+    /// Remove a view. Saved answers that used it still verify
+    Retire(RetireArguments),
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// The steward's configuration, or an analyst's with --on-demand
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Declare a view that expires when unused, instead of a standing view
+    #[arg(long)]
+    on_demand: bool,
+    /// The slot in owner roots. Sharing a slot lengthens the proofs of all its views
+    #[arg(long, default_value_t = SHARED_SLOT, conflicts_with = "on_demand")]
+    #[arg(value_parser = clap::value_parser!(u8).range(..i64::from(ATTRIBUTE_VIEW_SLOT)))]
+    slot: u8,
+    /// The view as a SELECT. Start GROUP BY with the columns that queries fix to one value
+    sql: String,
+}
+
+#[derive(clap::Args)]
+pub struct RetireArguments {
+    /// The steward's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The identifier that `vfq view list` shows
+    view_id: u32,
+}
+
+impl ViewCommand {
+    pub fn run(self) -> CommandResult {
+        match self {
+            Self::List(listing) => list_views(&listing),
+            Self::Create(arguments) => block_on(create_view(arguments)),
+            Self::Retire(arguments) => block_on(retire_view(arguments)),
+        }
+    }
+}
+
+fn list_views(listing: &ListingCommand) -> CommandResult {
+    let state = listing.fetch_state()?;
+    let items = state.catalog().views().iter().map(|record| {
+        let definition = describe_view(&record.view.definition, state.catalog().attributes());
+        json!({
+            "view_id": record.view.id,
+            "kind": record.kind,
+            "slot": record.view.slot,
+            "owner_count": state.owners().filter(|owner| owner.has_view(&record.view)).count(),
+            "estimated_cells": record.estimated_cell_count,
+            "definition": listing.format.abbreviate_text(definition),
+        })
+    });
+    let column_names = ["view_id", "kind", "slot", "owner_count", "estimated_cells", "definition"];
+    Ok(print_listing(&column_names, &items.collect::<Vec<_>>(), listing.format)?)
+}
+
+async fn create_view(
+    CreateArguments { config, on_demand, slot, sql }: CreateArguments,
+) -> CommandResult {
+    let session = open_session(&config, None).await?;
+    let state = session.state();
+    let schema = state.catalog().attributes();
+    let definition = parse_view(&sql, schema)
+        .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;
+    let request = ViewRequest::new(definition.clone(), schema);
+    let action = match request {
+        _ if on_demand => request.into(),
+        ViewRequest { definition, estimated_cell_count } => {
+            Action::DeclareStandingView(StandingView { definition, slot, estimated_cell_count })
+        }
+    };
+    submit_change(&session, action).await?;
+    let state = session.sync().await?;
+    let record = state.catalog().find_view(&definition).context("the view was removed again")?;
+    println!(
+        "Declared view {}. `vfq view list` shows how many owners have built it.",
+        record.view.id
+    );
+    Ok(())
+}
+
+async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> CommandResult {
+    let session = open_session(&config, None).await?;
+    submit_change(&session, Action::RetireView(ViewId(view_id))).await?;
+    println!("Retired view {view_id}.");
+    Ok(())
+}
+
+async fn submit_change(session: &Session, action: Action) -> CommandResult {
+    session.submit_action(action).await.map(drop).map_err(|error| match error {
+        QueryError::Rejected(Rejection::Unauthorized(_)) => {
+            anyhow!("only the steward can declare a standing view or retire a view").into()
+        }
+        QueryError::Rejected(
+            Rejection::Disclosure(_) | Rejection::Malformed(_) | Rejection::UnknownView(_),
+        ) => Failure::usage(error),
+        _ => error.into(),
+    })
+}

@@ -1,0 +1,193 @@
+//! Compares the verified answers to random statements with DuckDB's results on the same rows.
+//!
+//! `VFQ_TEST_PYTHON` names an interpreter that has the `duckdb` package; `scripts/test` sets it.
+//! `VFQ_TEST_SEED` and `VFQ_TEST_STATEMENT_COUNT` select another or a longer run.
+
+mod columns;
+mod generator;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::{Value, json};
+use vfq_client::{CoverageScope, QueryError, QueryOptions, Session};
+use vfq_sql::PlanningError;
+
+use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};
+use self::generator::{Case, Generator};
+use crate::harness::{TestCluster, run_vfq};
+
+const SIMULATED_OWNER_COUNT: usize = 5;
+const SESSION_COUNT: usize = 8;
+/// Owners publish new views only every few seconds, so many statements wait together.
+const CONCURRENT_STATEMENT_COUNT: usize = 320;
+const LIMITS: &str = "
+    new_views_per_minute = 100_000
+    max_on_demand_views = 8_000
+    max_on_demand_cells = 1_000_000_000
+";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn random_statements_match_duckdb() {
+    let read_setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
+    let seed = read_setting("VFQ_TEST_SEED").unwrap_or(1);
+    let statement_count = read_setting("VFQ_TEST_STATEMENT_COUNT").unwrap_or(320);
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let mut columns = list_columns();
+    let cluster = start_cluster(seed, &columns, rng);
+    add_sampled_values(&mut columns, &cluster.get_path("export.csv"), 150);
+
+    let generate_case = |_| {
+        let has_announced = rng.random_ratio(1, 4);
+        let columns = columns.iter().filter(|column| has_announced || !is_announced(column));
+        Generator { columns: columns.collect(), rng }.generate_case()
+    };
+    let cases: Vec<_> = (0..statement_count).map(generate_case).collect();
+    let expected_results = run_duckdb(&cluster, &cases, &columns);
+    let results = run_statements(&cluster, &cases).await;
+
+    let (mut outcome_counts, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
+    for ((Case { sql, .. }, expected), result) in cases.iter().zip(expected_results).zip(results) {
+        match result {
+            Ok((basis, actual)) if is_equivalent(&actual, &expected) => {
+                let outcome = if actual["rows"] == json!([]) { "no rows".into() } else { basis };
+                *outcome_counts.entry(outcome).or_default() += 1;
+            }
+            Ok((_, actual)) => {
+                let [actual, expected] = [actual, expected].map(|table| table.to_string());
+                failures.push(format!("{sql}\n  vfq:    {actual:.600}\n  DuckDB: {expected:.600}"));
+            }
+            Err(QueryError::Planning(PlanningError::Disclosure(_)))
+                if sql.contains("age") && sql.contains("_date") =>
+            {
+                *outcome_counts.entry("refused".into()).or_default() += 1;
+            }
+            Err(error) => failures.push(format!("{sql}\n  vfq: {error}")),
+        }
+    }
+    println!("seed {seed}: {outcome_counts:?}");
+    assert!(failures.is_empty(), "{} failures:\n{:.20000}", failures.len(), failures.join("\n"));
+    let get_percent = |outcome| outcome_counts.get(outcome).unwrap_or(&0) * 100 / statement_count;
+    assert!(
+        get_percent("no rows") < 35 && get_percent("refused") < 10 && get_percent("Standing") > 10
+    );
+}
+
+/// Starts simulated owners and a standalone owner of edge values, and writes `export.csv`.
+fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestCluster {
+    let limits = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&limits, LIMITS).unwrap();
+    let cluster = TestCluster::start(&format!(
+        "--owners {SIMULATED_OWNER_COUNT} --registry-nodes 1 --seed {seed} --limits {}",
+        limits.path().display()
+    ));
+    cluster.run_cluster_command("add-owner edge").assert_success();
+    let [config, rows, answer, export] =
+        ["edge.toml", "edge.csv", "all.answer", "export.csv"].map(|name| cluster.get_path(name));
+    for column in columns {
+        if let Origin::Announcement(flags) = column.origin {
+            let command = ["owner", "announce", "--config", &config, column.name];
+            run_vfq(command.into_iter().chain(flags.split(' '))).assert_success();
+        }
+    }
+    write_random_rows(&rows, columns, 1_000, rng);
+    run_vfq(["owner", "ingest", "--config", &config, &rows]).assert_success();
+    let flags = ["--min-coverage", "1", "--save", &answer];
+    cluster.run_query(&flags, "SELECT COUNT(*) FROM records").assert_success();
+    cluster
+        .run_cluster_command(&format!("export --answer {answer} --output {export}"))
+        .assert_success();
+    cluster
+}
+
+/// Returns the basis and the table of each answer.
+async fn run_statements(
+    cluster: &TestCluster,
+    cases: &[Case],
+) -> Vec<Result<(String, Value), QueryError>> {
+    let (directory, mut sessions) = (cluster.open_directory(), Vec::new());
+    for index in 0..SESSION_COUNT {
+        let mut config = directory.get_analyst_config(index);
+        config.session_file = None;
+        sessions.push(Session::connect(&config).await.unwrap());
+    }
+    let tasks = cases
+        .iter()
+        .zip(sessions.iter().cloned().cycle())
+        .map(|(case, session)| tokio::spawn(run_statement(session, case.sql.clone())));
+    stream::iter(tasks).buffered(CONCURRENT_STATEMENT_COUNT).map(Result::unwrap).collect().await
+}
+
+async fn run_statement(session: Session, sql: String) -> Result<(String, Value), QueryError> {
+    let options = QueryOptions {
+        min_coverage: 1.0,
+        coverage_scope: CoverageScope::Holders,
+        timeout: Duration::from_secs(600),
+        ..QueryOptions::default()
+    };
+    let answer = session.query(&sql, &options).await?;
+    let names: Vec<_> = answer.table().columns.iter().map(|column| &column.name).collect();
+    Ok((format!("{:?}", answer.basis()), json!({"columns": names, "rows": answer.table().rows})))
+}
+
+fn run_duckdb(cluster: &TestCluster, cases: &[Case], columns: &[Column]) -> Vec<Value> {
+    let setup = format!(
+        "SET threads = 1;
+         CREATE TABLE records AS FROM read_csv('{}', quote = '\"', sample_size = -1, types = {{
+             dispense_amount: 'DECIMAL(18, 2)', dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'}});
+         CREATE TABLE holders AS FROM records WHERE owner_id = {SIMULATED_OWNER_COUNT}",
+        cluster.get_path("export.csv")
+    );
+    // An answer leaves out the owners that lack one of its attributes.
+    let queries = cases.iter().map(|Case { sql, fully_ordered_sql }| {
+        match columns.iter().any(|column| is_announced(column) && sql.contains(column.name)) {
+            true => fully_ordered_sql.replace("FROM records", "FROM holders"),
+            false => fully_ordered_sql.clone(),
+        }
+    });
+    let input_path = cluster.get_path("statements.json");
+    fs::write(&input_path, Value::from_iter([setup].into_iter().chain(queries)).to_string())
+        .unwrap();
+    let output = Command::new(std::env::var_os("VFQ_TEST_PYTHON").unwrap_or("python3".into()))
+        .args(["-c", include_str!("run_duckdb.py")])
+        .stdin(File::open(input_path).unwrap())
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "DuckDB failed; scripts/test installs it");
+    serde_json::from_slice::<Vec<_>>(&output.stdout).unwrap().split_off(1)
+}
+
+fn is_announced(column: &Column) -> bool {
+    matches!(column.origin, Origin::Announcement(_))
+}
+
+/// Requires equality, except in the last bits of DuckDB's floating-point averages and buckets.
+fn is_equivalent(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (Value::Object(actual), Value::Object(_)) => {
+            actual.iter().all(|(name, member)| is_equivalent(member, &expected[name]))
+        }
+        (Value::Array(actual), Value::Array(expected)) => {
+            actual.len() == expected.len()
+                && actual
+                    .iter()
+                    .zip(expected)
+                    .all(|(actual, expected)| is_equivalent(actual, expected))
+        }
+        (Value::Number(actual), Value::Number(expected)) if expected.is_f64() => {
+            let [actual, expected] = [actual, expected].map(|number| number.as_f64().unwrap());
+            (actual - expected).abs() <= expected.abs() * 1e-15
+        }
+        // A bucket of decimals is a decimal here.
+        (Value::String(actual), Value::Number(expected)) if expected.is_f64() => {
+            actual.parse().ok() == expected.as_f64()
+        }
+        _ => actual == expected,
+    }
+}
