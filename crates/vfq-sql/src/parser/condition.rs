@@ -153,7 +153,7 @@ impl ConditionScope for Scope<'_> {
             return Err(Diagnostic::at(subject, "WHERE cannot contain an aggregate; use HAVING"));
         };
         let value_type = scalar.column.get_type(self.schema);
-        let results = select_values(subject, value_type, test, truth)?;
+        let results = select_values(subject, scalar, value_type, test, truth)?;
         Ok(Predicate::in_set(scalar.column, find_preimage(results, scalar, value_type)))
     }
 }
@@ -174,10 +174,10 @@ impl ConditionScope for GroupScope<'_> {
             _ => true,
         };
         if let (Term::Key(index), true) = (term, has_only_literals) {
-            let value_type = self.get_key_type(index);
+            let (key, value_type) = self.get_key(index);
             return Ok(Predicate::in_set(
                 HavingColumn::Key(index),
-                select_values(subject, value_type, test, truth)?,
+                select_values(subject, key, value_type, test, truth)?,
             ));
         }
         let left = self.require_number(term, subject)?;
@@ -228,9 +228,10 @@ fn combine_operands<C: Copy + Ord>(
     Ok(if is_conjunction { Predicate::and(operands) } else { Predicate::or(operands) })
 }
 
-/// Returns the values of `subject` for which `test` has the value `truth`.
+/// Returns the results of `scalar`, written as `subject`, for which `test` has the value `truth`.
 fn select_values(
     subject: &Expr,
+    scalar: GroupExpression,
     value_type: &ValueType,
     test: Test,
     truth: bool,
@@ -250,7 +251,7 @@ fn select_values(
             };
             let (prefix, wildcards) = pattern.split_at(pattern.trim_end_matches('%').len());
             let pattern = insert_icd_dot(prefix, value_type) + wildcards;
-            let matching = select_matches(&pattern, escape, value_type.domain())
+            let matching = select_matches(&pattern, escape, scalar, value_type.domain())
                 .map_err(|message| Diagnostic::at(syntax, message))?;
             Ok(if truth {
                 matching

@@ -1,5 +1,6 @@
 //! `LIKE` patterns.
 
+use vfq_core::query::GroupExpression;
 use vfq_core::schema::Domain;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -13,18 +14,21 @@ enum Element {
     AnyText,
 }
 
-/// Returns a set whose members in `domain` are those that match `pattern`.
+/// Returns the results of `scalar` that match `pattern`, where its column has `domain`.
 ///
 /// A list of values can be matched against any pattern. Elsewhere only a prefix is a range.
 pub(super) fn select_matches(
     pattern: &str,
     escape: Option<char>,
+    scalar: GroupExpression,
     domain: Domain,
 ) -> Result<ValueSet, &'static str> {
     let elements = parse_pattern(pattern, escape)?;
     if let Domain::Enumerated(values) = domain {
-        let matches = values.into_iter().filter(|value| is_match(&elements, value));
-        return Ok(matches.map(Value::Text).collect());
+        let results = values.into_iter().map(|value| scalar.evaluate(&Value::Text(value)));
+        let matches =
+            results.filter(|result| result.as_text().is_some_and(|text| is_match(&elements, text)));
+        return Ok(matches.collect());
     }
     let prefix: String = (elements.iter())
         .map_while(|element| match element {

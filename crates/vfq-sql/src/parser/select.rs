@@ -88,13 +88,14 @@ impl GroupScope<'_> {
             .or_else(|error| self.find_term(self.names.find_alias(syntax).ok_or(error)?, syntax))
     }
 
-    pub fn get_key_type(&self, index: usize) -> &ValueType {
-        self.groups.borrow()[index].column.get_type(self.names.schema)
+    pub fn get_key(&self, index: usize) -> (GroupExpression, &ValueType) {
+        let key = self.groups.borrow()[index];
+        (key, key.column.get_type(self.names.schema))
     }
 
     pub fn require_number(&self, term: Term, syntax: &Expr) -> Translation<Term> {
         match term {
-            Term::Key(index) if self.get_key_type(index).numeric_scale().is_none() => {
+            Term::Key(index) if self.get_key(index).1.numeric_scale().is_none() => {
                 Err(Diagnostic::unsupported(syntax, "a number"))
             }
             _ => Ok(term),

@@ -34,6 +34,7 @@ fn equivalent_conditions_have_one_canonical_form() {
         ("LEFT(diagnosis_code, 3) = 'E11'", "diagnosis_code LIKE 'E11%'"),
         ("diagnosis_code IN ('E119', 'I4891')", "diagnosis_code IN ('I48.91', 'E11.9')"),
         ("diagnosis_code NOT LIKE 'E116%'", "NOT diagnosis_code LIKE 'E11.6%'"),
+        ("LEFT(payer, 3) LIKE '%d'", "payer IN ('medicaid', 'medicare')"),
         ("payer LIKE 'self_%'", "payer = 'self_pay'"),
         ("payer LIKE '%ica__'", "payer IN ('medicaid', 'medicare')"),
         (r"drug_code LIKE 'A\_%' ESCAPE '\'", "LEFT(drug_code, 2) = 'A_'"),
