@@ -116,6 +116,7 @@ impl Coordinator {
         let mut tasks = JoinSet::new();
         let registry = RegistryClient::new(&config.registry_nodes, &key);
         tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
+        tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
         let backend = Arc::new(Backend {
             fan_out: FanOut::start(&config, &mirror, &mut tasks)
                 .map_err(CoordinatorError::Thread)?,

@@ -16,7 +16,7 @@ use crate::frame::{FrameReader, FrameWriter};
 use crate::limits::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
 use crate::shape::LinkShape;
 use crate::socket::Socket;
-use crate::tls::build_client_config;
+use crate::tls::{build_client_config, get_peer_key};
 
 pub(crate) const ADMITTED: u8 = 0;
 
@@ -82,31 +82,33 @@ impl Connection {
 
 /// Connects to `endpoint` and authenticates as `key`, within the connect and handshake timeouts.
 pub async fn connect(endpoint: &Endpoint, key: &SecretKey) -> Result<Connection, ConnectError> {
-    connect_with_shape(endpoint, key, None).await
+    connect_to_any_key(&endpoint.address, vec![endpoint.public_key], key, None).await
 }
 
-pub(crate) async fn connect_with_shape(
-    endpoint: &Endpoint,
+pub(crate) async fn connect_to_any_key(
+    address: &str,
+    server_keys: Vec<PublicKey>,
     key: &SecretKey,
     shape: Option<LinkShape>,
 ) -> Result<Connection, ConnectError> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.address)).await;
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let socket = Socket::new(stream.map_err(io::Error::from)??, shape)?;
     // Boxing keeps the handshake's state out of the long-lived task that calls this function.
-    let handshake = Box::pin(run_handshake(socket, key, endpoint.public_key));
+    let handshake = Box::pin(run_handshake(socket, key, server_keys));
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
 }
 
 async fn run_handshake(
     socket: Socket,
     key: &SecretKey,
-    peer_key: PublicKey,
+    server_keys: Vec<PublicKey>,
 ) -> Result<Connection, ConnectError> {
     let unused_name = ServerName::try_from("vfq").expect("the constant is a valid DNS name");
-    let connector = TlsConnector::from(build_client_config(key, peer_key));
+    let connector = TlsConnector::from(build_client_config(key, server_keys));
     let mut stream = connector.connect(unused_name, socket).await?;
     let code = stream.read_u8().await?;
     if code == ADMITTED {
+        let peer_key = get_peer_key(stream.get_ref().1)?;
         return Ok(Connection { stream: Box::new(stream.into()), peer_key });
     }
     let refusals = [Refusal::NotEnrolled, Refusal::NotReady, Refusal::TooManyConnections];

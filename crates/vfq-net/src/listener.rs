@@ -19,7 +19,7 @@ use crate::limits::{
     HANDSHAKE_EVICTION_AGE, HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_CONCURRENT_HANDSHAKES,
 };
 use crate::socket::Socket;
-use crate::tls::{build_server_config, parse_public_key};
+use crate::tls::{build_server_config, get_peer_key};
 
 /// The delay after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -116,9 +116,7 @@ async fn run_handshake<T>(
     authorize: Arc<Authorizer<T>>,
 ) -> Result<(Connection, T), ConnectError> {
     let mut stream = acceptor.accept(Socket::new(stream, None)?).await?;
-    let key_info = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let key_info = key_info.ok_or(rustls::Error::NoCertificatesPresented);
-    let peer_key = key_info.and_then(parse_public_key).map_err(io::Error::other)?;
+    let peer_key = get_peer_key(stream.get_ref().1)?;
     let decision = authorize(&peer_key);
     let code = decision.as_ref().map_or_else(|&refusal| refusal as u8, |_| ADMITTED);
     stream.write_u8(code).await?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{PrefixProof, Receipt};
@@ -48,6 +49,14 @@ impl RegistryClient {
     /// Returns the link to each node, for requests to one particular node.
     pub fn links(&self) -> &[Link] {
         &self.links
+    }
+
+    /// Accepts any key of the verified `key_set` at each node's address, so that a node that is
+    /// replaced under a new key stays reachable.
+    pub fn accept_key_set(&self, key_set: &RegistryKeySet) {
+        for link in self.links() {
+            link.set_additional_keys(key_set.keys.iter().map(|key| key.public_key).collect());
+        }
     }
 
     /// Submits `write` to the leader and returns its receipt.

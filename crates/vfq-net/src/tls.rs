@@ -3,6 +3,7 @@
 //! There are no certificates, names or expiry dates, so authentication needs no clock. The dialer
 //! pins the listener's key. The listener learns the dialer's key and then authorizes it.
 
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -13,7 +14,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 use vfq_core::keys::{PublicKey, SecretKey, Signature};
@@ -33,14 +34,14 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     })
 });
 
-/// Returns the configuration of a dialer that accepts only `server_key`.
-pub fn build_client_config(key: &SecretKey, server_key: PublicKey) -> Arc<ClientConfig> {
+/// Returns the configuration of a dialer that accepts only `server_keys`.
+pub fn build_client_config(key: &SecretKey, server_keys: Vec<PublicKey>) -> Arc<ClientConfig> {
     let resolver = AlwaysResolvesClientRawPublicKeys::new(build_certified_key(key));
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has a TLS 1.3 cipher suite")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier(server_key)))
+        .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier(server_keys)))
         .with_client_cert_resolver(Arc::new(resolver));
     config.alpn_protocols = vec![PROTOCOL_NAME.to_vec()];
     config.enable_sni = false;
@@ -62,8 +63,17 @@ pub fn build_server_config(key: &SecretKey) -> Arc<ServerConfig> {
     Arc::new(config)
 }
 
+/// Returns the key that the peer proved in the completed handshake of `session`.
+pub fn get_peer_key(session: &CommonState) -> io::Result<PublicKey> {
+    let key_info = session.peer_certificates().and_then(<[_]>::first);
+    key_info
+        .ok_or(Error::NoCertificatesPresented)
+        .and_then(parse_public_key)
+        .map_err(io::Error::other)
+}
+
 /// Extracts the Ed25519 key from the `SubjectPublicKeyInfo` that a peer presented.
-pub fn parse_public_key(key_info: &CertificateDer<'_>) -> Result<PublicKey, Error> {
+fn parse_public_key(key_info: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     let bytes = key_info.strip_prefix(KEY_INFO_PREFIX).and_then(|bytes| bytes.try_into().ok());
     Ok(PublicKey(bytes.ok_or(CertificateError::BadEncoding)?))
 }
@@ -145,7 +155,7 @@ macro_rules! define_signature_methods {
 }
 
 #[derive(Debug)]
-struct PinnedKeyVerifier(PublicKey);
+struct PinnedKeyVerifier(Vec<PublicKey>);
 
 impl ServerCertVerifier for PinnedKeyVerifier {
     fn verify_server_cert(
@@ -156,8 +166,9 @@ impl ServerCertVerifier for PinnedKeyVerifier {
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        let (actual, expected) = (parse_public_key(key_info)?, self.0);
-        if actual != expected {
+        let (actual, expected) = (parse_public_key(key_info)?, &self.0);
+        if !expected.contains(&actual) {
+            let expected = Vec::from_iter(expected.iter().map(PublicKey::to_string)).join(" or ");
             return Err(Error::General(format!("the peer has key {actual}, expected {expected}")));
         }
         Ok(ServerCertVerified::assertion())
@@ -211,7 +222,7 @@ mod tests {
     #[tokio::test]
     async fn each_side_must_hold_the_secret_of_the_key_that_it_presents() {
         let [client_key, server_key] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
-        let client = (*build_client_config(&client_key, server_key.public_key())).clone();
+        let client = (*build_client_config(&client_key, vec![server_key.public_key()])).clone();
         let server = (*build_server_config(&server_key)).clone();
         assert!(completes_handshake(client.clone(), server.clone()).await);
 

@@ -86,6 +86,16 @@ pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trus
     }
 }
 
+/// Makes `registry` accept the node keys of each checkpoint that `mirror` publishes.
+pub async fn follow_key_set(mirror: Arc<Mirror>, registry: RegistryClient) {
+    let mut next_size = 0;
+    loop {
+        let sealed = mirror.wait_for_size(next_size).await;
+        registry.accept_key_set(&sealed.state.catalog().key_set().body);
+        next_size = sealed.checkpoint.size() + 1;
+    }
+}
+
 async fn follow_node(
     mirror: &Mirror,
     link: &Link,
@@ -154,6 +164,18 @@ impl Replica<'_> {
         let verified = verify_sealed_state(self.trust, &sealed)?;
         if (verified.size(), verified.root()) != (self.log.size(), self.log.root()) {
             return Err(FollowError::LogMismatch(verified.size()));
+        }
+        let get_sequence = |sealed: &SealedState| sealed.checkpoint.signed.key_set.body.sequence;
+        let sequence = get_sequence(&sealed);
+        if let Some(latest) = self.mirror.get_latest()
+            && verified.size() > latest.checkpoint.size()
+            && sequence < get_sequence(&latest)
+        {
+            return Err(SyncError::ReplacedKeySet {
+                sequence,
+                known_sequence: get_sequence(&latest),
+            }
+            .into());
         }
         Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes))
     }

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use follower::follow_registry;
+pub use follower::{follow_key_set, follow_registry};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, watch};
 use vfq_core::entry::ChallengeAnswer;

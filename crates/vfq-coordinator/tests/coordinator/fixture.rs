@@ -9,11 +9,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tempfile::TempDir;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::SecretKey;
 use vfq_core::sync::PrefixProof;
 use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProveRequest};
@@ -51,7 +52,9 @@ pub struct Network {
     pub registry: Arc<Mutex<MockRegistry>>,
     nodes: Vec<Endpoint>,
     directory: TempDir,
-    _tasks: JoinSet<()>,
+    /// The socket and the task of each node.
+    node_tasks: Vec<(TcpListener, AbortHandle)>,
+    tasks: JoinSet<()>,
 }
 
 impl Network {
@@ -64,7 +67,19 @@ impl Network {
             nonce_roots: Vec::new(),
         }));
         let mut tasks = JoinSet::new();
-        let nodes = (0..NODE_COUNT).map(|index| start_node(&registry, index, &mut tasks)).collect();
+        let start_node = |index| {
+            let (key, socket) =
+                (derive_key("registry", index as u32), TcpListener::bind("127.0.0.1:0").unwrap());
+            let address = socket.local_addr().unwrap().to_string();
+            let task = tasks.spawn(run_node(
+                registry.clone(),
+                index,
+                socket.try_clone().unwrap(),
+                key.clone(),
+            ));
+            (Endpoint { address, public_key: key.public_key() }, (socket, task))
+        };
+        let (nodes, node_tasks) = (0..NODE_COUNT).map(start_node).unzip();
         let sealer = registry.clone();
         tasks.spawn(async move {
             loop {
@@ -73,7 +88,19 @@ impl Network {
                 log.seal(std::mem::take(nonce_roots));
             }
         });
-        Self { registry, nodes, directory: TempDir::new().unwrap(), _tasks: tasks }
+        Self { registry, nodes, directory: TempDir::new().unwrap(), node_tasks, tasks }
+    }
+
+    /// Restarts the node with `index` at the same address under `key`.
+    pub fn replace_node(&mut self, index: usize, key: SecretKey) {
+        let (socket, task) = &mut self.node_tasks[index];
+        task.abort();
+        *task = self.tasks.spawn(run_node(
+            self.registry.clone(),
+            index,
+            socket.try_clone().unwrap(),
+            key,
+        ));
     }
 
     /// Binds a port and writes the files of the coordinator with `index`.
@@ -193,27 +220,20 @@ pub async fn wait_until(mut condition: impl FnMut() -> bool) {
     .await;
 }
 
-fn start_node(
-    registry: &Arc<Mutex<MockRegistry>>,
+async fn run_node(
+    registry: Arc<Mutex<MockRegistry>>,
     index: usize,
-    tasks: &mut JoinSet<()>,
-) -> Endpoint {
-    let (key, registry) = (derive_key("registry", index as u32), registry.clone());
-    let mut listener = Listener::bind("127.0.0.1:0", &key, |_| Ok(())).unwrap();
-    let address = listener.local_address().unwrap().to_string();
-    tasks.spawn(async move {
-        let mut connections = JoinSet::new();
-        loop {
-            let registry = registry.clone();
-            connections.spawn(serve_requests(
-                listener.accept().await.0,
-                move |request, responder| {
-                    handle_request(registry.clone(), index, request, responder)
-                },
-            ));
-        }
-    });
-    Endpoint { address, public_key: key.public_key() }
+    socket: TcpListener,
+    key: SecretKey,
+) {
+    let mut listener = Listener::new(socket, &key, |_| Ok(())).unwrap();
+    let mut connections = JoinSet::new();
+    loop {
+        let registry = registry.clone();
+        let handler =
+            move |request, responder| handle_request(registry.clone(), index, request, responder);
+        connections.spawn(serve_requests(listener.accept().await.0, handler));
+    }
 }
 
 async fn handle_request(

@@ -4,6 +4,7 @@ use futures::future::join_all;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
 use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, SyncScope};
 use vfq_core::testing::{ORIGIN, derive_key};
@@ -127,4 +128,22 @@ async fn never_adopts_a_state_that_the_checkpoint_does_not_seal() {
 
     network.registry.lock().faults[2] = None;
     run_with_timeout(coordinator.wait_until_serving()).await;
+}
+
+#[tokio::test]
+async fn reaches_a_leader_that_was_replaced_under_a_new_key() {
+    let (mut network, host, _coordinator) = start_network(1).await;
+    let new_key = derive_key("registry", 9);
+    {
+        let registry = &mut *network.registry.lock();
+        let state = registry.log.state();
+        let mut key_set = state.catalog().key_set().body.clone();
+        (key_set.sequence, key_set.first_index) = (1, state.tree_size());
+        key_set.keys[2].public_key = new_key.public_key();
+        let signed = Signed::sign(key_set, state.network(), &derive_key("steward", 0));
+        registry.log.submit(&Write::InstallKeySet(signed)).unwrap();
+        registry.leader_index = 2;
+    }
+    network.replace_node(2, new_key);
+    sync_with_nonce(&host.connect("analyst", 0), None, 0).await.unwrap();
 }

@@ -8,11 +8,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::decode;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
 
 use super::stream::ResponseSink;
 use super::{LinkError, LinkOptions, LinkStatus, Prover};
-use crate::connection::{ConnectError, Connection, Endpoint, connect_with_shape};
+use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
 use crate::frame::{FrameError, FrameWriter};
 use crate::limits::{
     BUSY_PING_INTERVAL, CONNECT_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES, MAX_RECONNECT_DELAY,
@@ -36,6 +36,7 @@ pub enum Command {
 pub struct Driver {
     pub status: watch::Sender<LinkStatus>,
     pub state_changes: watch::Sender<u64>,
+    pub additional_keys: watch::Sender<Vec<PublicKey>>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -52,6 +53,7 @@ impl Driver {
         Self {
             status: watch::Sender::new(LinkStatus::Connecting),
             state_changes: watch::Sender::new(0),
+            additional_keys: watch::Sender::default(),
             endpoint,
             options,
             commands,
@@ -99,8 +101,10 @@ impl Driver {
     }
 
     async fn connect(&mut self, key: &SecretKey) -> Result<Connection, ConnectError> {
-        let endpoint = self.endpoint.clone();
-        let mut attempt = pin!(connect_with_shape(&endpoint, key, self.options.shape.clone()));
+        let Endpoint { address, public_key } = self.endpoint.clone();
+        let server_keys = [&[public_key], &self.additional_keys.borrow()[..]].concat();
+        let mut attempt =
+            pin!(connect_to_any_key(&address, server_keys, key, self.options.shape.clone()));
         let status = self.status.borrow().clone();
         let error = if let LinkStatus::Disconnected(error) = status {
             error

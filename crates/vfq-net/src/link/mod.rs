@@ -13,7 +13,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{ChallengeAnswer, Write};
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{Receipt, StateUpdate};
 
 use self::driver::{Command, Driver};
@@ -88,6 +88,7 @@ struct Shared {
     next_request_id: AtomicU64,
     status: watch::Receiver<LinkStatus>,
     state_changes: watch::Sender<u64>,
+    additional_keys: watch::Sender<Vec<PublicKey>>,
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
 }
@@ -105,6 +106,7 @@ impl Link {
             next_request_id: AtomicU64::new(0),
             status: driver.status.subscribe(),
             state_changes: driver.state_changes.clone(),
+            additional_keys: driver.additional_keys.clone(),
             is_stalled,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver.run(key, stall_receiver))),
         }))
@@ -200,6 +202,11 @@ impl Link {
             }
         }
         stream
+    }
+
+    /// Makes later connections accept any of `keys`, besides the key of the endpoint.
+    pub(crate) fn set_additional_keys(&self, keys: Vec<PublicKey>) {
+        self.0.additional_keys.send_replace(keys);
     }
 
     fn send_command(&self, command: Command) {
