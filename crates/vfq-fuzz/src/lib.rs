@@ -2,6 +2,7 @@
 //!
 //! `cargo test -p vfq-fuzz` runs them with seeded mutations, and `fuzz/` runs them under libFuzzer.
 
+mod answers;
 mod fixture;
 mod messages;
 mod registry;
@@ -30,6 +31,7 @@ pub const TARGETS: &[Target] = &[
     trees::PROOF,
     trees::TREE_SNAPSHOT,
     trees::FRAUD_PROOF,
+    answers::SAVED_ANSWER,
     text::SQL,
     text::CSV,
 ];

@@ -1,13 +1,11 @@
 //! The text formats that people supply.
 
 use vfq_core::ids::AttributeId;
-use vfq_core::plan::bind_plan;
 use vfq_ingest::{CsvReader, IngestOptions};
-use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
 
 use crate::Target;
+use crate::answers::run_query;
 use crate::fixture::FIXTURE;
-use crate::trees::{prove_scan, verify_proof};
 
 pub const SQL: Target = Target {
     name: "sql",
@@ -36,22 +34,8 @@ const FILES: [&str; 3] = [
     "service_date|diagnosis_code|days_supply|payer\n31-Jan-2026|E119|030|medicare\n\n",
 ];
 
-/// Every plan that the planner chooses passes the verifier's check, and can be executed.
 fn check_sql(input: &[u8]) -> Option<()> {
-    let state = FIXTURE.state.state();
-    let query = parse_query(str::from_utf8(input).ok()?, state.catalog().attributes());
-    let query = query.map_err(|error| error.to_string()).ok()?;
-    let options =
-        PlanOptions { min_coverage: 0.95, standing_only: false, accept_incomplete_views: false };
-    if let Outcome::Ready(plan) = plan_query(&query, state, &options).ok()?.outcome {
-        let plan = bind_plan(&query, &plan, state).expect("the plan computes the query");
-        let totals = plan.scans.iter().map(|bound| {
-            verify_proof(&bound.scan, &prove_scan(&FIXTURE.views, &bound.scan), &FIXTURE.root)
-                .expect("an honest proof verifies")
-        });
-        plan.build_table(totals.collect());
-    }
-    Some(())
+    run_query(str::from_utf8(input).ok()?).ok().map(drop)
 }
 
 /// Every batch that the reader returns satisfies the schema.

@@ -47,7 +47,7 @@ pub fn prove_scan(views: &ViewMap, scan: &Scan) -> Vec<u8> {
     proof
 }
 
-pub fn verify_proof(scan: &Scan, proof: &[u8], root: &OwnerRoot) -> Option<GroupTotals> {
+fn verify_proof(scan: &Scan, proof: &[u8], root: &OwnerRoot) -> Option<GroupTotals> {
     Some(verify_scan(FIXTURE.views.get(scan.view)?.view(), scan, root, proof).ok()?.finish())
 }
 

@@ -1,0 +1,62 @@
+//! Whole answers: computing one from a statement, and verifying a saved one.
+
+use vfq_client::{Answer, AnswerStats, SavedAnswer};
+use vfq_core::encoding::{decode, encode};
+use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
+use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
+
+use crate::Target;
+use crate::fixture::{FIXTURE, Fixture};
+use crate::text::STATEMENTS;
+use crate::trees::prove_scan;
+
+/// An input is the content of an answer file without its header and checksum.
+pub const SAVED_ANSWER: Target =
+    Target { name: "saved_answer", build_seeds: build_answers, check_input: check_answer };
+
+/// Answers `sql` from the fixture's owners, or returns `None` if it needs a new view.
+///
+/// # Panics
+/// If the verifier rejects the planner's plan or an honest proof.
+pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
+    let Fixture { state, views, .. } = &*FIXTURE;
+    let query =
+        parse_query(sql, state.catalog().attributes()).map_err(|error| error.to_string())?;
+    let options =
+        PlanOptions { min_coverage: 1.0, standing_only: false, accept_incomplete_views: false };
+    let planned = plan_query(&query, state, &options).map_err(|error| error.to_string())?;
+    let Outcome::Ready(plan) = planned.outcome else { return Ok(None) };
+
+    let statement = Statement { sql: sql.into(), plan, cross_checks: Vec::new() };
+    let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };
+    let mut verifier = AnswerVerifier::new(state, policy, vec![(statement, query)]).unwrap();
+    for index in 0..verifier.scans().len() {
+        let scan = &verifier.scans()[index];
+        let proof = prove_scan(views, &scan.bound().scan);
+        let proofs =
+            Vec::from_iter(scan.list_missing().map(|(owner, _)| (owner, proof.clone().into())));
+        assert!(
+            verifier.add_contributions(index, proofs).is_empty(),
+            "an honest proof is rejected"
+        );
+    }
+    let verified = verifier.finish().map_err(|error| error.to_string())?;
+    Ok(Some(Answer { verified, stats: AnswerStats::default() }))
+}
+
+fn build_answers() -> Vec<Vec<u8>> {
+    let answers = STATEMENTS.iter().filter_map(|sql| run_query(sql).unwrap());
+    answers.map(|answer| encode(&answer.to_saved())).collect()
+}
+
+/// An answer that verifies and excludes no owner has the true result of the statement it names.
+fn check_answer(input: &[u8]) -> Option<()> {
+    let answer = decode::<SavedAnswer>(input).ok()?.verify(&FIXTURE.trust).ok()?;
+    assert_eq!(answer.build_reports(None).len(), answer.tables().len());
+    if answer.excluded().is_empty()
+        && let Ok(Some(expected)) = run_query(&answer.summary().statements[0].statement.sql)
+    {
+        assert_eq!(answer.table(), expected.table());
+    }
+    Some(())
+}
