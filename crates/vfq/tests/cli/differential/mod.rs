@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use vfq_client::{CoverageScope, QueryError, QueryOptions, Session};
+use vfq_client::{Basis, CoverageScope, QueryError, QueryOptions, Session};
 use vfq_sql::PlanningError;
 
 use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};
@@ -31,6 +31,13 @@ const LIMITS: &str = "
     max_on_demand_views = 8_000
     max_on_demand_cells = 1_000_000_000
 ";
+
+/// The parts of an answer that the comparison needs.
+struct Observation {
+    basis: Basis,
+    table: Value,
+    excluded_owners: Vec<usize>,
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn random_statements_match_duckdb() {
@@ -48,17 +55,25 @@ async fn random_statements_match_duckdb() {
         Generator { columns: columns.collect(), rng }.generate_case()
     };
     let cases: Vec<_> = (0..statement_count).map(generate_case).collect();
-    let expected_results = run_duckdb(&cluster, &cases, &columns);
     let results = run_statements(&cluster, &cases).await;
+    let reference_sqls = cases.iter().zip(&results).map(|(case, result)| {
+        let excluded = result.as_ref().map_or(&[][..], |answer| &answer.excluded_owners);
+        build_reference_sql(case, excluded, &columns)
+    });
+    let expected_results = run_duckdb(&cluster, reference_sqls);
 
     let (mut outcome_counts, mut failures) = (BTreeMap::<String, u64>::new(), Vec::new());
     for ((Case { sql, .. }, expected), result) in cases.iter().zip(expected_results).zip(results) {
         match result {
-            Ok((basis, actual)) if is_equivalent(&actual, &expected) => {
-                let outcome = if actual["rows"] == json!([]) { "no rows".into() } else { basis };
+            Ok(Observation { basis, table: actual, .. }) if is_equivalent(&actual, &expected) => {
+                let outcome = if actual["rows"] == json!([]) {
+                    "no rows".into()
+                } else {
+                    format!("{basis:?}")
+                };
                 *outcome_counts.entry(outcome).or_default() += 1;
             }
-            Ok((_, actual)) => {
+            Ok(Observation { table: actual, .. }) => {
                 let [actual, expected] = [actual, expected].map(|table| table.to_string());
                 failures.push(format!("{sql}\n  vfq:    {actual:.600}\n  DuckDB: {expected:.600}"));
             }
@@ -105,11 +120,10 @@ fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestClust
     cluster
 }
 
-/// Returns the basis and the table of each answer.
 async fn run_statements(
     cluster: &TestCluster,
     cases: &[Case],
-) -> Vec<Result<(String, Value), QueryError>> {
+) -> Vec<Result<Observation, QueryError>> {
     let (directory, mut sessions) = (cluster.open_directory(), Vec::new());
     for index in 0..SESSION_COUNT {
         let mut config = directory.get_analyst_config(index);
@@ -123,7 +137,7 @@ async fn run_statements(
     stream::iter(tasks).buffered(CONCURRENT_STATEMENT_COUNT).map(Result::unwrap).collect().await
 }
 
-async fn run_statement(session: Session, sql: String) -> Result<(String, Value), QueryError> {
+async fn run_statement(session: Session, sql: String) -> Result<Observation, QueryError> {
     let options = QueryOptions {
         min_coverage: 1.0,
         coverage_scope: CoverageScope::Holders,
@@ -132,24 +146,36 @@ async fn run_statement(session: Session, sql: String) -> Result<(String, Value),
     };
     let answer = session.query(&sql, &options).await?;
     let names: Vec<_> = answer.table().columns.iter().map(|column| &column.name).collect();
-    Ok((format!("{:?}", answer.basis()), json!({"columns": names, "rows": answer.table().rows})))
+    Ok(Observation {
+        basis: answer.basis(),
+        table: json!({"columns": names, "rows": answer.table().rows}),
+        excluded_owners: answer
+            .excluded()
+            .iter()
+            .map(|exclusion| exclusion.owner.index())
+            .collect(),
+    })
 }
 
-fn run_duckdb(cluster: &TestCluster, cases: &[Case], columns: &[Column]) -> Vec<Value> {
+/// Leaves out `excluded_owners`. Only a simulated owner can be one, for lack of an attribute.
+fn build_reference_sql(case: &Case, excluded_owners: &[usize], columns: &[Column]) -> String {
+    let sql = &case.fully_ordered_sql;
+    let has_announced =
+        columns.iter().any(|column| is_announced(column) && sql.contains(column.name));
+    assert!(
+        excluded_owners.iter().all(|&owner| has_announced && owner < SIMULATED_OWNER_COUNT),
+        "{sql}"
+    );
+    format!("WITH records AS (FROM exported WHERE owner_id NOT IN {excluded_owners:?}) {sql}")
+}
+
+fn run_duckdb(cluster: &TestCluster, queries: impl Iterator<Item = String>) -> Vec<Value> {
     let setup = format!(
         "SET threads = 1;
-         CREATE TABLE records AS FROM read_csv('{}', quote = '\"', sample_size = -1, types = {{
-             dispense_amount: 'DECIMAL(18, 2)', dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'}});
-         CREATE TABLE holders AS FROM records WHERE owner_id = {SIMULATED_OWNER_COUNT}",
+         CREATE TABLE exported AS FROM read_csv('{}', quote = '\"', sample_size = -1, types = {{
+             dispense_amount: 'DECIMAL(18, 2)', dose: 'DECIMAL(18, 3)', lab_code: 'TEXT'}})",
         cluster.get_path("export.csv")
     );
-    // An answer leaves out the owners that lack one of its attributes.
-    let queries = cases.iter().map(|Case { sql, fully_ordered_sql }| {
-        match columns.iter().any(|column| is_announced(column) && sql.contains(column.name)) {
-            true => fully_ordered_sql.replace("FROM records", "FROM holders"),
-            false => fully_ordered_sql.clone(),
-        }
-    });
     let input_path = cluster.get_path("statements.json");
     fs::write(&input_path, Value::from_iter([setup].into_iter().chain(queries)).to_string())
         .unwrap();
