@@ -24,7 +24,7 @@ use vfq_net::{
 };
 use vfq_verify::Trust;
 
-pub const NODE_COUNT: usize = 3;
+pub const REGISTRY_SIZE: usize = 3;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SEAL_INTERVAL: Duration = Duration::from_millis(100);
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,7 +42,7 @@ pub enum NodeFault {
 pub struct MockRegistry {
     pub log: TestRegistry,
     pub leader_index: usize,
-    pub faults: [Option<NodeFault>; NODE_COUNT],
+    pub faults: [Option<NodeFault>; REGISTRY_SIZE],
     /// The index of the node that each `Follow` request went to, in order.
     pub followed_indexes: Vec<usize>,
     nonce_roots: Vec<Hash>,
@@ -62,7 +62,7 @@ impl Network {
         let registry = Arc::new(Mutex::new(MockRegistry {
             log: TestRegistry::new(owner_count),
             leader_index: 1,
-            faults: [None; NODE_COUNT],
+            faults: [None; REGISTRY_SIZE],
             followed_indexes: Vec::new(),
             nonce_roots: Vec::new(),
         }));
@@ -79,7 +79,7 @@ impl Network {
             ));
             (Endpoint { address, public_key: key.public_key() }, (socket, task))
         };
-        let (nodes, node_tasks) = (0..NODE_COUNT).map(start_node).unzip();
+        let (nodes, node_tasks) = (0..REGISTRY_SIZE).map(start_node).unzip();
         let sealer = registry.clone();
         tasks.spawn(async move {
             loop {

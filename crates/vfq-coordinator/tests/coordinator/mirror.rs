@@ -13,7 +13,7 @@ use vfq_net::{Link, LinkError, Refusal};
 use vfq_verify::{Trust, VerifiedState, verify_receipt};
 
 use crate::fixture::{
-    NODE_COUNT, Network, NodeFault, build_request, collect_outcomes, run_with_timeout,
+    Network, NodeFault, REGISTRY_SIZE, build_request, collect_outcomes, run_with_timeout,
     start_network, wait_until,
 };
 
@@ -89,7 +89,7 @@ async fn fails_over_from_a_silent_leader_and_from_a_lagging_node() {
         let known = sync_with_nonce(&link, None, 0).await.unwrap();
 
         network.registry.lock().faults[followed_index] = Some(fault);
-        network.registry.lock().leader_index = (followed_index + 2) % NODE_COUNT;
+        network.registry.lock().leader_index = (followed_index + 2) % REGISTRY_SIZE;
         // A lagging node then needs more than the sync timeout to deliver its backlog.
         let size = known.tree_size() + 20;
         wait_until(|| network.registry.lock().log.state().tree_size() >= size).await;
@@ -122,7 +122,7 @@ async fn never_adopts_a_state_that_the_checkpoint_does_not_seal() {
     network.registry.lock().faults.fill(Some(NodeFault::ForgedState));
     let host = network.prepare_host(0);
     let coordinator = host.start_coordinator().await;
-    wait_until(|| network.registry.lock().followed_indexes.len() > NODE_COUNT).await;
+    wait_until(|| network.registry.lock().followed_indexes.len() > REGISTRY_SIZE).await;
     let result = sync_with_nonce(&host.connect("owner", 1), None, 0).await;
     assert_eq!(result.unwrap_err(), LinkError::Refused(Refusal::NotReady));
 
