@@ -69,9 +69,9 @@ impl ValueParser {
         }
         let (value, conversion) = match &self.value_type {
             ValueType::Date => self.parse_date_value(text)?,
-            ValueType::Integer { .. } => (parse_number(text, 0, self.notation)?.into(), None),
-            ValueType::Decimal { scale, .. } => {
-                let number = parse_number(text, (*scale).into(), self.notation)?;
+            ValueType::Integer { .. } | ValueType::Decimal { .. } => {
+                let scale = self.value_type.numeric_scale().unwrap_or_default();
+                let number = parse_number(text, scale.into(), self.notation)?;
                 let symbol = CURRENCY_SYMBOLS.into_iter().find(|&symbol| text.contains(symbol));
                 (number.into(), symbol.map(Conversion::CurrencySymbol))
             }

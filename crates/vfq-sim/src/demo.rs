@@ -6,7 +6,7 @@ use vfq_core::ids::OwnerId;
 use vfq_owner::{Availability, OwnerOptions};
 
 use crate::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
-use crate::data::Dataset;
+use crate::data::{Dataset, DatasetConfig};
 use crate::dishonest_owner::{DishonestOwner, OwnerBehavior};
 use crate::hooks::Hooks;
 
@@ -31,7 +31,9 @@ struct ForgerHooks(Arc<DishonestOwner>);
 impl DemoNetwork {
     /// Returns the size of the network.
     pub fn build_settings() -> ClusterSettings {
-        ClusterSettings { owner_count: OWNER_COUNT, analyst_count: 1, ..Default::default() }
+        let defaults = ClusterSettings::default();
+        let dataset = DatasetConfig { min_rows: 5_000, max_rows: 15_000, ..defaults.dataset };
+        ClusterSettings { owner_count: OWNER_COUNT, analyst_count: 1, dataset, ..defaults }
     }
 
     /// Starts honest parties, and disconnects [`OFFLINE_OWNER`] once it has committed its rows.

@@ -236,6 +236,11 @@ impl HistoryWriter {
             .with_context(|| format!("cannot write {}", self.path.display()))
     }
 
+    /// Makes the events so far survive a power loss.
+    pub fn sync_events(&self) -> anyhow::Result<()> {
+        Ok(self.file.sync_data()?)
+    }
+
     /// Stores the `leaves` of the registry's log.
     pub fn write_log(&self, leaves: &[Vec<u8>]) -> anyhow::Result<()> {
         Ok(LOG_FORMAT.write(&self.path.with_extension(LOG_EXTENSION), &leaves)?)

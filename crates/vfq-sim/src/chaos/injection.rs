@@ -99,7 +99,9 @@ impl Instrumentation {
 
     /// A full disk is one of the faults under test, so it must not stop the process.
     fn record_event(&self, event: &Event) {
-        if let Err(error) = self.history.append_event(event) {
+        if let Err(error) =
+            self.history.append_event(event).and_then(|()| self.history.sync_events())
+        {
             tracing::error!("the history is incomplete: {error:#}");
         }
     }
