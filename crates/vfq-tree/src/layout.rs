@@ -4,28 +4,36 @@
 //! which puts frequent keys near the root, and rare keys share large leaves, which saves memory.
 //! `journal/tree-layout.md` has the measurements behind the constants.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
+use vfq_core::default_catalog::SHARED_SLOT;
 use vfq_core::tree_format::{KeyBox, KeySpace, NULL_KEY, Split, count_bits};
 
 use crate::cells::{Cells, find_partition_point};
 
-/// A smaller leaf is never split: a split adds a hash and a record, and saves half the leaf at most.
-const MIN_LEAF_BYTES: u64 = 96;
+/// Nearly the smallest proofs: a split adds a hash and a record, and saves about half a leaf.
+const SMALL_LEAVES: LeafBudget = LeafBudget { base_bytes: 56, rarity_per_byte: 100 };
+/// About half the memory, for the views that serve few queries and that scans open in bulk.
+const LARGE_LEAVES: LeafBudget = LeafBudget { base_bytes: 128, rarity_per_byte: 20 };
 /// A larger leaf is always split.
 const MAX_LEAF_BYTES: u64 = 512;
-/// A leaf with one in this many of the view's rows may exceed `MIN_LEAF_BYTES` by one byte.
-const RARITY_PER_LEAF_BYTE: u64 = 20;
 /// NULL has no weight on this many leading axes. Each such axis can double the depth of a tree.
 const NULL_DISCOUNT_AXIS_COUNT: usize = 2;
 
 /// Answers layout questions about any range of a list of cells.
 pub(crate) struct Layout<'a> {
-    space: &'a KeySpace,
     cells: &'a Cells,
     view_row_count: u64,
+    budget: LeafBudget,
     /// The sums over the cells before each index.
     prefix_sums: Vec<PrefixSum>,
+}
+
+/// A leaf with one in `n` of the view's rows may have `base_bytes + n / rarity_per_byte` bytes.
+struct LeafBudget {
+    base_bytes: u64,
+    rarity_per_byte: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,7 +44,7 @@ struct PrefixSum {
 
 impl<'a> Layout<'a> {
     /// Prepares `cells`, which are part of a view of `view_row_count` rows.
-    pub fn new(space: &'a KeySpace, cells: &'a Cells, view_row_count: u64) -> Self {
+    pub fn new(space: &KeySpace, cells: &'a Cells, view_row_count: u64) -> Self {
         let mut sum = PrefixSum::default();
         let mut prefix_sums = Vec::with_capacity(cells.indexes().len() + 1);
         prefix_sums.push(sum);
@@ -45,7 +53,8 @@ impl<'a> Layout<'a> {
             sum.estimated_bits += u64::from(estimate_cell_bits(space, cells, index));
             sum
         }));
-        Self { space, cells, view_row_count, prefix_sums }
+        let budget = if space.view().slot == SHARED_SLOT { LARGE_LEAVES } else { SMALL_LEAVES };
+        Self { cells, view_row_count, budget, prefix_sums }
     }
 
     pub fn cells(&self) -> &'a Cells {
@@ -56,7 +65,8 @@ impl<'a> Layout<'a> {
     pub fn prefers_leaf(&self, range: &Range<usize>) -> bool {
         let (start, end) = (self.prefix_sums[range.start], self.prefix_sums[range.end]);
         let rarity = self.view_row_count / (end.row_count - start.row_count);
-        let max_bytes = (MIN_LEAF_BYTES + rarity / RARITY_PER_LEAF_BYTE).min(MAX_LEAF_BYTES);
+        let max_bytes =
+            (self.budget.base_bytes + rarity / self.budget.rarity_per_byte).min(MAX_LEAF_BYTES);
         range.len() == 1 || end.estimated_bits - start.estimated_bits <= 8 * max_bytes
     }
 
@@ -76,61 +86,27 @@ impl<'a> Layout<'a> {
             }
         }
         let middle = self.find_middle(range, axis);
-        // The boundary fits the more frequent neighbor exactly, which may save that key a split.
-        let [left, right] = [middle - 1, middle].map(|index| self.find_run(range, axis, index, 0));
-        let boundary = match self.count_rows(&left) > self.count_rows(&right) {
-            true => self.cells.get_coordinate(left.start, axis) + 1,
-            false => self.cells.get_coordinate(right.start, axis),
-        };
-        (Split { axis, boundary }, middle)
+        (Split { axis, boundary: self.cells.get_coordinate(middle, axis) }, middle)
     }
 
     /// Returns an index at which the key on `axis` changes, with about half the weight before it.
     fn find_middle(&self, range: &Range<usize>, axis: usize) -> usize {
-        let mut weighted = range.clone();
-        if axis < NULL_DISCOUNT_AXIS_COUNT
-            && self.cells.get_coordinate(range.start, axis) == NULL_KEY
-        {
-            weighted.start = self.find_run(range, axis, range.start, 0).end;
-        }
-        let find_quantile = |percent| {
-            let row_index = self.prefix_sums[weighted.start].row_count
-                + self.count_rows(&weighted) * percent / 100;
-            let is_before = |index: usize| self.prefix_sums[index + 1].row_count <= row_index;
-            (find_partition_point(weighted.clone(), is_before), row_index)
+        let count_rows_before = |index: usize| self.prefix_sums[index].row_count;
+        let find_run = |key| {
+            let compare = |index| self.cells.get_coordinate(index, axis).cmp(&key);
+            [Ordering::is_lt, Ordering::is_le].map(|is_before| {
+                find_partition_point(range.clone(), |index| is_before(compare(index)))
+            })
         };
-        // Among nearly balanced splits of text, one between two short prefixes has a short record.
-        let [low, high] =
-            [45, 55].map(|percent| self.cells.get_coordinate(find_quantile(percent).0, axis));
-        let ignored_bit_count = match self.space.axes()[axis].text_length {
-            Some(_) => ((low ^ high) | 1).ilog2() / 8 * 8,
-            None => 0,
-        };
-        let (median, row_index) = find_quantile(50);
-        let run = self.find_run(range, axis, median, ignored_bit_count);
-        let inner_ends =
-            [run.start, run.end].into_iter().filter(|&end| range.start < end && end < range.end);
-        let middle =
-            inner_ends.min_by_key(|&end| self.prefix_sums[end].row_count.abs_diff(row_index));
-        middle.expect("the range has two keys that differ above the ignored bits")
-    }
-
-    /// Returns the cells of `range` that match cell `index` on `axis`, except in the lowest bits.
-    fn find_run(
-        &self,
-        range: &Range<usize>,
-        axis: usize,
-        index: usize,
-        ignored_bit_count: u32,
-    ) -> Range<usize> {
-        let get_prefix = |index| self.cells.get_coordinate(index, axis) >> ignored_bit_count;
-        let prefix = get_prefix(index);
-        find_partition_point(range.start..index, |other| get_prefix(other) < prefix)
-            ..find_partition_point(index..range.end, |other| get_prefix(other) == prefix)
-    }
-
-    fn count_rows(&self, range: &Range<usize>) -> u64 {
-        self.prefix_sums[range.end].row_count - self.prefix_sums[range.start].row_count
+        let start =
+            if axis < NULL_DISCOUNT_AXIS_COUNT { find_run(NULL_KEY)[1] } else { range.start };
+        let median_row = count_rows_before(start).midpoint(count_rows_before(range.end));
+        let median =
+            find_partition_point(range.clone(), |index| count_rows_before(index + 1) <= median_row);
+        (find_run(self.cells.get_coordinate(median, axis)).into_iter())
+            .filter(|&index| range.start < index && index < range.end)
+            .min_by_key(|&index| count_rows_before(index).abs_diff(median_row))
+            .expect("the range has two keys on the axis")
     }
 }
 
