@@ -115,7 +115,9 @@ impl HashKey {
 /// is usually inside the input of its parent.
 pub struct ForestHasher {
     key: HashKey,
+    /// All zeros from `size_bytes` on.
     buffer: Vec<u8>,
+    size_bytes: usize,
     /// Pending inputs by level, then by number of blocks.
     queues: Vec<Vec<Vec<Job>>>,
 }
@@ -129,7 +131,7 @@ struct Job {
 impl ForestHasher {
     /// Creates a hasher without inputs.
     pub fn new(key: HashKey) -> Self {
-        Self { key, buffer: Vec::new(), queues: Vec::new() }
+        Self { key, buffer: Vec::new(), size_bytes: 0, queues: Vec::new() }
     }
 
     /// Reserves space for the digest of a root, and returns its offset.
@@ -141,7 +143,7 @@ impl ForestHasher {
     ///
     /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
     /// depth of every input whose `digest_offset` lies inside this one.
-    #[inline]
+    #[inline(always)]
     pub fn add_input(
         &mut self,
         size_bytes: usize,
@@ -185,19 +187,20 @@ impl ForestHasher {
 
     /// Returns the size of all inputs since the last [`Self::clear`].
     pub fn size_bytes(&self) -> usize {
-        self.buffer.len()
+        self.size_bytes
     }
 
     /// Discards all inputs and digests, and keeps the allocations.
     pub fn clear(&mut self) {
-        self.buffer.clear();
+        self.buffer[..std::mem::take(&mut self.size_bytes)].fill(0);
         self.queues.iter_mut().flatten().for_each(Vec::clear);
     }
 
     #[inline]
     fn allocate(&mut self, size_bytes: usize) -> usize {
-        let offset = self.buffer.len();
-        self.buffer.resize(offset + size_bytes, 0);
+        let offset = self.size_bytes;
+        self.size_bytes += size_bytes;
+        get_or_extend(&mut self.buffer, self.size_bytes);
         offset
     }
 }
@@ -205,9 +208,14 @@ impl ForestHasher {
 #[inline]
 fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
     if index >= items.len() {
-        items.resize_with(index + 1, T::default);
+        extend_items(items, index + 1);
     }
     &mut items[index]
+}
+
+#[cold]
+fn extend_items<T: Default>(items: &mut Vec<T>, length: usize) {
+    items.resize_with(length, T::default);
 }
 
 #[cfg(test)]

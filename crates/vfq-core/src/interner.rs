@@ -5,24 +5,42 @@ use std::hash::{BuildHasher, RandomState};
 use hashbrown::HashTable;
 
 /// Assigns consecutive indexes to distinct tuples of one width, in order of first appearance.
+///
+/// Tuples of one word are fastest, so callers pack their keys into [`BitField`]s.
 pub struct TupleInterner {
     width: usize,
     /// A secret of this table, since other parties choose the tuples. No result depends on it.
     seed: u64,
     words: Vec<u64>,
-    indexes: HashTable<u32>,
+    /// The first word and the index of each tuple.
+    entries: HashTable<(u64, usize)>,
+}
+
+/// A range of bits in one word of a tuple.
+#[derive(Debug, Clone, Copy)]
+pub struct BitField {
+    /// The index of the word.
+    pub word_index: usize,
+    /// The greatest value that fits.
+    pub max_value: u64,
+    shift: u32,
 }
 
 impl TupleInterner {
-    /// Creates an empty interner for tuples of `width` words.
+    /// Creates an empty interner for tuples of `width` words, at least one.
     pub fn new(width: usize) -> Self {
         let seed = RandomState::new().hash_one(width);
-        Self { width, seed, words: Vec::new(), indexes: HashTable::new() }
+        Self { width, seed, words: Vec::new(), entries: HashTable::new() }
+    }
+
+    /// Returns the number of words in a tuple.
+    pub fn width(&self) -> usize {
+        self.width
     }
 
     /// Returns the number of distinct tuples.
     pub fn tuple_count(&self) -> usize {
-        self.indexes.len()
+        self.entries.len()
     }
 
     /// Returns the tuple with `index`.
@@ -32,48 +50,101 @@ impl TupleInterner {
     }
 
     /// Returns the index of `tuple`, which is added if it is new.
-    #[inline]
+    #[inline(always)]
     pub fn intern(&mut self, tuple: &[u64]) -> usize {
         let hash = hash_tuple(self.seed, tuple);
-        let is_match = |&index: &u32| {
-            self.get_tuple(index as usize).iter().zip(tuple).all(|(left, right)| left == right)
+        let is_match = |&(first_word, index): &(u64, usize)| {
+            first_word == tuple[0] && (tuple.len() == 1 || self.get_tuple(index) == tuple)
         };
-        match self.indexes.find(hash, is_match) {
-            Some(&index) => index as usize,
+        match self.entries.find(hash, is_match) {
+            Some(&(_, index)) => index,
             None => self.insert(hash, tuple),
+        }
+    }
+
+    /// Interns each of the concatenated `tuples`, and replaces `indexes` with the results.
+    pub fn intern_all(&mut self, tuples: &[u64], indexes: &mut Vec<usize>) {
+        indexes.clear();
+        match self.width {
+            1 => indexes.extend(tuples.iter().map(|&word| self.intern(&[word]))),
+            width => indexes.extend(tuples.chunks_exact(width).map(|tuple| self.intern(tuple))),
         }
     }
 
     /// Removes the tuples with an index of `tuple_count` or more.
     pub fn truncate(&mut self, tuple_count: usize) {
-        self.indexes.retain(|index| (*index as usize) < tuple_count);
+        self.entries.retain(|(_, index)| *index < tuple_count);
         self.words.truncate(tuple_count * self.width);
     }
 
     /// Returns the size of the allocations.
     pub fn size_bytes(&self) -> usize {
-        self.words.capacity() * size_of::<u64>() + self.indexes.allocation_size()
+        self.words.capacity() * size_of::<u64>() + self.entries.allocation_size()
     }
 
     #[inline(never)]
     fn insert(&mut self, hash: u64, tuple: &[u64]) -> usize {
         assert_eq!(tuple.len(), self.width);
-        let index = u32::try_from(self.tuple_count()).expect("there are fewer than 2^32 tuples");
+        let index = self.tuple_count();
         self.words.extend_from_slice(tuple);
-        self.indexes.insert_unique(hash, index, |&index| {
-            hash_tuple(self.seed, &self.words[index as usize * self.width..][..self.width])
+        self.entries.insert_unique(hash, (tuple[0], index), |&(first_word, index)| {
+            let other_words = &self.words[index * self.width..][1..self.width];
+            hash_tuple(hash_tuple(self.seed, &[first_word]), other_words)
         });
-        index as usize
+        index
     }
 }
 
-/// Mixes each word in with a folded multiplication.
+impl BitField {
+    /// Packs one field for each of `max_values`, and returns them with the number of words.
+    ///
+    /// Packed tuples have the same lexicographic order as their fields.
+    pub fn allocate(max_values: impl IntoIterator<Item = u64>) -> (Vec<Self>, usize) {
+        let (mut word_index, mut shift) = (0, u64::BITS);
+        let allocate_field = |max_value: u64| {
+            let bit_count = (max_value | 1).ilog2() + 1;
+            if bit_count > shift {
+                (word_index, shift) = (word_index + 1, u64::BITS);
+            }
+            shift -= bit_count;
+            Self { word_index, max_value: u64::MAX >> (u64::BITS - bit_count), shift }
+        };
+        (max_values.into_iter().map(allocate_field).collect(), word_index + 1)
+    }
+
+    /// Returns the field's value, given its `word`.
+    #[inline]
+    pub fn extract_value(&self, word: u64) -> u64 {
+        word >> self.shift & self.max_value
+    }
+
+    /// Returns the field's `word` with the field changed to `value`, which must fit.
+    #[inline]
+    pub fn replace_value(&self, word: u64, value: u64) -> u64 {
+        word & !(self.max_value << self.shift) | value << self.shift
+    }
+
+    /// Returns the field's value in `tuple`.
+    #[inline]
+    pub fn get(&self, tuple: &[u64]) -> u64 {
+        self.extract_value(tuple[self.word_index])
+    }
+
+    /// Changes the field's value in `tuple`.
+    #[inline]
+    pub fn set(&self, tuple: &mut [u64], value: u64) {
+        tuple[self.word_index] = self.replace_value(tuple[self.word_index], value);
+    }
+}
+
+/// Mixes each word in with two folded multiplications, so that high bits reach the low ones.
 #[inline]
 fn hash_tuple(seed: u64, tuple: &[u64]) -> u64 {
-    tuple.iter().fold(seed, |state, word| {
-        let product = u128::from(state ^ word) * 0x9e37_79b9_7f4a_7c15;
+    let mix = |word: u64| {
+        let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
         product as u64 ^ (product >> 64) as u64
-    })
+    };
+    tuple.iter().fold(seed, |state, word| mix(mix(state ^ word)))
 }
 
 #[cfg(test)]

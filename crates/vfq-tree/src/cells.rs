@@ -16,11 +16,15 @@ pub(crate) struct Cells {
 }
 
 impl Cells {
-    pub fn with_capacity(space: &KeySpace, capacity: usize) -> Self {
+    /// Creates the cells that have the concatenated `keys` and `fields`.
+    pub fn new(space: &KeySpace, keys: Vec<u64>, fields: Vec<i64>) -> Self {
         let (axis_count, field_count) = (space.axes().len(), space.field_count());
-        let keys = Vec::with_capacity(capacity * axis_count);
-        let fields = Vec::with_capacity(capacity * field_count);
-        Self { axis_count, field_count, cell_count: 0, keys, fields }
+        Self { axis_count, field_count, cell_count: fields.len() / field_count, keys, fields }
+    }
+
+    pub fn with_capacity(space: &KeySpace, capacity: usize) -> Self {
+        let keys = Vec::with_capacity(capacity * space.axes().len());
+        Self::new(space, keys, Vec::with_capacity(capacity * space.field_count()))
     }
 
     /// Returns the indexes of all cells.

@@ -3,13 +3,20 @@
 use std::ops::Range;
 
 use vfq_core::tree_format::{
-    BitReader, BitWriter, KeyBox, KeySpace, Leaf, Split, Totals, TreeRecord, count_bits,
+    BitReader, BitWriter, KeyBox, KeySpace, Leaf, MAX_LEAF_CELLS, Split, Totals, TreeRecord,
+    count_bits,
 };
 
 use crate::cells::{Cells, find_partition_point};
 use crate::layout::Layout;
 use crate::node::{HashedNode, Node, map_children};
-use crate::packing::{pack_leaf, unpack_leaf};
+use crate::packing::{pack_leaf, unpack_leaf, update_leaf};
+
+/// A subtree is rebuilt each time its row count doubles. That costs constant amortized time for each
+/// row and level, and the rows added since can never outweigh those that chose its split.
+const SUBTREE_THRESHOLD_BITS: u32 = 1;
+/// A leaf is repacked, and split if necessary, four times as often.
+const LEAF_THRESHOLD_BITS: u32 = 3;
 
 /// Creates the nodes of one tree, and holds the buffers for doing so.
 pub(crate) struct NodeBuilder<'a> {
@@ -39,7 +46,7 @@ impl<'a> NodeBuilder<'a> {
         }
         let totals = *old_totals + added.sum_totals(range.clone());
         if let Node::Inner(inner) = &old.node
-            && !self.needs_rebalancing(old_totals.count(), totals.count())
+            && !self.passes_threshold(old_totals, &totals, SUBTREE_THRESHOLD_BITS)
             && let TreeRecord::Inner(split, old_parts) =
                 self.read_record(&inner.record, old_totals, key_box)
         {
@@ -53,7 +60,14 @@ impl<'a> NodeBuilder<'a> {
             let left = old_parts[0] + added.sum_totals(range.start..middle);
             return self.create_inner(key_box, &totals, split, &left, children);
         }
-        let mut cells = Cells::with_capacity(self.space, 0);
+        if let Node::Leaf(record) = &old.node
+            && !self.passes_threshold(old_totals, &totals, LEAF_THRESHOLD_BITS)
+            && let TreeRecord::Leaf = self.read_record(record, old_totals, key_box)
+            && update_leaf(&mut self.leaf, added, range.clone()).is_some()
+        {
+            return self.create_leaf(key_box, &totals);
+        }
+        let mut cells = Cells::with_capacity(self.space, MAX_LEAF_CELLS);
         self.collect_cells(&old.node, old_totals, key_box, &mut cells);
         self.build_subtree(&cells.merge(self.space, added, range), key_box)
     }
@@ -85,14 +99,13 @@ impl<'a> NodeBuilder<'a> {
         }
     }
 
-    /// Returns whether a subtree's row count passes one of a series of doubling thresholds.
+    /// Returns whether the row count changes in its leading `bit_count` bits.
     ///
-    /// Rebuilding at each threshold costs a constant amortized time for each row and level, and
-    /// the rows added since can never outweigh those that chose the split. The series depends on
-    /// the view, so that an owner's views do not all rebuild in the same append.
-    fn needs_rebalancing(&self, old_count: i64, new_count: i64) -> bool {
+    /// Each view scales counts differently, so an owner's views do not all rebuild in one append.
+    fn passes_threshold(&self, old: &Totals, new: &Totals, bit_count: u32) -> bool {
         let scale = 256 + u64::from(self.space.view().digest.0[0]);
-        count_bits(old_count as u64 * scale) != count_bits(new_count as u64 * scale)
+        let [old, new] = [old, new].map(|totals| totals.count() as u64 * scale);
+        count_bits(old ^ new) + bit_count > count_bits(new)
     }
 
     fn build_range(
@@ -108,8 +121,7 @@ impl<'a> NodeBuilder<'a> {
             && pack_leaf(self.space, layout.cells(), range.clone(), &mut self.leaf)
         {
             let totals = layout.cells().sum_totals(range);
-            TreeRecord::write_leaf(&mut self.writer, self.space, key_box, &totals, &self.leaf);
-            return (HashedNode::new_leaf(self.space, &totals, self.writer.take_record()), totals);
+            return (self.create_leaf(key_box, &totals), totals);
         }
         let (split, middle) = layout.choose_split(&range, key_box);
         let ranges = [range.start..middle, middle..range.end];
@@ -119,6 +131,11 @@ impl<'a> NodeBuilder<'a> {
             });
         let totals = left_totals + right_totals;
         (self.create_inner(key_box, &totals, split, &left_totals, [left, right]), totals)
+    }
+
+    fn create_leaf(&mut self, key_box: &KeyBox, totals: &Totals) -> HashedNode {
+        TreeRecord::write_leaf(&mut self.writer, self.space, key_box, totals, &self.leaf);
+        HashedNode::new_leaf(self.space, totals, self.writer.take_record())
     }
 
     fn create_inner(

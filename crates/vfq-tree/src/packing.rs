@@ -57,6 +57,31 @@ pub(crate) fn unpack_leaf(leaf: &Leaf, cells: &mut Cells) {
     }
 }
 
+/// Adds the `range` of `cells` to `leaf` without changing its dictionaries.
+///
+/// Returns `None`, with `leaf` partly changed, if they lack a key or the leaf is full.
+pub(crate) fn update_leaf(leaf: &mut Leaf, cells: &Cells, range: Range<usize>) -> Option<()> {
+    for index in range {
+        let mut position = 0;
+        for (keys, key) in leaf.dictionaries.iter().zip(cells.get_key(index)) {
+            position = position * keys.len() as u64 + keys.binary_search(key).ok()? as u64;
+        }
+        let cell_index = match leaf.positions.binary_search(&position) {
+            Ok(cell_index) => cell_index,
+            Err(_) if leaf.positions.len() == MAX_LEAF_CELLS => return None,
+            Err(cell_index) => {
+                leaf.positions.insert(cell_index, position);
+                leaf.columns.iter_mut().for_each(|column| column.insert(cell_index, 0));
+                cell_index
+            }
+        };
+        for (column, &field) in leaf.columns.iter_mut().zip(cells.get_fields(index)) {
+            column[cell_index] = column[cell_index].wrapping_add_signed(field);
+        }
+    }
+    Some(())
+}
+
 /// Replaces `keys` with a superset of `coordinates`, and returns whether it is a whole interval.
 ///
 /// An interval takes a few bits however long it is, but its unused keys make the grid sparser.

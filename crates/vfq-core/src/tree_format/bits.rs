@@ -72,6 +72,9 @@ impl BitWriter {
     /// Writes `zero_count` zeros and a one. `zero_count` is at most 64.
     #[inline]
     pub(super) fn write_unary(&mut self, zero_count: u32) {
+        if zero_count < u64::BITS {
+            return self.write_bits(1 << zero_count, zero_count + 1);
+        }
         self.write_bits(0, zero_count);
         self.write_flag(true);
     }
@@ -98,6 +101,7 @@ impl BitWriter {
 ///
 /// Reads cannot fail: past the end they yield zeros, and [`BitReader::finish`] reports it. A read
 /// can return any value that fits its width, so callers check ranges.
+#[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     bit_index: usize,
@@ -105,13 +109,13 @@ pub struct BitReader<'a> {
 
 impl<'a> BitReader<'a> {
     /// Starts at the first bit of `bytes`.
-    #[inline]
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
         Self { bytes, bit_index: 0 }
     }
 
     /// Returns at least the next [`PEEK_BITS`] bits.
-    #[inline]
+    #[inline(always)]
     pub(super) fn peek(&self) -> u64 {
         let byte_index = self.bit_index / 8;
         let word = match self.bytes.get(byte_index..byte_index + 8) {
@@ -122,41 +126,42 @@ impl<'a> BitReader<'a> {
     }
 
     /// Advances by `width` bits.
-    #[inline]
+    #[inline(always)]
     pub(super) fn skip_bits(&mut self, width: u32) {
         self.bit_index += width as usize;
     }
 
     /// Reads `width` bits. `width` is at most 64.
-    #[inline]
+    #[inline(always)]
     pub fn read_bits(&mut self, width: u32) -> u64 {
         if width > PEEK_BITS {
+            std::hint::cold_path();
             return self.read_few_bits(32) | self.read_few_bits(width - 32) << 32;
         }
         self.read_few_bits(width)
     }
 
     /// Reads one bit.
-    #[inline]
+    #[inline(always)]
     pub fn read_flag(&mut self) -> bool {
         self.read_bits(1) == 1
     }
 
     /// Reads as many bits as `max` has. The result can exceed `max`.
-    #[inline]
+    #[inline(always)]
     pub fn read_bounded(&mut self, max: u64) -> u64 {
         self.read_bits(count_bits(max))
     }
 
     /// Reads the payload of a value of `class` in the gamma code of `order`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn read_payload(&mut self, class: u32, order: u32) -> u64 {
         let width = count_payload_bits(class, order);
         self.read_bits(width) | u64::from(class > 0) << width
     }
 
     /// Reads a value in the gamma code of `order`.
-    #[inline]
+    #[inline(always)]
     pub fn read_gamma(&mut self, order: u32) -> u64 {
         let start = self.bit_index;
         let class = match self.peek() {
@@ -168,12 +173,12 @@ impl<'a> BitReader<'a> {
     }
 
     /// Returns the bytes of the record and the bytes after it.
-    #[inline]
+    #[inline(always)]
     pub fn finish(self) -> Result<(&'a [u8], &'a [u8]), FormatError> {
         self.bytes.split_at_checked(self.bit_index.div_ceil(8)).ok_or(FormatError::Truncated)
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_few_bits(&mut self, width: u32) -> u64 {
         let value = self.peek() & ((1 << width) - 1);
         self.skip_bits(width);
@@ -182,19 +187,14 @@ impl<'a> BitReader<'a> {
 }
 
 /// Returns the fewer than 8 bytes from `byte_index` on, extended with zeros.
-#[inline]
+#[cold]
 fn read_last_bytes(bytes: &[u8], byte_index: usize) -> u64 {
     match bytes.last_chunk() {
         Some(last) if byte_index < bytes.len() => {
             u64::from_le_bytes(*last) >> (8 * (byte_index + 8 - bytes.len()))
         }
-        _ => read_short_input(bytes, byte_index),
+        _ => bytes.iter().skip(byte_index).rfold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
-}
-
-#[cold]
-fn read_short_input(bytes: &[u8], byte_index: usize) -> u64 {
-    bytes.iter().skip(byte_index).rfold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! Sequences of integers whose length the reader knows.
 //!
-//! A column holds its least value and each value's difference from it, either in a fixed width or
-//! in a gamma code. With a gamma code all classes precede all payloads, so that decoding one value
-//! does not wait for the previous one.
+//! A column holds its least value and each value's difference from it, in one of three codes. The
+//! unary parts of all values precede their binary parts, so that decoding one value does not wait
+//! for the previous one.
 
 use super::FormatError;
 use super::bits::{
@@ -11,22 +11,43 @@ use super::bits::{
 
 const BASE_ORDER: u32 = 0;
 const WIDTH_ORDER: u32 = 1;
+/// The greatest number that a writer puts in unary.
+const MAX_UNARY: u64 = 64;
+
+/// The codes, from the fastest to decode. Each has a width as its parameter.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Code {
+    /// Each value has `width` bits.
+    Fixed,
+    /// The low `width` bits are binary and the rest is unary. Best for values of one magnitude.
+    Rice,
+    /// The gamma code of order `width`. Best if a few values are much larger than the others.
+    Gamma,
+}
 
 /// Writes `values` in the code that makes them shortest. An empty column takes no bits.
-pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = u64> + Clone) {
-    let Some(base) = values.clone().min() else { return };
-    let differences = values.map(|value| value - base);
-    let (is_gamma, width) = choose_code(differences.clone());
+pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
+    let mut values: Vec<_> = values.collect();
+    let Some(&base) = values.iter().min() else { return };
+    values.iter_mut().for_each(|value| *value -= base);
+    let (code, width) = choose_code(&values);
     writer.write_gamma(base, BASE_ORDER);
     writer.write_gamma(width.into(), WIDTH_ORDER);
-    writer.write_flag(is_gamma);
-    if is_gamma {
-        differences.clone().for_each(|value| writer.write_unary(classify_value(value, width)));
-        for value in differences {
-            writer.write_bits(value, count_payload_bits(classify_value(value, width), width));
-        }
-    } else {
-        differences.for_each(|value| writer.write_bits(value, width));
+    writer.write_flag(code != Code::Fixed);
+    if code != Code::Fixed {
+        writer.write_flag(code == Code::Gamma);
+    }
+    let values = values.iter().copied();
+    if code == Code::Gamma {
+        values.clone().for_each(|value| writer.write_unary(classify_value(value, width)));
+        let get_width = |value| count_payload_bits(classify_value(value, width), width);
+        return values.for_each(|value| writer.write_bits(value, get_width(value)));
+    }
+    if code == Code::Rice {
+        values.clone().for_each(|value| writer.write_unary((value >> width) as u32));
+    }
+    if width > 0 {
+        values.for_each(|value| writer.write_bits(value, width));
     }
 }
 
@@ -36,63 +57,88 @@ pub(super) fn read_column(reader: &mut BitReader, values: &mut [u64]) -> Result<
         return Ok(());
     }
     let base = reader.read_gamma(BASE_ORDER);
-    let width = reader.read_gamma(WIDTH_ORDER).min(u64::BITS.into()) as u32;
-    if reader.read_flag() {
-        read_classes(reader, values)?;
-        for value in values {
-            *value = base.wrapping_add(reader.read_payload(*value as u32, width));
-        }
-    } else if width == 0 {
-        values.fill(base);
+    let width = reader.read_gamma(WIDTH_ORDER).min(PEEK_BITS.into()) as u32;
+    let has_unary_parts = reader.read_flag();
+    let is_gamma = has_unary_parts && reader.read_flag();
+    if has_unary_parts {
+        read_unary_parts(reader, values)?;
     } else {
-        values.fill_with(|| base.wrapping_add(reader.read_bits(width)));
+        values.fill(0);
     }
+    // A local copy keeps the bit index in a register.
+    let mut local = reader.clone();
+    if is_gamma {
+        replace_values(values, base, |class| local.read_payload(class as u32, width));
+    } else if width > 0 {
+        replace_values(values, base, |high| high << width | local.read_bits(width));
+    } else if base > 0 {
+        replace_values(values, base, |value| value);
+    }
+    *reader = local;
     Ok(())
 }
 
-/// Returns whether a gamma code is shortest, and its order or else the fixed width.
-fn choose_code(values: impl Iterator<Item = u64>) -> (bool, u32) {
-    let mut counts_by_width = [0; u64::BITS as usize + 1];
-    let (mut value_count, mut max_width) = (0, 0);
-    for width in values.map(count_bits) {
-        counts_by_width[width as usize] += 1;
-        value_count += 1;
-        max_width = max_width.max(width);
+#[inline(always)]
+fn replace_values(values: &mut [u64], base: u64, mut decode: impl FnMut(u64) -> u64) {
+    for value in values {
+        *value = base.wrapping_add(decode(*value));
     }
-    let mut best = (value_count * max_width, false, max_width);
-    // A value of class `c` takes `order + 1` bits, and `2c - 1` more if `c` is positive.
+}
+
+/// Returns the code and the width that take the fewest bits.
+fn choose_code(values: &[u64]) -> (Code, u32) {
+    let upper_bound = values.iter().fold(0, |bits, value| bits | value);
+    let (value_count, max_width) = (values.len() as u64, count_bits(upper_bound));
+    if max_width <= 1 {
+        return (Code::Fixed, max_width);
+    }
+    let mut best = (u64::MAX, Code::Gamma, 0);
+    let mut consider_code = |code, width: u32, extra_bits| {
+        if width <= PEEK_BITS {
+            best = best.min((value_count * u64::from(width) + extra_bits, code, width));
+        }
+    };
+    consider_code(Code::Fixed, max_width, 0);
+
+    let mean = values.iter().copied().fold(0, u64::wrapping_add) / value_count;
+    let width = (mean | 1).ilog2();
+    if upper_bound >> width <= MAX_UNARY {
+        consider_code(Code::Rice, width, values.iter().map(|value| (value >> width) + 1).sum());
+    }
+
+    let mut counts_by_width = [0_u16; u64::BITS as usize + 1];
+    values.iter().for_each(|&value| counts_by_width[count_bits(value) as usize] += 1);
+    // A value of class `c` takes `width + 1` bits, and `2c - 1` more if `c` is positive.
     let (mut wider_count, mut class_sum) = (0, 0);
-    for order in (0..max_width).rev() {
-        wider_count += counts_by_width[order as usize + 1];
+    for width in (0..max_width).rev() {
+        wider_count += u64::from(counts_by_width[width as usize + 1]);
         class_sum += wider_count;
-        best = best.min((value_count * (order + 1) + 2 * class_sum - wider_count, true, order));
+        consider_code(Code::Gamma, width, value_count + 2 * class_sum - wider_count);
     }
     (best.1, best.2)
 }
 
-/// Reads one unary number for each of `classes` by iterating over the set bits of whole words.
-#[inline]
-fn read_classes(reader: &mut BitReader, classes: &mut [u64]) -> Result<(), FormatError> {
-    const WINDOW_MASK: u64 = (1 << PEEK_BITS) - 1;
-    let mut window = reader.peek() & WINDOW_MASK;
-    // The offset at which the current number starts, negative if before the window.
-    let mut start = 0_i64;
-    for class in classes {
-        while window == 0 {
-            reader.skip_bits(PEEK_BITS);
-            window = reader.peek() & WINDOW_MASK;
-            start -= i64::from(PEEK_BITS);
-            if start < -i64::from(u64::BITS) {
-                return Err(FormatError::Truncated);
+/// Reads a unary number for each of `values`, by iterating over the set bits of whole words.
+#[inline(never)]
+fn read_unary_parts(reader: &mut BitReader, values: &mut [u64]) -> Result<(), FormatError> {
+    let (mut index, mut zero_count) = (0, 0);
+    while zero_count <= MAX_UNARY {
+        let mut window = reader.peek() & ((1 << PEEK_BITS) - 1);
+        // The offset at which the current number starts. It wraps if that is before the window.
+        let mut start = zero_count.wrapping_neg();
+        while window != 0 {
+            let end = u64::from(window.trailing_zeros());
+            values[index] = end.wrapping_sub(start);
+            (index, start, window) = (index + 1, end + 1, window & (window - 1));
+            if index == values.len() {
+                reader.skip_bits(start as u32);
+                return Ok(());
             }
         }
-        let end = i64::from(window.trailing_zeros());
-        *class = (end - start) as u64;
-        start = end + 1;
-        window &= window - 1;
+        reader.skip_bits(PEEK_BITS);
+        zero_count = u64::from(PEEK_BITS).wrapping_sub(start);
     }
-    reader.skip_bits(start as u32);
-    Ok(())
+    Err(FormatError::Truncated)
 }
 
 #[cfg(test)]

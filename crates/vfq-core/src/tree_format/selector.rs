@@ -94,7 +94,7 @@ impl Selector {
     }
 
     /// Classifies a box that differs only on `axis` from an enclosing box with `undecided`.
-    #[inline]
+    #[inline(always)]
     pub fn classify_child(
         &self,
         mut undecided: Undecided,
@@ -204,7 +204,10 @@ impl AxisRule {
     #[inline]
     fn find_run(&self, key: u64) -> (bool, u64) {
         let Some(boundaries) = &self.boundaries else { return (true, u64::MAX) };
-        let index = boundaries.partition_point(|&boundary| boundary <= key);
+        let index = match boundaries[..] {
+            [start, end] => usize::from(start <= key) + usize::from(end <= key),
+            _ => boundaries.partition_point(|&boundary| boundary <= key),
+        };
         (index % 2 == 1, boundaries.get(index).map_or(u64::MAX, |next| next - 1))
     }
 

@@ -3,7 +3,7 @@
 //! While the grid of all key combinations is small, a cell's index is computed from the
 //! identifiers. Otherwise it comes from a hash table, which takes several times as long.
 
-use vfq_core::interner::TupleInterner;
+use vfq_core::interner::{BitField, TupleInterner};
 
 /// The most fields in a grid: 32 MiB.
 const MAX_GRID_FIELDS: usize = 4 << 20;
@@ -22,8 +22,8 @@ pub(super) struct CellTable {
 enum CellIndex {
     /// A grid with this many identifiers along each dimension.
     Grid(Vec<usize>),
-    /// Tuples of identifiers, two in each word.
-    Hashed(TupleInterner),
+    /// Tuples of identifiers, with one field for each dimension.
+    Hashed(Vec<BitField>, TupleInterner),
 }
 
 impl CellTable {
@@ -35,7 +35,7 @@ impl CellTable {
     pub fn size_bytes(&self) -> usize {
         let index_size = match &self.index {
             CellIndex::Grid(_) => 0,
-            CellIndex::Hashed(tuples) => tuples.size_bytes(),
+            CellIndex::Hashed(_, tuples) => tuples.size_bytes(),
         };
         index_size + size_of_val(self.fields.as_slice())
     }
@@ -63,10 +63,19 @@ impl CellTable {
         let grid_size = sizes.iter().copied().try_fold(self.field_count, usize::checked_mul);
         let (index, field_count) = match (grid_size, &self.index) {
             (Some(size), _) if size <= limit => (CellIndex::Grid(sizes), size),
-            (_, CellIndex::Grid(_)) => {
-                (CellIndex::Hashed(TupleInterner::new(self.dimension_count.div_ceil(2))), 0)
+            (_, CellIndex::Hashed(fields, _))
+                if key_counts
+                    .iter()
+                    .zip(fields)
+                    .all(|(&count, field)| count as u64 <= field.max_value) =>
+            {
+                return;
             }
-            (_, CellIndex::Hashed(_)) => return,
+            _ => {
+                let (fields, width) =
+                    BitField::allocate(key_counts.iter().map(|&count| 8 * count as u64));
+                (CellIndex::Hashed(fields, TupleInterner::new(width)), 0)
+            }
         };
 
         let old = std::mem::replace(self, Self { index, fields: vec![0; field_count], ..*self });
@@ -92,16 +101,16 @@ impl CellTable {
                 }
                 offsets
             }
-            CellIndex::Hashed(tuples) => {
-                let width = self.dimension_count.div_ceil(2);
-                let mut words = vec![0; cell_count * width];
-                for (dimension, ids) in key_ids.iter().enumerate() {
-                    for (tuple, &id) in words.chunks_exact_mut(width).zip(ids) {
-                        tuple[dimension / 2] |= u64::from(id) << (dimension % 2 * 32);
+            CellIndex::Hashed(fields, tuples) => {
+                let mut words = vec![0; cell_count * tuples.width()];
+                for (field, ids) in fields.iter().zip(key_ids) {
+                    for (tuple, &id) in words.chunks_exact_mut(tuples.width()).zip(ids) {
+                        field.set(tuple, id.into());
                     }
                 }
-                let locate_cell = |tuple| tuples.intern(tuple) * self.field_count;
-                let offsets = words.chunks_exact(width).map(locate_cell).collect();
+                let mut offsets = Vec::new();
+                tuples.intern_all(&words, &mut offsets);
+                offsets.iter_mut().for_each(|offset| *offset *= self.field_count);
                 self.fields.resize(tuples.tuple_count() * self.field_count, 0);
                 offsets
             }
@@ -123,9 +132,10 @@ impl CellTable {
                         cells.iter_mut().map(|cell| std::mem::replace(cell, *cell / size) % size),
                     );
                 }
-                CellIndex::Hashed(tuples) => ids.extend(cells.iter().map(|&cell| {
-                    (tuples.get_tuple(cell as usize)[dimension / 2] >> (dimension % 2 * 32)) as u32
-                })),
+                CellIndex::Hashed(fields, tuples) => {
+                    let tuples = cells.iter().map(|&cell| tuples.get_tuple(cell as usize));
+                    ids.extend(tuples.map(|tuple| fields[dimension].get(tuple) as u32));
+                }
             }
         }
         (key_ids, offsets)

@@ -71,23 +71,11 @@ impl KeyDictionary {
         }
     }
 
-    /// Sorts `items` stably by the key that `ids` gives each, with a counting sort.
-    pub fn sort_by_key(&self, items: &[u32], ids: &[u32]) -> Vec<u32> {
-        let mut ascending_ids: Vec<_> = (0..self.key_count() as u32).collect();
-        ascending_ids.sort_unstable_by_key(|&id| self.get_key(id));
-        let mut next_indexes = vec![0; self.key_count()];
-        ids.iter().for_each(|&id| next_indexes[id as usize] += 1);
-        let mut start = 0;
-        for id in ascending_ids {
-            start += std::mem::replace(&mut next_indexes[id as usize], start);
-        }
-        let mut sorted = vec![0; items.len()];
-        for &item in items {
-            let next_index = &mut next_indexes[ids[item as usize] as usize];
-            sorted[*next_index] = item;
-            *next_index += 1;
-        }
-        sorted
+    /// Returns the identifiers in ascending order of their keys.
+    pub fn sort_ids(&self) -> Vec<u32> {
+        let mut ids: Vec<_> = (0..self.key_count() as u32).collect();
+        ids.sort_unstable_by_key(|&id| self.get_key(id));
+        ids
     }
 }
 

@@ -3,6 +3,7 @@
 mod cell_table;
 mod key_dictionary;
 mod row_filter;
+mod sorting;
 
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use vfq_core::view::View;
 use self::cell_table::CellTable;
 use self::key_dictionary::KeyDictionary;
 use self::row_filter::RowFilter;
+use self::sorting::sort_cells;
 use crate::cells::Cells;
 use crate::node_builder::NodeBuilder;
 use crate::view_tree::ViewTree;
@@ -87,18 +89,7 @@ impl ViewBuilder {
     }
 
     pub(crate) fn into_cells(self) -> (KeySpace, Cells) {
-        let (key_ids, offsets) = self.table.list_cells();
-        // Stable sorts from the last dimension to the first give the lexicographic order.
-        let mut order: Vec<_> = (0..offsets.len() as u32).collect();
-        for (dictionary, ids) in self.dictionaries.iter().zip(&key_ids).rev() {
-            order = dictionary.sort_by_key(&order, ids);
-        }
-        let mut cells = Cells::with_capacity(&self.space, order.len());
-        for index in order.into_iter().map(|index| index as usize) {
-            let dimensions = self.dictionaries.iter().zip(&key_ids);
-            let key = dimensions.flat_map(|(dictionary, ids)| dictionary.get_key(ids[index]));
-            cells.push(key.copied(), self.table.get_fields(offsets[index]).iter().copied());
-        }
+        let cells = sort_cells(&self.space, &self.dictionaries, &self.table);
         (self.space, cells)
     }
 }

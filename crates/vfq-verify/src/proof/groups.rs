@@ -1,10 +1,12 @@
 //! Contributions to result groups, and their totals across owners.
 //!
-//! A group is identified by a tuple of words: the partition, then the group word of each axis of
-//! each grouping. A contribution is such a tuple followed by the fields of its totals.
+//! A group is identified by a packed tuple, usually of one word: the partition, and the group word
+//! of each grouped axis.
+
+use std::ops::Range;
 
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
-use vfq_core::interner::TupleInterner;
+use vfq_core::interner::{BitField, TupleInterner};
 use vfq_core::scan::{GroupKey, GroupTotals, Grouping};
 use vfq_core::tree_format::{KeyBox, KeySpace, Selector};
 
@@ -12,67 +14,134 @@ use super::ProofError;
 
 /// Contributions of proofs whose hashes have not been compared yet.
 pub(super) struct Contributions {
-    pub words: Vec<u64>,
+    layout: TupleLayout,
     /// The group of the next contribution.
     group: Vec<u64>,
-    /// For each grouped axis, its index in `group`.
-    word_indexes: Vec<Option<usize>>,
+    /// The group of each contribution.
+    groups: Vec<u64>,
+    /// For each field of the totals, its value in each contribution, in two's complement.
+    columns: Vec<Vec<u64>>,
 }
 
 /// The totals of the accepted proofs.
 pub(super) struct GroupTable {
     space: KeySpace,
     groupings: Vec<Grouping>,
-    grouped_axes: Vec<usize>,
+    layout: TupleLayout,
     groups: TupleInterner,
     /// The key of each group in `groups`.
     keys: Vec<GroupKey>,
-    /// The fields of each group in `groups`. Overflow would take 2^64 contributions.
-    fields: Vec<i128>,
+    /// For each field of the totals, its value in each group.
+    columns: Vec<Vec<i128>>,
     /// The group of each contribution of the current proof.
     group_indexes: Vec<usize>,
 }
 
+struct TupleLayout {
+    width: usize,
+    partition: BitField,
+    /// The field of each axis that is grouped.
+    axes: Vec<Option<BitField>>,
+}
+
+impl TupleLayout {
+    fn new(space: &KeySpace, selector: &Selector) -> Self {
+        let axes = 0..space.axes().len();
+        let grouped = axes.clone().filter(|&axis| selector.is_grouped(axis));
+        let max_words = grouped.map(|axis| space.axes()[axis].max_key);
+        let (fields, width) = BitField::allocate([u32::MAX.into()].into_iter().chain(max_words));
+        let mut axis_fields = fields[1..].iter().copied();
+        let axes = axes.map(|axis| selector.is_grouped(axis).then(|| axis_fields.next())?);
+        Self { width, partition: fields[0], axes: axes.collect() }
+    }
+}
+
 impl Contributions {
+    pub fn new(space: &KeySpace, selector: &Selector) -> Self {
+        let layout = TupleLayout::new(space, selector);
+        let columns = vec![Vec::new(); space.field_count()];
+        Self { group: vec![0; layout.width], layout, groups: Vec::new(), columns }
+    }
+
+    /// Returns the number of contributions.
+    pub fn len(&self) -> usize {
+        self.columns[0].len()
+    }
+
+    /// Returns the number of words in all contributions.
+    pub fn word_count(&self) -> usize {
+        self.groups.len() + self.len() * self.columns.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.groups.clear();
+        self.columns.iter_mut().for_each(Vec::clear);
+    }
+
     pub fn set_partition(&mut self, partition: u32) {
-        self.group[0] = partition.into();
+        self.layout.partition.set(&mut self.group, partition.into());
     }
 
     /// Moves to the group of the least key in `key_box`.
     pub fn set_group(&mut self, selector: &Selector, key_box: &KeyBox) {
         for (axis, interval) in key_box.iter().enumerate() {
-            self.set_group_word(selector, axis, interval.min);
+            self.set_key(selector, axis, interval.min);
         }
     }
 
     /// Moves to the group that has `key` on `axis`, and is unchanged on the other axes.
     #[inline]
-    pub fn set_group_word(&mut self, selector: &Selector, axis: usize, key: u64) {
-        if let Some(index) = self.word_indexes[axis] {
-            self.group[index] = selector.find_group_word(axis, key);
+    pub fn set_key(&mut self, selector: &Selector, axis: usize, key: u64) {
+        if let Some(field) = &self.layout.axes[axis] {
+            field.set(&mut self.group, selector.find_group_word(axis, key));
         }
     }
 
-    /// Contributes `fields` to the current group.
+    /// Adds one contribution to the current group. `get_field` returns each field by its index.
     #[inline]
-    pub fn push(&mut self, fields: impl Iterator<Item = i64>) {
-        self.words.extend_from_slice(&self.group);
-        self.words.extend(fields.map(i64::cast_unsigned));
+    pub fn push(&mut self, get_field: impl Fn(usize) -> i64) {
+        self.group.iter().for_each(|&word| self.groups.push(word));
+        for (index, column) in self.columns.iter_mut().enumerate() {
+            column.push(get_field(index).cast_unsigned());
+        }
+    }
+
+    /// Adds one contribution for each of the `cells` of `columns`, which have `keys` on `axis`.
+    #[inline]
+    pub fn push_cells(
+        &mut self,
+        selector: &Selector,
+        axis: usize,
+        keys: impl Iterator<Item = u64>,
+        columns: &[Vec<u64>],
+        cells: Range<usize>,
+    ) {
+        if let (&[group], Some(field)) = (self.group.as_slice(), self.layout.axes[axis]) {
+            let words = keys.map(|key| selector.find_group_word(axis, key));
+            self.groups.extend(words.map(|word| field.replace_value(group, word)));
+        } else {
+            for key in keys {
+                self.set_key(selector, axis, key);
+                self.groups.extend_from_slice(&self.group);
+            }
+        }
+        for (column, source) in self.columns.iter_mut().zip(columns) {
+            column.extend_from_slice(&source[cells.clone()]);
+        }
     }
 }
 
 impl GroupTable {
-    pub fn new(space: KeySpace, groupings: Vec<Grouping>) -> Self {
-        let find_axes = |grouping: &Grouping| space.find_axes(grouping.dimension.into());
-        let grouped_axes: Vec<_> = groupings.iter().flat_map(find_axes).collect();
+    pub fn new(space: KeySpace, selector: &Selector, groupings: Vec<Grouping>) -> Self {
+        let layout = TupleLayout::new(&space, selector);
         Self {
-            groups: TupleInterner::new(1 + grouped_axes.len()),
+            groups: TupleInterner::new(layout.width),
+            keys: Vec::new(),
+            columns: vec![Vec::new(); space.field_count()],
+            group_indexes: Vec::new(),
             space,
             groupings,
-            grouped_axes,
-            keys: Vec::new(),
-            fields: Vec::new(),
-            group_indexes: Vec::new(),
+            layout,
         }
     }
 
@@ -80,30 +149,21 @@ impl GroupTable {
         self.keys.len()
     }
 
-    /// Returns an empty list of contributions in the layout that this table reads.
-    pub fn create_contributions(&self) -> Contributions {
-        let mut word_indexes = vec![None; self.space.axes().len()];
-        for (index, &axis) in self.grouped_axes.iter().enumerate() {
-            word_indexes[axis] = Some(1 + index);
-        }
-        let group = vec![0; 1 + self.grouped_axes.len()];
-        Contributions { words: Vec::new(), group, word_indexes }
-    }
-
-    /// Adds all contributions in `words`, or none if one of them has an invalid group.
-    pub fn add_contributions(&mut self, words: &[u64]) -> Result<(), ProofError> {
-        let (group_width, field_count) = (1 + self.grouped_axes.len(), self.space.field_count());
-        let contributions = words.chunks_exact(group_width + field_count);
-        self.group_indexes.clear();
-        let find_group = |contribution: &[u64]| self.groups.intern(&contribution[..group_width]);
-        self.group_indexes.extend(contributions.clone().map(find_group));
+    /// Adds the whole `range` of `contributions`, or nothing if one has an invalid group.
+    pub fn add_contributions(
+        &mut self,
+        contributions: &Contributions,
+        range: Range<usize>,
+    ) -> Result<(), ProofError> {
+        let words = range.start * self.layout.width..range.end * self.layout.width;
+        self.groups.intern_all(&contributions.groups[words], &mut self.group_indexes);
         if self.groups.tuple_count() > self.keys.len() {
             self.admit_new_groups()?;
         }
-        for (contribution, index) in contributions.zip(&self.group_indexes) {
-            let totals = self.fields[index * field_count..].iter_mut();
-            for (total, field) in totals.zip(&contribution[group_width..]) {
-                *total = total.strict_add(field.cast_signed().into());
+        for (totals, column) in self.columns.iter_mut().zip(&contributions.columns) {
+            for (&index, field) in self.group_indexes.iter().zip(&column[range.clone()]) {
+                // An overflow would take 2^64 contributions.
+                totals[index] = totals[index].strict_add(field.cast_signed().into());
             }
         }
         Ok(())
@@ -111,11 +171,14 @@ impl GroupTable {
 
     pub fn finish(self) -> GroupTotals {
         let convert_count = |count| u64::try_from(count).expect("there are fewer than 2^34 owners");
-        let aggregates = self.fields.chunks(self.space.field_count()).map(|fields| {
-            let measures = fields[1..].as_chunks().0.iter().map(|&[non_null_count, sum]| {
-                MeasureTotal { non_null_count: convert_count(non_null_count), sum }
+        let aggregates = (0..self.keys.len()).map(|index| {
+            let measures = self.columns[1..].as_chunks().0.iter().map(|[non_null_counts, sums]| {
+                MeasureTotal {
+                    non_null_count: convert_count(non_null_counts[index]),
+                    sum: sums[index],
+                }
             });
-            Aggregate { count: convert_count(fields[0]), measures: measures.collect() }
+            Aggregate { count: convert_count(self.columns[0][index]), measures: measures.collect() }
         });
         self.keys.into_iter().zip(aggregates).collect()
     }
@@ -126,19 +189,19 @@ impl GroupTable {
         let keys: Result<Vec<_>, _> = new_groups.map(|index| self.decode_group(index)).collect();
         let keys = keys.inspect_err(|_| self.groups.truncate(self.keys.len()))?;
         self.keys.extend(keys);
-        self.fields.resize(self.keys.len() * self.space.field_count(), 0);
+        self.columns.iter_mut().for_each(|column| column.resize(self.keys.len(), 0));
         Ok(())
     }
 
     fn decode_group(&self, index: usize) -> Result<GroupKey, ProofError> {
         let tuple = self.groups.get_tuple(index);
-        let mut end = 1;
         let values = self.groupings.iter().map(|&grouping| {
-            let start = end;
-            end += self.space.find_axes(grouping.dimension.into()).len();
-            Selector::decode_group(&self.space, grouping, &tuple[start..end])
+            let fields = &self.layout.axes[self.space.find_axes(grouping.dimension.into())];
+            let words: Vec<_> = fields.iter().flatten().map(|field| field.get(tuple)).collect();
+            Selector::decode_group(&self.space, grouping, &words)
                 .ok_or(ProofError::InvalidGroupKey(grouping.dimension))
         });
-        Ok(GroupKey { partition: tuple[0] as u32, values: values.collect::<Result<_, _>>()? })
+        let partition = self.layout.partition.get(tuple) as u32;
+        Ok(GroupKey { partition, values: values.collect::<Result<_, _>>()? })
     }
 }

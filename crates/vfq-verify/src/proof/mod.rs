@@ -78,8 +78,8 @@ impl ScanVerifier {
     pub fn new(view: &Arc<View>, scan: &Scan) -> Result<Self, ScanError> {
         let space = KeySpace::new(view.clone());
         let selector = Selector::new(&space, scan)?;
-        let groups = GroupTable::new(space.clone(), scan.groups.clone());
-        let parser = ProofParser::new(space, selector, groups.create_contributions());
+        let groups = GroupTable::new(space.clone(), &selector, scan.groups.clone());
+        let parser = ProofParser::new(space, selector);
         Ok(Self { slot: view.slot.into(), parser, groups })
     }
 
@@ -117,6 +117,6 @@ impl ScanVerifier {
         if self.parser.hasher.get_digest(proof.digest_offset) != root.view_slots[self.slot] {
             return Err(ProofError::RootMismatch);
         }
-        self.groups.add_contributions(&self.parser.contributions.words[proof.contribution_words])
+        self.groups.add_contributions(&self.parser.contributions, proof.contributions)
     }
 }

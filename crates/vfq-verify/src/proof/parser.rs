@@ -28,7 +28,7 @@ pub(super) struct ProofParser {
 /// Locates one well-formed proof in a [`ProofParser`].
 pub(super) struct ParsedProof {
     pub digest_offset: usize,
-    pub contribution_words: Range<usize>,
+    pub contributions: Range<usize>,
 }
 
 /// The state of reading one proof.
@@ -47,11 +47,11 @@ struct Link {
 }
 
 impl ProofParser {
-    pub fn new(space: KeySpace, selector: Selector, contributions: Contributions) -> Self {
+    pub fn new(space: KeySpace, selector: Selector) -> Self {
         let root_box = space.build_root_box();
         Self {
             hasher: ForestHasher::new(TREE_HASH_KEY),
-            contributions,
+            contributions: Contributions::new(&space, &selector),
             root_overlap: selector.classify_box(&root_box),
             key_box: root_box.clone(),
             root_box,
@@ -62,12 +62,12 @@ impl ProofParser {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.hasher.size_bytes() + size_of_val(self.contributions.words.as_slice())
+        self.hasher.size_bytes() + self.contributions.word_count() * size_of::<u64>()
     }
 
     pub fn clear(&mut self) {
         self.hasher.clear();
-        self.contributions.words.clear();
+        self.contributions.clear();
     }
 
     /// Adds a proof to the batch. What a malformed proof leaves behind is never referred to.
@@ -75,8 +75,9 @@ impl ProofParser {
         if input.proof.len() > MAX_PROOF_BYTES {
             return Err(ProofError::TooLarge(input.proof.len()));
         }
-        let first_word = self.contributions.words.len();
-        let cursor = &mut Cursor { unread: input.proof, word_limit: first_word + MAX_PROOF_WORDS };
+        let first_contribution = self.contributions.len();
+        let word_limit = self.contributions.word_count() + MAX_PROOF_WORDS;
+        let cursor = &mut Cursor { unread: input.proof, word_limit };
         let slot = Link { depth: 0, digest_offset: self.hasher.add_root() };
         self.key_box.copy_from_slice(&self.root_box);
         self.contributions.set_partition(input.partition);
@@ -86,8 +87,8 @@ impl ProofParser {
         if !cursor.unread.is_empty() {
             return Err(FormatError::TrailingBytes(cursor.unread.len()).into());
         }
-        let contribution_words = first_word..self.contributions.words.len();
-        Ok(ParsedProof { digest_offset: slot.digest_offset, contribution_words })
+        let contributions = first_contribution..self.contributions.len();
+        Ok(ParsedProof { digest_offset: slot.digest_offset, contributions })
     }
 
     /// Searches the slot for the view, and returns the totals and the link of its tree.
@@ -139,7 +140,7 @@ impl ProofParser {
             Overlap::Inside => {
                 self.read_hash(cursor, link)?;
                 self.contributions.set_group(&self.selector, &self.key_box);
-                self.contributions.push(totals.0[..self.space.field_count()].iter().copied());
+                self.contributions.push(|field| totals.0[field]);
                 self.check_word_limit(cursor)
             }
         }
@@ -168,11 +169,16 @@ impl ProofParser {
         };
         let links = self.queue_hash(HashInput { kind: NodeKind::Inner, fields, record }, link)?;
         let interval = self.key_box[split.axis];
-        for (side, child_interval) in split.divide_interval(interval).into_iter().enumerate() {
-            self.key_box[split.axis] = child_interval;
-            let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
-            self.read_subtree(cursor, &child_totals[side], overlap, links[side])?;
-        }
+        let [left, right] = split.divide_interval(interval);
+
+        self.key_box[split.axis] = left;
+        let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
+        self.read_subtree(cursor, &child_totals[0], overlap, links[0])?;
+
+        self.key_box[split.axis] = right;
+        let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
+        self.read_subtree(cursor, &child_totals[1], overlap, links[1])?;
+
         self.key_box[split.axis] = interval;
         Ok(())
     }
@@ -200,7 +206,7 @@ impl ProofParser {
     }
 
     fn check_word_limit(&self, cursor: &Cursor) -> Result<(), ProofError> {
-        if self.contributions.words.len() >= cursor.word_limit {
+        if self.contributions.word_count() >= cursor.word_limit {
             return Err(ProofError::TooManyCells);
         }
         Ok(())

@@ -52,10 +52,15 @@ impl Selection<'_> {
             if !is_selected {
                 continue;
             }
-            if axis < self.last_axis || self.has_formula || self.selector.is_grouped(axis) {
-                self.visit_keys(axis, base, stride, run);
-            } else {
+            let is_decided = axis == self.last_axis && !self.has_formula;
+            if is_decided && !self.selector.is_grouped(axis) {
                 self.add_cells(run);
+            } else if is_decided && stride == 1 {
+                let keys =
+                    positions[run.clone()].iter().map(|position| keys[(position - base) as usize]);
+                self.contributions.push_cells(self.selector, axis, keys, &self.leaf.columns, run);
+            } else {
+                self.visit_keys(axis, base, stride, run);
             }
         }
     }
@@ -73,7 +78,7 @@ impl Selection<'_> {
             cells.start = run.end;
 
             self.key_box[axis] = Interval::point(key);
-            self.contributions.set_group_word(self.selector, axis, key);
+            self.contributions.set_key(self.selector, axis, key);
             if axis < self.last_axis {
                 self.visit_runs(axis + 1, start, run);
             } else if !self.has_formula
@@ -88,7 +93,7 @@ impl Selection<'_> {
     /// Adds the sum of `cells` to the current group. Checked cells of one owner cannot overflow.
     #[inline]
     fn add_cells(&mut self, cells: Range<usize>) {
-        let sum_column = |column: &Vec<u64>| column[cells.clone()].iter().map(|&x| x as i64).sum();
-        self.contributions.push(self.leaf.columns.iter().map(sum_column));
+        let get_values = |field: usize| self.leaf.columns[field][cells.clone()].iter();
+        self.contributions.push(|field| get_values(field).map(|value| value.cast_signed()).sum());
     }
 }
