@@ -5,4 +5,5 @@ mod cluster;
 mod differential;
 mod harness;
 mod query;
+mod registry;
 mod views;
