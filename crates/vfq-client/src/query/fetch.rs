@@ -111,12 +111,11 @@ impl Fetch<'_> {
         let FetchLimits { expected_proof_bytes, max_proof_bytes, .. } = self.limits;
         while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
             let request = self.scatter.get_request(id);
-            let scan = &self.verifier.scans()[request.scan_index];
-            let roots = request.owners.iter().filter_map(|&owner| scan.get_root(owner));
+            let add_version = |&owner| (owner, self.verifier.get_version(owner).unwrap_or(0));
             let link = &self.table.peers[usize::from(request.coordinator)].link;
             let chunks = link.prove(ProveRequest {
                 scan: self.encoded_scans[request.scan_index].clone(),
-                targets: roots.map(|root| (root.owner, root.version)).collect(),
+                targets: request.owners.iter().map(add_version).collect(),
                 expected_proof_bytes,
                 max_proof_bytes: max_proof_bytes as u32,
             });

@@ -96,7 +96,15 @@ impl<T: Clone + Serialize> Table<T> {
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &T> + Clone {
-        (0..self.row_count).map(|index| self.descend_to_row(index, |_, _| ()).value)
+        // Every query iterates over all owners. One descent for all siblings lets the processor
+        // overlap their cache misses.
+        let (mut branch_index, mut rows) = (None, &[][..]);
+        (0..self.row_count).map(move |index| {
+            if branch_index.replace(index >> FANOUT_BITS) != branch_index {
+                rows = self.descend_to_siblings(index, |_, _| ());
+            }
+            read_row(rows, index).value
+        })
     }
 
     /// Replaces the row at `index`, or appends a row if `index` equals the length.
@@ -183,19 +191,22 @@ impl<T: Clone + Serialize> Table<T> {
         index: u32,
         mut visit_branch: impl FnMut(&[Arc<Node<T>>], usize),
     ) -> Row<&T> {
-        let mut node = &*self.root;
-        let mut level = get_height(self.row_count);
-        loop {
-            match &node.content {
-                Content::Row(value) => return Row { index, changed_at: node.changed_at, value },
-                Content::Branch(children) => {
-                    level -= 1;
-                    let child_index = get_child_index(index, level);
-                    visit_branch(children, child_index);
-                    node = &children[child_index];
-                }
-            }
-        }
+        let rows = self.descend_to_siblings(index, &mut visit_branch);
+        visit_branch(rows, get_child_index(index, 0));
+        read_row(rows, index)
+    }
+
+    /// Returns the children of the lowest branch above the row at `index`.
+    fn descend_to_siblings(
+        &self,
+        index: u32,
+        mut visit_branch: impl FnMut(&[Arc<Node<T>>], usize),
+    ) -> &[Arc<Node<T>>] {
+        (1..get_height(self.row_count)).rev().fold(get_children(&self.root), |children, level| {
+            let child_index = get_child_index(index, level);
+            visit_branch(children, child_index);
+            get_children(&children[child_index])
+        })
     }
 }
 
@@ -240,6 +251,21 @@ impl<T: Serialize> Node<T> {
 /// Returns the number of branch levels of a table with `row_count` rows.
 fn get_height(row_count: u32) -> u32 {
     (row_count.max(2) - 1).ilog2() / FANOUT_BITS + 1
+}
+
+fn get_children<T>(branch: &Node<T>) -> &[Arc<Node<T>>] {
+    let Content::Branch(children) = &branch.content else {
+        unreachable!("rows are only at the lowest level");
+    };
+    children
+}
+
+fn read_row<T>(siblings: &[Arc<Node<T>>], index: u32) -> Row<&T> {
+    let node = &siblings[get_child_index(index, 0)];
+    let Content::Row(value) = &node.content else {
+        unreachable!("the lowest level has only rows");
+    };
+    Row { index, changed_at: node.changed_at, value }
 }
 
 fn get_child_index(row_index: u32, level: u32) -> usize {

@@ -68,6 +68,8 @@ pub struct CoverageReport {
 /// What an answer knows about one owner that has not been revoked.
 #[derive(Clone, Copy)]
 pub(super) struct Participant {
+    /// The version of the current root, or 0 if there is none.
+    pub version: u64,
     pub row_count: u64,
     pub exclusion: Option<ExclusionReason>,
     pub is_in_scope: bool,
@@ -119,7 +121,7 @@ impl CoverageReport {
         let selected =
             selected_owners.iter().filter_map(|&owner| Some((owner, participants[owner.index()]?)));
         let (mut included, mut excluded) = (Vec::with_capacity(selected_owners.len()), Vec::new());
-        for (owner, Participant { row_count, exclusion, is_in_scope }) in selected.clone() {
+        for (owner, Participant { row_count, exclusion, is_in_scope, .. }) in selected.clone() {
             match exclusion {
                 None => included.push(owner),
                 Some(reason) => excluded.push(Exclusion { owner, reason, row_count, is_in_scope }),

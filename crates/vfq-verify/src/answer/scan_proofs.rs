@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundScan;
-use vfq_core::root::OwnerRoot;
 use vfq_core::scan::{GroupTotals, ScanError};
+use vfq_core::state::OwnerRecord;
 
 use super::ReportedReason;
 use crate::VerifiedState;
@@ -62,11 +62,6 @@ impl ScanProofs {
     /// Returns the scan.
     pub fn bound(&self) -> &BoundScan {
         &self.bound
-    }
-
-    /// Returns the root that a proof from `owner` must match.
-    pub fn get_root(&self, owner: OwnerId) -> Option<&OwnerRoot> {
-        get_root(&self.state, owner)
     }
 
     /// Verifies `contributions` as one batch, keeps the valid ones and returns the others.
@@ -163,10 +158,6 @@ impl ScanProofs {
     }
 }
 
-fn get_root(state: &VerifiedState, owner: OwnerId) -> Option<&OwnerRoot> {
-    state.get_owner(owner)?.current_root()
-}
-
 fn build_inputs<'a>(
     state: &'a VerifiedState,
     slots: &'a [Slot],
@@ -174,7 +165,8 @@ fn build_inputs<'a>(
 ) -> Vec<ProofInput<'a>> {
     let inputs = owners.into_iter().filter_map(|owner| {
         let Slot::Filled { partition, proof } = &slots[owner.index()] else { return None };
-        let root = get_root(state, owner).expect("only owners with a root are expected");
+        let root = state.get_owner(owner).and_then(OwnerRecord::current_root);
+        let root = root.expect("only owners with a root are expected");
         Some(ProofInput { root, partition: *partition, proof })
     });
     inputs.collect()

@@ -108,6 +108,11 @@ impl AnswerVerifier {
         &self.scans
     }
 
+    /// Returns the version of the root that a proof from `owner` must match.
+    pub fn get_version(&self, owner: OwnerId) -> Option<u64> {
+        self.participants.get(owner.index())?.map(|participant| participant.version)
+    }
+
     /// Verifies `contributions` to one scan as a batch, keeps the valid ones and returns the others.
     pub fn add_contributions(
         &mut self,
@@ -315,7 +320,9 @@ fn assess_status(record: &OwnerRecord) -> Option<Participant> {
         OwnerStatus::Suspended => Some(ExclusionReason::Suspended),
         OwnerStatus::Revoked => return None,
     };
-    Some(Participant { row_count: record.row_count(), exclusion, is_in_scope: true })
+    let (version, row_count) =
+        record.current_root().map_or((0, 0), |root| (root.version, root.row_count));
+    Some(Participant { version, row_count, exclusion, is_in_scope: true })
 }
 
 fn exclude_owner(participants: &mut [Option<Participant>], id: OwnerId, reason: ExclusionReason) {
