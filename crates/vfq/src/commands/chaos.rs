@@ -96,6 +96,9 @@ struct LoadArguments {
     /// The number of long-lived sessions
     #[arg(long, value_name = "N", default_value = "4")]
     sessions: NonZeroUsize,
+    /// How long queries wait for late owners. Raise it on an overloaded machine
+    #[arg(long, value_name = "MS")]
+    grace_period_ms: Option<u16>,
 }
 
 const DEFAULT_RECORDER_NAME: &str = "analysts";
@@ -140,6 +143,7 @@ impl LoadArguments {
             seed: self.seed,
             session_count: self.sessions,
             query_rate: self.rate,
+            grace_period_ms: self.grace_period_ms,
             executable: std::env::current_exe()?,
         })
     }

@@ -14,7 +14,7 @@ use crate::output::{AnswerOutput, locate_sql_error};
 use crate::process::block_on;
 
 /// Longer than the library's default, because a command already takes about this long to sync.
-const GRACE_PERIOD: Duration = Duration::from_millis(250);
+const GRACE_PERIOD_MS: u16 = 250;
 /// How long the command stays after the answer, for view renewals and declarations.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between progress lines when standard error is not a terminal.
@@ -50,6 +50,9 @@ pub struct QueryCommand {
     #[arg(long, value_name = "SECONDS", default_value_t = QueryOptions::default().timeout.as_secs())]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout: u64,
+    /// How long to wait for late owners once coverage is met
+    #[arg(long, value_name = "MS", default_value_t = GRACE_PERIOD_MS)]
+    grace_period_ms: u16,
     /// Statements that share one checkpoint and one owner set. `-` reads one from standard input
     #[arg(required = true)]
     sql: Vec<String>,
@@ -108,7 +111,7 @@ impl QueryCommand {
             standing_only: self.standing_only,
             cross_check,
             timeout: Duration::from_secs(self.timeout),
-            grace_period: GRACE_PERIOD,
+            grace_period: Duration::from_millis(self.grace_period_ms.into()),
             on_progress: Some(Arc::new(move |progress| display.show_progress(progress))),
         }
     }

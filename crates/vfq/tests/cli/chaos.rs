@@ -5,9 +5,13 @@ use std::process::Command;
 
 use crate::harness::{TestCluster, run_vfq};
 
+/// Other tests share the machine, and can delay a healthy owner beyond the default.
+const GRACE_PERIOD_FLAG: &str = "--grace-period-ms=3000";
+
 #[track_caller]
 fn run_chaos(arguments: &str) {
-    let arguments = format!("chaos --owners 12 --update-rate 12 --rate 10 {arguments}");
+    let arguments =
+        format!("chaos --owners 12 --update-rate 12 --rate 10 {GRACE_PERIOD_FLAG} {arguments}");
     run_vfq(arguments.split_whitespace()).assert_success();
 }
 
@@ -57,7 +61,8 @@ fn records_and_checks_a_cluster_on_separate_hosts() {
     }
 
     let directory = analyst.get_path("");
-    run_vfq(["chaos", "record", "--dir", &directory, "--seconds", "3"]).assert_success();
+    run_vfq(["chaos", "record", "--dir", &directory, "--seconds", "3", GRACE_PERIOD_FLAG])
+        .assert_success();
     let histories = [analyst.get_path("history"), owners.get_path("history")];
     let check = || run_vfq(["chaos", "check", "--dir", &directory, &histories[0], &histories[1]]);
     check().assert_success();
