@@ -101,14 +101,7 @@ impl Sample {
         if let Some(sample) = build_sample(scan.clone()) {
             return Some(sample);
         }
-        let (mut random_key, mut cell_count) = (Vec::new(), 0u32);
-        let visit_cell = |key: &[_], _: &_| {
-            cell_count += 1;
-            if rng.random_range(0..cell_count) == 0 {
-                key.clone_into(&mut random_key);
-            }
-        };
-        tree.visit_cells(scan, visit_cell).ok()?;
+        let random_key = tree.select_leaf(scan, |leaf_count| rng.random_ratio(1, leaf_count))?;
         // The subtrees beside the path to a cell hold about a half, a quarter, ... of the view.
         let (view, mut path) = (tree.view(), PartialTree::new(tree.view().clone()));
         let path_scan = Scan::select_keys(view, &[random_key]);

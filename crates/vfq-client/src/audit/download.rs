@@ -116,7 +116,12 @@ impl Downloader<'_> {
         let scan = Scan::select_box(tree.view(), key, key);
         for _ in 0..2 {
             match self.wait_until_reachable(tree).await {
-                Ok(()) if self.fetch_scan(tree, &scan).await.is_ok() => return Ok(()),
+                Ok(())
+                    if self.fetch_scan(tree, &scan).await.is_ok()
+                        && self.is_provable(tree, &scan) =>
+                {
+                    return Ok(());
+                }
                 Err(reason) if is_outage(reason) => return Err(Interruption::Unreachable(reason)),
                 _ => {}
             }
@@ -169,12 +174,7 @@ impl Downloader<'_> {
             self.auditor.count_bytes(REQUEST_COST_BYTES + byte_count);
             *self.downloaded_bytes += byte_count as u64;
             match result {
-                Ok(proof)
-                    if verify_scan(tree.view(), scan, self.root, &proof).is_ok()
-                        && tree.add_proof(scan, self.root.row_count, &proof).is_ok() =>
-                {
-                    return Ok(());
-                }
+                Ok(proof) if self.add_proof(tree, scan, &proof) => return Ok(()),
                 // An invalid proof is no evidence, since a coordinator may have altered it.
                 Ok(_) => reasons.push(MissingReason::Declined),
                 Err(reason) => reasons.push(reason),
@@ -184,6 +184,22 @@ impl Downloader<'_> {
             .into_iter()
             .min_by_key(|&reason| is_outage(reason))
             .unwrap_or(MissingReason::Offline))
+    }
+
+    /// Returns whether `proof` matches the root. Verifying `scan` itself would build a group for
+    /// every cell, so this verifies the empty scan of the resulting tree instead.
+    fn add_proof(&self, tree: &mut PartialTree, scan: &Scan, proof: &[u8]) -> bool {
+        let is_valid = tree.add_proof(scan, self.root.row_count, proof).is_ok()
+            && self.is_provable(tree, &Scan::select_keys(tree.view(), &[]));
+        if !is_valid {
+            tree.clear_root();
+        }
+        is_valid
+    }
+
+    fn is_provable(&self, tree: &PartialTree, scan: &Scan) -> bool {
+        tree.prove(scan)
+            .is_ok_and(|proof| verify_scan(tree.view(), scan, self.root, &proof).is_ok())
     }
 }
 

@@ -1,8 +1,9 @@
 //! Finds contradictions between opened views, and turns the smallest into a fraud proof.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::bounds::is_valid_subset;
 use vfq_core::level::Level;
@@ -16,6 +17,8 @@ use vfq_core::view::{Dimension, View};
 use vfq_tree::PartialTree;
 use vfq_verify::Trust;
 use vfq_verify::fraud::{AttributeRange, FraudProof, LoggedRoot, Opening, derive_scans};
+
+use super::fingerprint::compute_fingerprints;
 
 /// The most contradicting groups of one pair of views for which a proof is built.
 const MAX_CANDIDATES_PER_PAIR: usize = 4;
@@ -35,6 +38,9 @@ struct Marginal {
     groups: Vec<Dimension>,
 }
 
+/// The subset and the superset, each as the index of a view and one of its marginals.
+type Pair = [(usize, Marginal); 2];
+
 type MarginalTotals = HashMap<Vec<Value>, Aggregate>;
 
 /// Compares each pair of indexes into `views`, subset first. Returns the smallest verified proof.
@@ -44,14 +50,19 @@ pub(super) fn find_fraud(
     views: &[OpenedView],
     pairs: &[[usize; 2]],
 ) -> Option<FraudProof> {
-    // Many pairs need the same marginal, and one pass over a view computes all of its marginals.
-    let marginals: Vec<_> = pairs
-        .iter()
-        .map(|&[subset, superset]| select_marginals(&views[subset], &views[superset]))
+    let mut pairs: Vec<Pair> = (pairs.iter())
+        .map(|&[subset, superset]| {
+            let [subset_marginal, superset_marginal] =
+                select_marginals(&views[subset], &views[superset]);
+            [(subset, subset_marginal), (superset, superset_marginal)]
+        })
         .collect();
+    remove_equal_pairs(views, &mut pairs);
+
+    // Many pairs need the same marginal, and one pass over a view computes all of its marginals.
     let mut totals = vec![BTreeMap::new(); views.len()];
-    for (&index, marginal) in pairs.as_flattened().iter().zip(marginals.as_flattened()) {
-        totals[index].insert(marginal, MarginalTotals::default());
+    for (index, marginal) in pairs.as_flattened() {
+        totals[*index].insert(marginal, MarginalTotals::default());
     }
     let is_complete: Vec<_> = views
         .iter()
@@ -60,7 +71,7 @@ pub(super) fn find_fraud(
         .collect();
 
     let mut proofs = Vec::new();
-    for (&[first, second], [subset_marginal, superset_marginal]) in pairs.iter().zip(&marginals) {
+    for &[(first, ref subset_marginal), (second, ref superset_marginal)] in &pairs {
         // The known cells of an incomplete view are still a subset, but no longer a superset.
         if !is_complete[second] {
             continue;
@@ -97,6 +108,33 @@ impl OpenedView<'_> {
     }
 }
 
+/// Removes the pairs of whole, different views whose fingerprints match: all, for an honest owner.
+fn remove_equal_pairs(views: &[OpenedView], pairs: &mut Vec<Pair>) {
+    let must_be_equal = |pair: &Pair| {
+        views[pair[0].0].view().id != views[pair[1].0].view().id
+            && pair.iter().all(|(_, marginal)| marginal.filter.is_true())
+    };
+    let mut groupings = BTreeMap::<usize, BTreeSet<&[Dimension]>>::new();
+    for (index, marginal) in pairs.iter().filter(|pair| must_be_equal(pair)).flatten() {
+        groupings.entry(*index).or_default().insert(&marginal.groups);
+    }
+    let (mut fingerprints, hasher) = (vec![BTreeMap::new(); views.len()], RandomState::default());
+    for (index, groupings) in groupings {
+        let (view, groupings) = (&views[index], Vec::from_iter(groupings));
+        let values = compute_fingerprints(view.tree, view.scan, &groupings, &hasher);
+        fingerprints[index].extend(groupings.into_iter().map(Vec::from).zip(values));
+    }
+    pairs.retain(|pair| {
+        let [(first, first_marginal), (second, second_marginal)] = pair;
+        !must_be_equal(pair)
+            || !fingerprints[*first][&first_marginal.groups].matches(
+                views[*first].view(),
+                &fingerprints[*second][&second_marginal.groups],
+                views[*second].view(),
+            )
+    });
+}
+
 fn select_marginals(subset: &OpenedView, superset: &OpenedView) -> [Marginal; 2] {
     let (first, second) = (subset.view(), superset.view());
     let mut groups: Vec<_> = (first.definition.dimensions.iter())
@@ -115,11 +153,15 @@ fn select_marginals(subset: &OpenedView, superset: &OpenedView) -> [Marginal; 2]
     })
 }
 
-/// Fills in `totals`, and returns whether every requested cell of `view` is known.
+/// Fills in `totals`, and returns whether every cell that they need is known.
 fn compute_marginals(view: &OpenedView, totals: &mut BTreeMap<&Marginal, MarginalTotals>) -> bool {
     let definition = &view.view().definition;
     let mut group_key = Vec::new();
-    let gaps = view.tree.visit_cells(view.scan, |key, aggregate| {
+    let scan = Scan::select_cells(
+        view.view(),
+        Predicate::or(totals.keys().map(|marginal| marginal.filter.clone())),
+    );
+    let gaps = view.tree.visit_cells(&scan, |key, aggregate| {
         for (marginal, groups) in totals.iter_mut() {
             if !marginal.filter.evaluate(&|index, set| set.contains(&key[usize::from(index)])) {
                 continue;

@@ -7,6 +7,7 @@
 mod baseline;
 mod comparison;
 mod download;
+mod fingerprint;
 mod investigation;
 mod marginals;
 mod plan;

@@ -3,7 +3,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 use crate::base_schema::DIAGNOSIS_CODE;
+use crate::checkpoint::RegistryKeySet;
 use crate::entry::{LeafError, MAX_LEAF_BYTES};
+use crate::schema::CodeSystem;
 
 /// Submits a random write, which the registry may reject, or advances the clock.
 fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
@@ -132,4 +134,61 @@ fn replay_rejects_leaves_that_no_correct_registry_appends() {
     for leaf in [&[][..], &[1, 0], &[1, 1, 0], &[1, 2, 0], &padded_varint] {
         assert_eq!(replay_leaf(leaf), LeafError::NotCanonical.into());
     }
+}
+
+/// Existing logs must keep replaying, so a change of this root needs a new `LOG_FORMAT_VERSION`.
+#[test]
+fn log_with_every_kind_of_write_matches_test_vector() {
+    let views =
+        vec![StandingView { definition: build_definition(0), slot: 3, estimated_cell_count: 4 }];
+    let mut registry = TestRegistry::from_genesis(Genesis { views, ..build_genesis(20) });
+    let value_types = [
+        ValueType::Category { values: None },
+        ValueType::Code { system: CodeSystem::Plain, max_length: 12 },
+        ValueType::Integer { min: 0, max: 9 },
+        ValueType::Decimal { min: -5, max: 5_000_000, scale: 2 },
+        ValueType::Date,
+        ValueType::Boolean,
+    ];
+    for (index, value_type) in value_types.into_iter().enumerate() {
+        registry
+            .announce_attribute(OWNER, Attribute::new(&format!("a{index}"), value_type))
+            .unwrap();
+        registry.publish_root(OWNER, 3 * index as u64, SLOTS).unwrap();
+    }
+    let key_set =
+        RegistryKeySet { sequence: 1, ..registry.state().catalog().key_set().body.clone() };
+    for write in [
+        registry.sign_owner_change(|body| body.max_rows = 99),
+        registry.sign_member_change(2, |body| body.is_revoked = true),
+        Write::InstallKeySet(registry.sign_as_steward(key_set)),
+        registry.sign_action(
+            "analyst",
+            Action::Challenge { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] },
+        ),
+    ] {
+        registry.submit(&write).unwrap();
+    }
+    let answer = Write::sign_challenge_answer(
+        registry.get_record(),
+        None,
+        registry.state().network(),
+        &derive_key("owner", 0),
+    );
+    registry.submit(&answer.unwrap()).unwrap();
+    for action in [
+        build_declaration(1),
+        Action::DeclareStandingView(StandingView {
+            definition: build_definition(2),
+            slot: 0,
+            estimated_cell_count: 1,
+        }),
+        Action::RenewView(ViewId(0)),
+        Action::RetireView(ViewId(0)),
+        Action::ReportFraud { owner: OWNER, reset_count: 0, evidence: vec![1] },
+        Action::ResetOwner(OWNER),
+    ] {
+        registry.submit(&registry.sign_action("steward", action)).unwrap();
+    }
+    assert_eq!(registry.sealed().checkpoint.signed.body.format_root(), "3Ck0wDO06bVm2Drm+2CkOPHdhqLAZ/w4giqAEI1Ikts=");
 }

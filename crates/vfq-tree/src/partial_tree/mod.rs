@@ -3,20 +3,24 @@
 //! An owner that notices an audit can stop answering. So the auditor keeps every node that it
 //! receives, and builds the narrow proofs of a fraud proof from them by itself.
 
+mod decoder;
+mod reader;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::aggregate::Aggregate;
 use vfq_core::hash::Hash;
 use vfq_core::scan::{Scan, ScanError};
 use vfq_core::schema::Domain;
 use vfq_core::tree_format::{
-    BitReader, FormatError, HashInput, Interval, KeyBox, KeySpace, Leaf, MAX_DEPTH, MapRecord,
-    NodeKind, Overlap, Selector, Totals, TreeRecord, decode_key, encode_key,
+    BitReader, FormatError, Interval, KeyBox, KeySpace, Leaf, Overlap, Selector, Totals, TreeRecord,
 };
 use vfq_core::value::Value;
 use vfq_core::view::View;
 
+use self::decoder::{CellDecoder, round_key_down, visit_leaf_cells};
+use self::reader::ProofReader;
 use crate::node::map_children;
 
 /// The most nodes and cells that one traversal visits. A dishonest builder can use one subtree at
@@ -106,8 +110,11 @@ impl PartialTree {
         self.space.view()
     }
 
-    /// Adds the nodes of a `proof` that was verified against a root of `row_count` rows. The other
-    /// methods then read the tree of that root.
+    /// Adds the nodes of `proof`, which is for an owner root of `row_count` rows. The other methods
+    /// then read the tree of that proof.
+    ///
+    /// This checks the structure of each node and computes its hash. Verifying any result of
+    /// [`Self::prove`] against the owner root therefore authenticates the whole tree.
     pub fn add_proof(
         &mut self,
         scan: &Scan,
@@ -145,7 +152,10 @@ impl PartialTree {
 
     /// Returns the first gaps that `scan`, a result of [`Scan::select_cells`], reaches.
     pub fn list_gaps(&self, scan: &Scan) -> Result<Vec<Gap>, PartialTreeError> {
-        self.visit_cells(scan, |_, _| ())
+        // Only text domains have words that are no value.
+        let decoder =
+            CellDecoder::new(&self.space, |domain| matches!(domain, Domain::Texts { .. }));
+        self.decode_cells(scan, decoder, |_, _| ())
     }
 
     /// Like [`Self::list_gaps`], and calls `visit_cell` with the key and totals of each known cell.
@@ -153,6 +163,36 @@ impl PartialTree {
     pub fn visit_cells(
         &self,
         scan: &Scan,
+        visit_cell: impl FnMut(&[Value], &Aggregate),
+    ) -> Result<Vec<Gap>, PartialTreeError> {
+        self.decode_cells(scan, CellDecoder::new(&self.space, |_| true), visit_cell)
+    }
+
+    /// Returns a key whose proof opens the last known leaf of `scan` for which `is_selected` holds.
+    /// That function receives the number of leaves visited so far.
+    pub fn select_leaf(
+        &self,
+        scan: &Scan,
+        mut is_selected: impl FnMut(u32) -> bool,
+    ) -> Option<Vec<Value>> {
+        let (mut selected_box, mut leaf_count) = (None, 0);
+        let mut visit_node = |key_box: &KeyBox, visit: Visit| {
+            if let Visit::Leaf { .. } | Visit::Pruned { is_inside: true, .. } = visit {
+                leaf_count += 1;
+                if is_selected(leaf_count) {
+                    selected_box = Some(key_box.to_vec());
+                }
+            }
+            Ok(())
+        };
+        self.traverse(scan, &mut visit_node).ok()?;
+        Some(self.round_corner_down(&selected_box?, |interval| interval.min))
+    }
+
+    fn decode_cells(
+        &self,
+        scan: &Scan,
+        mut decoder: CellDecoder,
         mut visit_cell: impl FnMut(&[Value], &Aggregate),
     ) -> Result<Vec<Gap>, PartialTreeError> {
         let mut gaps = Vec::new();
@@ -165,7 +205,6 @@ impl PartialTree {
                 });
             }
         };
-        let mut decoder = CellDecoder::new(&self.space);
         self.traverse(scan, &mut |key_box, visit| {
             let mut report_cell =
                 |point: &KeyBox, totals: &Totals| match decoder.decode_cell(point, totals) {
@@ -247,179 +286,5 @@ impl PartialTree {
                 round_key_down(domain, &words[self.space.find_axes(dimension)])
             })
             .collect()
-    }
-}
-
-struct ProofReader<'a> {
-    space: &'a KeySpace,
-    selector: Selector,
-    leaf: Leaf,
-    nodes: &'a mut HashMap<Hash, OpenedNode>,
-    unread: &'a [u8],
-}
-
-impl ProofReader<'_> {
-    fn read_view_path(&mut self, row_count: u64) -> Result<Totals, FormatError> {
-        loop {
-            let mut reader = BitReader::new(self.unread);
-            let record = MapRecord::read(&mut reader, self.space.view(), row_count)?;
-            (_, self.unread) = reader.finish()?;
-            match record {
-                MapRecord::Branch(_) => self.read_hash()?,
-                MapRecord::View(totals) => return Ok(totals),
-            };
-        }
-    }
-
-    /// Stores the opened nodes of a subtree, and returns its hash.
-    fn read_subtree(
-        &mut self,
-        totals: &Totals,
-        key_box: &mut KeyBox,
-        depth: usize,
-    ) -> Result<Hash, FormatError> {
-        match self.selector.classify_box(key_box) {
-            _ if totals.count() == 0 => return Ok(Hash::ZERO),
-            Overlap::Inside | Overlap::Outside => return self.read_hash(),
-            Overlap::Partial(_) if depth >= MAX_DEPTH => return Err(FormatError::TooDeep),
-            Overlap::Partial(_) => {}
-        }
-        let mut reader = BitReader::new(self.unread);
-        let parsed = TreeRecord::read(&mut reader, self.space, key_box, totals, &mut self.leaf)?;
-        let (record, unread) = reader.finish()?;
-        self.unread = unread;
-        let (kind, child_hashes) = match parsed {
-            TreeRecord::Leaf => (NodeKind::Leaf, Vec::new()),
-            TreeRecord::Inner(split, child_totals) => {
-                let [left, right] = map_children(split, key_box, |side, child_box| {
-                    self.read_subtree(&child_totals[side], child_box, depth + 1)
-                });
-                (NodeKind::Inner, vec![left?, right?])
-            }
-        };
-        let hash = HashInput { kind, fields: &totals.0[..self.space.field_count()], record }
-            .compute_hash(&child_hashes);
-        self.nodes.insert(hash, OpenedNode { record: record.into(), child_hashes });
-        Ok(hash)
-    }
-
-    fn read_hash(&mut self) -> Result<Hash, FormatError> {
-        let (hash, unread) = self.unread.split_first_chunk().ok_or(FormatError::Truncated)?;
-        self.unread = unread;
-        Ok(Hash(*hash))
-    }
-}
-
-/// Converts cells to values. Consecutive cells share most of their key, so it decodes only the
-/// dimensions that changed.
-struct CellDecoder<'a> {
-    space: &'a KeySpace,
-    /// The words of `key`.
-    words: Vec<u64>,
-    key: Vec<Value>,
-    aggregate: Aggregate,
-}
-
-impl<'a> CellDecoder<'a> {
-    fn new(space: &'a KeySpace) -> Self {
-        let view = space.view();
-        let (words, key) = (vec![0; space.axes().len()], vec![Value::Null; view.domains.len()]);
-        Self { space, words, key, aggregate: Aggregate::zero(view.measure_ranges.len()) }
-    }
-
-    fn decode_cell(&mut self, point: &KeyBox, totals: &Totals) -> Option<(&[Value], &Aggregate)> {
-        for (dimension, domain) in self.space.view().domains.iter().enumerate() {
-            let axes = self.space.find_axes(dimension);
-            let words: smallvec::SmallVec<[u64; 8]> =
-                point[axes.clone()].iter().map(|interval| interval.min).collect();
-            if *words != self.words[axes.clone()] {
-                self.key[dimension] = decode_key(domain, &words)?;
-                self.words[axes].copy_from_slice(&words);
-            }
-        }
-        self.aggregate.count = totals.count() as u64;
-        for (index, measure) in self.aggregate.measures.iter_mut().enumerate() {
-            let (non_null_count, sum) = totals.get_measure(index);
-            *measure = MeasureTotal { non_null_count: non_null_count as u64, sum: sum.into() };
-        }
-        Some((&self.key, &self.aggregate))
-    }
-}
-
-fn visit_leaf_cells(leaf: &Leaf, mut visit_cell: impl FnMut(&KeyBox, &Totals)) {
-    let (mut point, mut totals) =
-        (vec![Interval::point(0); leaf.dictionaries.len()], Totals::default());
-    for (index, mut position) in leaf.positions.iter().copied().enumerate() {
-        for (interval, keys) in point.iter_mut().zip(&leaf.dictionaries).rev() {
-            *interval = Interval::point(keys[(position % keys.len() as u64) as usize]);
-            position /= keys.len() as u64;
-        }
-        for (field, column) in totals.0.iter_mut().zip(&leaf.columns) {
-            *field = column[index] as i64;
-        }
-        visit_cell(&point, &totals);
-    }
-}
-
-/// Returns the greatest member of `domain`, or NULL, whose words are at or below `words`.
-fn round_key_down(domain: &Domain, words: &[u64]) -> Value {
-    if let Some(value) = decode_key(domain, words) {
-        return value;
-    }
-    // Only text domains have words that are no value. Append the greatest character that fits.
-    let mut result = Value::Null;
-    loop {
-        let prefix = result.as_text().unwrap_or_default();
-        let extend_prefix = |code: u32| {
-            let character = (0..=code)
-                .rev()
-                .filter_map(char::from_u32)
-                .find(|character| !character.is_control())?;
-            let (text, mut text_words) =
-                (Value::Text(prefix.chars().chain([character]).collect()), Vec::new());
-            (domain.contains(&text)
-                && encode_key(domain, &text, &mut text_words)
-                && *text_words <= *words)
-                .then_some(text)
-        };
-        let bits = (0..=u32::from(char::MAX).ilog2()).rev().map(|shift| 1 << shift);
-        let code = bits.fold(u32::from(' '), |code, bit| {
-            if code + bit <= char::MAX.into() && extend_prefix(code + bit).is_some() {
-                code + bit
-            } else {
-                code
-            }
-        });
-        match extend_prefix(code) {
-            Some(text) => result = text,
-            None => return result,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_word_lies_between_its_rounded_key_and_the_next_member() {
-        let domain = Domain::Texts { max_length: 2 };
-        let encode_word = |value: &Value| {
-            let mut words = Vec::new();
-            assert!(domain.contains(value) && encode_key(&domain, value, &mut words));
-            words[0]
-        };
-        for word in (0..=0xffff).step_by(7).chain([0x6100, 0x6101, 0xffff]) {
-            let key = round_key_down(&domain, &[word]);
-            let end = domain.find_next_member(&key).map_or(u64::MAX, |next| encode_word(&next));
-            assert!((encode_word(&key)..end).contains(&word), "word {word:#x} rounds to {key:?}");
-            assert!(
-                (encode_word(&key) + 1..end.min(0x1_0000)).take(300).all(|between| decode_key(
-                    &domain,
-                    &[between]
-                )
-                .is_none())
-            );
-        }
     }
 }
