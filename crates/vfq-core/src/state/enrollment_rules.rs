@@ -96,6 +96,12 @@ impl RegistryState {
         self.check_key_set(next, u64::from(current.sequence) + 1)?;
         // A key's index is its node's identifier in consensus, whose membership is fixed.
         check_sequence("key count", next.keys.len() as u64, current.keys.len() as u64)?;
+        for (index, key) in (0..).zip(&next.keys) {
+            if current.find_key(&key.public_key).is_some_and(|current_index| current_index != index)
+            {
+                return Err(Rejection::KeyInUse(key.public_key));
+            }
+        }
         self.catalog.set_key_set(key_set.clone());
         Ok(Admission::New)
     }

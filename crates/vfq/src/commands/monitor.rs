@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vfq_client::FORK_EVIDENCE_FORMAT;
+use vfq_client::{FORK_EVIDENCE_FORMAT, verify_saved_answer};
 use vfq_files::{FileFormat, create_private_directory, read_toml};
 use vfq_monitor::{HttpSource, LogSource, Monitor, MonitorError, SourceError, Violation};
 use vfq_verify::Trust;
@@ -20,6 +20,9 @@ pub struct MonitorCommand {
     /// The network's trust file
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
+    /// Also check that this saved answer belongs to the log's history; can be repeated
+    #[arg(long = "answer", value_name = "FILE")]
+    answer_files: Vec<PathBuf>,
     /// Keep the progress in this file, so that a later run also detects a rewritten log
     #[arg(long = "state", value_name = "FILE")]
     state_file: Option<PathBuf>,
@@ -37,6 +40,13 @@ pub struct MonitorCommand {
 impl MonitorCommand {
     pub fn run(self) -> CommandResult {
         let trust: Trust = read_toml(&self.trust).map_err(Failure::usage)?;
+        let mut answers = Vec::new();
+        for path in &self.answer_files {
+            answers.push((
+                path.display(),
+                verify_saved_answer(path, &trust)?.summary().state.checkpoint().clone(),
+            ));
+        }
         let mut monitor = match self.state_file.as_deref().map(|path| PROGRESS_FORMAT.read(path)) {
             Some(Ok(progress)) => Monitor::resume(trust, progress).map_err(Failure::usage)?,
             Some(Err(error)) if !error.is_not_found() => return Err(Failure::usage(error)),
@@ -45,12 +55,29 @@ impl MonitorCommand {
         let sources: Vec<_> = self.log_urls.iter().map(|url| HttpSource::new(url)).collect();
         loop {
             let checked_count = self.check_sources(&mut monitor, &sources)?;
+            for (path, checkpoint) in std::mem::take(&mut answers) {
+                match self.stop_on_violation(monitor.check_checkpoint(&checkpoint, &sources))? {
+                    Ok(()) => writeln!(
+                        stdout(),
+                        "{path}: checkpoint {} is consistent",
+                        checkpoint.size()
+                    )?,
+                    Err(error) => {
+                        writeln!(stdout(), "{path}: not checked: {error}")?;
+                        answers.push((path, checkpoint));
+                    }
+                }
+            }
             if self.follow {
                 std::thread::sleep(POLL_INTERVAL);
-            } else if checked_count > 0 {
+            } else if checked_count > 0 && answers.is_empty() {
                 return Ok(());
             } else {
-                let reason = "no node served a valid log";
+                let reason = if checked_count == 0 {
+                    "no node served a valid log"
+                } else {
+                    "a saved answer was not checked"
+                };
                 return Err(Failure::new(FailureKind::Unavailable, anyhow!(reason)));
             }
         }

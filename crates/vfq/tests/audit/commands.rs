@@ -7,10 +7,15 @@ use crate::dishonest::audit_owner;
 use crate::network::{Network, OWNER, wait_for};
 use crate::owners::Forger;
 
+const QUERY: &str = "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
+
 /// Runs `vfq` in the network's directory, checks its exit code and returns its output.
+/// The text after ` -- ` is one argument.
 async fn run_command(network: &Network, arguments: &str, expected_code: i32) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
-    command.args(arguments.split(' ')).current_dir(network.directory.path()).kill_on_drop(true);
+    let mut parts = arguments.split(" -- ");
+    command.args(parts.next().unwrap().split(' ')).args(parts);
+    command.current_dir(network.directory.path()).kill_on_drop(true);
     let output = wait_for(command.output()).await.unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(expected_code), "vfq {arguments}: {text}");
@@ -23,14 +28,19 @@ async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
     let audit = "audit --config analyst.toml --once --state baselines";
     assert!(run_command(&network, audit, 0).await.contains("owner 0: consistent"));
     run_command(&network, "audit --config analyst.toml --owner 2", 2).await;
+    run_command(&network, QUERY, 0).await;
+    let verify = "verify --trust trust.toml --config analyst.toml answer";
+    run_command(&network, verify, 0).await;
 
     network.corrupt_owner(Forger::change_sex(None)).await;
     audit_owner(&network.create_auditor(AuditOptions::default())).await;
     assert!(run_command(&network, audit, 4).await.contains("suspended at log index"));
     let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
     assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed false views"));
+    assert!(run_command(&network, verify, 4).await.contains("includes owner 0"));
+    assert!(run_command(&network, QUERY, 3).await.contains("\"suspended\""));
     // The monitor verifies the logged fraud proof again.
-    run_command(&network, &format!("monitor --trust trust.toml {}", network.log_url), 0).await;
+    run_command(&network, &format!("monitor --trust trust.toml --answer answer {}", network.log_url), 0).await;
 
     let path = network.directory.path().join("owner-0-version-2.fraud");
     std::fs::write(&path, &std::fs::read(&path).unwrap()[..1_000]).unwrap();
@@ -45,6 +55,12 @@ async fn monitor_proves_fork_between_registries_that_share_keys() {
     first.append_rows(OWNER, 1).await;
     run_command(&first, &monitor, 0).await;
     run_command(&first, &format!("{monitor}/missing"), 5).await;
+
+    run_command(&first, QUERY, 0).await;
+    let size = first.session.sync().await.unwrap().tree_size();
+    while second.session.sync().await.unwrap().tree_size() < size {}
+    let against_answer = format!("monitor --trust trust.toml --answer answer {}", second.log_url);
+    assert!(run_command(&first, &against_answer, 4).await.contains("has forked"));
 
     let output = run_command(&first, &format!("{monitor} {}", second.log_url), 4).await;
     let (_, path) = output.trim_end().split_once("the evidence is in ").unwrap();

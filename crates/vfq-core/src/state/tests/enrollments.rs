@@ -158,6 +158,11 @@ fn installs_only_valid_next_key_set() {
         sign_key_set(&registry, |set| set.keys[0] = set.keys[1].clone()),
         Rejection::Malformed(_)
     );
+    assert_rejected!(
+        registry,
+        sign_key_set(&registry, |set| set.keys.swap(2, 3)),
+        Rejection::KeyInUse(_)
+    );
 
     registry.submit_with_retry(sign_key_set(&registry, |_| ()));
     assert_eq!(find_principal(&registry, "new", 0), Some(Principal::RegistryNode(1)));

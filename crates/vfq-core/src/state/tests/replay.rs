@@ -190,5 +190,8 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     ] {
         registry.submit(&registry.sign_action("steward", action)).unwrap();
     }
-    assert_eq!(registry.sealed().checkpoint.signed.body.format_root(), "3Ck0wDO06bVm2Drm+2CkOPHdhqLAZ/w4giqAEI1Ikts=");
+    assert_eq!(
+        registry.sealed().checkpoint.signed.body.format_root(),
+        "3Ck0wDO06bVm2Drm+2CkOPHdhqLAZ/w4giqAEI1Ikts="
+    );
 }
