@@ -8,19 +8,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::OwnerId;
+use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
-use vfq_core::state::{Catalog, RegistryState};
+use vfq_core::state::RegistryState;
 use vfq_tree::PartialTree;
 use vfq_verify::fraud::LoggedRoot;
 
-use super::plan::is_core_view;
+/// The most baselines of one owner without core views. They share a quarter of its memory, so
+/// declaring views cannot displace the baseline of the core views.
+const MAX_OTHER_BASELINES: usize = 4;
+/// The approximate memory of a [`LoggedRoot`].
+const ROOT_BYTES: usize = 4_000;
+/// The sizes of a sample. A smaller one is mostly path hashes, and a larger one is slow to compare.
+const MIN_SAMPLE_BYTES: usize = 2_000;
+const MAX_SAMPLE_BYTES: usize = 64_000;
 
-/// The most roots of one owner that baselines refer to. Each takes about 4 KB beyond the budget.
-const MAX_ROOTS_PER_OWNER: usize = 8;
-
-/// Parts of owners' views at the roots that were last audited, oldest first. Clones share proofs.
+/// Parts of owners' views at the roots that were last audited, newest first. Clones share proofs.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Baselines(BTreeMap<OwnerId, Vec<Baseline>>);
 
@@ -29,6 +35,7 @@ pub struct Baselines(BTreeMap<OwnerId, Vec<Baseline>>);
 pub(super) struct Baseline {
     pub root: Arc<LoggedRoot>,
     pub samples: Vec<Arc<Sample>>,
+    has_core_views: bool,
 }
 
 /// The proof of some cells of one view.
@@ -44,7 +51,7 @@ impl Baselines {
         let (catalog, reset_count) =
             (state.catalog(), state.get_owner(owner).map(|record| record.reset_count));
         let baselines = self.0.entry(owner).or_default();
-        baselines.retain_mut(|Baseline { root, samples }| {
+        baselines.retain_mut(|Baseline { root, samples, .. }| {
             samples.retain(|sample| catalog.get_view(sample.scan.view).is_some());
             Some(root.record_proof.record().reset_count) == reset_count
                 && root.checkpoint.signed.key_set == *catalog.key_set()
@@ -52,63 +59,77 @@ impl Baselines {
         baselines.clone()
     }
 
-    /// Adds `baseline`, whose samples replace the earlier ones of their views.
-    pub(super) fn insert(&mut self, catalog: &Catalog, baseline: Baseline) {
+    /// Adds `baseline`, which replaces the earlier samples of its views.
+    pub(super) fn insert(&mut self, baseline: Baseline) {
         let baselines = self.0.entry(baseline.root.signed.body.owner).or_default();
-        for earlier in baselines.iter_mut() {
+        baselines.retain_mut(|earlier| {
             earlier
                 .samples
                 .retain(|old| baseline.samples.iter().all(|new| new.scan.view != old.scan.view));
-        }
-        baselines.push(baseline);
+            !(earlier.has_core_views && baseline.has_core_views)
+        });
+        baselines.insert(0, baseline);
         baselines.retain(|baseline| !baseline.samples.is_empty());
-        if baselines.len() > MAX_ROOTS_PER_OWNER {
-            let lacks_core_view = |baseline: &Baseline| {
-                !baseline
-                    .samples
-                    .iter()
-                    .any(|sample| catalog.get_view(sample.scan.view).is_some_and(is_core_view))
-            };
-            baselines.remove(baselines.iter().position(lacks_core_view).unwrap_or(0));
-        }
+        let mut free_slots = 0..MAX_OTHER_BASELINES;
+        baselines.retain(|baseline| baseline.has_core_views || free_slots.next().is_some());
     }
 }
 
-/// Returns the size limit of a sample of `view`. The core views share three quarters of
-/// `owner_bytes`, however many other views analysts declare.
-pub(super) fn compute_sample_limit(catalog: &Catalog, view: ViewId, owner_bytes: usize) -> usize {
-    let is_core = catalog.get_view(view).is_some_and(is_core_view);
-    let view_count =
-        catalog.views().iter().filter(|record| is_core_view(record) == is_core).count();
-    owner_bytes / 4 * if is_core { 3 } else { 1 } / view_count.max(1)
+impl Baseline {
+    /// Samples the complete `trees` of `root`, within this baseline's share of `owner_bytes`.
+    ///
+    /// The smallest views are kept whole, because each covers every row. The last third of the
+    /// share goes to random subtrees of the other views.
+    pub fn build(
+        root: Arc<LoggedRoot>,
+        mut trees: Vec<&PartialTree>,
+        has_core_views: bool,
+        owner_bytes: usize,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let share_bytes = if has_core_views {
+            owner_bytes / 4 * 3
+        } else {
+            owner_bytes / 4 / MAX_OTHER_BASELINES
+        };
+        let mut free_bytes = share_bytes.saturating_sub(ROOT_BYTES);
+        let (reserved_bytes, mut samples) = (free_bytes / 3, Vec::new());
+        let select_all = |tree: &PartialTree| Scan::select_cells(tree.view(), Predicate::TRUE);
+
+        trees.sort_by_key(|tree| std::cmp::Reverse(tree.size_bytes()));
+        while let Some(tree) = trees.last()
+            && let Some(sample) = Sample::build(
+                tree,
+                select_all(tree),
+                (free_bytes - reserved_bytes).min(MAX_SAMPLE_BYTES),
+            )
+        {
+            free_bytes -= sample.proof.len();
+            samples.push(Arc::new(sample));
+            trees.pop();
+        }
+        trees.shuffle(rng);
+        while let Some(tree) = trees.pop().filter(|_| free_bytes >= MIN_SAMPLE_BYTES) {
+            let max_bytes =
+                (free_bytes / (trees.len() + 1)).clamp(MIN_SAMPLE_BYTES, MAX_SAMPLE_BYTES);
+            if let Some(sample) = Sample::select(tree, max_bytes, rng) {
+                free_bytes -= sample.proof.len();
+                samples.push(Arc::new(sample));
+            }
+        }
+        Self { root, samples, has_core_views }
+    }
 }
 
 impl Sample {
-    /// Returns the cells of `scan`, or else a random subtree with a proof of at most `max_bytes`.
-    pub fn select(
-        tree: &PartialTree,
-        scan: &Scan,
-        row_count: u64,
-        max_bytes: usize,
-        rng: &mut impl Rng,
-    ) -> Option<Self> {
-        let build_sample = |scan: Scan| {
-            Some(Self {
-                proof: tree.prove(&scan).ok().filter(|proof| proof.len() <= max_bytes)?,
-                scan,
-            })
-        };
-        if let Some(sample) = build_sample(scan.clone()) {
-            return Some(sample);
-        }
-        let random_key = tree.select_leaf(scan, |leaf_count| rng.random_ratio(1, leaf_count))?;
-        // The subtrees beside the path to a cell hold about a half, a quarter, ... of the view.
-        let (view, mut path) = (tree.view(), PartialTree::new(tree.view().clone()));
-        let path_scan = Scan::select_keys(view, &[random_key]);
-        path.add_proof(&path_scan, row_count, &tree.prove(&path_scan).ok()?).ok()?;
-        let subtrees = path.list_gaps(scan).ok()?;
-        let scans =
-            subtrees.iter().map(|gap| Scan::select_box(view, &gap.first_key, &gap.last_key));
-        scans.filter_map(build_sample).max_by_key(|sample| sample.proof.len())
+    /// Returns the largest subtree on a random path that has a proof of at most `max_bytes`.
+    pub fn select(tree: &PartialTree, max_bytes: usize, rng: &mut impl Rng) -> Option<Self> {
+        tree.descend_path(|| rng.random()).find_map(|scan| Self::build(tree, scan, max_bytes))
+    }
+
+    fn build(tree: &PartialTree, scan: Scan, max_bytes: usize) -> Option<Self> {
+        let mut proof = tree.prove_within(&scan, max_bytes).ok()?;
+        proof.shrink_to_fit();
+        Some(Self { scan, proof })
     }
 }

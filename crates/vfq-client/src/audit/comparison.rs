@@ -9,10 +9,10 @@ use vfq_tree::PartialTree;
 use vfq_verify::fraud::{FraudProof, LoggedRoot};
 use vfq_verify::{Trust, VerifiedState};
 
-use super::baseline::{Baseline, Sample, compute_sample_limit};
+use super::baseline::Baseline;
 use super::download::ViewDownload;
 use super::marginals::{OpenedView, find_fraud};
-use super::plan::AuditPlan;
+use super::plan::{AuditPlan, is_core_view};
 
 /// The input of the CPU-bound part of an attempt.
 pub(super) struct Comparison {
@@ -59,17 +59,18 @@ impl Comparison {
         find_fraud(&self.trust, self.state.catalog(), &views, &pairs)
     }
 
-    /// Samples the views that were downloaded whole. `total_bytes` is the budget for all owners.
+    /// Samples the audited views. `total_bytes` is the budget for all owners.
     pub fn build_baseline(&self, total_bytes: usize, rng: &mut impl Rng) -> Baseline {
-        let whole_views = self.downloads.values().filter(|download| download.scan.filter.is_true());
-        let samples = whole_views.filter_map(|ViewDownload { tree, scan, .. }| {
-            let max_bytes = compute_sample_limit(
-                self.state.catalog(),
-                scan.view,
-                total_bytes / self.state.owners().len(),
-            );
-            Sample::select(tree, scan, self.root.signed.body.row_count, max_bytes, rng)
-        });
-        Baseline { root: self.root.clone(), samples: samples.map(Arc::new).collect() }
+        let views = &self.plan.views;
+        let has_core_views =
+            views.iter().any(|&id| self.state.catalog().get_view(id).is_some_and(is_core_view));
+        let trees = views.iter().map(|id| &self.downloads[id].tree).collect();
+        Baseline::build(
+            self.root.clone(),
+            trees,
+            has_core_views,
+            total_bytes / self.state.owners().len(),
+            rng,
+        )
     }
 }

@@ -24,6 +24,7 @@ use vfq_tree::{Gap, PartialTree};
 use vfq_verify::fraud::verify_scan;
 
 use super::Auditor;
+use super::throttle::measure_cpu_time;
 
 /// What a request costs besides its proof, in bytes of the rate limit.
 const REQUEST_COST_BYTES: usize = 1_000;
@@ -49,7 +50,7 @@ pub(super) enum Interruption {
     Withheld(Vec<Value>),
     /// The owner answers nothing.
     Unreachable(MissingReason),
-    /// The deadline has passed, or the tree is too large to traverse.
+    /// The deadline has passed, or the views are too large.
     LimitExceeded,
 }
 
@@ -58,6 +59,8 @@ pub(super) struct Downloader<'a> {
     pub auditor: &'a Auditor,
     pub root: &'a OwnerRoot,
     pub deadline: Instant,
+    /// The memory that the next view may take.
+    pub free_bytes: usize,
     pub downloaded_bytes: &'a mut u64,
 }
 
@@ -79,13 +82,15 @@ impl ViewDownload {
 impl Downloader<'_> {
     pub async fn download_view(&mut self, download: &mut ViewDownload) -> Result<(), Interruption> {
         let mut fetched_gaps = Vec::new();
-        while Instant::now() < self.deadline {
+        while self.is_within_limits(&download.tree) {
             let mut scan = download.scan.clone();
             if let Some(gap) = download.failed_gap.clone() {
                 self.open_cell(&mut download.tree, &gap.first_key).await?;
                 scan = download.select_gap(&gap);
             }
-            let gaps = download.tree.list_gaps(&scan).map_err(|_| Interruption::LimitExceeded)?;
+            let gaps = self
+                .run_metered(|| download.tree.list_gaps(&scan))
+                .map_err(|_| Interruption::LimitExceeded)?;
             if download.failed_gap.take().is_none() && gaps.is_empty() {
                 return Ok(());
             }
@@ -93,7 +98,7 @@ impl Downloader<'_> {
             download.failed_gap = gaps.iter().find(|gap| fetched_gaps.contains(*gap)).cloned();
             fetched_gaps.clear();
             for gap in gaps {
-                if download.failed_gap.is_some() || Instant::now() >= self.deadline {
+                if download.failed_gap.is_some() || !self.is_within_limits(&download.tree) {
                     break;
                 }
                 let scan = download.select_gap(&gap);
@@ -171,10 +176,12 @@ impl Downloader<'_> {
                 .await
                 .unwrap_or(Err(MissingReason::Stalled));
             let byte_count = result.as_ref().map_or(0, Bytes::len);
-            self.auditor.count_bytes(REQUEST_COST_BYTES + byte_count);
+            self.auditor.throttle.charge_bytes(REQUEST_COST_BYTES + byte_count);
             *self.downloaded_bytes += byte_count as u64;
             match result {
-                Ok(proof) if self.add_proof(tree, scan, &proof) => return Ok(()),
+                Ok(proof) if self.run_metered(|| self.add_proof(tree, scan, &proof)) => {
+                    return Ok(());
+                }
                 // An invalid proof is no evidence, since a coordinator may have altered it.
                 Ok(_) => reasons.push(MissingReason::Declined),
                 Err(reason) => reasons.push(reason),
@@ -195,6 +202,14 @@ impl Downloader<'_> {
             tree.clear_root();
         }
         is_valid
+    }
+
+    fn run_metered<T>(&self, operation: impl FnOnce() -> T) -> T {
+        self.auditor.throttle.charge_cpu_time(measure_cpu_time(operation))
+    }
+
+    fn is_within_limits(&self, tree: &PartialTree) -> bool {
+        Instant::now() < self.deadline && tree.size_bytes() <= self.free_bytes
     }
 
     fn is_provable(&self, tree: &PartialTree, scan: &Scan) -> bool {

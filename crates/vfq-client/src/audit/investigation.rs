@@ -19,6 +19,7 @@ use super::comparison::Comparison;
 use super::download::{Downloader, Interruption, ViewDownload, is_outage};
 use super::plan::AuditPlan;
 use super::schedule::Task;
+use super::throttle::measure_cpu_time;
 use super::{AuditReport, Auditor, Verdict};
 use crate::QueryError;
 
@@ -26,12 +27,14 @@ use crate::QueryError;
 const MAX_ATTEMPTS: usize = 8;
 /// The duration of one attempt. Owners keep a superseded version for at least 60 s.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(50);
+/// The most memory for the views of one attempt.
+const MAX_ATTEMPT_BYTES: usize = 256 << 20;
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Investigation<'a> {
     auditor: &'a Auditor,
     report: AuditReport,
-    /// The progress of the current task, which carries over between its attempts.
+    /// The views of the current attempt. Only the interrupted one is kept for the next attempt.
     downloads: BTreeMap<ViewId, ViewDownload>,
     /// The root that answered the latest challenge, for the next attempt to continue at.
     answered_root: Option<LoggedRoot>,
@@ -70,7 +73,6 @@ impl<'a> Investigation<'a> {
     async fn run_task(&mut self, task: &Task) -> Result<(), QueryError> {
         self.downloads.clear();
         for _ in 0..MAX_ATTEMPTS {
-            self.auditor.start_audit().await;
             match self.attempt_task(task).await? {
                 Step::Retry(verdict) => self.report.verdict = verdict,
                 Step::Finish(verdict) => {
@@ -84,6 +86,8 @@ impl<'a> Investigation<'a> {
 
     async fn attempt_task(&mut self, task: &Task) -> Result<Step, QueryError> {
         let session = &self.auditor.session;
+        let row_count = self.get_record(&session.state())?.row_count();
+        let permit = self.auditor.throttle.acquire_permit(row_count).await;
         let state = session.get_recent_snapshot().await?.state;
         let record = self.get_record(&state)?;
         let root = self.answered_root.take().or_else(|| LoggedRoot::from_state(&state, task.owner));
@@ -94,9 +98,11 @@ impl<'a> Investigation<'a> {
         let interruption = self.download_views(&state, &plan, &root).await;
         let has_answered = self.report.downloaded_bytes > 0;
 
-        if let Some(proof) =
-            self.compare_views(state.clone(), plan, root, interruption.is_none()).await
-        {
+        let proof = self.compare_views(state.clone(), plan, root, interruption.is_none()).await;
+        self.downloads.retain(|id, _| interruption.as_ref().is_some_and(|(view, _)| view == id));
+        drop(permit);
+
+        if let Some(proof) = proof {
             let submission =
                 session.submit_action(proof.to_action()).await.map(|receipt| receipt.index());
             return Ok(Step::Finish(Verdict::Fraud { proof: Box::new(proof), state, submission }));
@@ -122,7 +128,7 @@ impl<'a> Investigation<'a> {
         root: &LoggedRoot,
     ) -> Option<(ViewId, Interruption)> {
         let mut earlier = std::mem::take(&mut self.downloads);
-        let is_first_attempt = earlier.is_empty();
+        let resumed_view = earlier.keys().next().copied();
         for record in state.catalog().views() {
             let Some(filter) = plan.filters.get(&record.view.id) else { continue };
             let mut download = ViewDownload::new(&record.view, filter.clone());
@@ -137,16 +143,19 @@ impl<'a> Investigation<'a> {
             auditor: self.auditor,
             root: &root.signed.body,
             deadline: Instant::now() + ATTEMPT_TIMEOUT,
+            free_bytes: MAX_ATTEMPT_BYTES,
             downloaded_bytes: &mut self.report.downloaded_bytes,
         };
         let mut first_interruption = None;
-        for (index, (&id, download)) in self.downloads.iter_mut().enumerate() {
+        let mut downloads: Vec<_> = self.downloads.iter_mut().collect();
+        downloads.sort_by_key(|(id, _)| resumed_view != Some(**id));
+        for (index, (&id, download)) in downloads.into_iter().enumerate() {
             // A proof that opens no node shows whether the owner is online, and which of the nodes
             // from earlier attempts are still current.
-            if index == 0 || !is_first_attempt {
+            if index == 0 || resumed_view == Some(id) {
                 let scan = Scan::select_keys(download.tree.view(), &[]);
                 match downloader.fetch_scan(&mut download.tree, &scan).await {
-                    Err(reason) if is_first_attempt && is_outage(reason) => {
+                    Err(reason) if resumed_view.is_none() && is_outage(reason) => {
                         return Some((id, Interruption::Unreachable(reason)));
                     }
                     _ => {}
@@ -159,6 +168,8 @@ impl<'a> Investigation<'a> {
                 }
                 Err(interruption) => return first_interruption.or(Some((id, interruption))),
             }
+            downloader.free_bytes =
+                downloader.free_bytes.saturating_sub(download.tree.size_bytes());
         }
         first_interruption
     }
@@ -181,15 +192,20 @@ impl<'a> Investigation<'a> {
         };
         let baseline_bytes = self.auditor.options.baseline_bytes;
         let task = tokio::task::spawn_blocking(move || {
-            let proof = comparison.find_fraud();
-            let baseline = (is_complete && proof.is_none())
-                .then(|| comparison.build_baseline(baseline_bytes, &mut rand::rng()));
-            (comparison, proof, baseline)
+            measure_cpu_time(|| {
+                let proof = comparison.find_fraud();
+                let baseline = (is_complete && proof.is_none())
+                    .then(|| comparison.build_baseline(baseline_bytes, &mut rand::rng()));
+                (comparison, proof, baseline)
+            })
         });
-        let (comparison, proof, baseline) = task.await.expect("the comparison does not panic");
+        let (comparison, proof, baseline) = self
+            .auditor
+            .throttle
+            .charge_cpu_time(task.await.expect("the comparison does not panic"));
         self.downloads = comparison.downloads;
         if let Some(baseline) = baseline {
-            self.auditor.baselines.lock().insert(comparison.state.catalog(), baseline);
+            self.auditor.baselines.lock().insert(baseline);
         }
         proof
     }

@@ -1,6 +1,7 @@
-//! Finds contradictions between opened views, and turns the smallest into a fraud proof.
+//! Finds contradictions between opened views, and turns one into a fraud proof.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
@@ -22,6 +23,10 @@ use super::fingerprint::compute_fingerprints;
 
 /// The most contradicting groups of one pair of views for which a proof is built.
 const MAX_CANDIDATES_PER_PAIR: usize = 4;
+/// The search for a smaller fraud proof stops at this size.
+const SMALL_PROOF_BYTES: usize = 100_000;
+/// The most groups in memory. A larger marginal is compared in several passes.
+const MAX_GROUP_COUNT: usize = 100_000;
 
 /// The known cells of one view in one root.
 pub(super) struct OpenedView<'a> {
@@ -32,7 +37,6 @@ pub(super) struct OpenedView<'a> {
 }
 
 /// The totals of a view's selected cells, grouped by attributes that it shares with another view.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Marginal {
     filter: Predicate<u8>,
     groups: Vec<Dimension>,
@@ -41,9 +45,7 @@ struct Marginal {
 /// The subset and the superset, each as the index of a view and one of its marginals.
 type Pair = [(usize, Marginal); 2];
 
-type MarginalTotals = HashMap<Vec<Value>, Aggregate>;
-
-/// Compares each pair of indexes into `views`, subset first. Returns the smallest verified proof.
+/// Compares each pair of indexes into `views`, subset first. Returns a verified proof.
 pub(super) fn find_fraud(
     trust: &Trust,
     catalog: &Catalog,
@@ -59,47 +61,36 @@ pub(super) fn find_fraud(
         .collect();
     remove_equal_pairs(views, &mut pairs);
 
-    // Many pairs need the same marginal, and one pass over a view computes all of its marginals.
-    let mut totals = vec![BTreeMap::new(); views.len()];
-    for (index, marginal) in pairs.as_flattened() {
-        totals[*index].insert(marginal, MarginalTotals::default());
-    }
-    let is_complete: Vec<_> = views
-        .iter()
-        .zip(&mut totals)
-        .map(|(view, totals)| compute_marginals(view, totals))
-        .collect();
-
-    let mut proofs = Vec::new();
-    for &[(first, ref subset_marginal), (second, ref superset_marginal)] in &pairs {
-        // The known cells of an incomplete view are still a subset, but no longer a superset.
-        if !is_complete[second] {
-            continue;
-        }
-        let (subset, superset) = (&views[first], &views[second]);
-        let (superset_totals, zero) = (
-            &totals[second][superset_marginal],
-            Aggregate::zero(superset.view().measure_ranges.len()),
+    // Smaller views are faster to compare, and yield smaller proofs.
+    pairs.sort_by_key(|pair| {
+        pair.iter().map(|(index, _)| views[*index].tree.size_bytes()).sum::<usize>()
+    });
+    let mut smallest: Option<FraudProof> = None;
+    for [(first, subset_marginal), (second, superset_marginal)] in &pairs {
+        let (subset, superset) = (&views[*first], &views[*second]);
+        let keys = find_contradictions(
+            [(subset.tree, subset_marginal), (superset.tree, superset_marginal)],
+            MAX_GROUP_COUNT,
         );
-        let contradictions = totals[first][subset_marginal].iter().filter(|(key, total)| {
-            !is_valid_subset(
-                total,
-                subset.view(),
-                superset_totals.get(*key).unwrap_or(&zero),
-                superset.view(),
-            )
-        });
-        proofs.extend(contradictions.take(MAX_CANDIDATES_PER_PAIR).filter_map(|(key, _)| {
+        let proofs = keys.iter().filter_map(|key| {
             let ranges = subset_marginal
                 .groups
                 .iter()
                 .zip(key)
                 .map(|(group, value)| find_raw_range(catalog, *group, value));
             build_proof(ranges.collect(), subset, superset)
-        }));
+                .filter(|proof| proof.verify(trust, catalog).is_ok())
+        });
+        smallest = proofs.chain(smallest).min_by_key(count_proof_bytes);
+        if smallest.as_ref().is_some_and(|proof| count_proof_bytes(proof) <= SMALL_PROOF_BYTES) {
+            break;
+        }
     }
-    proofs.sort_by_key(|proof| proof.subset.proof.len() + proof.superset.proof.len());
-    proofs.into_iter().find(|proof| proof.verify(trust, catalog).is_ok())
+    smallest
+}
+
+fn count_proof_bytes(proof: &FraudProof) -> usize {
+    proof.subset.proof.len() + proof.superset.proof.len()
 }
 
 impl OpenedView<'_> {
@@ -153,29 +144,67 @@ fn select_marginals(subset: &OpenedView, superset: &OpenedView) -> [Marginal; 2]
     })
 }
 
-/// Fills in `totals`, and returns whether every cell that they need is known.
-fn compute_marginals(view: &OpenedView, totals: &mut BTreeMap<&Marginal, MarginalTotals>) -> bool {
-    let definition = &view.view().definition;
-    let mut group_key = Vec::new();
-    let scan = Scan::select_cells(
-        view.view(),
-        Predicate::or(totals.keys().map(|marginal| marginal.filter.clone())),
-    );
-    let gaps = view.tree.visit_cells(&scan, |key, aggregate| {
-        for (marginal, groups) in totals.iter_mut() {
-            if !marginal.filter.evaluate(&|index, set| set.contains(&key[usize::from(index)])) {
-                continue;
+/// Returns the keys of some groups in which the subset, the first side, contradicts the superset.
+fn find_contradictions(
+    [subset, superset]: [(&PartialTree, &Marginal); 2],
+    max_group_count: usize,
+) -> Vec<Vec<Value>> {
+    let (subset_view, superset_view, hasher) =
+        (subset.0.view(), superset.0.view(), RandomState::default());
+    let zero = Aggregate::zero(superset_view.measure_ranges.len());
+    // A pass takes the groups whose hash has one remainder, and is divided if they are too many.
+    let mut passes = vec![(0, 1)];
+    while let Some((remainder, modulus)) = passes.pop() {
+        let (mut groups, mut is_overfull) =
+            (HashMap::<Vec<Value>, [Aggregate; 2]>::default(), false);
+        visit_groups(subset, |key, cell| {
+            if let Some([total, _]) = groups.get_mut(key) {
+                add_cell(total, cell);
+            } else if hasher.hash_one(key) % modulus == remainder {
+                is_overfull |= groups.len() == max_group_count;
+                if !is_overfull {
+                    groups.insert(key.to_vec(), [cell.clone(), zero.clone()]);
+                }
             }
+        });
+        if is_overfull {
+            passes.extend((0..4).map(|part| (remainder + part * modulus, 4 * modulus)));
+            continue;
+        }
+        // The known cells of an incomplete view are still a subset, but no longer a superset.
+        let is_complete = visit_groups(superset, |key, cell| {
+            if let Some([_, total]) = groups.get_mut(key) {
+                add_cell(total, cell);
+            }
+        });
+        if !is_complete {
+            break;
+        }
+        groups.retain(|_, [part, whole]| !is_valid_subset(part, subset_view, whole, superset_view));
+        if !groups.is_empty() {
+            return groups.into_keys().take(MAX_CANDIDATES_PER_PAIR).collect();
+        }
+    }
+    Vec::new()
+}
+
+/// Calls `visit` with the group and the totals of each selected cell. Returns whether all are known.
+fn visit_groups(
+    (tree, marginal): (&PartialTree, &Marginal),
+    mut visit: impl FnMut(&[Value], &Aggregate),
+) -> bool {
+    let definition = &tree.view().definition;
+    let (scan, mut group_key) =
+        (Scan::select_cells(tree.view(), marginal.filter.clone()), Vec::new());
+    let gaps = tree.visit_cells(&scan, |key, cell| {
+        if marginal.filter.evaluate(&|index, set| set.contains(&key[usize::from(index)])) {
             group_key.clear();
             group_key.extend(marginal.groups.iter().map(|group| {
                 let index =
                     definition.find_dimension(group.attribute).expect("both views have each group");
                 definition.dimensions[index].level.coarsen(&key[index], group.level)
             }));
-            match groups.get_mut(&group_key) {
-                Some(total) => add_cell(total, aggregate),
-                None => drop(groups.insert(group_key.clone(), aggregate.clone())),
-            }
+            visit(&group_key, cell);
         }
     });
     gaps.is_ok_and(|gaps| gaps.is_empty())
@@ -241,4 +270,27 @@ fn build_proof(
         subset: build_opening(subset, subset_scan)?,
         superset: build_opening(superset, superset_scan)?,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::open_amounts;
+    use super::*;
+
+    #[test]
+    fn finds_moved_count_in_any_number_of_passes() {
+        let (earlier, later) =
+            (open_amounts(0..500), open_amounts((0..501).filter(|&amount| amount != 77)));
+        let marginal = Marginal {
+            filter: Predicate::TRUE,
+            groups: earlier.view().definition.dimensions.clone(),
+        };
+        for max_group_count in [10, 499, 500] {
+            let compare_with = |superset| {
+                find_contradictions([(&earlier, &marginal), (superset, &marginal)], max_group_count)
+            };
+            assert_eq!(compare_with(&later), [[Value::Integer(77)]]);
+            assert!(compare_with(&earlier).is_empty());
+        }
+    }
 }

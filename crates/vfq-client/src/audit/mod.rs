@@ -14,13 +14,14 @@ mod plan;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::state::OwnerStatus;
 use vfq_net::proofs::MissingReason;
@@ -30,20 +31,21 @@ use vfq_verify::fraud::FraudProof;
 pub use self::baseline::Baselines;
 use self::investigation::Investigation;
 use self::schedule::{Schedule, Task, list_owner_tasks};
+use self::throttle::Throttle;
 use crate::{QueryError, Session};
 
-/// The most audits in progress. Most of them wait for an owner that does not answer.
-const MAX_CONCURRENT_AUDITS: usize = 16;
-/// The least time between the starts of two audits, in which the first one's bytes are counted.
-const MIN_START_INTERVAL: Duration = Duration::from_millis(20);
+/// The most audits in progress. All but two wait, for their turn or for a challenge's answer.
+const MAX_CONCURRENT_AUDITS: usize = 8;
 /// The delay before looking again for an owner to audit.
 const IDLE_DELAY: Duration = Duration::from_secs(1);
 
 /// The settings of an [`Auditor`].
 #[derive(Debug, Clone)]
 pub struct AuditOptions {
-    /// The mean download rate. It also bounds the CPU time of the auditor and of owners.
+    /// The mean download rate.
     pub bytes_per_second: NonZeroU64,
+    /// The mean CPU use, in percent of one core.
+    pub cpu_percent: NonZeroU32,
     /// The memory for [`Baselines`], which is divided equally among the owners.
     pub baseline_bytes: usize,
     /// The time that an owner has for one proof through one coordinator.
@@ -54,7 +56,8 @@ impl Default for AuditOptions {
     fn default() -> Self {
         Self {
             bytes_per_second: NonZeroU64::new(1_000_000).expect("the literal is positive"),
-            baseline_bytes: 512_000_000,
+            cpu_percent: NonZeroU32::new(20).expect("the literal is positive"),
+            baseline_bytes: 80_000_000,
             request_timeout: Duration::from_secs(3),
         }
     }
@@ -65,8 +68,7 @@ pub struct Auditor {
     session: Session,
     options: AuditOptions,
     baselines: Mutex<Baselines>,
-    /// The time at which the bytes downloaded so far are within the rate limit.
-    next_start: Mutex<Instant>,
+    throttle: Throttle,
 }
 
 /// The result of auditing one owner.
@@ -109,7 +111,7 @@ pub enum Verdict {
 impl Auditor {
     /// Creates an auditor. `baselines` is empty, or comes from [`Self::get_baselines`].
     pub fn new(session: Session, options: AuditOptions, baselines: Baselines) -> Self {
-        Self { session, options, baselines: baselines.into(), next_start: Instant::now().into() }
+        Self { session, throttle: Throttle::new(&options), options, baselines: baselines.into() }
     }
 
     /// Returns what a later auditor needs in order to detect counts that fall from now on.
@@ -138,7 +140,7 @@ impl Auditor {
         let tasks = stream::unfold(Schedule::default(), |mut schedule| async {
             loop {
                 // The task is selected after the wait, so that it reflects the latest views.
-                self.wait_for_rate_limit().await;
+                drop(self.throttle.acquire_permit(0).await);
                 let task = schedule.select_task(&self.session.state(), &mut rand::rng());
                 match task {
                     Some(task) => return Some((task, schedule)),
@@ -148,32 +150,5 @@ impl Auditor {
         });
         let audits = tasks.map(|task: Task| Investigation::run_tasks(self, task.owner, vec![task]));
         audits.buffer_unordered(MAX_CONCURRENT_AUDITS)
-    }
-
-    /// Delays the start of audits, not their requests, because owners keep a version only briefly.
-    async fn wait_for_rate_limit(&self) {
-        loop {
-            let next_start = *self.next_start.lock();
-            if next_start <= Instant::now() {
-                return;
-            }
-            sleep_until(next_start).await;
-        }
-    }
-
-    async fn start_audit(&self) {
-        self.wait_for_rate_limit().await;
-        self.delay_next_start(MIN_START_INTERVAL);
-    }
-
-    fn count_bytes(&self, byte_count: usize) {
-        self.delay_next_start(Duration::from_secs_f64(
-            byte_count as f64 / self.options.bytes_per_second.get() as f64,
-        ));
-    }
-
-    fn delay_next_start(&self, delay: Duration) {
-        let mut next_start = self.next_start.lock();
-        *next_start = Instant::now().max(*next_start) + delay;
     }
 }

@@ -15,6 +15,8 @@ use vfq_core::view::View;
 
 #[derive(Debug, Default)]
 pub(super) struct AuditPlan {
+    /// The audited views, without their reference views.
+    pub views: Vec<ViewId>,
     /// For each view, the cells to download.
     pub filters: BTreeMap<ViewId, Predicate<u8>>,
     /// The comparisons, each with the subset first.
@@ -35,6 +37,7 @@ impl AuditPlan {
         let mut plan = Self::default();
         for record in audited.clone() {
             let view = &*record.view;
+            plan.views.push(view.id);
             plan.filters.insert(view.id, Predicate::TRUE);
             let is_other = |other: &&ViewRecord| other.view.id != view.id;
             let references = if is_core_view(record) {

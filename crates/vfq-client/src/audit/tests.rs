@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT, build_base_schema};
 use vfq_core::entry::Action;
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
@@ -18,12 +18,27 @@ use vfq_tree::{PartialTree, ViewBuilder, ViewMap};
 use super::baseline::Sample;
 use super::schedule::{Schedule, Task};
 
-fn build_definition(filter: Predicate<vfq_core::ids::AttributeId>) -> ViewDefinition {
+fn build_definition(filter: Predicate<AttributeId>) -> ViewDefinition {
     ViewDefinition {
         dimensions: vec![Dimension::new(DISPENSE_AMOUNT, Level::Exact)],
         measures: Vec::new(),
         filter,
     }
+}
+
+/// Returns the complete tree of a view by amount, with one row for each of `amounts`.
+pub(super) fn open_amounts(amounts: impl Iterator<Item = i64>) -> PartialTree {
+    let view = Arc::new(
+        View::new(ViewId(0), 0, build_definition(Predicate::TRUE), &build_base_schema()).unwrap(),
+    );
+    let column = Column::from_values(&view.dimension_types[0], amounts.map(Into::into));
+    let (mut builder, row_count) = (ViewBuilder::new(view.clone()), column.row_count());
+    builder.add_rows(&RowBatch { row_count, columns: [(DISPENSE_AMOUNT, column)].into() });
+    let (scan, mut proof) = (Scan::select_cells(&view, Predicate::TRUE), Vec::new());
+    ViewMap::from_iter([builder.finish()]).prove(&scan, &mut proof).unwrap();
+    let mut tree = PartialTree::new(view);
+    tree.add_proof(&scan, row_count as u64, &proof).unwrap();
+    tree
 }
 
 #[test]
@@ -59,33 +74,17 @@ fn schedule_takes_newest_views_first_and_still_sweeps_every_active_owner() {
 #[test]
 fn samples_fit_their_limit_and_can_hold_any_cell() {
     const CELL_COUNT: usize = 3_000;
-    let view = Arc::new(
-        View::new(ViewId(0), 0, build_definition(Predicate::TRUE), &build_base_schema()).unwrap(),
-    );
-    let amounts = Column::from_values(
-        &view.dimension_types[0],
-        (0..CELL_COUNT as i64).map(|index| (index * index).into()),
-    );
-    let mut builder = ViewBuilder::new(view.clone());
-    builder.add_rows(&RowBatch {
-        row_count: CELL_COUNT,
-        columns: [(DISPENSE_AMOUNT, amounts)].into(),
-    });
-    let (scan, mut proof) = (Scan::select_cells(&view, Predicate::TRUE), Vec::new());
-    ViewMap::from_iter([builder.finish()]).prove(&scan, &mut proof).unwrap();
-    let open_proof = |scan: &Scan, proof: &[u8]| {
-        let mut tree = PartialTree::new(view.clone());
-        tree.add_proof(scan, CELL_COUNT as u64, proof).unwrap();
-        tree
-    };
-
-    let (tree, max_bytes) = (open_proof(&scan, &proof), proof.len() / 4);
+    let tree = open_amounts((0..CELL_COUNT as i64).map(|index| index * index));
+    let scan = Scan::select_cells(tree.view(), Predicate::TRUE);
+    let max_bytes = tree.prove(&scan).unwrap().len() / 4;
     let (mut rng, mut sampled_keys) = (StdRng::seed_from_u64(1), BTreeSet::new());
     for _ in 0..200 {
-        let sample = Sample::select(&tree, &scan, CELL_COUNT as u64, max_bytes, &mut rng).unwrap();
+        let sample = Sample::select(&tree, max_bytes, &mut rng).unwrap();
         assert!(sample.proof.len() <= max_bytes);
         let record_key = |key: &[_], _: &_| sampled_keys.extend([key.to_vec()]);
-        open_proof(&sample.scan, &sample.proof).visit_cells(&sample.scan, record_key).unwrap();
+        let mut sampled = PartialTree::new(tree.view().clone());
+        sampled.add_proof(&sample.scan, CELL_COUNT as u64, &sample.proof).unwrap();
+        sampled.visit_cells(&sample.scan, record_key).unwrap();
     }
     assert_eq!(sampled_keys.len(), CELL_COUNT);
 }

@@ -14,7 +14,8 @@ use vfq_core::hash::Hash;
 use vfq_core::scan::{Scan, ScanError};
 use vfq_core::schema::Domain;
 use vfq_core::tree_format::{
-    BitReader, FormatError, Interval, KeyBox, KeySpace, Leaf, Overlap, Selector, Totals, TreeRecord,
+    BitReader, FormatError, Interval, KeyBox, KeySpace, Leaf, MAX_PROOF_BYTES, Overlap, Selector,
+    Totals, TreeRecord,
 };
 use vfq_core::value::Value;
 use vfq_core::view::View;
@@ -26,6 +27,8 @@ use crate::node::map_children;
 /// The most nodes and cells that one traversal visits. A dishonest builder can use one subtree at
 /// many positions, so the number of stored nodes does not bound this.
 const MAX_VISIT_COUNT: usize = 64 << 20;
+/// The most stored nodes. A node can take a hundred times more memory than proof bytes.
+const MAX_NODE_COUNT: usize = 900_000;
 /// The most gaps that [`PartialTree::list_gaps`] returns.
 const MAX_GAP_COUNT: usize = 256;
 
@@ -37,6 +40,8 @@ pub struct PartialTree {
     space: KeySpace,
     root: Option<Root>,
     nodes: HashMap<Hash, OpenedNode>,
+    /// The size of all added proofs.
+    proof_bytes: usize,
 }
 
 /// Keys whose rows cannot be attributed to cells: a subtree that has not been opened, or a cell
@@ -55,9 +60,12 @@ pub enum PartialTreeError {
     /// No added proof has opened a node that is needed.
     #[error("a needed node has not been opened")]
     NotOpened,
-    /// The traversal exceeds its limit.
-    #[error("the tree has more than {MAX_VISIT_COUNT} nodes and cells")]
+    /// The tree or a traversal exceeds its limit.
+    #[error("the tree has more than {MAX_NODE_COUNT} nodes or {MAX_VISIT_COUNT} cells")]
     TooLarge,
+    /// The proof exceeds this size.
+    #[error("the proof exceeds {0} bytes")]
+    ProofTooLarge(usize),
     /// The scan does not apply to the view.
     #[error(transparent)]
     InvalidScan(#[from] ScanError),
@@ -102,7 +110,7 @@ enum Visit<'a> {
 impl PartialTree {
     /// Creates a tree of which nothing is known.
     pub fn new(view: Arc<View>) -> Self {
-        Self { space: KeySpace::new(view), root: None, nodes: HashMap::new() }
+        Self { space: KeySpace::new(view), root: None, nodes: HashMap::new(), proof_bytes: 0 }
     }
 
     /// Returns the view.
@@ -121,7 +129,8 @@ impl PartialTree {
         row_count: u64,
         proof: &[u8],
     ) -> Result<(), PartialTreeError> {
-        let Self { space, root, nodes } = self;
+        let Self { space, root, nodes, proof_bytes } = self;
+        *proof_bytes += proof.len();
         let (selector, leaf) = (Selector::new(space, scan)?, Leaf::new(space));
         let mut reader = ProofReader { space, selector, leaf, nodes, unread: proof };
         let totals = reader.read_view_path(row_count)?;
@@ -131,6 +140,13 @@ impl PartialTree {
         Ok(())
     }
 
+    /// Estimates the memory that the tree occupies.
+    pub fn size_bytes(&self) -> usize {
+        self.nodes.capacity() * size_of::<(Hash, OpenedNode)>()
+            + self.nodes.len() * size_of::<Hash>()
+            + self.proof_bytes
+    }
+
     /// Forgets which root the tree has, but keeps its nodes for the next one.
     pub fn clear_root(&mut self) {
         self.root = None;
@@ -138,6 +154,11 @@ impl PartialTree {
 
     /// Returns the proof of `scan` that the owner would send.
     pub fn prove(&self, scan: &Scan) -> Result<Vec<u8>, PartialTreeError> {
+        self.prove_within(scan, MAX_PROOF_BYTES)
+    }
+
+    /// Like [`Self::prove`], but stops as soon as the proof exceeds `max_bytes`.
+    pub fn prove_within(&self, scan: &Scan, max_bytes: usize) -> Result<Vec<u8>, PartialTreeError> {
         let mut proof = self.root.as_ref().ok_or(PartialTreeError::NotOpened)?.view_path.clone();
         self.traverse(scan, &mut |_, visit| {
             proof.extend_from_slice(match visit {
@@ -145,7 +166,11 @@ impl PartialTree {
                 Visit::Pruned { hash, .. } => &hash.0,
                 Visit::Missing => return Err(PartialTreeError::NotOpened),
             });
-            Ok(())
+            if proof.len() > max_bytes {
+                Err(PartialTreeError::ProofTooLarge(max_bytes))
+            } else {
+                Ok(())
+            }
         })?;
         Ok(proof)
     }
@@ -168,25 +193,31 @@ impl PartialTree {
         self.decode_cells(scan, CellDecoder::new(&self.space, |_| true), visit_cell)
     }
 
-    /// Returns a key whose proof opens the last known leaf of `scan` for which `is_selected` holds.
-    /// That function receives the number of leaves visited so far.
-    pub fn select_leaf(
+    /// Descends through opened nodes, to the right child whenever `choose_right` says so, and
+    /// yields the scan of the cells of each node on that path.
+    pub fn descend_path(
         &self,
-        scan: &Scan,
-        mut is_selected: impl FnMut(u32) -> bool,
-    ) -> Option<Vec<Value>> {
-        let (mut selected_box, mut leaf_count) = (None, 0);
-        let mut visit_node = |key_box: &KeyBox, visit: Visit| {
-            if let Visit::Leaf { .. } | Visit::Pruned { is_inside: true, .. } = visit {
-                leaf_count += 1;
-                if is_selected(leaf_count) {
-                    selected_box = Some(key_box.to_vec());
-                }
-            }
-            Ok(())
-        };
-        self.traverse(scan, &mut visit_node).ok()?;
-        Some(self.round_corner_down(&selected_box?, |interval| interval.min))
+        mut choose_right: impl FnMut() -> bool,
+    ) -> impl Iterator<Item = Scan> {
+        let mut next = self.root.as_ref().map(|root| (root.hash, self.space.build_root_box()));
+        std::iter::from_fn(move || {
+            let (hash, mut key_box) = next.take()?;
+            let Gap { first_key, last_key } = self.describe_box(&key_box);
+            next = self.nodes.get(&hash).and_then(|node| {
+                let split = TreeRecord::read_split(
+                    &mut BitReader::new(&node.record),
+                    &self.space,
+                    &key_box,
+                )
+                .ok()??;
+                let [has_left, has_right] =
+                    [0, 1].map(|side| node.child_hashes[side] != Hash::ZERO);
+                let side = usize::from(has_right && (!has_left || choose_right()));
+                key_box[split.axis] = split.divide_interval(key_box[split.axis])[side];
+                Some((node.child_hashes[side], key_box))
+            });
+            Some(Scan::select_box(self.view(), &first_key, &last_key))
+        })
     }
 
     fn decode_cells(
@@ -198,11 +229,7 @@ impl PartialTree {
         let mut gaps = Vec::new();
         let mut add_gap = |key_box: &KeyBox| {
             if gaps.len() < MAX_GAP_COUNT {
-                let first_key = self.round_corner_down(key_box, |interval| interval.min);
-                gaps.push(Gap {
-                    first_key,
-                    last_key: self.round_corner_down(key_box, |interval| interval.max),
-                });
+                gaps.push(self.describe_box(key_box));
             }
         };
         self.traverse(scan, &mut |key_box, visit| {
@@ -276,6 +303,13 @@ impl PartialTree {
             }
         }
         Ok(())
+    }
+
+    fn describe_box(&self, key_box: &KeyBox) -> Gap {
+        Gap {
+            first_key: self.round_corner_down(key_box, |interval| interval.min),
+            last_key: self.round_corner_down(key_box, |interval| interval.max),
+        }
     }
 
     fn round_corner_down(&self, key_box: &KeyBox, get_corner: fn(&Interval) -> u64) -> Vec<Value> {

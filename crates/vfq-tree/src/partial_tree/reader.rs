@@ -8,7 +8,7 @@ use vfq_core::tree_format::{
     Overlap, Selector, Totals, TreeRecord,
 };
 
-use super::OpenedNode;
+use super::{MAX_NODE_COUNT, OpenedNode, PartialTreeError};
 use crate::node::map_children;
 
 pub(super) struct ProofReader<'a> {
@@ -38,11 +38,14 @@ impl ProofReader<'_> {
         totals: &Totals,
         key_box: &mut KeyBox,
         depth: usize,
-    ) -> Result<Hash, FormatError> {
+    ) -> Result<Hash, PartialTreeError> {
         match self.selector.classify_box(key_box) {
             _ if totals.count() == 0 => return Ok(Hash::ZERO),
-            Overlap::Inside | Overlap::Outside => return self.read_hash(),
-            Overlap::Partial(_) if depth >= MAX_DEPTH => return Err(FormatError::TooDeep),
+            Overlap::Inside | Overlap::Outside => return Ok(self.read_hash()?),
+            Overlap::Partial(_) if depth >= MAX_DEPTH => return Err(FormatError::TooDeep.into()),
+            Overlap::Partial(_) if self.nodes.len() >= MAX_NODE_COUNT => {
+                return Err(PartialTreeError::TooLarge);
+            }
             Overlap::Partial(_) => {}
         }
         let mut reader = BitReader::new(self.unread);

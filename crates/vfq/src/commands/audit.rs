@@ -1,7 +1,7 @@
 //! `vfq audit`: audits owners remotely, and submits fraud proofs and challenges.
 
 use std::io::{Write, stdout};
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
@@ -35,6 +35,9 @@ pub struct AuditCommand {
     /// The mean download rate
     #[arg(long, default_value_t = AuditOptions::default().bytes_per_second)]
     bytes_per_second: NonZeroU64,
+    /// The mean CPU use, in percent of one core
+    #[arg(long, default_value_t = AuditOptions::default().cpu_percent)]
+    cpu_percent: NonZeroU32,
     /// The memory for earlier proofs, against which no count may fall
     #[arg(long, default_value_t = AuditOptions::default().baseline_bytes)]
     baseline_bytes: usize,
@@ -65,6 +68,7 @@ impl AuditCommand {
         };
         let options = AuditOptions {
             bytes_per_second: self.bytes_per_second,
+            cpu_percent: self.cpu_percent,
             baseline_bytes: self.baseline_bytes,
             ..AuditOptions::default()
         };

@@ -7,7 +7,8 @@ use crate::dishonest::audit_owner;
 use crate::network::{Network, OWNER, wait_for};
 use crate::owners::Forger;
 
-const QUERY: &str = "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
+const QUERY: &str =
+    "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
 
 /// Runs `vfq` in the network's directory, checks its exit code and returns its output.
 /// The text after ` -- ` is one argument.
@@ -40,7 +41,12 @@ async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
     assert!(run_command(&network, verify, 4).await.contains("includes owner 0"));
     assert!(run_command(&network, QUERY, 3).await.contains("\"suspended\""));
     // The monitor verifies the logged fraud proof again.
-    run_command(&network, &format!("monitor --trust trust.toml --answer answer {}", network.log_url), 0).await;
+    run_command(
+        &network,
+        &format!("monitor --trust trust.toml --answer answer {}", network.log_url),
+        0,
+    )
+    .await;
 
     let path = network.directory.path().join("owner-0-version-2.fraud");
     std::fs::write(&path, &std::fs::read(&path).unwrap()[..1_000]).unwrap();

@@ -230,7 +230,11 @@ impl Network {
     }
 
     pub fn create_auditor(&self, options: AuditOptions) -> Auditor {
-        let options = AuditOptions { bytes_per_second: 100_000_000.try_into().unwrap(), ..options };
+        let options = AuditOptions {
+            bytes_per_second: 100_000_000.try_into().unwrap(),
+            cpu_percent: 400.try_into().unwrap(),
+            ..options
+        };
         Auditor::new(self.session.clone(), options, Baselines::default())
     }
 
