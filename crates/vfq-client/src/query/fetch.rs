@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::{HashSet, HashSetExt};
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use vfq_core::encoding::encode;
+use vfq_core::ids::OwnerId;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
 use vfq_net::protocol::RequestError;
@@ -25,6 +27,10 @@ const PROOF_SIZE_TOLERANCE: usize = 64;
 const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
 /// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
 const MAX_FRAMING_BYTES: usize = 32;
+/// The number of proofs that are verified together. Small batches leave SIMD lanes empty.
+const BATCH_SIZE: usize = 512;
+/// The longest time that a proof waits for its batch to fill.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
 /// How long one answer's verification runs before other tasks on its thread get a turn.
 const TIME_SLICE: Duration = Duration::from_millis(2);
 /// A timer that fires later than this shows that the client itself was not running.
@@ -74,15 +80,10 @@ pub(super) async fn fetch_proofs(
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
+        unverified: Vec::with_capacity(BATCH_SIZE),
         stats,
     };
-    while let Step::WaitUntil(time) =
-        fetch.scatter.poll(fetch.start.elapsed(), || fetch.verifier.is_coverage_met(|_| false))
-    {
-        fetch.send_requests();
-        fetch.receive_replies(fetch.start + time).await;
-    }
-
+    fetch.run_to_completion().await;
     for (scan_index, owner, reason) in fetch.scatter.list_failures() {
         fetch.verifier.report_failure(scan_index, owner, reason);
     }
@@ -94,6 +95,14 @@ pub(super) async fn fetch_proofs(
 /// A chunk, or the reason that the request will yield no more chunks.
 type Reply = (RequestId, Result<ProofChunk, ReportedReason>);
 
+struct ReceivedProof {
+    request: RequestId,
+    scan_index: usize,
+    owner: OwnerId,
+    proof: Bytes,
+    arrival_time: Duration,
+}
+
 struct Fetch<'a> {
     table: &'a RoutingTable,
     verifier: &'a mut AnswerVerifier,
@@ -103,10 +112,61 @@ struct Fetch<'a> {
     scatter: Scatter<'a>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
+    /// In order of arrival. `scatter` still awaits these proofs.
+    unverified: Vec<ReceivedProof>,
     stats: &'a mut AnswerStats,
 }
 
 impl Fetch<'_> {
+    async fn run_to_completion(&mut self) {
+        let (mut wake_time, mut slice_start) = (Duration::ZERO, self.stats.verify_cpu_time);
+        loop {
+            // No timeout is judged while a proof that has arrived is unverified. Batches shrink
+            // towards the end, so that the last proof is verified at once.
+            let now = self.start.elapsed();
+            let batch_size = BATCH_SIZE.min(self.scatter.count_pending() * 3 / 4);
+            if now >= wake_time || self.unverified.len() >= batch_size {
+                self.verify_received();
+            }
+            let step = self.scatter.poll(now, || self.verifier.is_coverage_met(|_| false));
+            let Step::WaitUntil(time) = step else { return };
+            let oldest = self.unverified.first();
+            wake_time = oldest.map_or(time, |first| time.min(first.arrival_time + MAX_BATCH_DELAY));
+            self.send_requests();
+
+            if self.stats.verify_cpu_time - slice_start > TIME_SLICE {
+                tokio::task::yield_now().await;
+                slice_start = self.stats.verify_cpu_time;
+            }
+            if let Some(reply) = self.receive_reply(self.start + wake_time).await {
+                self.handle_ready_replies(reply);
+            }
+        }
+    }
+
+    /// Handles `first` and the replies that have already arrived, until a batch is full.
+    fn handle_ready_replies(&mut self, first: Reply) {
+        self.handle_reply(first);
+        // The bound keeps an endless stream of empty chunks from suppressing timeouts.
+        for _ in 0..BATCH_SIZE {
+            if self.unverified.len() >= BATCH_SIZE {
+                break;
+            }
+            let Some(reply) = self.replies.next().now_or_never().flatten() else { break };
+            self.handle_reply(reply);
+        }
+    }
+
+    fn handle_reply(&mut self, (request, result): Reply) {
+        match result {
+            Ok(chunk) => self.handle_chunk(request, &chunk),
+            Err(reason) => {
+                self.verify_received();
+                self.scatter.close_request(request, reason);
+            }
+        }
+    }
+
     fn send_requests(&mut self) {
         let FetchLimits { expected_proof_bytes, max_proof_bytes, .. } = self.limits;
         while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
@@ -124,70 +184,71 @@ impl Fetch<'_> {
         }
     }
 
-    /// Waits until `wake_time` for a reply, and then handles those that are ready.
-    async fn receive_replies(&mut self, wake_time: Instant) {
-        let mut reply = match timeout_at(wake_time, self.replies.next()).await {
+    async fn receive_reply(&mut self, wake_time: Instant) -> Option<Reply> {
+        match timeout_at(wake_time, self.replies.next()).await {
             Ok(reply) => reply,
             // On a busy machine, replies may sit in sockets that the links have not read yet.
             // The client's own delay must not count against owners.
-            Err(_) if wake_time.elapsed() > MAX_TIMER_LAG => {
+            Err(_) if self.unverified.is_empty() && wake_time.elapsed() > MAX_TIMER_LAG => {
                 let compensation = wake_time.elapsed().min(MAX_LAG_COMPENSATION);
                 timeout(compensation, self.replies.next()).await.unwrap_or_default()
             }
             Err(_) => None,
-        };
-        let mut slice_start = Instant::now();
-        // A reply without a proof ends the loop, so an endless stream cannot suppress timeouts.
-        while let Some((id, result)) = reply {
-            match result {
-                Ok(chunk) if self.handle_chunk(id, &chunk) => {}
-                Ok(_) => break,
-                Err(reason) => self.scatter.close_request(id, reason),
-            }
-            self.send_requests();
-            if slice_start.elapsed() > TIME_SLICE {
-                tokio::task::yield_now().await;
-                slice_start = Instant::now();
-            }
-            reply = self.replies.next().now_or_never().flatten();
         }
     }
 
-    /// Returns whether `chunk` held a proof that was awaited.
-    fn handle_chunk(&mut self, id: RequestId, chunk: &ProofChunk) -> bool {
+    fn handle_chunk(&mut self, request: RequestId, chunk: &ProofChunk) {
         self.stats.answer_bytes += chunk.0.len() as u64;
-        let mut proofs = Vec::new();
+        let arrival_time = self.start.elapsed();
+        let scan_index = self.scatter.get_request(request).scan_index;
         // An owner has at most two outcomes: `Late` and a final one.
-        let max_item_count = 2 * self.scatter.get_request(id).owners.len();
+        let max_item_count = 2 * self.scatter.get_request(request).owners.len();
         for (owner, outcome) in chunk.iter().map_while(Result::ok).take(max_item_count) {
             match outcome {
-                Outcome::Proof(_) if !self.scatter.is_awaited(id, owner) => {}
-                Outcome::Proof(proof) => proofs.push((owner, proof)),
-                Outcome::Late => self.scatter.record_late(id, owner),
+                Outcome::Proof(_) if !self.scatter.is_awaited(request, owner) => {}
+                Outcome::Proof(proof) => {
+                    let proof = chunk.0.slice_ref(proof);
+                    self.unverified.push(ReceivedProof {
+                        request,
+                        scan_index,
+                        owner,
+                        proof,
+                        arrival_time,
+                    });
+                }
+                Outcome::Late => self.scatter.record_late(request, owner),
                 Outcome::Missing(reason) => {
-                    self.scatter.record_failure(id, owner, convert_reason(reason));
+                    self.scatter.record_failure(request, owner, convert_reason(reason));
                 }
             }
         }
-        if proofs.is_empty() {
-            return false;
-        }
+    }
 
-        let scan_index = self.scatter.get_request(id).scan_index;
-        let contributions = proofs.iter().map(|&(owner, proof)| (owner, chunk.0.slice_ref(proof)));
-        let verify_batch = || self.verifier.add_contributions(scan_index, contributions);
-        for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
-            tracing::debug!("rejected a contribution of owner {owner}: {error}");
-        }
-        let now = self.start.elapsed();
-        for (owner, _) in proofs {
-            if self.verifier.scans()[scan_index].has_proof(owner) {
-                self.scatter.record_verified(id, owner, now);
-            } else {
-                self.scatter.record_failure(id, owner, ReportedReason::InvalidProof);
+    fn verify_received(&mut self) {
+        while let Some(scan_index) = self.unverified.first().map(|first| first.scan_index) {
+            // Two coordinators can deliver different proofs for one owner. Each is judged by
+            // itself, so the second waits for the next batch.
+            let mut owners = HashSet::with_capacity(self.unverified.len());
+            let is_in_batch = |other: &mut ReceivedProof| {
+                other.scan_index == scan_index && owners.insert(other.owner)
+            };
+            let mut batch: Vec<_> = self.unverified.extract_if(.., is_in_batch).collect();
+            let proofs =
+                batch.iter_mut().map(|other| (other.owner, std::mem::take(&mut other.proof)));
+            let verify_batch = || self.verifier.add_contributions(scan_index, proofs);
+            for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
+                tracing::debug!("rejected a contribution of owner {owner}: {error}");
             }
+            let now = self.start.elapsed();
+            for ReceivedProof { request, owner, .. } in batch {
+                if self.verifier.scans()[scan_index].has_proof(owner) {
+                    self.scatter.record_verified(request, owner, now);
+                } else {
+                    self.scatter.record_failure(request, owner, ReportedReason::InvalidProof);
+                }
+            }
+            self.unverified.retain(|other| self.scatter.is_awaited(other.request, other.owner));
         }
-        true
     }
 }
 

@@ -116,6 +116,11 @@ impl<'a> Scatter<'a> {
         &self.requests[id.0 as usize]
     }
 
+    /// Returns the number of contributions about which some coordinator has yet to say anything.
+    pub fn count_pending(&self) -> usize {
+        self.phase_counts[Phase::Pending as usize]
+    }
+
     /// Returns whether request `id` asked for `owner`, has given no final reply for it, and the
     /// contribution is still missing. Any other reply is dropped before verification.
     pub fn is_awaited(&self, id: RequestId, owner: OwnerId) -> bool {

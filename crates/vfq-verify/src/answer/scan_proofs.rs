@@ -82,6 +82,13 @@ impl ScanProofs {
             }
         }
         let inputs = build_inputs(&self.state, &self.slots, owners);
+        // Roots are rarely in cache. Reading them in a tight loop overlaps the misses.
+        for ProofInput { root, .. } in &inputs {
+            std::hint::black_box((
+                root.row_count,
+                root.view_slots[usize::from(self.bound.view.slot)],
+            ));
+        }
         let invalid: Vec<_> = (inputs.iter().zip(self.verifier.verify_batch(&inputs)))
             .filter_map(|(input, result)| Some((input.root.owner, input.partition, result.err()?)))
             .collect();
