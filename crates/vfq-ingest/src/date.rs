@@ -111,7 +111,8 @@ fn parse_first_match(text: &str, formats: &[&str]) -> Option<ParsedDate> {
     })
 }
 
-/// Whether `text` starts with a separator and a time. `PM` or a zone cannot change the written date.
+/// Whether `text` starts with a separator and a time. `PM` or a zone cannot change the written
+/// date.
 fn is_time_suffix(text: &str) -> bool {
     text.strip_prefix([' ', 'T', ',', ':']).is_some_and(|time| {
         TIME_FORMATS.iter().any(|format| NaiveTime::parse_and_remainder(time, format).is_ok())

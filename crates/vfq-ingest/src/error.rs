@@ -58,7 +58,8 @@ pub enum ValueError {
     #[error("the bytes are not UTF-8; save the file as UTF-8")]
     InvalidUtf8,
     #[error(
-        "expected a valid date with a four-digit year, such as 2024-12-31; for other spellings pass --date-format"
+        "expected a valid date with a four-digit year, such as 2024-12-31; for other spellings \
+         pass --date-format"
     )]
     InvalidDate,
     #[error("the date is ambiguous; pass --date-format, such as %m/%d/%Y, %d/%m/%Y or %Y%m")]
@@ -72,7 +73,8 @@ pub enum ValueError {
     #[error("it has more than {scale} decimal places, and values are never rounded")]
     TooManyDecimalPlaces { scale: u32 },
     #[error(
-        "the rest of the column uses another decimal separator or order of day and month; correct the value, or pass --decimal-separator or --date-format"
+        "the rest of the column uses another decimal separator or order of day and month; correct \
+         the value, or pass --decimal-separator or --date-format"
     )]
     MixedNotation,
     #[error("expected true, false, yes, no, 1 or 0")]

@@ -83,7 +83,8 @@ impl Header {
         record.fields().eq(self.names.iter().map(String::as_bytes))
     }
 
-    /// Returns the fields named exactly `name`, or else those that differ in case or word separators.
+    /// Returns the fields named exactly `name`, or else those that differ in case or word
+    /// separators.
     fn find_fields(&self, name: &str) -> Vec<usize> {
         let mut indexes: Vec<usize> = (0..self.names.len())
             .filter(|&index| normalize_name(&self.names[index]) == normalize_name(name))

@@ -31,7 +31,8 @@ impl<T: Copy + PartialEq> Interpretations<T> {
         }
     }
 
-    /// Returns the meaning in the column's `notation`, or `Ok(None)` if the text is invalid in both.
+    /// Returns the meaning in the column's `notation`, or `Ok(None)` if the text is invalid in
+    /// both.
     ///
     /// Returns `ambiguity_error` if the meanings differ and `notation` is unknown.
     pub fn resolve(

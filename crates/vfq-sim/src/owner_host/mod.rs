@@ -210,7 +210,7 @@ impl OwnerHost {
         });
     }
 
-    /// Has one owner of the whole cluster add an attribute every `interval_ms`.
+    /// Has one owner of the whole cluster, if possible an online one, add an attribute every `interval_ms`.
     fn spawn_announcements(&mut self, start_ms: u64, interval_ms: u64) {
         let (owners, owner_count) = (self.owners.clone(), self.settings.owner_count);
         let mut rng = ChaCha8Rng::seed_from_u64(self.settings.dataset.seed);
@@ -224,7 +224,9 @@ impl OwnerHost {
                     continue;
                 }
                 sleep_until_unix_time(start_ms + number * interval_ms).await;
-                if let Some(owner) = announcer {
+                if let Some(announcer) = announcer {
+                    let mut candidates = [announcer].into_iter().chain(owners.iter());
+                    let owner = candidates.find(|owner| owner.is_online()).unwrap_or(announcer);
                     tokio::spawn(owner.clone().add_attribute(number, should_append_values));
                 }
             }

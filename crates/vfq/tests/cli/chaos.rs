@@ -45,7 +45,8 @@ fn records_and_checks_a_cluster_on_separate_hosts() {
     let [analyst, servers, owners] = [(); 3].map(|()| TestCluster::new());
     let create = format!(
         "create --registry-hosts {server_host} --coordinator-hosts {server_host} --owner-hosts \
-         {owner_host} --public-log --record-history --owners 6 --analysts 4 --update-rate 20"
+         {owner_host} --public-log --record-history --owners 6 --rows 1000..2000 --analysts 4 \
+         --update-rate 20"
     );
     analyst.run_cluster_command(&create).assert_success();
     analyst.run_cluster_command("up").assert_failure(2, "--host");
