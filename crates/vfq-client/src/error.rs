@@ -30,7 +30,7 @@ pub enum QueryError {
     File(#[from] FileError),
     #[error("unavailable: {0}")]
     Unavailable(String),
-    #[error("access denied: {0}")]
+    #[error("the coordinators do not accept the request: {0}")]
     Denied(String),
     #[error("the registry rejected the write: {0}")]
     Rejected(Rejection),

@@ -128,6 +128,8 @@ impl Session {
     /// After [`QueryError::Unavailable`], the write may still take effect.
     pub async fn submit(&self, write: Write) -> Result<VerifiedReceipt, QueryError> {
         let receipt = submit_write(self.synchronizer(), &write).await?;
+        let state = self.state();
+        self.synchronizer().verify_consistency([state.checkpoint(), receipt.checkpoint()]).await?;
         self.0.acknowledged_size.fetch_max(receipt.checkpoint().size(), Ordering::SeqCst);
         Ok(receipt)
     }

@@ -1,72 +1,42 @@
 //! The files through which separate processes share one session.
 //!
-//! A process holds the lock from reading the session until it has written the next one. So each
-//! stored checkpoint has been verified against the one before it, whichever process fetched it.
+//! The session file changes only by compare-and-swap. Its lock covers local file operations and is
+//! never held across a network request, so a slow sync delays no other process.
 
 use std::fs::{File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat};
-use vfq_verify::ForkEvidence;
-
-use crate::QueryError;
+use vfq_verify::{ForkEvidence, VerifiedState};
 
 /// The format of a file that holds one [`ForkEvidence`].
 pub const FORK_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fork\n", version: 1 };
 
 const SESSION_FORMAT: FileFormat = FileFormat { magic: b"vfq-session\n", version: 1 };
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-/// The content of a session file.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredSession {
-    /// The number of syncs that have written the file.
-    pub sync_count: u64,
-    pub state: StateUpdate,
+/// The outcome of [`SessionFile::replace_state`].
+pub(crate) enum Replacement {
+    Stored,
+    /// The file holds this checkpoint, which the caller did not expect.
+    Conflict(Box<SignedCheckpoint>),
+    /// Another process, probably a paused one, held the lock for [`LOCK_TIMEOUT`].
+    Locked,
 }
 
+#[derive(Clone)]
 pub(crate) struct SessionFile {
     pub path: PathBuf,
 }
 
 impl SessionFile {
-    /// Takes the lock if it is free. Dropping the result releases it, as does a crash.
-    pub fn try_lock(&self) -> Result<Option<File>, FileError> {
-        // The session file is replaced by renaming, so the lock needs a file of its own.
-        let path = self.path.with_added_extension("lock");
-        let opened = File::options().append(true).create(true).mode(0o600).open(&path);
-        let locked = opened.and_then(|file| match file.try_lock() {
-            Ok(()) => Ok(Some(file)),
-            Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(error)) => Err(error),
-        });
-        locked.map_err(FileError::with_path(&path))
-    }
-
-    pub async fn wait_for_lock(&self, timeout: Duration) -> Result<File, QueryError> {
-        let deadline = Instant::now() + timeout;
-        loop {
-            match self.try_lock()? {
-                Some(lock) => return Ok(lock),
-                None if Instant::now() < deadline => sleep(LOCK_POLL_INTERVAL).await,
-                None => {
-                    return Err(QueryError::Unavailable(format!(
-                        "other processes have kept the session {} locked for {} ms",
-                        self.path.display(),
-                        timeout.as_millis()
-                    )));
-                }
-            }
-        }
-    }
-
     /// Returns `None` if the file is absent or damaged. The network can supply the state again.
-    pub async fn read_session(&self) -> Result<Option<StoredSession>, FileError> {
+    pub async fn read_state(&self) -> Result<Option<StateUpdate>, FileError> {
         let path = self.path.clone();
         match run_blocking(move || SESSION_FORMAT.read(&path)).await {
             Err(error) if error.is_not_found() => Ok(None),
@@ -78,12 +48,21 @@ impl SessionFile {
         }
     }
 
-    /// Writes `session` and then releases `lock`, even if the caller is cancelled meanwhile.
-    pub async fn write_session(&self, session: StoredSession, lock: File) -> Result<(), FileError> {
-        let path = self.path.clone();
+    /// Stores `state`, unless the file holds a checkpoint other than `expected`.
+    pub async fn replace_state(
+        &self,
+        expected: Option<Checkpoint>,
+        state: &VerifiedState,
+    ) -> Result<Replacement, FileError> {
+        let (file, state) = (self.clone(), state.clone());
         run_blocking(move || {
-            let _lock = lock;
-            SESSION_FORMAT.write(&path, &session)
+            let Some(_lock) = file.wait_for_lock()? else { return Ok(Replacement::Locked) };
+            if let Ok(StateUpdate { checkpoint, .. }) = SESSION_FORMAT.read(&file.path)
+                && Some(&checkpoint.signed.body) != expected.as_ref()
+            {
+                return Ok(Replacement::Conflict(Box::new(checkpoint.signed)));
+            }
+            SESSION_FORMAT.write(&file.path, &state.to_update()).map(|()| Replacement::Stored)
         })
         .await
     }
@@ -97,6 +76,22 @@ impl SessionFile {
             Err(error) if error.is_not_found() => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Dropping the result releases the lock, as does a crash.
+    fn wait_for_lock(&self) -> Result<Option<File>, FileError> {
+        // The session file is replaced by renaming, so the lock needs a file of its own.
+        let path = self.path.with_added_extension("lock");
+        let opened = File::options().append(true).create(true).mode(0o600).open(&path);
+        let (file, start) = (opened.map_err(FileError::with_path(&path))?, Instant::now());
+        while start.elapsed() < LOCK_TIMEOUT {
+            match file.try_lock() {
+                Ok(()) => return Ok(Some(file)),
+                Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
+                Err(TryLockError::Error(error)) => return Err(FileError::with_path(&path)(error)),
+            }
+        }
+        Ok(None)
     }
 }
 

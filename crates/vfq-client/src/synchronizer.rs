@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use vfq_core::sync::{Nonce, SyncScope};
-use vfq_net::Link;
-use vfq_net::protocol::SyncRequest;
-use vfq_verify::{ForkEvidence, SyncError, Trust, VerifiedState};
+use vfq_net::protocol::{Request, Response, SyncRequest};
+use vfq_net::{Link, LinkError};
+use vfq_verify::{ForkEvidence, SyncError, Trust, VerifiedCheckpoint, VerifiedState};
 
 use crate::QueryError;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
-use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile, StoredSession};
+use crate::session_file::{FORK_EVIDENCE_FORMAT, Replacement, SessionFile};
 
 /// The time without an update after which a second coordinator is asked.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -107,73 +107,83 @@ impl Synchronizer {
             Some(latest) if latest.sealed_after > call_time => return Ok(latest),
             latest => latest.map(|latest| latest.state),
         };
-        let result = match &self.file {
-            Some(file) => self.sync_through_file(file, known).await,
-            None => self.fetch_snapshot(known.as_ref()).await,
+        let snapshot = match &self.file {
+            Some(file) => self.sync_through_file(file, known).await?,
+            None => self.fetch_snapshot(known.as_ref()).await?,
         };
-        match result {
-            Ok(snapshot) => {
-                self.coordinators.update_table(&snapshot.state);
-                *self.latest.lock() = Some(snapshot.clone());
-                Ok(snapshot)
-            }
-            Err(QueryError::Fork { evidence, path }) => {
-                let path = path.or_else(|| self.store_evidence(&evidence));
-                self.fork.get_or_init(|| (evidence.clone(), path.clone()));
-                Err(QueryError::Fork { evidence, path })
-            }
-            Err(error) => Err(error),
+        self.coordinators.update_table(&snapshot.state);
+        *self.latest.lock() = Some(snapshot.clone());
+        Ok(snapshot)
+    }
+
+    /// Verifies that the shorter of two checkpoints is a prefix of the other.
+    pub async fn verify_consistency(
+        &self,
+        mut checkpoints: [&VerifiedCheckpoint; 2],
+    ) -> Result<(), QueryError> {
+        checkpoints.sort_by_key(|checkpoint| checkpoint.size());
+        let [shorter, longer] = checkpoints;
+        if shorter.body() == longer.body() {
+            return Ok(());
         }
+        let attempt = |link: Link| async move {
+            let request =
+                Request::ProveConsistency { old_size: shorter.size(), new_size: longer.size() };
+            let Response::Consistency(proof) = link.call(request).await? else {
+                return Err(LinkError::UnexpectedResponse.into());
+            };
+            match ForkEvidence::detect(shorter, longer, &proof) {
+                Ok(None) => Ok(()),
+                Ok(Some(evidence)) => Err(self.stop_session(Box::new(evidence))),
+                Err(error) => Err(QueryError::Unavailable(error.to_string())),
+            }
+        };
+        let timeouts = Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout };
+        let table = self.coordinators.get_table();
+        ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
     }
 
     async fn sync_through_file(
         &self,
         file: &SessionFile,
-        known: Option<VerifiedState>,
+        mut known: Option<VerifiedState>,
     ) -> Result<Snapshot, QueryError> {
-        let call_time = self.clock.now();
-        let (lock, stored_at_call) = match file.try_lock()? {
-            Some(lock) => (lock, None),
-            None => {
-                let sync_count = file.read_session().await?.map_or(0, |stored| stored.sync_count);
-                (file.wait_for_lock(self.timeout).await?, Some(sync_count))
-            }
-        };
         if let Some(evidence) = file.read_evidence()? {
-            let path = Some(file.get_evidence_path());
-            return Err(QueryError::Fork { evidence: Box::new(evidence), path });
+            self.fork.get_or_init(|| (Box::new(evidence), Some(file.get_evidence_path())));
+            self.check_history()?;
         }
-        let stored = file.read_session().await?;
-        let sync_count = stored.as_ref().map_or(0, |stored| stored.sync_count);
-        let restored = stored.and_then(|stored| self.restore_state(&stored, known.as_ref()));
-
-        // The first sync that ended during the wait may have begun before this call, but the
-        // second cannot have. So any number of concurrent processes need only two syncs.
-        if let Some(state) = &restored
-            && stored_at_call.is_some_and(|earlier| sync_count.saturating_sub(earlier) >= 2)
+        if known.is_none()
+            && let Some(stored) = file.read_state().await?
         {
-            return Ok(Snapshot { state: state.clone(), sealed_after: call_time });
+            known = VerifiedState::restore(&self.trust, &stored)
+                .inspect(|state| self.coordinators.update_table(state))
+                .inspect_err(|error| tracing::warn!("starting a new session: {error}"))
+                .ok();
         }
-        let snapshot = self.fetch_snapshot(restored.or(known).as_ref()).await?;
-        let state = snapshot.state.to_update();
-        let sync_count = sync_count.wrapping_add(1);
-        file.write_session(StoredSession { sync_count, state }, lock).await?;
-        Ok(snapshot)
-    }
+        let snapshot = self.fetch_snapshot(known.as_ref()).await?;
 
-    /// Returns the stored state if it is later than `known` and valid under the trust file.
-    fn restore_state(
-        &self,
-        stored: &StoredSession,
-        known: Option<&VerifiedState>,
-    ) -> Option<VerifiedState> {
-        if known.is_some_and(|known| known.checkpoint().size() >= stored.state.checkpoint.size()) {
-            return None;
+        // Each checkpoint that another process has stored meanwhile is compared with this one.
+        let checkpoint = snapshot.state.checkpoint();
+        let mut expected = known.map(|known| known.checkpoint().body().clone());
+        loop {
+            let stored = match file.replace_state(expected, &snapshot.state).await? {
+                Replacement::Stored => break,
+                Replacement::Conflict(stored) => stored,
+                // The nonce alone keeps checkpoints in order, so the session can go on.
+                Replacement::Locked => {
+                    tracing::warn!("{} is locked and was not updated", file.path.display());
+                    break;
+                }
+            };
+            if let Ok(other) = VerifiedCheckpoint::verify(&self.trust, &stored) {
+                self.verify_consistency([checkpoint, &other]).await?;
+                if other.size() >= checkpoint.size() {
+                    break;
+                }
+            }
+            expected = Some(stored.body);
         }
-        VerifiedState::restore(&self.trust, &stored.state)
-            .inspect(|state| self.coordinators.update_table(state))
-            .inspect_err(|error| tracing::warn!("ignoring the session file: {error}"))
-            .ok()
+        Ok(snapshot)
     }
 
     async fn fetch_snapshot(&self, known: Option<&VerifiedState>) -> Result<Snapshot, QueryError> {
@@ -205,16 +215,23 @@ impl Synchronizer {
         stats.cpu_time += cpu_time;
         match verified {
             Ok(state) => Ok(Snapshot { state, sealed_after }),
-            Err(SyncError::Fork(evidence)) => Err(QueryError::Fork { evidence, path: None }),
+            Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
             // Only the coordinator is at fault for certain, so another one is asked.
             Err(error) => Err(QueryError::Unavailable(format!("invalid update: {error}"))),
         }
     }
 
-    fn store_evidence(&self, evidence: &ForkEvidence) -> Option<PathBuf> {
-        let path = self.file.as_ref()?.get_evidence_path();
-        let written = FORK_EVIDENCE_FORMAT.write(&path, evidence);
-        written.inspect_err(|error| tracing::error!("cannot store fork evidence: {error}")).ok()?;
-        Some(path)
+    fn stop_session(&self, evidence: Box<ForkEvidence>) -> QueryError {
+        let store_evidence = || {
+            let path = self.file.as_ref().map(SessionFile::get_evidence_path).filter(|path| {
+                let written = FORK_EVIDENCE_FORMAT.write(path, &evidence);
+                written
+                    .inspect_err(|error| tracing::error!("cannot store evidence: {error}"))
+                    .is_ok()
+            });
+            (evidence, path)
+        };
+        let (evidence, path) = self.fork.get_or_init(store_evidence).clone();
+        QueryError::Fork { evidence, path }
     }
 }

@@ -44,17 +44,14 @@ impl Backend {
         Ok(Response::Receipt(Box::new(receipt)))
     }
 
-    async fn prove_prefix(
+    async fn prove_consistency(
         &self,
-        known_size: u64,
-        size: u64,
-    ) -> Result<Option<PrefixProof>, RequestError> {
-        if known_size == 0 {
-            return Ok(None);
-        }
-        match self.mirror.prove_prefix(known_size, size) {
-            Some(proof) => Ok(Some(proof)),
-            None => self.registry.prove_consistency(known_size, size).await.map(Some),
+        old_size: u64,
+        new_size: u64,
+    ) -> Result<PrefixProof, RequestError> {
+        match self.mirror.prove_prefix(old_size, new_size) {
+            Some(proof) => Ok(proof),
+            None => self.registry.prove_consistency(old_size, new_size).await,
         }
     }
 
@@ -103,6 +100,9 @@ impl RequestHandler {
                 return Err(RequestError::Forbidden);
             }
             (Request::Sync(request), _) => self.sync_state(request).await?,
+            (Request::ProveConsistency { old_size, new_size }, _) => {
+                Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
+            }
             (Request::Submit(write), _) => backend.submit_write(*write).await?,
             (Request::Prove(request), Principal::Analyst(analyst)) => {
                 if backend.mirror.get_age() > MAX_MIRROR_AGE {
@@ -136,7 +136,10 @@ impl RequestHandler {
             let reason = format!("known_size {known_size} exceeds the registry's size {size}");
             return Err(RequestError::Invalid(reason));
         }
-        let prefix_proof = self.backend.prove_prefix(known_size, size).await?;
+        let prefix_proof = match known_size {
+            0 => None,
+            _ => Some(self.backend.prove_consistency(known_size, size).await?),
+        };
         let update = sealed
             .build_update(scope, prefix_proof, nonce_proof)
             .ok_or_else(|| RequestError::Invalid(format!("{scope:?} is not enrolled")))?;

@@ -77,7 +77,7 @@ pub enum Request {
     /// To any registry node. Yields [`Response::Snapshot`], then [`Response::Entries`] for each
     /// later checkpoint, and ends only with an error.
     Follow,
-    /// To any registry node. The result is [`Response::Consistency`].
+    /// To a coordinator or any registry node. The result is [`Response::Consistency`].
     ProveConsistency {
         /// The size of the earlier tree.
         old_size: u64,

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
+use vfq_core::entry::Action;
+use vfq_core::ids::ViewId;
 use vfq_verify::ForkEvidence;
 
 use crate::network::*;
@@ -131,4 +133,34 @@ async fn fetches_only_changes_after_a_restart_unless_the_file_is_damaged() {
     std::fs::write(network.config.session_file.as_ref().unwrap(), &state_bytes[..half_size])
         .unwrap();
     assert!(network.connect().await.sync_stats().bytes > half_size as u64);
+}
+
+#[tokio::test]
+async fn detects_a_fork_between_concurrent_users_of_a_session_file() {
+    let network = MockNetwork::start().with_session_file();
+    drop(fork_around(&network, network.connect()).await);
+    let path = network.config.session_file.clone().unwrap();
+    let hidden_path = network.directory.path().join("hidden");
+    std::fs::rename(&path, &hidden_path).unwrap();
+    network.lock().before_next_sync =
+        Some(Box::new(|| std::fs::rename(hidden_path, path).unwrap()));
+    let concurrent = network.connect_within(Duration::from_secs(60)).await;
+    assert!(matches!(concurrent, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn detects_a_fork_in_a_receipt() {
+    let network = MockNetwork::start();
+    let session = fork_around(&network, network.connect()).await;
+    let result = session.submit_action(Action::RenewView(ViewId(0))).await;
+    assert!(matches!(result, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn continues_while_a_paused_process_holds_the_lock() {
+    let network = MockNetwork::start().with_session_file();
+    let earlier_size = network.connect().await.state().tree_size();
+    let lock = std::fs::File::open(network.directory.path().join("analyst.session.lock")).unwrap();
+    lock.lock().unwrap();
+    assert!(network.connect().await.state().tree_size() > earlier_size);
 }

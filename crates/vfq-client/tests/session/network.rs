@@ -20,6 +20,7 @@ use vfq_core::keys::Signed;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::Scan;
 use vfq_core::state::ViewKind;
+use vfq_core::sync::PrefixProof;
 use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
@@ -90,6 +91,8 @@ pub struct Backend {
     pub clock: Arc<ManualClock>,
     /// Runs once, when the next request for proofs arrives.
     pub before_next_proof: Option<fn(&mut Backend)>,
+    /// Runs once, when the next request for a state update arrives.
+    pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
     pub sync_count: usize,
     first_registry: TestRegistry,
 }
@@ -128,6 +131,7 @@ impl MockNetwork {
             behaviors: [Behavior::Honest; 2],
             clock: Arc::default(),
             before_next_proof: None,
+            before_next_sync: None,
             sync_count: 0,
         }));
         (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
@@ -188,6 +192,9 @@ impl Backend {
 
     fn handle_sync(&mut self, behavior: Behavior, request: SyncRequest) -> Response {
         let SyncRequest { scope, known_size, nonce } = request;
+        if let Some(hook) = self.before_next_sync.take() {
+            hook();
+        }
         self.sync_count += 1;
         self.publish_new_views();
         let mut update = match behavior {
@@ -287,6 +294,10 @@ fn handle_request(
         (behavior, Request::Prove(request)) => {
             responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));
             (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
+        }
+        (_, Request::ProveConsistency { old_size, new_size }) => {
+            let proof = PrefixProof::build(backend.registry.log(), old_size, new_size);
+            Some(Ok(Response::Consistency(proof.unwrap())))
         }
         (_, Request::Submit(write)) => {
             let receipt = backend.registry.submit(&write).map_err(RequestError::Rejected);
