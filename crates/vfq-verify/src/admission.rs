@@ -5,8 +5,7 @@
 //! `apply_write` checks what can change, such as whether that challenge is still open.
 
 use vfq_core::encoding::decode;
-use vfq_core::entry::{Action, ChallengeAnswer, Request, Write};
-use vfq_core::ids::OwnerId;
+use vfq_core::entry::{Accusation, Action, ChallengeAnswer, Request, Write};
 use vfq_core::keys::Signed;
 use vfq_core::state::{RegistryState, Rejection};
 
@@ -27,9 +26,9 @@ pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejec
     match write {
         Write::AnswerChallenge(answer) => verify_challenge_answer(state, &answer.body),
         Write::Request(Signed {
-            body: Request { action: Action::ReportFraud { owner, reset_count, evidence }, .. },
+            body: Request { action: Action::ReportFraud { accusation, evidence }, .. },
             ..
-        }) => verify_fraud_report(state, *owner, *reset_count, evidence),
+        }) => verify_fraud_report(state, accusation, evidence),
         _ => Ok(()),
     }
 }
@@ -50,26 +49,17 @@ fn verify_challenge_answer(
 
 fn verify_fraud_report(
     state: &RegistryState,
-    owner: OwnerId,
-    reset_count: u32,
+    accusation: &Accusation,
     evidence: &[u8],
 ) -> Result<(), Rejection> {
-    let (proof, catalog) =
-        (decode::<FraudProof>(evidence).map_err(reject_evidence)?, state.catalog());
-    // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
-    if [&proof.subset, &proof.superset]
-        .iter()
-        .any(|side| side.root.checkpoint.signed.key_set != *catalog.key_set())
-    {
-        return Err(reject_evidence(
-            "a checkpoint in the fraud proof does not use the current key set",
-        ));
+    let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
+    if proof.to_accusation() != *accusation {
+        return Err(reject_evidence("the fraud proof does not match its accusation"));
     }
-    let fraud = proof.verify(&Trust::from_catalog(catalog), catalog).map_err(reject_evidence)?;
-    if (fraud.owner, fraud.reset_count) != (owner, reset_count) {
-        return Err(reject_evidence("the fraud proof is for another owner or reset_count"));
-    }
-    Ok(())
+    proof
+        .verify(&Trust::from_catalog(state.catalog()), state.catalog())
+        .map(drop)
+        .map_err(reject_evidence)
 }
 
 fn reject_evidence(reason: impl ToString) -> Rejection {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
 use vfq_core::encoding::encode;
-use vfq_core::entry::Action;
+use vfq_core::entry::{Accusation, Action};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::{Signable, Signed};
@@ -145,11 +145,19 @@ impl FraudProof {
 
     /// Returns the request that makes the registry suspend the owner.
     pub fn to_action(&self) -> Action {
-        let record = self.subset.root.record_proof.record();
-        Action::ReportFraud {
+        Action::ReportFraud { accusation: self.to_accusation(), evidence: encode(self) }
+    }
+
+    /// Returns what the proof claims, without verifying it.
+    pub fn to_accusation(&self) -> Accusation {
+        let (record, sides) =
+            (self.subset.root.record_proof.record(), [&self.subset, &self.superset]);
+        let [first, second] = sides.map(|side| side.root.checkpoint.signed.key_set.body.sequence);
+        Accusation {
             owner: record.id(),
             reset_count: record.reset_count,
-            evidence: encode(self),
+            views: sides.map(|side| side.view),
+            key_set_sequence: first.min(second),
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::hash::Hash;
 use crate::keys::Signed;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use genesis::{Genesis, Limits};
-pub use write::{Action, Announcement, ChallengeAnswer, Request, RootUpdate, Write};
+pub use write::{Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, Write};
 
 /// The version of the leaf format and of the rules that apply entries to the state.
 pub const LOG_FORMAT_VERSION: u8 = 1;

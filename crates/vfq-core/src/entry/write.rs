@@ -112,10 +112,8 @@ pub enum Action {
     },
     /// Suspends an owner whose logged roots contradict each other.
     ReportFraud {
-        /// The owner.
-        owner: OwnerId,
-        /// The owner's number of resets in the contradicting records.
-        reset_count: u32,
+        /// What `evidence` proves.
+        accusation: Accusation,
         /// An encoded `vfq_verify::fraud::FraudProof`.
         evidence: Vec<u8>,
     },
@@ -125,6 +123,21 @@ pub enum Action {
     RetireView(ViewId),
     /// Steward only: lets an owner restart from an empty row log, and lifts its suspension.
     ResetOwner(OwnerId),
+}
+
+/// The facts of a fraud proof that must still hold when its report is applied.
+///
+/// The proof is verified earlier, so these keep a logged report verifiable at its log position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accusation {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's number of resets before the contradicting roots.
+    pub reset_count: u32,
+    /// The contradicting views.
+    pub views: [ViewId; 2],
+    /// The earliest key set that signed one of the proof's checkpoints.
+    pub key_set_sequence: u32,
 }
 
 impl Write {

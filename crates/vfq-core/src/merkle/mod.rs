@@ -14,8 +14,8 @@ use sha2::{Digest, Sha256};
 use crate::hash::Hash;
 pub use frontier::Frontier;
 pub use proof::{
-    NodeReader, compute_prefix_root, compute_root, compute_root_from_inclusion, prove_consistency,
-    prove_inclusion, verify_consistency, verify_inclusion,
+    NodeReader, compute_root, compute_root_from_inclusion, prove_consistency, prove_inclusion,
+    verify_consistency, verify_inclusion,
 };
 pub use window::MerkleWindow;
 

@@ -88,7 +88,7 @@ pub fn verify_consistency<H: TreeHasher>(
 /// Returns the root of the first `old_size` leaves of the tree (`new_size`, `new_root`).
 ///
 /// `claimed_root` is only used if `old_size` is a power of two, where `proof` omits that root.
-pub fn compute_prefix_root<H: TreeHasher>(
+fn compute_prefix_root<H: TreeHasher>(
     old_size: u64,
     claimed_root: &Hash,
     new_size: u64,

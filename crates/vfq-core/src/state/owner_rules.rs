@@ -7,7 +7,7 @@ use super::{
 };
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::encoding::encode;
-use crate::entry::{Announcement, ChallengeAnswer, RootUpdate};
+use crate::entry::{Accusation, Announcement, ChallengeAnswer, RootUpdate};
 use crate::ids::{OwnerId, ViewId};
 use crate::keys::{PublicKey, Signable};
 use crate::merkle::{Blake3Hasher, verify_consistency};
@@ -116,14 +116,18 @@ impl RegistryState {
         Ok(())
     }
 
-    pub(super) fn suspend_owner(
-        &mut self,
-        owner: OwnerId,
-        reset_count: u32,
-    ) -> Result<(), Rejection> {
+    pub(super) fn suspend_owner(&mut self, accusation: Accusation) -> Result<(), Rejection> {
+        let Accusation { owner, reset_count, views, key_set_sequence } = accusation;
         let mut record = self.require_owner(owner)?.clone();
         check_not_suspended(&record)?;
         check_sequence("reset_count", reset_count.into(), record.reset_count.into())?;
+        // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
+        check_sequence(
+            "key_set_sequence",
+            key_set_sequence.into(),
+            self.catalog.key_set().body.sequence.into(),
+        )?;
+        views.iter().try_for_each(|&id| self.catalog.require_view(id).map(drop))?;
         record.suspensions.push(Suspension { entry_index: self.tree_size(), reset_count });
         record.challenge = None;
         self.set_owner(record);
@@ -185,6 +189,7 @@ impl RegistryState {
         let mut challenge = (record.open_challenge().cloned())
             .filter(|challenge| challenge.entry_index == answer.challenge_index)
             .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
+        self.catalog.require_view(challenge.scan.view)?;
         let next = record.get_next_root(self.network());
         if record.root.as_ref() != Some(&answer.root) {
             return Err(build_root_conflict(&next));

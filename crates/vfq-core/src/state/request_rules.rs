@@ -100,9 +100,7 @@ impl RegistryState {
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
-            Action::ReportFraud { owner, reset_count, .. } => {
-                self.suspend_owner(*owner, *reset_count)?
-            }
+            Action::ReportFraud { accusation, .. } => self.suspend_owner(*accusation)?,
         }
         Ok(())
     }

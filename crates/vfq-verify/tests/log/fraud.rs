@@ -1,12 +1,12 @@
 use vfq_core::base_schema::SEX;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Action, Genesis, Write};
+use vfq_core::entry::{Accusation, Action, Genesis, Write};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
-use vfq_core::state::{Rejection, StandingView};
+use vfq_core::state::StandingView;
 use vfq_core::sync::SyncScope;
 use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_core::view::{Dimension, ViewDefinition};
@@ -116,12 +116,12 @@ fn rejects_every_altered_byte_of_opening() {
 fn report_must_name_proved_owner_and_use_current_key_set() {
     let (mut registry, proof) = commit_fraud();
     let is_accepted = |registry: &TestRegistry, owner, reset_count| {
-        let action = Action::ReportFraud { owner, reset_count, evidence: encode(&proof) };
+        let accusation = Accusation { owner, reset_count, ..proof.to_accusation() };
+        let action = Action::ReportFraud { accusation, evidence: encode(&proof) };
         let write =
             Write::sign_request(action, registry.state().catalog(), &derive_key("analyst", 0));
-        let result = authenticate_write(registry.state(), &write);
-        assert!(matches!(result, Ok(()) | Err(Rejection::InvalidEvidence(_))));
-        result.is_ok()
+        authenticate_write(registry.state(), &write).is_ok()
+            && registry.clone().submit(&write).is_ok()
     };
     assert!(is_accepted(&registry, OWNER, 0));
     assert!(!is_accepted(&registry, OwnerId(1), 0));

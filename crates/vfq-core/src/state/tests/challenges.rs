@@ -73,7 +73,12 @@ fn silent_owner_is_excluded_later_and_released_when_view_is_retired() {
 #[test]
 fn suspension_lasts_until_reset_and_stays_on_record() {
     let mut registry = start_challenge();
-    let report = Action::ReportFraud { owner: OWNER, reset_count: 0, evidence: Vec::new() };
+    assert_rejected!(
+        registry,
+        registry.sign_action("analyst", build_fraud_report(ViewId(999), 0)),
+        Rejection::UnknownView(_)
+    );
+    let report = build_fraud_report(ViewId(0), 0);
     let entry_index = registry.submit_with_retry(registry.sign_action("analyst", report.clone()));
     registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
     assert_eq!(registry.get_record().get_status(), OwnerStatus::Suspended);

@@ -7,7 +7,7 @@ mod views;
 use super::*;
 use crate::base_schema::{AGE, DAYS_SUPPLY, SERVICE_DATE, SEX};
 use crate::encoding::{decode, encode};
-use crate::entry::{Action, Limits, MemberEnrollment, OwnerEnrollment};
+use crate::entry::{Accusation, Action, Limits, MemberEnrollment, OwnerEnrollment};
 use crate::ids::{AttributeId, ViewId};
 use crate::keys::{SecretKey, Signable};
 use crate::level::Level;
@@ -100,6 +100,12 @@ fn build_definition(variant: i64) -> ViewDefinition {
 
 fn build_declaration(variant: i64) -> Action {
     Action::DeclareView { definition: build_definition(variant), estimated_cell_count: 10 }
+}
+
+fn build_fraud_report(view: ViewId, key_set_sequence: u32) -> Action {
+    let accusation =
+        Accusation { owner: OWNER, reset_count: 0, views: [ViewId(1), view], key_set_sequence };
+    Action::ReportFraud { accusation, evidence: Vec::new() }
 }
 
 fn build_attribute(name: &str, max: i64) -> Attribute {

@@ -185,13 +185,13 @@ fn log_with_every_kind_of_write_matches_test_vector() {
         }),
         Action::RenewView(ViewId(0)),
         Action::RetireView(ViewId(0)),
-        Action::ReportFraud { owner: OWNER, reset_count: 0, evidence: vec![1] },
+        build_fraud_report(ViewId(2), 1),
         Action::ResetOwner(OWNER),
     ] {
         registry.submit(&registry.sign_action("steward", action)).unwrap();
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "3Ck0wDO06bVm2Drm+2CkOPHdhqLAZ/w4giqAEI1Ikts="
+        "NhQRieLMzBRQyU2ZR6fRXXeYMY9LFHAz7tAVLKw4CRc="
     );
 }
