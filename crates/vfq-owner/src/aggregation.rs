@@ -1,7 +1,7 @@
 //! Feeds stored rows to view builders. Publishing, replay and audit share this code, which is what
 //! makes a replayed version equal to the published one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,10 +17,13 @@ use crate::error::OwnerError;
 use crate::storage::stored_rows::StoredRows;
 
 /// The number of rows between two checks of the memory limit and of cancellation.
-const SEGMENT_ROWS: u64 = 1 << 20;
+const SEGMENT_ROWS: u64 = 1 << 18;
 
-/// Below this many rows, waking other threads costs more than it saves.
-const MIN_PARALLEL_ROWS: u64 = 4096;
+/// The memory of the builders of one pass. Beyond it, the largest start again in a later pass.
+const MAX_BUILDER_BYTES: usize = 384 << 20;
+
+/// Below this product of rows and views, waking other threads costs more than it saves.
+const MIN_PARALLEL_WORK: u64 = 4096;
 
 /// Builds and extends trees from stored rows.
 pub struct Aggregator<'a> {
@@ -32,16 +35,19 @@ pub struct Aggregator<'a> {
     pub cancellation: &'a CancellationToken,
 }
 
-/// Bounds the memory of a build.
-pub struct BuilderLimit<'a> {
-    /// The views that count toward the limit and may be abandoned.
-    pub views: &'a BTreeSet<ViewId>,
-    /// While their builders together use more than this, the largest is abandoned.
-    pub max_bytes: usize,
+/// The views that a build may omit. The default has none.
+#[derive(Default)]
+pub struct ViewBudget {
+    /// The optional views. One whose builder alone exceeds `MAX_BUILDER_BYTES` is omitted.
+    pub optional_views: BTreeSet<ViewId>,
+    /// The memory for the trees of the optional views. One that does not fit is omitted.
+    pub free_bytes: usize,
 }
 
 /// The aggregation of `rows` for one view.
 struct Task {
+    /// The position of the tree in the result.
+    index: usize,
     view: Arc<View>,
     rows: Range<u64>,
     builder: ViewBuilder,
@@ -50,15 +56,16 @@ struct Task {
 }
 
 impl Aggregator<'_> {
-    /// Builds each view over its given number of rows, in one pass. Without a `limit`, the
-    /// result has every tree, in the order of `views`.
+    /// Builds each view over its given number of rows, in one pass if their builders fit in memory
+    /// together. The trees are in the order of `views`.
     pub fn build_trees(
         &self,
         views: impl IntoIterator<Item = (Arc<View>, u64)>,
-        limit: Option<BuilderLimit>,
+        budget: ViewBudget,
     ) -> Result<Vec<ViewTree>, OwnerError> {
-        let tasks = views.into_iter().map(|(view, row_count)| Task::new(view, 0..row_count, None));
-        self.run_tasks(tasks.collect(), limit)
+        let tasks = (views.into_iter().enumerate())
+            .map(|(index, (view, row_count))| Task::new(index, view, 0..row_count, None));
+        self.run_tasks(tasks.collect(), budget)
     }
 
     /// Extends each tree, given with the number of rows that it covers, to `row_count` rows.
@@ -69,40 +76,54 @@ impl Aggregator<'_> {
     ) -> Result<Vec<ViewTree>, OwnerError> {
         let (mut complete_trees, mut tasks) = (Vec::new(), Vec::new());
         for (tree, covered_row_count) in trees {
-            if covered_row_count == row_count {
+            let (view, rows) = (tree.view().clone(), covered_row_count..row_count);
+            if rows.is_empty() {
                 complete_trees.push(tree);
             } else {
-                tasks.push(Task::new(
-                    tree.view().clone(),
-                    covered_row_count..row_count,
-                    Some(tree),
-                ));
+                tasks.push(Task::new(tasks.len(), view, rows, Some(tree)));
             }
         }
-        complete_trees.extend(self.run_tasks(tasks, None)?);
+        complete_trees.extend(self.run_tasks(tasks, ViewBudget::default())?);
         Ok(complete_trees)
     }
 
     fn run_tasks(
         &self,
         mut tasks: Vec<Task>,
-        limit: Option<BuilderLimit>,
+        mut budget: ViewBudget,
     ) -> Result<Vec<ViewTree>, OwnerError> {
-        let first_row = tasks.iter().map(|task| task.rows.start).min().unwrap_or(0);
-        let mut start = first_row;
-        while let Some(boundary) = find_next_boundary(&tasks, start) {
+        let mut trees = BTreeMap::new();
+        while !tasks.is_empty() {
+            let deferred_tasks = self.run_pass(&mut tasks, &budget)?;
+            let work = tasks.iter().map(|task| task.rows.end - task.rows.start).sum();
+            let finished = tasks.into_par_iter().with_min_len(choose_min_task_count(work));
+            let finished: BTreeMap<_, _> =
+                finished.map(|task| (task.index, task.finish())).collect();
+            trees.extend(finished.into_iter().filter(|(_, tree)| budget.reserve_memory(tree)));
+            tasks = deferred_tasks;
+        }
+        Ok(trees.into_values().collect())
+    }
+
+    /// Adds the rows to the builders. Removes and returns the tasks that must wait for memory.
+    fn run_pass(
+        &self,
+        tasks: &mut Vec<Task>,
+        budget: &ViewBudget,
+    ) -> Result<Vec<Task>, OwnerError> {
+        let mut deferred_tasks = Vec::new();
+        let mut start = tasks.iter().map(|task| task.rows.start).min().unwrap_or(0);
+        while let Some(boundary) = find_next_boundary(tasks, start) {
             if self.cancellation.is_cancelled() {
                 return Err(OwnerError::Stopped);
             }
             let end = boundary.min(start + SEGMENT_ROWS);
-            self.add_segment(&mut tasks, start..end)?;
-            if let Some(limit) = &limit {
-                limit.abandon_largest_tasks(&mut tasks);
-            }
+            self.add_segment(tasks, start..end)?;
             start = end;
+
+            deferred_tasks.extend(evict_largest_tasks(tasks, budget));
         }
-        let tasks = tasks.into_par_iter().with_min_len(choose_min_task_count(start - first_row));
-        Ok(tasks.map(Task::finish).collect())
+        Ok(deferred_tasks)
     }
 
     /// Adds `rows`, which contain no task's boundary, reading only the columns that are needed.
@@ -114,7 +135,8 @@ impl Aggregator<'_> {
         let mut first_row = rows.start;
         let mut add_batch = |batch: &RowBatch| {
             let row_count = batch.row_count as u64;
-            tasks.par_iter_mut().with_min_len(choose_min_task_count(row_count)).for_each(|task| {
+            let min_task_count = choose_min_task_count(row_count * tasks.len() as u64);
+            tasks.par_iter_mut().with_min_len(min_task_count).for_each(|task| {
                 let altered = (self.interceptor).and_then(|interceptor| {
                     interceptor.alter_view_rows(&task.view, first_row, batch)
                 });
@@ -126,23 +148,22 @@ impl Aggregator<'_> {
     }
 }
 
-impl BuilderLimit<'_> {
-    fn abandon_largest_tasks(&self, tasks: &mut Vec<Task>) {
-        let count_bytes = |task: &Task| {
-            if self.views.contains(&task.view.id) { task.builder.size_bytes() } else { 0 }
-        };
-        tasks.sort_by_cached_key(count_bytes);
-        let mut total_bytes = 0;
-        tasks.retain(|task| {
-            total_bytes += count_bytes(task);
-            total_bytes <= self.max_bytes
-        });
+impl ViewBudget {
+    /// Returns whether `tree` is kept.
+    fn reserve_memory(&mut self, tree: &ViewTree) -> bool {
+        if self.optional_views.contains(&tree.view().id) {
+            let Some(free_bytes) = self.free_bytes.checked_sub(tree.size_bytes()) else {
+                return false;
+            };
+            self.free_bytes = free_bytes;
+        }
+        true
     }
 }
 
 impl Task {
-    fn new(view: Arc<View>, rows: Range<u64>, base: Option<ViewTree>) -> Self {
-        Self { builder: ViewBuilder::new(view.clone()), view, rows, base }
+    fn new(index: usize, view: Arc<View>, rows: Range<u64>, base: Option<ViewTree>) -> Self {
+        Self { index, builder: ViewBuilder::new(view.clone()), view, rows, base }
     }
 
     fn finish(self) -> ViewTree {
@@ -158,7 +179,24 @@ fn find_next_boundary(tasks: &[Task], row_index: u64) -> Option<u64> {
     boundaries.filter(|&boundary| boundary > row_index).min()
 }
 
+/// Removes tasks until their builders fit `MAX_BUILDER_BYTES`, and returns those to start again.
+/// A last task stays unless it is optional, so every pass reduces the number of unfinished tasks.
+fn evict_largest_tasks(tasks: &mut Vec<Task>, budget: &ViewBudget) -> Vec<Task> {
+    let mut deferred_tasks = Vec::new();
+    while tasks.iter().map(|task| task.builder.size_bytes()).sum::<usize>() > MAX_BUILDER_BYTES {
+        if tasks.len() == 1 {
+            tasks.retain(|task| !budget.optional_views.contains(&task.view.id));
+            break;
+        }
+        let largest = (0..tasks.len()).max_by_key(|&index| tasks[index].builder.size_bytes());
+        let Task { index, view, rows, base, .. } =
+            tasks.remove(largest.expect("the sum is positive"));
+        deferred_tasks.push(Task::new(index, view, rows, base));
+    }
+    deferred_tasks
+}
+
 /// Returns the least number of tasks that one thread takes.
-fn choose_min_task_count(row_count: u64) -> usize {
-    if row_count < MIN_PARALLEL_ROWS { usize::MAX } else { 1 }
+fn choose_min_task_count(work: u64) -> usize {
+    if work < MIN_PARALLEL_WORK { usize::MAX } else { 1 }
 }

@@ -15,7 +15,7 @@ use vfq_core::rows::RowSource;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
 
-use crate::aggregation::Aggregator;
+use crate::aggregation::{Aggregator, ViewBudget};
 use crate::config::{Availability, OwnerConfig};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
@@ -76,7 +76,7 @@ pub async fn audit_owner(
         findings: Vec::new(),
     };
     let workers = WorkerPool::new(config.limits.thread_count);
-    let job = workers.run_job(Queue::Background, move || {
+    let job = workers.run_job(Queue::Foreground, move || {
         let rows = StoredRows::open(&config.data_directory, history)?;
         match report.check_root(&config, &identity, state.catalog(), &rows) {
             Err(OwnerError::InvalidFile(reason)) => {
@@ -113,7 +113,7 @@ impl AuditReport {
             &version.ok_or(OwnerError::NotReproducible { version: root.version })?.views;
         let views = committed_views.iter().map(|tree| (tree.view().clone(), root.row_count));
         for (committed, expected) in
-            committed_views.iter().zip(aggregator.build_trees(views, None)?)
+            committed_views.iter().zip(aggregator.build_trees(views, ViewBudget::default())?)
         {
             self.view_count += 1;
             if !committed.has_same_cells(&expected) {

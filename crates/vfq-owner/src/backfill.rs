@@ -11,7 +11,7 @@ use vfq_core::state::{OwnerState, ViewKind, ViewRecord};
 use vfq_core::view::View;
 use vfq_tree::{ViewMap, ViewTree};
 
-use crate::aggregation::BuilderLimit;
+use crate::aggregation::ViewBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::version::Version;
@@ -21,8 +21,6 @@ const MAX_BACKFILL_INTERVAL: Duration = Duration::from_secs(10);
 /// Every session verifies every root, so the whole network publishes at most this many a second
 /// for new views, until the interval reaches its maximum at 4,000 owners.
 const NETWORK_ROOTS_PER_SECOND: u32 = 400;
-/// Builders are larger than their trees, so they get this much even if less of the budget is free.
-const MIN_BUILDER_BYTES: usize = 256 << 20;
 
 /// The views that bring a version up to date with one registry state.
 pub struct Backfill {
@@ -68,22 +66,15 @@ impl Backfill {
                 (None, ViewKind::OnDemand) => on_demand_views.push((view.clone(), row_count)),
             }
         }
-        let on_demand_ids: BTreeSet<_> = on_demand_views.iter().map(|(view, _)| view.id).collect();
-        let limit =
-            BuilderLimit { views: &on_demand_ids, max_bytes: free_bytes.max(MIN_BUILDER_BYTES) };
+        let optional_views: BTreeSet<_> = on_demand_views.iter().map(|(view, _)| view.id).collect();
+        declined_views.extend(&optional_views);
         let rows = context.access_rows(|store| store.select_rows(0..row_count));
         let views = standing_views.into_iter().chain(on_demand_views);
-        let mut trees = context.create_aggregator(&rows).build_trees(views, Some(limit))?;
-
-        declined_views.extend(&on_demand_ids);
-        trees.retain(|tree| {
-            let id = tree.view().id;
-            if on_demand_ids.contains(&id) && tree.size_bytes() <= free_bytes {
-                free_bytes -= tree.size_bytes();
-                declined_views.remove(&id);
-            }
-            !declined_views.contains(&id)
-        });
+        let budget = ViewBudget { optional_views, free_bytes };
+        let trees = context.create_aggregator(&rows).build_trees(views, budget)?;
+        for tree in &trees {
+            declined_views.remove(&tree.view().id);
+        }
         Ok(Self {
             trees,
             row_count,

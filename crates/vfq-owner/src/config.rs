@@ -47,6 +47,8 @@ pub struct OwnerConfig {
 pub struct ResourceLimits {
     /// The memory for on-demand views. The owner declines a new one that does not fit.
     pub on_demand_view_bytes: usize,
+    /// The memory for superseded versions. The owner publishes less often to stay within it.
+    pub superseded_version_bytes: usize,
     /// The disk space for the log of queries. 0 disables the log.
     pub query_log_bytes: u64,
     /// The number of threads that hash rows and build views. 0 means one per core.
@@ -149,7 +151,12 @@ impl OwnerConfig {
 
 impl Default for ResourceLimits {
     fn default() -> Self {
-        Self { on_demand_view_bytes: 256 << 20, query_log_bytes: 1 << 30, thread_count: 0 }
+        Self {
+            on_demand_view_bytes: 256 << 20,
+            superseded_version_bytes: 384 << 20,
+            query_log_bytes: 1 << 30,
+            thread_count: 0,
+        }
     }
 }
 

@@ -85,11 +85,14 @@ impl Load {
         mut name: String,
     ) -> Result<LoadStart<Self>, OwnerError> {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
-        let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
         let is_reconciled =
             |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
         context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
-        let state = context.coordinators.wait_for_state(|_| true).await;
+        // Only a logged root tells which attributes the owner holds.
+        let state =
+            context.coordinators.wait_for_state(|state| state.record().current_root().is_some());
+        let state = context.run_until_stopped(state).await?;
+        let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
         let record = state.record();
         if let Some(&Suspension { entry_index, .. }) = record.find_suspension(record.reset_count) {
             return Err(Rejection::OwnerSuspended { owner: record.id(), entry_index }.into());

@@ -11,13 +11,16 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::state::Catalog;
 use vfq_tree::{ViewMap, ViewTree};
 
-use crate::aggregation::Aggregator;
+use crate::aggregation::{Aggregator, ViewBudget};
 use crate::error::OwnerError;
 use crate::storage::journal::{VersionRecord, read_journal};
 use crate::storage::snapshot::{list_snapshots, read_snapshot};
 
 /// The time for which an owner answers at a version after a newer one is logged.
 pub const RETENTION: Duration = Duration::from_secs(60);
+
+/// The measured size of the leaf and the inner nodes that one appended row replaces in one tree.
+const REPLACED_BYTES_PER_ROW: u64 = 300;
 
 /// A signed root with the trees that it commits to.
 pub struct Version {
@@ -49,6 +52,12 @@ impl Version {
     /// Returns the root.
     pub fn root(&self) -> &OwnerRoot {
         &self.update.root.body
+    }
+
+    /// Estimates the size of the nodes that appending `row_count` rows to the trees replaces.
+    pub fn estimate_replaced_bytes(&self, row_count: u64) -> u64 {
+        let sizes = self.views.iter().map(|tree| tree.size_bytes() as u64);
+        sizes.map(|size| size.min(row_count * REPLACED_BYTES_PER_ROW)).sum()
     }
 }
 
@@ -179,7 +188,7 @@ impl Replay<'_> {
         }
         let mut trees_by_index = BTreeMap::<_, Vec<_>>::new();
         for (tree, (index, row_count)) in
-            self.aggregator.build_trees(views, None)?.into_iter().zip(destinations)
+            self.aggregator.build_trees(views, ViewBudget::default())?.into_iter().zip(destinations)
         {
             trees_by_index.entry(index).or_default().push((tree, row_count));
         }

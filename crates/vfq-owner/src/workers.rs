@@ -8,9 +8,10 @@ use tokio::sync::{Semaphore, oneshot};
 /// Number of jobs that may wait for the disk at once.
 const DISK_THREAD_COUNT: usize = 16;
 
-/// Niceness of the threads that build new views.
+/// Niceness of the threads that build new views. It halves their share of a saturated CPU; a
+/// higher value would starve builds that queries wait for.
 #[cfg(target_os = "linux")]
-const BACKGROUND_NICENESS: i32 = 10;
+const BACKGROUND_NICENESS: i32 = 3;
 
 /// The threads that the owners of one process share.
 pub struct WorkerPool {

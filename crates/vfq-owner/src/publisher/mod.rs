@@ -7,6 +7,7 @@
 
 mod next_version;
 mod snapshots;
+mod throttle;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use vfq_verify::VerifiedOwnerState;
 
 use self::next_version::create_version;
 use self::snapshots::SnapshotSchedule;
+use self::throttle::VersionThrottle;
 use crate::backfill::{Backfill, has_outdated_views, list_declined_views, schedule_backfill};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
@@ -39,10 +41,6 @@ const REJECTION_DELAY: Duration = Duration::from_secs(2);
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The longest time for which a challenge delays new roots, which would invalidate its answer.
 const CHALLENGE_DELAY: Duration = Duration::from_secs(2);
-/// With more retained versions than this, the owner publishes at most one for each
-/// `THROTTLED_INTERVAL`. Together they bound the memory of superseded versions.
-const MAX_UNTHROTTLED_VERSIONS: usize = 128;
-const THROTTLED_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The state of the publishing task.
 pub struct Publisher {
@@ -56,6 +54,7 @@ pub struct Publisher {
     last_backfill_time: Option<Instant>,
     last_challenge_index: Option<u64>,
     snapshots: SnapshotSchedule,
+    throttle: VersionThrottle,
 }
 
 /// The newest journaled version, and the work in progress that depends on it.
@@ -77,6 +76,7 @@ impl Publisher {
         let state = context.coordinators.wait_for_state(|_| true).await;
         let mut publisher = Self {
             next_root: state.record().get_next_root(state.catalog().network()),
+            throttle: VersionThrottle::new(context.config.limits.superseded_version_bytes),
             context,
             head: None,
             is_restored: false,
@@ -321,6 +321,12 @@ impl Publisher {
             Ok(if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?)
         });
         job.await?;
+        if let Some(Head { version: previous, .. }) = &self.head {
+            let replaced_bytes =
+                previous.estimate_replaced_bytes(row_count - previous.root().row_count);
+            let delay = self.throttle.add_version(Instant::now(), replaced_bytes);
+            self.delay_next_version(delay);
+        }
         self.set_head(version);
         Ok(())
     }
@@ -332,9 +338,6 @@ impl Publisher {
             .map(|views| Arc::new(Version { views, update: version.update.clone(), ..*version }));
         self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
         self.context.coordinators.set_serving(true);
-        if self.context.handler.served.read().iter().len() > MAX_UNTHROTTLED_VERSIONS {
-            self.delay_next_version(THROTTLED_INTERVAL);
-        }
         self.snapshots.write_snapshot_if_due(&self.context, &version);
         let submission = submit_root(self.context.clone(), version.update.clone()).boxed().fuse();
         self.head = Some(match self.head.take() {

@@ -15,8 +15,10 @@ use crate::storage::snapshot::write_snapshot;
 use crate::version::Version;
 use crate::workers::Queue;
 
-/// The cost of merging one small append into one tree, in rows of a bulk build.
-const MERGE_COST: u64 = 10_000;
+/// The fixed cost of one tree in one version. It also bounds the length of the journal.
+const TREE_COST: u64 = 1_000;
+/// Replacing this many bytes of nodes takes as long as aggregating one row.
+const REPLACED_BYTES_PER_COST: u64 = 3;
 
 /// The state of one owner's snapshots.
 #[derive(Default)]
@@ -61,9 +63,10 @@ impl SnapshotSchedule {
         let row_count = record.root().row_count;
         let (view_count, added_count) =
             (version.views.iter().len() as u64, record.added_views.len() as u64);
-        let append_cost = MERGE_COST + row_count.saturating_sub(self.row_count);
-        self.replay_cost +=
-            view_count.saturating_sub(added_count) * append_cost + added_count * row_count;
+        let appended_rows = row_count.saturating_sub(self.row_count);
+        self.replay_cost += added_count * row_count
+            + view_count.saturating_sub(added_count) * (TREE_COST + appended_rows)
+            + version.estimate_replaced_bytes(appended_rows) / REPLACED_BYTES_PER_COST;
         self.row_count = row_count;
     }
 

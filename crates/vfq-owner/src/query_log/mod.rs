@@ -4,7 +4,7 @@
 //! to the file `queries`, which replaces `queries.old` when it reaches half of the size limit.
 //! Records are not synced, so a crash loses the last [`FLUSH_DELAY`] or more.
 
-mod description;
+mod definition;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;

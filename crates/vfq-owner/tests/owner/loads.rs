@@ -43,7 +43,7 @@ async fn begin_load(network: &Network, label: &str) -> (ControlClient, bool) {
 
 #[tokio::test]
 async fn answers_at_superseded_versions_before_and_after_a_restart() {
-    for max_replay_cost in [u64::MAX, 50_000, 0] {
+    for max_replay_cost in [u64::MAX, 10_000, 0] {
         let (network, batches) = (Network::start(), generate_batches::<4>());
         let options = OwnerOptions { max_replay_cost, ..build_options() };
         let mut owner = network.start_owner_with(options.clone()).await;

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use vfq_owner::{Availability, ControlClient, LoadId, OwnerError};
+use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerOptions};
 
 use crate::coordinator::WriteHandling::{self, *};
 use crate::harness::*;
@@ -96,4 +96,15 @@ async fn catches_up_after_being_offline_or_stalled() {
         network.wait_for_view(&view).await;
         network.assert_committed_rows(&batches).await;
     }
+}
+
+#[tokio::test]
+async fn load_times_out_if_the_owner_has_never_reached_the_registry() {
+    let network = Network::start();
+    let options = OwnerOptions { availability: Availability::Offline, ..build_options() };
+    let _owner = network.start_owner_with(options).await;
+    let mut client =
+        ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
+    let result = await_with_timeout(client.begin_load(LoadId::generate(), String::new())).await;
+    assert!(matches!(result, Err(OwnerError::Timeout { .. })), "{result:?}");
 }

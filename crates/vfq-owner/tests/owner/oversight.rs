@@ -37,6 +37,12 @@ async fn list_findings(network: &Network) -> Vec<Finding> {
     audit_owner(network.config.clone(), None).await.unwrap().findings
 }
 
+fn describe_query(query: &LoggedQuery) -> String {
+    let definition = query.build_definition();
+    definition
+        .map_or(String::new(), |(definition, schema)| vfq_sql::describe_view(&definition, &schema))
+}
+
 fn list_queries(network: &Network) -> Vec<LoggedQuery> {
     let mut queries = Vec::new();
     let dropped_count = read_query_log(&network.config.data_directory, |query| {
@@ -110,12 +116,13 @@ async fn query_log_describes_each_request() {
         groups: vec![Grouping { dimension: 1, level: Level::Bucket(10) }],
     });
     let version = network.get_root().version;
-    let description = "view 3: count, sum(dispense_amount) where 'E11' <= diagnosis_code < 'E12' \
-                       and (sex is null or sex = 'F') by bucket(age, 10)";
+    let description = "SELECT FLOOR(age / 10) * 10, COUNT(*), SUM(dispense_amount) FROM records \
+                       WHERE (diagnosis_code >= 'E11' AND diagnosis_code < 'E12') \
+                       AND (sex IS NULL OR sex IN ('F')) GROUP BY ALL";
     let cases = [
         (version, &scan[..], None, description),
         (99, &scan, Some(MissingReason::UnknownVersion), description),
-        (version, &[0xff], Some(MissingReason::InvalidScan), "malformed"),
+        (version, &[0xff], Some(MissingReason::InvalidScan), ""),
     ];
     for (version, scan, refusal, _) in cases {
         assert_eq!(network.request_proof(version, scan).await.err(), refusal);
@@ -124,7 +131,7 @@ async fn query_log_describes_each_request() {
 
     let queries = list_queries(&network).into_iter();
     let actual: Vec<_> = queries
-        .map(|query| (query.analyst, query.version, query.refusal, query.describe_request()))
+        .map(|query| (query.analyst, query.version, query.refusal, describe_query(&query)))
         .collect();
     assert_eq!(
         actual,

@@ -130,7 +130,7 @@ async fn recovers_from_a_flipped_bit_or_truncation_anywhere_in_any_file() {
         println!("{file_name} at {percent}%, truncates: {truncates}");
         let (network, batches) = (Network::start(), generate_batches::<3>());
         let owner = network
-            .start_owner_with(OwnerOptions { max_replay_cost: 50_000, ..build_options() })
+            .start_owner_with(OwnerOptions { max_replay_cost: 8_000, ..build_options() })
             .await;
         for batch in &batches {
             load_batch(&owner, batch).await.unwrap();

@@ -4,6 +4,7 @@ mod chaos;
 mod cluster;
 mod differential;
 mod harness;
+mod owner;
 mod query;
 mod registry;
 mod views;

@@ -4,9 +4,11 @@ use std::io;
 
 use chrono::{DateTime, SecondsFormat, Utc};
 use vfq_owner::{CHALLENGER, LoggedQuery, read_query_log};
+use vfq_sql::describe_view;
 
 use super::ConfigArgument;
 use crate::exit::CommandResult;
+use crate::output::escape_for_terminal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,6 +55,8 @@ fn format_query(time: DateTime<Utc>, query: &LoggedQuery) -> [String; 5] {
         },
         query.version.to_string(),
         query.refusal.map_or("answered".to_owned(), |reason| format!("refused: {reason:?}")),
-        query.describe_request(),
+        query.build_definition().map_or(String::new(), |(definition, schema)| {
+            escape_for_terminal(&describe_view(&definition, &schema))
+        }),
     ]
 }

@@ -1,0 +1,90 @@
+//! Restates a logged request in terms of raw values. An owner receives no SQL, only the cells of a
+//! view to prove.
+
+use chrono::NaiveDate;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::schema::Attribute;
+use vfq_core::value::{Value, encode_date};
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{Dimension, ViewDefinition};
+
+use super::LoggedQuery;
+
+impl LoggedQuery {
+    /// Returns the view whose cells are the requested groups, and the schema that it refers to.
+    /// Returns `None` if the request was invalid or named an unknown view.
+    pub fn build_definition(&self) -> Option<(ViewDefinition, Vec<Attribute>)> {
+        let (scan, view) = (self.scan.as_ref()?, self.view.as_ref()?);
+        let map_attribute =
+            |id| Some(AttributeId(view.attributes.keys().position(|&key| key == id)? as u16));
+        let map_dimension = |index: u8| {
+            let dimension = view.definition.dimensions.get(usize::from(index))?;
+            Some(Dimension::new(map_attribute(dimension.attribute)?, dimension.level))
+        };
+        let view_filter = (view.definition.filter)
+            .substitute(&mut |id, set| Some(Predicate::in_set(map_attribute(id)?, set.clone())))?;
+        let scan_filter = scan.filter.substitute(&mut |index, keys| {
+            let Dimension { attribute, level } = map_dimension(index)?;
+            Some(Predicate::in_set(attribute, expand_keys(keys, level)))
+        })?;
+        let dimensions = (scan.groups.iter())
+            .map(|group| Some(Dimension { level: group.level, ..map_dimension(group.dimension)? }));
+        let definition = ViewDefinition {
+            dimensions: dimensions.collect::<Option<_>>()?,
+            measures: view
+                .definition
+                .measures
+                .iter()
+                .copied()
+                .map(map_attribute)
+                .collect::<Option<_>>()?,
+            filter: Predicate::and([view_filter, scan_filter]),
+        };
+        Some((definition, view.attributes.values().cloned().collect()))
+    }
+}
+
+/// Returns the raw values whose keys at `level` are in `keys`.
+fn expand_keys(keys: &ValueSet, level: Level) -> ValueSet {
+    let map_boundary = |key: &Value| match key {
+        Value::Integer(integer) if *key != Value::MIN_NON_NULL => {
+            find_least_raw_value(*integer, level).into()
+        }
+        _ => key.clone(),
+    };
+    let ranges = keys
+        .ranges()
+        .map(|(start, end)| ValueSet::range(map_boundary(start), end.map(map_boundary)));
+    ValueSet::union_all(&ranges.collect::<Vec<_>>())
+}
+
+fn find_least_raw_value(key: i64, level: Level) -> i64 {
+    let months_per_key = match level {
+        Level::Exact | Level::Prefix(_) => return key,
+        Level::Bucket(width) => return key.saturating_mul(width),
+        Level::Year => 12,
+        Level::Quarter => 3,
+        Level::Month => 1,
+    };
+    let month = key.saturating_mul(months_per_key).clamp(0, 9_999 * 12) as u32;
+    encode_date(
+        NaiveDate::from_ymd_opt((month / 12) as i32, month % 12 + 1, 1).expect("month is clamped"),
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn least_raw_value_is_the_boundary_of_its_key() {
+        for level in [Level::Exact, Level::Year, Level::Quarter, Level::Month, Level::Bucket(10)] {
+            for key in [-20_000, -1, 0, 19_999].map(|raw| level.apply_integer(raw)) {
+                let least = find_least_raw_value(key, level);
+                assert_eq!([least - 1, least].map(|raw| level.apply_integer(raw)), [key - 1, key]);
+            }
+        }
+    }
+}
