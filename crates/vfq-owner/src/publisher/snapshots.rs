@@ -17,8 +17,8 @@ use crate::workers::Queue;
 
 /// The fixed cost of one tree in one version. It also bounds the length of the journal.
 const TREE_COST: u64 = 1_000;
-/// Replacing this many bytes of nodes takes as long as aggregating one row.
-const REPLACED_BYTES_PER_COST: u64 = 3;
+/// Testing this many rows against a view's filter takes as long as aggregating one.
+const FILTERED_ROWS_PER_COST: u64 = 8;
 
 /// The state of one owner's snapshots.
 #[derive(Default)]
@@ -58,15 +58,16 @@ impl SnapshotSchedule {
         }
     }
 
-    /// Adds the cost of `record`, given the views of `version`.
+    /// Adds the cost of `record`, given the views of `version`. A replaced byte counts as one row.
     pub fn add_record(&mut self, record: &VersionRecord, version: &Version) {
         let row_count = record.root().row_count;
-        let (view_count, added_count) =
-            (version.views.iter().len() as u64, record.added_views.len() as u64);
         let appended_rows = row_count.saturating_sub(self.row_count);
-        self.replay_cost += added_count * row_count
-            + view_count.saturating_sub(added_count) * (TREE_COST + appended_rows)
-            + version.estimate_replaced_bytes(appended_rows) / REPLACED_BYTES_PER_COST;
+        for tree in version.views.iter() {
+            let is_added = record.added_views.iter().any(|(view, _)| view.id == tree.view().id);
+            let build_cost = tree.row_count().clamp(row_count / FILTERED_ROWS_PER_COST, row_count);
+            self.replay_cost += if is_added { build_cost } else { TREE_COST + appended_rows };
+        }
+        self.replay_cost += version.estimate_replaced_bytes(appended_rows);
         self.row_count = row_count;
     }
 

@@ -129,13 +129,13 @@ async fn recovers_from_a_flipped_bit_or_truncation_anywhere_in_any_file() {
     let run_case = async |file_name: &str, percent: u64, truncates: bool| {
         println!("{file_name} at {percent}%, truncates: {truncates}");
         let (network, batches) = (Network::start(), generate_batches::<3>());
-        let owner = network
-            .start_owner_with(OwnerOptions { max_replay_cost: 8_000, ..build_options() })
-            .await;
-        for batch in &batches {
-            load_batch(&owner, batch).await.unwrap();
-        }
+        // Version 3 of 4 gets a snapshot.
+        network.start_loaded_owner(&batches[..2]).await.shutdown().await;
+        let owner =
+            network.start_owner_with(OwnerOptions { max_replay_cost: 0, ..build_options() }).await;
+        await_with_timeout(owner.wait_until_ready()).await.unwrap();
         owner.shutdown().await;
+        network.start_loaded_owner(&batches).await.shutdown().await;
         let path = network.get_path(file_name);
         let offset = (read_file_length(&path) - 1) * percent / 100;
         if truncates {
