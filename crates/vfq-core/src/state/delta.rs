@@ -7,13 +7,11 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{
-    Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Row,
-    RowProof, hash_state,
+    Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState,
+    RootPatch, Row, RowProof, hash_state,
 };
 use crate::hash::Hash;
 use crate::ids::{MemberId, OwnerId};
-use crate::keys::Signed;
-use crate::root::OwnerRoot;
 
 /// The changes to the state since some tree size.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +29,10 @@ pub enum RecordsDelta {
     Full {
         /// The changed members, ascending.
         members: Vec<Row<MemberRecord>>,
-        /// The owners of which more than the root changed, ascending.
+        /// The changed owners that are not in `roots`, ascending.
         owners: Vec<Row<OwnerRecord>>,
-        /// The new roots of the other changed owners, ascending.
-        roots: Vec<Row<Signed<OwnerRoot>>>,
+        /// The owners whose only change is one new root, ascending.
+        roots: Vec<Row<RootPatch>>,
     },
     /// One owner's record, whether or not it changed.
     Owner(Box<RecordProof>),
@@ -62,9 +60,11 @@ impl RegistryState {
         let members = self.members.copy_changes(tree_size);
         let (mut owners, mut roots) = (Vec::new(), Vec::new());
         for Row { index, changed_at, value: record } in self.owners.list_changes(tree_size) {
-            match record.root.as_ref().filter(|_| record.details_index < tree_size) {
-                Some(root) => roots.push(Row { index, changed_at, value: root.clone() }),
-                None => owners.push(Row { index, changed_at, value: record.clone() }),
+            match (&record.root, record.patch_base) {
+                (Some(root), Some((base_index, changed))) if base_index < tree_size => {
+                    roots.push(Row { index, changed_at, value: RootPatch::new(root, changed) });
+                }
+                _ => owners.push(Row { index, changed_at, value: record.clone() }),
             }
         }
         StateDelta {
@@ -111,10 +111,12 @@ impl RegistryState {
         }
         state.members.apply_changes(members)?;
         state.owners.apply_changes(owners)?;
-        for &Row { index, changed_at, value: ref root } in roots {
-            let record = state.owners.get(index).filter(|record| record.id() == root.body.owner);
-            let record = record.ok_or(DeltaError::WrongIdentifier { index })?;
-            state.owners.set(index, changed_at, record.with_root(root, changed_at));
+        for &Row { index, changed_at, value: ref patch } in roots {
+            let record = state.owners.get_row(index).and_then(|row| {
+                let root = patch.apply(&row.value.root.as_ref()?.body, state.network())?;
+                Some(OwnerRecord::replace_root(&row, root, changed_at))
+            });
+            state.owners.set(index, changed_at, record.ok_or(DeltaError::InvalidPatch { index })?);
         }
         Ok(state)
     }

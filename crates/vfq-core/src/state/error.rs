@@ -98,6 +98,8 @@ pub enum DeltaError {
     MalformedPath { index: u32 },
     #[error("row {index} holds the enrollment or root of another identifier")]
     WrongIdentifier { index: u32 },
+    #[error("the root patch of owner {index} is malformed, or there is no root to patch")]
+    InvalidPatch { index: u32 },
     #[error("view {0} occurs twice")]
     DuplicateView(ViewId),
     #[error("the delta lacks the network settings")]

@@ -14,6 +14,7 @@ mod error;
 mod owner_rules;
 mod records;
 mod request_rules;
+mod root_patch;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ pub use records::{
     OwnerStatus, Principal, Suspension,
 };
 pub use request_rules::REQUEST_LIFETIME_MS;
+pub use root_patch::RootPatch;
 pub use table::Row;
 
 use self::catalog::Settings;
@@ -298,8 +300,11 @@ impl RegistryState {
     }
 
     fn set_owner(&mut self, record: OwnerRecord) {
-        let details_index = self.tree_size();
-        self.owners.set(record.id().0, details_index, OwnerRecord { details_index, ..record });
+        self.owners.set(
+            record.id().0,
+            self.tree_size(),
+            OwnerRecord { patch_base: None, ..record },
+        );
     }
 }
 

@@ -57,7 +57,8 @@ impl RegistryState {
         )
         .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
 
-        let with_new_root = record.with_root(&update.root, self.tree_size());
+        let row = self.owners.get_row(root.owner.0).expect("the record was found above");
+        let with_new_root = OwnerRecord::replace_root(&row, update.root.clone(), self.tree_size());
         let mut record = with_new_root.clone();
         record.root_enrollment = None;
         record.is_reset = false;
@@ -70,7 +71,7 @@ impl RegistryState {
             challenge.status = ChallengeStatus::Overdue;
         }
         if record == with_new_root {
-            // `details_index` stays, so that deltas carry only the root.
+            // Unlike `set_owner`, this keeps `patch_base`.
             self.owners.set(root.owner.0, self.tree_size(), record);
         } else {
             self.set_owner(record);

@@ -1,9 +1,8 @@
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::entry::{OwnerEnrollment, RootUpdate, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
-use vfq_core::root::OwnerRoot;
 use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
 use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
 use vfq_core::testing::{TestRegistry, derive_key};
@@ -11,12 +10,8 @@ use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, Verifie
 
 use crate::{OWNER, SLOTS, start_session};
 
-fn replace_records(
-    update: &mut StateUpdate,
-    owners: Vec<Row<OwnerRecord>>,
-    roots: Vec<Row<Signed<OwnerRoot>>>,
-) {
-    update.delta.records = RecordsDelta::Full { members: Vec::new(), owners, roots };
+fn replace_records(update: &mut StateUpdate, owners: Vec<Row<OwnerRecord>>) {
+    update.delta.records = RecordsDelta::Full { members: Vec::new(), owners, roots: Vec::new() };
 }
 
 /// Returns an update in which every registry node has signed a state with an edited record.
@@ -30,13 +25,7 @@ fn sign_false_state(
         (known.get_owner(OWNER).unwrap(), OWNER.0, known.tree_size());
     let mut value = original.clone();
     edit(&mut value);
-    let is_root_change = original.enrollment == value.enrollment && value.root_enrollment.is_none();
-    match value.root.clone().filter(|_| is_root_change) {
-        Some(value) => {
-            replace_records(&mut update, Vec::new(), vec![Row { index, changed_at, value }])
-        }
-        None => replace_records(&mut update, vec![Row { index, changed_at, value }], Vec::new()),
-    }
+    replace_records(&mut update, vec![Row { index, changed_at, value }]);
     let mut seal = update.checkpoint.seal;
     if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
         seal.state_root = state.root();
@@ -52,13 +41,13 @@ fn sign_false_state(
 #[test]
 fn update_carries_only_changed_roots() {
     let (mut registry, trust, known) = start_session();
-    registry.publish_root(OwnerId(2), 7, SLOTS).unwrap();
+    registry.publish_root(OWNER, 17, SLOTS).unwrap();
     let mut update = registry.build_update(SyncScope::Full, known.tree_size());
     assert!(
         matches!(&update.delta.records, RecordsDelta::Full { owners, roots, .. } if owners.is_empty() && roots.len() == 1)
     );
     let next = VerifiedState::advance(&trust, Some(&known), &update).unwrap();
-    assert!(next.owners().map(OwnerRecord::row_count).eq([10, 0, 7]));
+    assert!(next.owners().map(OwnerRecord::row_count).eq([17, 0, 0]));
     assert!(known.owners().map(OwnerRecord::row_count).eq([10, 0, 0]));
     assert_eq!(VerifiedState::restore(&trust, &next.to_update()).unwrap().root(), next.root());
 
@@ -67,7 +56,7 @@ fn update_carries_only_changed_roots() {
         VerifiedState::advance(&trust, Some(&next), &unchanged).unwrap().root(),
         next.root()
     );
-    replace_records(&mut update, Vec::new(), Vec::new());
+    replace_records(&mut update, Vec::new());
     let result = VerifiedState::advance(&trust, Some(&known), &update);
     assert!(matches!(result, Err(SyncError::StateRootMismatch { .. })));
 }
@@ -81,7 +70,7 @@ fn rejects_every_altered_byte_without_reporting_fork() {
             .unwrap();
     let attribute =
         vfq_core::schema::Attribute::new("smoker", vfq_core::schema::ValueType::Boolean);
-    registry.announce_attribute(OWNER, attribute).unwrap();
+    registry.announce_attribute(OwnerId(1), attribute).unwrap();
     registry.publish_root(OWNER, 11, SLOTS).unwrap();
     for scope in [SyncScope::Full, owner_scope] {
         let advance_state = |update: &StateUpdate| match scope {
@@ -230,6 +219,26 @@ fn registry_quorum_cannot_forge_or_roll_back_records() {
     assert_eq!(
         advance_edited(&|record| *record = known.get_owner(OwnerId(1)).unwrap().clone()),
         Some(DeltaError::WrongIdentifier { index: 0 }.into())
+    );
+}
+
+#[test]
+fn rejects_patch_that_owner_did_not_sign() {
+    let (mut registry, trust, known) = start_session();
+    let (root, row_log_proof) = registry.build_root(OWNER, 11, SLOTS);
+    let (root, public_key) = (
+        Signed::sign(root, trust.network(), &derive_key("registry", 0)),
+        derive_key("owner", 0).public_key(),
+    );
+    registry
+        .apply_write(&Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof })))
+        .unwrap();
+    registry.seal(Vec::new());
+    let update = registry.build_update(SyncScope::Full, known.tree_size());
+    assert!(matches!(&update.delta.records, RecordsDelta::Full { roots, .. } if roots.len() == 1));
+    assert_eq!(
+        VerifiedState::advance(&trust, Some(&known), &update).err(),
+        Some(SyncError::InvalidRecordSignature)
     );
 }
 

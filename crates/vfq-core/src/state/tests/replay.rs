@@ -14,7 +14,11 @@ fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
     let new_key = derive_key("new", rng.random_range(0..3)).public_key();
     let row_count = registry.state().tree_size();
     let _ = match rng.random_range(0..12) {
-        0 | 1 => registry.publish_root(owner, row_count, SLOTS),
+        0 | 1 => registry.publish_root(
+            owner,
+            row_count,
+            SLOTS.map(|_| Hash([rng.random_range(0..2); 32])),
+        ),
         2 => registry
             .announce_attribute(owner, build_attribute(&format!("a{}", rng.random_range(0..4)), 9)),
         3 | 4 => registry
@@ -192,6 +196,6 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "NhQRieLMzBRQyU2ZR6fRXXeYMY9LFHAz7tAVLKw4CRc="
+        "+v0r/PyZjIKkYQzKuHnO9AY+rkAZG8EBIrIijC5rF/A="
     );
 }
