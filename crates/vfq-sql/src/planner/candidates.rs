@@ -109,8 +109,10 @@ impl<'a> CandidateSearch<'a> {
         }
         // Index 0 counts the owners without the view, and index 1 those with it.
         let (mut owner_counts, mut row_counts) = ([0u64; 2], [0u64; 2]);
-        for owner in self.targets.iter().filter_map(|&(owner, _)| self.state.get_owner(owner)) {
-            if let Some(root) = owner.active_root()
+        let mut targets = self.targets.iter().map(|(owner, _)| owner.index()).peekable();
+        for (index, owner) in self.state.owners().enumerate() {
+            if targets.next_if_eq(&index).is_some()
+                && let Some(root) = owner.active_root()
                 && self
                     .attributes
                     .iter()
@@ -119,9 +121,9 @@ impl<'a> CandidateSearch<'a> {
                     .all(|&id| owner.has_attribute(id))
             {
                 // With the query's attributes, the owner holds those of the view.
-                let index = usize::from(owner.has_processed_view(record.view.id));
-                owner_counts[index] += 1;
-                row_counts[index] += root.row_count;
+                let has_view = usize::from(owner.has_processed_view(record.view.id));
+                owner_counts[has_view] += 1;
+                row_counts[has_view] += root.row_count;
             }
         }
         let compute_share =

@@ -32,8 +32,8 @@ pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
 const MAX_IMMEDIATE_BYTES: u64 = 64_000_000;
 /// The same for one owner. The margin below the proof limit allows for owners larger than the mean.
 const MAX_IMMEDIATE_PROOF_BYTES: u64 = MAX_PROOF_BYTES as u64 / 16;
-/// A view is not worth building to shrink one owner's proof by less than this.
-const MIN_SAVED_BYTES: u64 = 500;
+/// A declaration makes every owner scan its rows, which is not worthwhile for a smaller proof.
+const MIN_IMPROVABLE_PROOF_BYTES: u64 = 1_400;
 
 /// The analyst's choices that affect planning.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -222,7 +222,7 @@ impl Planner<'_> {
         designer: &Designer,
         current_bytes: u64,
     ) -> Result<Option<Design>, PlanningError> {
-        if !is_much_smaller(0, current_bytes) {
+        if current_bytes < MIN_IMPROVABLE_PROOF_BYTES {
             return Ok(None);
         }
         let is_worthwhile = |design: &Design| is_much_smaller(design.proof_bytes, current_bytes);
@@ -266,7 +266,7 @@ fn is_sibling(left: &Subquery, right: &Subquery) -> bool {
 }
 
 fn is_much_smaller(proof_bytes: u64, current_bytes: u64) -> bool {
-    current_bytes >= proof_bytes + proof_bytes.max(MIN_SAVED_BYTES)
+    current_bytes >= MIN_IMPROVABLE_PROOF_BYTES.max(2 * proof_bytes)
 }
 
 fn extend_distinct(

@@ -44,7 +44,7 @@ fn accepts_a_view_only_if_it_determines_the_result() {
 fn rejects_a_missing_measure_an_unknown_view_and_a_wrong_view_count() {
     let mut network = Network::new(1);
     let (view, unknown) = (network.declare_view(""), ViewId(u32::MAX));
-    let query = network.parse_query("SELECT SUM(age) FROM records");
+    let query = network.parse_query("SELECT SUM(age), COUNT(*) FROM records");
     for (views, expected) in [
         (vec![view, view], PlanError::UnsuitableView(view)),
         (vec![unknown, view], PlanError::UnsuitableView(unknown)),

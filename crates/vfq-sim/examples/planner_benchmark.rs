@@ -1,0 +1,82 @@
+//! Times parsing, planning and binding at 4,000 owners and about 1,500 views.
+//!
+//! Run it with `cargo run --release -p vfq-sim --example planner_benchmark`.
+
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::plan::bind_plan;
+use vfq_core::root::VIEW_SLOT_COUNT;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_sim::data::{Dataset, DatasetConfig};
+use vfq_sim::workload::{QueryClass, StatementGenerator};
+use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const OWNER_COUNT: u32 = 4_000;
+const ATTRIBUTE_COUNT: u32 = 600;
+const QUERY_COUNT: u32 = 2_000;
+const OPTIONS: PlanOptions =
+    PlanOptions { min_coverage: 0.95, standing_only: false, accept_incomplete_views: false };
+
+fn main() -> Result<()> {
+    let mut generator = StatementGenerator::new(Dataset::new(DatasetConfig::default())?, 1);
+    let registry = build_registry(&mut generator)?;
+    let state = registry.state();
+    println!("Mean times with {} views", state.catalog().views().len());
+    for class in [QueryClass::Standard, QueryClass::CodeSet, QueryClass::Wide, QueryClass::Heavy] {
+        let [mut parsing, mut planning, mut binding] = [Duration::ZERO; 3];
+        for _ in 0..QUERY_COUNT {
+            let sql = generator.generate_statement(class).sql;
+            let query =
+                add_to_mean(&mut parsing, || parse_query(&sql, state.catalog().attributes()))?;
+            let planned = add_to_mean(&mut planning, || plan_query(&query, state, &OPTIONS))?;
+            if let Outcome::Ready(plan) = planned.outcome {
+                black_box(add_to_mean(&mut binding, || bind_plan(&query, &plan, state))?);
+            }
+        }
+        println!("{class:?}: parse {parsing:.0?}, plan {planning:.0?}, bind {binding:.0?}");
+    }
+    Ok(())
+}
+
+/// Announces attributes, and declares the views of the generator's code sets.
+fn build_registry(generator: &mut StatementGenerator) -> Result<TestRegistry> {
+    let mut registry = TestRegistry::new(OWNER_COUNT);
+    for index in 0..ATTRIBUTE_COUNT {
+        registry.announce_attribute(
+            OwnerId(index),
+            Attribute::new(&format!("flag_{index}"), ValueType::Boolean),
+        )?;
+    }
+    publish_roots(&mut registry)?;
+    for _ in 0..QUERY_COUNT {
+        let sql = generator.generate_statement(QueryClass::CodeSet).sql;
+        let query = parse_query(&sql, registry.state().catalog().attributes())?;
+        for request in plan_query(&query, registry.state(), &OPTIONS)?.views_to_learn {
+            registry.submit_action(request.into(), &derive_key("steward", 0))?;
+        }
+    }
+    publish_roots(&mut registry)?;
+    Ok(registry)
+}
+
+fn publish_roots(registry: &mut TestRegistry) -> Result<()> {
+    for owner in (0..OWNER_COUNT).map(OwnerId) {
+        registry.publish_root(owner, 1_000_000, [Hash::ZERO; VIEW_SLOT_COUNT])?;
+    }
+    Ok(())
+}
+
+fn add_to_mean<T>(mean: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    *mean += start.elapsed() / QUERY_COUNT;
+    result
+}
