@@ -223,11 +223,14 @@ impl OwnerHost {
                 if number <= past_count {
                     continue;
                 }
-                sleep_until_unix_time(start_ms + number * interval_ms).await;
+                let due_ms = start_ms + number * interval_ms;
+                sleep_until_unix_time(due_ms).await;
                 if let Some(announcer) = announcer {
                     let mut candidates = [announcer].into_iter().chain(owners.iter());
                     let owner = candidates.find(|owner| owner.is_online()).unwrap_or(announcer);
-                    tokio::spawn(owner.clone().add_attribute(number, should_append_values));
+                    // The time makes the name unique even if the schedule starts again.
+                    let name = format!("score_{}", due_ms / 1000);
+                    tokio::spawn(owner.clone().add_attribute(name, should_append_values));
                 }
             }
         });

@@ -82,9 +82,8 @@ impl SimulatedOwner {
         }
     }
 
-    /// Announces the attribute `score_NUMBER`, and optionally appends its first rows.
-    pub async fn add_attribute(self: Arc<Self>, number: u64, should_append_values: bool) {
-        let name = format!("score_{number}");
+    /// Announces the integer attribute `name`, and optionally appends its first rows.
+    pub async fn add_attribute(self: Arc<Self>, name: String, should_append_values: bool) {
         let attribute = Attribute::new(&name, ValueType::Integer { min: 0, max: MAX_SCORE });
         let mut attribute_id = None;
         let announcement = async {

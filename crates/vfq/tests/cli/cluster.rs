@@ -105,8 +105,12 @@ fn exports_the_rows_of_a_saved_answer_while_owners_append_and_are_offline() {
         excluded_count == 3
     });
     wait_until("an owner has appended rows of a new attribute", || {
-        let output =
-            cluster.run_query(&["--min-coverage", "0"], "SELECT COUNT(score_2) FROM records");
+        let listing = run_vfq(["attributes", "--config", &cluster.get_path("analyst.toml")]).stdout;
+        let Some(name) = listing.split_whitespace().find(|word| word.starts_with("score_")) else {
+            return false;
+        };
+        let output = cluster
+            .run_query(&["--min-coverage", "0"], &format!("SELECT COUNT({name}) FROM records"));
         output.exit_code == Some(0) && output.parse_json()["rows"][0][0] != 0
     });
 

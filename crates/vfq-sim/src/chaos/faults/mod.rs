@@ -6,13 +6,13 @@ mod injector;
 mod owner;
 mod registry;
 
+use strum::{EnumMessage, IntoStaticStr, VariantArray};
+
 pub(super) use self::injector::{Injector, Testbed};
 use super::history::Impact;
 
 /// A fault that `vfq chaos` can inject. Its name starts with the role that it affects.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray, strum::EnumMessage,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, IntoStaticStr, VariantArray, EnumMessage)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Fault {
     /// Kills the leader and as many other nodes as leave a majority.
@@ -77,7 +77,7 @@ pub enum Fault {
 
 impl Fault {
     /// Every fault.
-    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+    pub const ALL: &[Self] = Self::VARIANTS;
 
     /// Returns the fault called `pattern`, or all faults of the role called `pattern`.
     pub fn find_faults(pattern: &str) -> anyhow::Result<Vec<Self>> {
@@ -102,7 +102,7 @@ impl Fault {
 
     /// Returns a sentence that describes the fault.
     pub fn description(self) -> &'static str {
-        strum::EnumMessage::get_documentation(&self).unwrap_or_default()
+        self.get_documentation().unwrap_or_default()
     }
 
     /// Injects the fault, and returns what it excuses once it has ended.
