@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use vfq_client::{Basis, CrossCheckMode, ErrorKind, Progress, QueryOptions, verify_saved_answer};
+use vfq_client::{
+    Basis, CrossCheckMode, ErrorKind, Progress, QueryOptions, Session, verify_saved_answer,
+};
 use vfq_core::entry::Limits;
 
 use crate::network::*;
@@ -12,6 +14,9 @@ use crate::network::*;
 /// No standing view has exact days. Each owner has 14 such rows.
 const COUNT_BY_DAYS: &str = "SELECT COUNT(*) FROM records \
     WHERE diagnosis_code LIKE 'E11%' AND service_date BETWEEN '2026-01-01' AND '2026-02-11'";
+/// Needs another on-demand view than [`COUNT_BY_DAYS`].
+const COUNT_BY_DRUG: &str =
+    "SELECT COUNT(*) FROM records WHERE service_date > '2026-01-17' AND drug_code = 'A'";
 
 #[tokio::test]
 async fn declares_a_view_and_waits_for_every_online_owner() {
@@ -79,12 +84,9 @@ async fn renews_a_view_that_it_uses() {
 
 #[tokio::test]
 async fn refuses_a_view_whose_quota_does_not_recover_within_the_timeout() {
-    let network = MockNetwork::start_with(Limits { new_views_per_minute: 1, ..Limits::default() });
-    let session = network.connect().await;
+    let (_network, session) = exhaust_view_quota().await;
     let options = QueryOptions { timeout: Duration::from_secs(30), ..QueryOptions::default() };
-    session.query(COUNT_BY_DAYS, &options).await.unwrap();
-    let sql = "SELECT COUNT(*) FROM records WHERE service_date > '2026-01-17' AND drug_code = 'A'";
-    let error = session.query(sql, &options).await.unwrap_err();
+    let error = session.query(COUNT_BY_DRUG, &options).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
     assert!(error.to_string().contains("quota"), "{error}");
 }
@@ -114,4 +116,26 @@ async fn cross_checks_accuse_no_honest_owner() {
             assert_eq!(summary.basis, Basis::OnDemandBounded, "{}", summary.statement.sql);
         }
     }
+}
+
+#[tokio::test]
+async fn queues_a_view_until_the_quota_recovers() {
+    let (network, session) = exhaust_view_quota().await;
+    network.lock().registry.advance_clock(58_000);
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let mut options = require_coverage(1.0);
+    options.on_progress = Some(Arc::new(move |progress| sender.send(progress).unwrap()));
+    let recover_quota = async {
+        assert!(matches!(events.recv().await, Some(Progress::Queued { .. })));
+        network.lock().registry.advance_clock(2_000);
+    };
+    let (answer, ()) = tokio::join!(session.query(COUNT_BY_DRUG, &options), recover_quota);
+    assert_eq!(get_counts(&answer.unwrap()), [0]);
+}
+
+async fn exhaust_view_quota() -> (MockNetwork, Session) {
+    let network = MockNetwork::start_with(Limits { new_views_per_minute: 1, ..Limits::default() });
+    let session = network.connect().await;
+    session.query(COUNT_BY_DAYS, &QueryOptions::default()).await.unwrap();
+    (network, session)
 }
