@@ -104,41 +104,47 @@ impl BitWriter {
 #[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
-    bit_index: usize,
+    /// The next `buffered_bit_count` bits, in its low bits.
+    buffer: u64,
+    buffered_bit_count: u32,
+    /// The index of the bit after the buffered ones.
+    buffer_end: usize,
 }
 
 impl<'a> BitReader<'a> {
     /// Starts at the first bit of `bytes`.
     #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, bit_index: 0 }
+        Self::start_at(bytes, 0)
     }
 
-    /// Returns at least the next [`PEEK_BITS`] bits.
+    /// Returns the next [`PEEK_BITS`] bits.
     #[inline(always)]
-    pub(super) fn peek(&self) -> u64 {
-        let byte_index = self.bit_index / 8;
-        let word = match self.bytes.get(byte_index..byte_index + 8) {
-            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
-            None => read_last_bytes(self.bytes, byte_index),
-        };
-        word >> (self.bit_index % 8)
+    pub(super) fn peek(&mut self) -> u64 {
+        *self = Self::start_at(self.bytes, self.bit_index());
+        self.buffer & ((1 << PEEK_BITS) - 1)
     }
 
-    /// Advances by `width` bits.
+    /// Advances by `width` of the bits that [`Self::peek`] returned.
     #[inline(always)]
     pub(super) fn skip_bits(&mut self, width: u32) {
-        self.bit_index += width as usize;
+        self.buffer >>= width;
+        self.buffered_bit_count -= width;
     }
 
     /// Reads `width` bits. `width` is at most 64.
     #[inline(always)]
     pub fn read_bits(&mut self, width: u32) -> u64 {
-        if width > PEEK_BITS {
-            std::hint::cold_path();
-            return self.read_few_bits(32) | self.read_few_bits(width - 32) << 32;
+        if width > self.buffered_bit_count {
+            let low_bits = self.peek();
+            if width > PEEK_BITS {
+                std::hint::cold_path();
+                self.skip_bits(PEEK_BITS);
+                self.peek();
+                return low_bits | self.take_buffered_bits(width - PEEK_BITS) << PEEK_BITS;
+            }
         }
-        self.read_few_bits(width)
+        self.take_buffered_bits(width)
     }
 
     /// Reads one bit.
@@ -163,24 +169,42 @@ impl<'a> BitReader<'a> {
     /// Reads a value in the gamma code of `order`.
     #[inline(always)]
     pub fn read_gamma(&mut self, order: u32) -> u64 {
-        let start = self.bit_index;
-        let class = match self.peek() {
-            0 => self.read_bits(u64::BITS).trailing_zeros(),
-            bits => bits.trailing_zeros(),
-        };
-        self.bit_index = start + class as usize + 1;
+        let mut class = self.buffer.trailing_zeros();
+        if class < self.buffered_bit_count {
+            self.skip_bits(class + 1);
+        } else {
+            let start = self.bit_index();
+            class = self.read_bits(u64::BITS).trailing_zeros();
+            *self = Self::start_at(self.bytes, start + class as usize + 1);
+        }
         self.read_payload(class, order)
     }
 
     /// Returns the bytes of the record and the bytes after it.
     #[inline(always)]
     pub fn finish(self) -> Result<(&'a [u8], &'a [u8]), FormatError> {
-        self.bytes.split_at_checked(self.bit_index.div_ceil(8)).ok_or(FormatError::Truncated)
+        self.bytes.split_at_checked(self.bit_index().div_ceil(8)).ok_or(FormatError::Truncated)
     }
 
     #[inline(always)]
-    fn read_few_bits(&mut self, width: u32) -> u64 {
-        let value = self.peek() & ((1 << width) - 1);
+    fn start_at(bytes: &'a [u8], bit_index: usize) -> Self {
+        let byte_index = bit_index / 8;
+        let word = match bytes.get(byte_index..byte_index + 8) {
+            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
+            None => read_last_bytes(bytes, byte_index),
+        };
+        let (buffer, buffer_end) = (word >> (bit_index % 8), bit_index + PEEK_BITS as usize);
+        Self { bytes, buffer, buffered_bit_count: PEEK_BITS, buffer_end }
+    }
+
+    #[inline(always)]
+    fn bit_index(&self) -> usize {
+        self.buffer_end - self.buffered_bit_count as usize
+    }
+
+    #[inline(always)]
+    fn take_buffered_bits(&mut self, width: u32) -> u64 {
+        let value = self.buffer & ((1 << width) - 1);
         self.skip_bits(width);
         value
     }

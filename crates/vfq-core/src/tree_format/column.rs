@@ -13,6 +13,8 @@ const BASE_ORDER: u32 = 0;
 const WIDTH_ORDER: u32 = 1;
 /// The greatest number that a writer puts in unary.
 const MAX_UNARY: u64 = 64;
+/// The gamma code decodes slowest, so it is chosen only if it saves a bit for this many values.
+const GAMMA_VALUES_PER_PENALTY_BIT: u64 = 4;
 
 /// The codes, from the fastest to decode. Each has a width as its parameter.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,7 +115,8 @@ fn choose_code(values: &[u64]) -> (Code, u32) {
     for width in (0..max_width).rev() {
         wider_count += u64::from(counts_by_width[width as usize + 1]);
         class_sum += wider_count;
-        consider_code(Code::Gamma, width, value_count + 2 * class_sum - wider_count);
+        let penalty = value_count / GAMMA_VALUES_PER_PENALTY_BIT;
+        consider_code(Code::Gamma, width, value_count + 2 * class_sum - wider_count + penalty);
     }
     (best.1, best.2)
 }
@@ -123,7 +126,7 @@ fn choose_code(values: &[u64]) -> (Code, u32) {
 fn read_unary_parts(reader: &mut BitReader, values: &mut [u64]) -> Result<(), FormatError> {
     let (mut index, mut zero_count) = (0, 0);
     while zero_count <= MAX_UNARY {
-        let mut window = reader.peek() & ((1 << PEEK_BITS) - 1);
+        let mut window = reader.peek();
         // The offset at which the current number starts. It wraps if that is before the window.
         let mut start = zero_count.wrapping_neg();
         while window != 0 {

@@ -70,8 +70,8 @@ impl Leaf {
         }
     }
 
-    /// Replaces the cells with valid ones that lie in `key_box` and add up to `totals`.
-    pub(super) fn read(
+    /// Reads the rest of a leaf record: valid cells that lie in `key_box` and add up to `totals`.
+    pub fn read(
         &mut self,
         reader: &mut BitReader,
         space: &KeySpace,
@@ -79,10 +79,7 @@ impl Leaf {
         totals: &Totals,
     ) -> Result<(), FormatError> {
         for (index, keys) in self.dictionaries.iter_mut().enumerate() {
-            read_dictionary(reader, keys, &space.axes()[index], key_box[index])?;
-            if !is_ascending_within(keys, key_box[index]) {
-                return Err(FormatError::InvalidKeys(index));
-            }
+            read_dictionary(reader, keys, index, &space.axes()[index], key_box[index])?;
         }
         self.read_positions(reader)?;
         self.read_counts(reader, totals.count())?;
@@ -103,8 +100,7 @@ impl Leaf {
         }
         self.positions.resize(cell_count as usize, 0);
         read_column(reader, &mut self.positions)?;
-        accumulate_gaps(&mut self.positions);
-        if !is_ascending_within(&self.positions, Interval { min: 0, max: grid_size - 1 }) {
+        if accumulate_gaps(&mut self.positions) >= grid_size {
             return Err(FormatError::InvalidPositions);
         }
         Ok(())
@@ -113,15 +109,18 @@ impl Leaf {
     fn read_counts(&mut self, reader: &mut BitReader, total: i64) -> Result<(), FormatError> {
         let (last, counts) = self.columns[0].split_last_mut().expect("a leaf has a cell");
         read_column(reader, counts)?;
-        let mut remainder = total as u64;
-        for count in counts {
+        // This loop has no branch, so it vectorizes. The sum is exact unless a high bit is set.
+        let (mut sum, mut used_bits) = (0_u64, 0);
+        for count in counts.iter_mut() {
+            used_bits |= *count;
             *count = count.wrapping_add(1);
-            if !(1..remainder).contains(count) {
-                return Err(FormatError::InvalidCount(*count as i64));
-            }
-            remainder -= *count;
+            sum = sum.wrapping_add(*count);
         }
-        *last = remainder;
+        if used_bits > u32::MAX.into() || sum >= total as u64 {
+            let largest = counts.iter().max_by_key(|count| count.wrapping_sub(1));
+            return Err(FormatError::InvalidCount(largest.map_or(total, |&count| count as i64)));
+        }
+        *last = total as u64 - sum;
         Ok(())
     }
 
@@ -201,10 +200,11 @@ fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval:
     }
 }
 
-/// Replaces `keys` with at least one unchecked key.
+/// Replaces `keys` with at least one key, in strictly ascending order and inside the interval.
 fn read_dictionary(
     reader: &mut BitReader,
     keys: &mut Vec<u64>,
+    axis_index: usize,
     axis: &Axis,
     Interval { min, max }: Interval,
 ) -> Result<(), FormatError> {
@@ -218,18 +218,19 @@ fn read_dictionary(
         return Err(FormatError::LeafTooLarge);
     }
     keys.resize(last_index as usize + 1, 0);
-    if let Some(length) = axis.text_length {
+    let is_valid = if let Some(length) = axis.text_length {
         let mut reference = min;
-        for key in keys {
+        for key in keys.iter_mut() {
             *key = read_text(reader, reference, length);
             reference = *key;
         }
+        keys.is_sorted_by(|left, right| left < right) && min <= keys[0] && reference <= max
     } else {
         keys[0] = min + reader.read_bounded(max - min);
         read_column(reader, &mut keys[1..])?;
-        accumulate_gaps(keys);
-    }
-    Ok(())
+        accumulate_gaps(keys) <= max
+    };
+    if is_valid { Ok(()) } else { Err(FormatError::InvalidKeys(axis_index)) }
 }
 
 /// Returns the number of integers that ascending `values` skip before the one at `index`.
@@ -240,17 +241,14 @@ fn get_gap(values: &[u64], index: usize) -> u64 {
     }
 }
 
-/// The inverse of [`get_gap`]. An overflow leaves `values` out of order.
-fn accumulate_gaps(values: &mut [u64]) {
-    let mut previous = u64::MAX;
+/// The inverse of [`get_gap`]. Returns the last value, or `u64::MAX` after an overflow. Otherwise
+/// `values` are strictly ascending.
+fn accumulate_gaps(values: &mut [u64]) -> u64 {
+    let mut next = 0_u128;
     for value in values {
-        previous = previous.wrapping_add(value.wrapping_add(1));
-        *value = previous;
+        next += u128::from(*value);
+        *value = next as u64;
+        next += 1;
     }
-}
-
-fn is_ascending_within(values: &[u64], Interval { min, max }: Interval) -> bool {
-    values.is_sorted_by(|left, right| left < right)
-        && values.first() >= Some(&min)
-        && values.last() <= Some(&max)
+    u64::try_from(next - 1).unwrap_or(u64::MAX)
 }

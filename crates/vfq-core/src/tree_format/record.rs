@@ -110,16 +110,14 @@ impl TreeRecord {
         let Some(split) = Self::read_split(reader, space, key_box)? else {
             return leaf.read(reader, space, key_box, totals).map(|()| Self::Leaf);
         };
-        // The right child is the difference, so a parent is always the sum of its children.
-        let left = Totals::read_part(reader, space.view(), totals);
-        let children = [left, *totals - left];
-        children[0].check(space.view(), totals.count())?;
-        children[1].check(space.view(), totals.count())?;
+        let mut children = Default::default();
+        totals.read_children(reader, space.view(), &mut children)?;
         Ok(Self::Inner(split, children))
     }
 
     /// Reads only the start of a record: the checked split of an inner node, or `None` for a leaf.
-    #[inline]
+    /// [`Totals::read_children`] or [`Leaf::read`] reads the rest.
+    #[inline(always)]
     pub fn read_split(
         reader: &mut BitReader,
         space: &KeySpace,
@@ -150,7 +148,7 @@ impl Split {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(
         reader: &mut BitReader,
         space: &KeySpace,

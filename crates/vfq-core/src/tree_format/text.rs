@@ -37,7 +37,7 @@ pub(super) fn write_text(writer: &mut BitWriter, key: u64, reference: u64, lengt
 }
 
 /// Reads a key. It can be longer than `length` bytes, so callers check its range.
-#[inline]
+#[inline(always)]
 pub(super) fn read_text(reader: &mut BitReader, reference: u64, length: u32) -> u64 {
     if reader.read_flag() {
         return increment_text(reference);

@@ -68,19 +68,32 @@ impl Totals {
         }
     }
 
-    /// Reads a part of the valid totals `whole`. The result is unchecked.
-    #[inline]
-    pub(super) fn read_part(reader: &mut BitReader, view: &View, whole: &Self) -> Self {
-        let mut part = Self::from_fields(&[reader.read_bounded(whole.count() as u64) as i64]);
+    /// Reads the rest of an inner record, and divides these valid totals between valid `children`.
+    ///
+    /// The right child is the difference, so a parent is always the sum of its children.
+    #[inline(always)]
+    pub fn read_children(
+        &self,
+        reader: &mut BitReader,
+        view: &View,
+        children: &mut [Self; 2],
+    ) -> Result<(), FormatError> {
+        let [left, right] = children;
+        left.0[0] = reader.read_bounded(self.count() as u64) as i64;
+        right.0[0] = self.count() - left.count();
         for index in 0..view.measure_ranges.len() {
-            let (min, spread) = whole.bound_non_null_count(index, part.count());
+            let (min, spread) = self.bound_non_null_count(index, left.count());
             let non_null_count = min + reader.read_bounded(spread) as i64;
-            let sum = whole
-                .infer_sum(index, non_null_count)
-                .unwrap_or_else(|| decode_zigzag(reader.read_gamma(whole.choose_sum_order(index))));
-            part.set_measure(index, non_null_count, sum);
+            let sum = match self.infer_sum(index, non_null_count) {
+                Some(sum) => sum,
+                None => decode_zigzag(reader.read_gamma(self.choose_sum_order(index))),
+            };
+            let whole = self.get_measure(index);
+            left.set_measure(index, non_null_count, sum);
+            right.set_measure(index, whole.0 - non_null_count, whole.1.wrapping_sub(sum));
         }
-        part
+        left.check(view, self.count())?;
+        right.check(view, self.count())
     }
 
     /// Returns the least non-null count of `part_count` of the rows, and how much more it can be.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use vfq_core::interner::TupleInterner;
+use vfq_core::level::Level;
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::tree_format::{KeySpace, encode_key};
 use vfq_core::value::Value;
@@ -10,6 +11,8 @@ use vfq_core::view::{Dimension, View};
 
 /// Ten years of days fit the integer cache without collisions.
 const MAX_CACHE_ENTRIES: usize = 4096;
+/// A dimension with buckets of at least this width is expected to have many raw values.
+const MIN_WIDE_BUCKET: i64 = 100;
 /// Marks an unused cache entry. It is neither NULL nor within the range of any attribute.
 const UNUSED_INTEGER: i64 = i64::MAX;
 
@@ -66,7 +69,21 @@ impl KeyDictionary {
                 self.text_cache.map_indexes(dictionary, indexes.iter().copied(), intern_value)
             }
             Some(Column::Integers(values)) => {
-                map_integers(&mut self.integer_cache, values, intern_value)
+                let (cache, values) = (&mut self.integer_cache, values.iter().copied());
+                match level {
+                    // The cache cannot hold all raw values, so it holds one for each bucket.
+                    Level::Bucket(width @ MIN_WIDE_BUCKET..) => {
+                        let round_down = |raw: i64| {
+                            std::hint::select_unpredictable(
+                                raw == NULL_INTEGER,
+                                raw,
+                                raw.wrapping_sub(raw.rem_euclid(width)),
+                            )
+                        };
+                        map_integers(cache, values.map(round_down), intern_value)
+                    }
+                    _ => map_integers(cache, values, intern_value),
+                }
             }
         }
     }
@@ -106,13 +123,13 @@ impl DictionaryCache {
 /// Returns `compute` of each of `values`, through a `cache` that is sized to the batch.
 fn map_integers(
     cache: &mut Vec<(i64, u32)>,
-    values: &[i64],
+    values: impl ExactSizeIterator<Item = i64>,
     mut compute: impl FnMut(&Value) -> u32,
 ) -> Vec<u32> {
     let entry_count = values.len().next_power_of_two().clamp(cache.len(), MAX_CACHE_ENTRIES);
     cache.resize(entry_count, (UNUSED_INTEGER, 0));
     let cache = cache.as_mut_slice();
-    let map_value = |&raw: &i64| {
+    let map_value = |raw: i64| {
         let entry = &mut cache[raw as usize & (entry_count - 1)];
         if entry.0 != raw {
             std::hint::cold_path();
@@ -120,5 +137,5 @@ fn map_integers(
         }
         entry.1
     };
-    values.iter().map(map_value).collect()
+    values.map(map_value).collect()
 }

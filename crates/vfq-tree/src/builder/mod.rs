@@ -62,14 +62,24 @@ impl ViewBuilder {
         let offsets = self.table.locate_cells(&key_ids, rows.row_count);
 
         let fields = self.table.fields_mut();
-        offsets.iter().for_each(|&offset| fields[offset] += 1);
+        // The first pass over the cells takes the cache misses, so it also counts the rows.
+        let mut count_increment = 1;
         for (index, attribute) in view.definition.measures.iter().enumerate() {
             let Some(Column::Integers(values)) = rows.columns.get(attribute) else { continue };
             for (&offset, &value) in offsets.iter().zip(values) {
-                let non_null_count = i64::from(value != NULL_INTEGER);
-                fields[offset + 1 + 2 * index] += non_null_count;
-                fields[offset + 2 + 2 * index] += non_null_count * value;
+                if let [count, .., non_null_count, sum] =
+                    &mut fields[offset..offset + 3 + 2 * index]
+                {
+                    let is_present = i64::from(value != NULL_INTEGER);
+                    *count += count_increment;
+                    *non_null_count += is_present;
+                    *sum += std::hint::select_unpredictable(is_present == 1, value, 0);
+                }
             }
+            count_increment = 0;
+        }
+        if count_increment == 1 {
+            offsets.iter().for_each(|&offset| fields[offset] += 1);
         }
     }
 

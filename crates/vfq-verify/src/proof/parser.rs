@@ -153,20 +153,13 @@ impl ProofParser {
         undecided: Undecided,
         link: Link,
     ) -> Result<(), ProofError> {
-        let Self { space, selector, key_box, leaf, contributions, .. } = self;
         let mut reader = BitReader::new(cursor.unread);
-        let node = TreeRecord::read(&mut reader, space, key_box, totals, leaf)?;
-        let record = cursor.take_record(reader)?;
-        let fields = &totals.0[..space.field_count()];
-
-        let TreeRecord::Inner(split, child_totals) = &node else {
-            let key_count: usize = leaf.dictionaries.iter().map(Vec::len).sum();
-            let word_count = key_count + leaf.positions.len() * fields.len();
-            cursor.word_limit = cursor.word_limit.saturating_sub(word_count);
-            select_cells(leaf, selector, undecided, key_box, contributions);
-            self.queue_hash(HashInput { kind: NodeKind::Leaf, fields, record }, link)?;
-            return self.check_word_limit(cursor);
+        let Some(split) = TreeRecord::read_split(&mut reader, &self.space, &self.key_box)? else {
+            return self.read_leaf(cursor, reader.clone(), totals, undecided, link);
         };
+        let mut child_totals = Default::default();
+        totals.read_children(&mut reader, self.space.view(), &mut child_totals)?;
+        let (fields, record) = (&totals.0[..self.space.field_count()], cursor.take_record(reader)?);
         let links = self.queue_hash(HashInput { kind: NodeKind::Inner, fields, record }, link)?;
         let interval = self.key_box[split.axis];
         let [left, right] = split.divide_interval(interval);
@@ -183,8 +176,29 @@ impl ProofParser {
         Ok(())
     }
 
+    #[inline(never)]
+    fn read_leaf<'a>(
+        &mut self,
+        cursor: &mut Cursor<'a>,
+        mut reader: BitReader<'a>,
+        totals: &Totals,
+        undecided: Undecided,
+        link: Link,
+    ) -> Result<(), ProofError> {
+        let Self { space, selector, key_box, leaf, contributions, .. } = self;
+        leaf.read(&mut reader, space, key_box, totals)?;
+        let (fields, record) = (&totals.0[..space.field_count()], cursor.take_record(reader)?);
+        select_cells(leaf, selector, undecided, key_box, contributions);
+
+        let key_count: usize = leaf.dictionaries.iter().map(Vec::len).sum();
+        let word_count = key_count + leaf.positions.len() * fields.len();
+        cursor.word_limit = cursor.word_limit.saturating_sub(word_count);
+        self.queue_hash(HashInput { kind: NodeKind::Leaf, fields, record }, link)?;
+        self.check_word_limit(cursor)
+    }
+
     /// Reads the hash of a pruned node.
-    #[inline]
+    #[inline(always)]
     fn read_hash(&mut self, cursor: &mut Cursor, link: Link) -> Result<(), FormatError> {
         let (hash, unread) = cursor.unread.split_first_chunk().ok_or(FormatError::Truncated)?;
         cursor.unread = unread;
