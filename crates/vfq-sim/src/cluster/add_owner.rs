@@ -23,7 +23,8 @@ impl ClusterDirectory {
         let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
         ensure!(
             (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte),
-            "the name {name:?} must have 1 to {MAX_NAME_BYTES} letters, digits, hyphens and underscores"
+            "the name {name:?} must have 1 to {MAX_NAME_BYTES} letters, digits, hyphens and \
+             underscores"
         );
         let is_unused = self.find_process(name).is_err() && !self.get_config_file(name).exists();
         ensure!(is_unused, "the name {name:?} is already used in {}", self.path.display());

@@ -285,7 +285,8 @@ fn select_host(hosts: &[String], process_index: usize) -> Option<&str> {
     process_index.checked_rem(hosts.len()).map(|index| hosts[index].as_str())
 }
 
-/// Copies the code lists into `path`, since owners regenerate their history from them at each start.
+/// Copies the code lists into `path`, since owners regenerate their history from them at each
+/// start.
 fn copy_code_lists(path: &Path, settings: &mut ClusterSettings) -> anyhow::Result<()> {
     let dataset = &mut settings.dataset;
     for (file, name) in [

@@ -118,7 +118,8 @@ impl ClusterDirectory {
         &self.dataset
     }
 
-    /// Returns every process: registry nodes, coordinators, owner hosts, the auditor and added owners.
+    /// Returns every process: registry nodes, coordinators, owner hosts, the auditor and added
+    /// owners.
     pub fn processes(&self) -> &[ProcessSpec] {
         &self.manifest.processes
     }

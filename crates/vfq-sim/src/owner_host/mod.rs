@@ -210,7 +210,8 @@ impl OwnerHost {
         });
     }
 
-    /// Has one owner of the whole cluster, if possible an online one, add an attribute every `interval_ms`.
+    /// Has one owner of the whole cluster, if possible an online one, add an attribute every
+    /// `interval_ms`.
     fn spawn_announcements(&mut self, start_ms: u64, interval_ms: u64) {
         let (owners, owner_count) = (self.owners.clone(), self.settings.owner_count);
         let mut rng = ChaCha8Rng::seed_from_u64(self.settings.dataset.seed);

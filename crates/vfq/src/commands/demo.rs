@@ -40,7 +40,8 @@ pub fn run_demo() -> CommandResult {
     })?;
     Ok(writeln!(
         io::stdout(),
-        "\nThe network is stopped and its files are deleted. `vfq cluster up` starts one that stays."
+        "\nThe network is stopped and its files are deleted. `vfq cluster up` starts one that \
+         stays."
     )?)
 }
 
@@ -49,7 +50,8 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
     let row_count: u64 = session.state().owners().map(|owner| owner.row_count()).sum();
     writeln!(
         io::stdout(),
-        "The log holds signed roots over {row_count} rows. Owner {OFFLINE_OWNER} has gone offline.\n"
+        "The log holds signed roots over {row_count} rows. Owner {OFFLINE_OWNER} has gone \
+         offline.\n"
     )?;
 
     print_heading("2. Verify a count, a sum and a histogram against those roots")?;

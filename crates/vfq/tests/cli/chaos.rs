@@ -18,7 +18,8 @@ fn run_chaos(arguments: &str) {
 #[test]
 fn keeps_the_promises_through_lost_disks_and_power() {
     run_chaos(
-        "--seed 1 --concurrency 2 --faults registry-old-backup,registry-power-loss,owner-old-backup,owner-lost-acknowledgment",
+        "--seed 1 --concurrency 2 --faults \
+         registry-old-backup,registry-power-loss,owner-old-backup,owner-lost-acknowledgment",
     );
 }
 

@@ -71,7 +71,8 @@ fn resumes_with_ingested_rows_and_without_the_original_code_list() {
         .unwrap();
     run_vfq(["owner", "ingest", "--config", &cluster.get_path("clinic.toml"), &data])
         .assert_success();
-    let sql = "SELECT diagnosis_code, COUNT(*) FROM records WHERE diagnosis_code IS NOT NULL GROUP BY 1 ORDER BY 1";
+    let sql = "SELECT diagnosis_code, COUNT(*) FROM records WHERE diagnosis_code IS NOT NULL \
+        GROUP BY 1 ORDER BY 1";
     let expected = cluster.query_rows(sql);
     assert_eq!(
         [&expected[0][0], &expected[1][0], &expected[2]],

@@ -24,7 +24,8 @@ pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
         expectations.filter(|(_, expected)| **expected == Expectation::OperatorRequested)
     {
         let was_requested = evidence.events.iter().any(|event| {
-            matches!(event, Event::Role { time_ms, role: NodeRole::NeedsOperator, .. } if period_ms.contains(time_ms))
+            matches!(event, Event::Role { time_ms, role: NodeRole::NeedsOperator, .. }
+                if period_ms.contains(time_ms))
         });
         result.assert(was_requested, || format!("no node asked for an operator in {period_ms:?}"));
     }

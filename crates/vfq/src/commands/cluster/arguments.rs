@@ -55,10 +55,12 @@ pub struct NetworkArguments {
     #[arg(long, value_name = "SECONDS", help_heading = LOAD_HEADING)]
     attribute_interval: Option<u32>,
     /// Give each owner a 40 ms round trip and a 20 Mbit/s uplink, from its next start
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true", help_heading = LOAD_HEADING)]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    #[arg(help_heading = LOAD_HEADING)]
     wan: Option<bool>,
     /// Do not run `vfq audit`
-    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true", help_heading = LOAD_HEADING)]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    #[arg(help_heading = LOAD_HEADING)]
     no_audit: Option<bool>,
 }
 
