@@ -121,12 +121,15 @@ async fn cross_checks_accuse_no_honest_owner() {
 #[tokio::test]
 async fn queues_a_view_until_the_quota_recovers() {
     let (network, session) = exhaust_view_quota().await;
-    network.lock().registry.advance_clock(58_000);
+    let catalog = network.lock().registry.state().catalog().clone();
+    let elapsed_ms = catalog.clock_ms() - catalog.views().last().unwrap().declared_at_ms;
+    network.lock().registry.advance_clock(58_000 - elapsed_ms);
     let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
     let mut options = require_coverage(1.0);
     options.on_progress = Some(Arc::new(move |progress| sender.send(progress).unwrap()));
     let recover_quota = async {
-        assert!(matches!(events.recv().await, Some(Progress::Queued { .. })));
+        let event = events.recv().await;
+        assert!(matches!(event, Some(Progress::Queued { .. })), "{event:?}");
         network.lock().registry.advance_clock(2_000);
     };
     let (answer, ()) = tokio::join!(session.query(COUNT_BY_DRUG, &options), recover_quota);
