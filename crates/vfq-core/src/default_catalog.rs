@@ -120,6 +120,21 @@ pub fn build_default_views() -> Vec<StandingView> {
         .collect()
 }
 
+/// Returns whether `condition` tests codes and nothing else.
+pub fn is_code_condition(condition: &Predicate<AttributeId>, schema: &[Attribute]) -> bool {
+    let ids = condition.columns();
+    !ids.is_empty()
+        && ids.iter().all(|id| matches!(schema[id.index()].value_type, ValueType::Code { .. }))
+}
+
+/// Returns whether `definition` is one of the [`CODE_SET_VIEWS`] of some code set.
+///
+/// Eviction depends on this function, so changing its result changes the log format.
+pub fn is_code_set_view(definition: &ViewDefinition, schema: &[Attribute]) -> bool {
+    CODE_SET_VIEWS.contains(&(&definition.dimensions, &definition.measures))
+        && is_code_condition(&definition.filter, schema)
+}
+
 /// Returns the standing views that the announcement of the attribute `id` of `schema` creates.
 ///
 /// Registry nodes and monitors replay this function, so changing its result changes the log format.

@@ -43,7 +43,8 @@ pub struct Limits {
     pub requests_per_minute: u32,
     /// The most on-demand views at one time.
     pub max_on_demand_views: u32,
-    /// The storage budget of an owner: the most estimated cells in all on-demand views.
+    /// The storage budget of an owner: the most cells in all on-demand views, as estimated for an
+    /// owner of a million rows.
     pub max_on_demand_cells: u64,
     /// The time after its last renewal at which an on-demand view expires.
     pub view_lifetime_ms: u64,
@@ -60,8 +61,8 @@ impl Default for Limits {
         Self {
             new_views_per_minute: 20,
             requests_per_minute: 600,
-            max_on_demand_views: 512,
-            max_on_demand_cells: 16_000_000,
+            max_on_demand_views: 1_024,
+            max_on_demand_cells: 1_000_000,
             view_lifetime_ms: 30 * 60_000,
             min_view_lifetime_ms: 30_000,
             challenge_timeout_ms: 30_000,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::error::check_limit;
 use super::{Catalog, Rejection, StandingView, ViewKind, ViewRecord};
-use crate::default_catalog::build_attribute_views;
+use crate::default_catalog::{build_attribute_views, is_code_set_view};
 use crate::encoding::encode;
 use crate::ids::{AttributeId, ViewId};
 use crate::root::VIEW_SLOT_COUNT;
@@ -112,12 +112,20 @@ impl Catalog {
     }
 
     /// Returns the least recently renewed views whose removal admits one of `new_cell_count` cells.
+    ///
+    /// The views of code sets go last, or a stream of single-use views would displace them.
     fn select_evictions(&self, new_cell_count: u64) -> Result<Vec<ViewId>, Rejection> {
         let limits = self.limits();
         check_limit("on-demand view count", 1, limits.max_on_demand_views.into())?;
         check_limit("estimated_cell_count", new_cell_count, limits.max_on_demand_cells)?;
         let mut records: Vec<_> = self.list_on_demand_views().collect();
-        records.sort_by_key(|record| record.renewed_at_ms);
+        records.sort_by_cached_key(|record| {
+            let is_recent = self.get_idle_ms(record) < limits.min_view_lifetime_ms;
+            (
+                is_recent || is_code_set_view(&record.view.definition, self.attributes()),
+                record.renewed_at_ms,
+            )
+        });
         let retained_count = (records.iter().rev().take(limits.max_on_demand_views as usize - 1))
             .scan(limits.max_on_demand_cells - new_cell_count, |free_cell_count, record| {
                 *free_cell_count = free_cell_count.checked_sub(record.estimated_cell_count)?;

@@ -6,13 +6,15 @@
 use std::sync::Arc;
 
 use vfq_core::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
-use vfq_core::default_catalog::{CODE_SET_VIEWS, DRILL_DOWN_STRATA, FILTER_STRATA};
+use vfq_core::default_catalog::{
+    CODE_SET_VIEWS, DRILL_DOWN_STRATA, FILTER_STRATA, is_code_condition,
+};
 use vfq_core::entry::Action;
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::plan::Subquery;
 use vfq_core::predicate::Predicate;
-use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::schema::Attribute;
 use vfq_core::state::{Catalog, ON_DEMAND_SLOTS, ViewKind};
 use vfq_core::view::{Dimension, View, ViewDefinition};
 
@@ -95,7 +97,7 @@ impl Designer<'_> {
         let codes = Predicate::and(
             conditions.filter(|condition| self.is_code_condition(condition)).cloned(),
         );
-        if codes.columns().is_empty() {
+        if codes.is_true() {
             return None;
         }
         let definitions = CODE_SET_VIEWS.map(|(dimensions, measures)| ViewDefinition {
@@ -194,9 +196,7 @@ impl Designer<'_> {
     }
 
     fn is_code_condition(&self, condition: &Predicate<AttributeId>) -> bool {
-        let mut types =
-            condition.columns().into_iter().map(|id| &self.schema()[id.index()].value_type);
-        types.all(|value_type| matches!(value_type, ValueType::Code { .. }))
+        is_code_condition(condition, self.schema())
     }
 
     fn schema(&self) -> &[Attribute] {

@@ -125,6 +125,20 @@ fn one_use_of_a_code_set_prepares_its_counts_sums_trends_and_cohorts() {
 }
 
 #[test]
+fn single_use_views_do_not_evict_the_views_of_a_code_set() {
+    let limits = Limits { max_on_demand_views: 4, ..Limits::default() };
+    let (mut network, sql) = (Network::with_limits(2, limits), format_count(CODE_SET));
+    for request in network.plan_query(&sql).unwrap().views_to_learn {
+        network.declare_request(request);
+    }
+    for age in 0..5 {
+        network.registry.advance_clock(limits.min_view_lifetime_ms);
+        network.declare_view(&format!("WHERE age = {age}"));
+    }
+    assert_eq!(network.plan_query(&sql).unwrap().views_to_learn, []);
+}
+
+#[test]
 fn a_required_view_also_serves_drill_downs() {
     let mut network = Network::new(2);
     let [request] = network.list_required_views(&format_count(EXACT_DAYS)).try_into().unwrap();
