@@ -16,7 +16,11 @@ const CHUNK_BYTES: usize = 60 << 10;
 const SPARE_BYTES: usize = 4 << 10;
 
 /// A sweep sends a chunk whose first outcome is at least this old.
-const MAX_CHUNK_AGE: Duration = Duration::from_millis(5);
+const MAX_CHUNK_AGE: Duration = Duration::from_millis(200);
+
+/// A sweep sends a chunk that has this many outcomes for each one that is still expected. So a few
+/// slow owners do not hold back the rest, and the number of partial chunks stays logarithmic.
+const OUTCOMES_PER_STRAGGLER: usize = 16;
 
 pub struct Collector {
     query: Arc<Query>,
@@ -75,10 +79,14 @@ impl Collector {
         }
     }
 
-    /// Sends the chunk if it is old enough or reports a late owner, which the analyst must retry.
+    /// Sends the chunk if it is old, is nearly complete, or reports a late owner, which the analyst
+    /// must retry. Otherwise it keeps growing, since analysts verify each chunk as one batch.
     pub fn send_due_chunk(&mut self, now: Duration) {
-        let Chunk { items, started_at, has_late_notice, .. } = &self.chunk;
-        if !items.is_empty() && (*has_late_notice || now >= *started_at + MAX_CHUNK_AGE) {
+        let Chunk { items, started_at, final_count, has_late_notice, .. } = &self.chunk;
+        let is_nearly_complete =
+            *final_count >= (self.pending_count - self.late_count) * OUTCOMES_PER_STRAGGLER;
+        let is_old = now >= *started_at + MAX_CHUNK_AGE;
+        if !items.is_empty() && (*has_late_notice || is_nearly_complete || is_old) {
             self.send_chunk();
         }
     }
