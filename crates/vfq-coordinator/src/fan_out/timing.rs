@@ -42,9 +42,6 @@ pub struct RoundTripEstimate {
 }
 
 impl RoundTripEstimate {
-    /// The estimate before any reply has arrived, which yields the longest timeouts.
-    pub const UNKNOWN: Self = Self { mean: MAX_LATE_AGE, deviation: Duration::ZERO };
-
     pub fn add_sample(previous: Option<Self>, sample: Duration) -> Self {
         let sample = sample.min(MAX_LATE_AGE);
         previous.map_or(Self { mean: sample, deviation: sample / 2 }, |Self { mean, deviation }| {
@@ -56,14 +53,16 @@ impl RoundTripEstimate {
     }
 
     /// Returns the age of an unanswered request above which the reply is late.
-    pub fn compute_late_age(self) -> Duration {
-        (self.mean + (self.deviation * 4).max(MIN_LATE_MARGIN)).min(MAX_LATE_AGE)
+    /// The margin also grows with the `queueing_delay` of all owners.
+    pub fn compute_late_age(self, queueing_delay: Duration) -> Duration {
+        (self.mean + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
+            .min(MAX_LATE_AGE)
     }
+}
 
-    /// Returns the age of an unanswered request above which the owner is stalled.
-    pub fn compute_stall_age(self) -> Duration {
-        (self.compute_late_age() * 4).clamp(MIN_STALL_AGE, MAX_STALL_AGE)
-    }
+/// Returns the age of an unanswered request above which its owner is stalled.
+pub fn compute_stall_age(late_age: Duration) -> Duration {
+    (late_age * 4).clamp(MIN_STALL_AGE, MAX_STALL_AGE)
 }
 
 /// The smoothed time by which replies exceed their connections' shortest round trips. It rises when

@@ -23,8 +23,8 @@ use vfq_net::protocol::ServerMessage;
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::query::Query;
-use super::timing::{QueueingDelay, RoundTripEstimate};
-use crate::limits::MAX_BATCH_BYTES;
+use super::timing::{QueueingDelay, RoundTripEstimate, compute_stall_age};
+use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
 /// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
@@ -238,32 +238,28 @@ impl Router {
 
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
-        let fallback = self.round_trip.unwrap_or(RoundTripEstimate::UNKNOWN);
-        let is_overdue = |connection: &OwnerConnection| {
-            let estimate = connection.round_trip.unwrap_or(fallback);
-            connection.get_age(now).is_some_and(|age| age > estimate.compute_late_age())
+        let queueing_delay = self.queueing_delay.get();
+        let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
+            let age = connection.get_age(now)?;
+            let late_age = (connection.round_trip.or(self.round_trip))
+                .map_or(MAX_LATE_AGE, |estimate| estimate.compute_late_age(queueing_delay));
+            (age > late_age).then_some((index, age, late_age))
         };
-        let overdue_indexes: Vec<usize> = (self.connections.iter())
-            .filter_map(|(index, connection)| is_overdue(connection).then_some(index))
-            .collect();
-        let is_congested = overdue_indexes.len()
-            > MIN_OUTLIER_COUNT.max(self.connections.len() / CONGESTION_DIVISOR);
+        let overdue: Vec<_> = self.connections.iter().filter_map(find_overdue).collect();
+        let is_congested =
+            overdue.len() > MIN_OUTLIER_COUNT.max(self.connections.len() / CONGESTION_DIVISOR);
 
-        for index in overdue_indexes {
+        for (index, age, own_late_age) in overdue {
+            let late_age = if is_congested { MAX_LATE_AGE } else { own_late_age };
             let connection = &mut self.connections[index];
-            let (owner, age) = (connection.owner, connection.get_age(now).unwrap_or_default());
-            let estimate = if is_congested {
-                RoundTripEstimate::UNKNOWN
-            } else {
-                connection.round_trip.unwrap_or(fallback)
-            };
-            if age > estimate.compute_stall_age() {
+            let owner = connection.owner;
+            if age > compute_stall_age(late_age) {
                 connection.abandoned_count = connection.pending.len();
                 // The owner is marked first, so that an analyst's next query already sees it.
                 self.select_connection(owner);
                 let connection = &mut self.connections[index];
                 self.collectors.fail_requests(connection, MissingReason::Stalled, now);
-            } else if age > estimate.compute_late_age() && !connection.is_late {
+            } else if age > late_age && !connection.is_late {
                 connection.is_late = true;
                 for request in connection.pending.iter_mut().filter(|request| !request.is_late) {
                     self.collectors.report_late(request, owner, now);

@@ -150,6 +150,17 @@ fn owners_that_are_slow_together_get_the_longest_timeouts() {
 }
 
 #[test]
+fn replies_that_are_spread_over_many_sweeps_share_one_chunk() {
+    let mut simulation = Simulation::new(|_| 100);
+    let query = simulation.start_query(b"scan");
+    for index in 0..8 {
+        simulation.advance_time(10);
+        simulation.answer_requests(index);
+    }
+    assert_eq!(query.0.lock().len(), 1);
+}
+
+#[test]
 fn rejects_empty_surplus_non_final_and_malformed_outcomes() {
     for outcomes in [&b""[..], b"\x01\x04\x01\x04", b"\x02", b"\x00\x05abc"] {
         let mut simulation = Simulation::new(|_| 10);
