@@ -130,7 +130,8 @@ fn map_integers(
     cache.resize(entry_count, (UNUSED_INTEGER, 0));
     let cache = cache.as_mut_slice();
     let map_value = |raw: i64| {
-        let entry = &mut cache[raw as usize & (entry_count - 1)];
+        // Negative values move down by one entry, so that NULL does not evict 0.
+        let entry = &mut cache[raw.wrapping_add(raw >> 63) as usize & (entry_count - 1)];
         if entry.0 != raw {
             std::hint::cold_path();
             *entry = (raw, compute(&if raw == NULL_INTEGER { Value::Null } else { raw.into() }));

@@ -7,3 +7,4 @@ mod honest;
 mod shape;
 mod support;
 mod tampering;
+mod vectors;
