@@ -20,7 +20,7 @@ use crate::storage::stored_rows::StoredRows;
 const SEGMENT_ROWS: u64 = 1 << 18;
 
 /// The memory of the builders of one pass. Beyond it, the largest start again in a later pass.
-const MAX_BUILDER_BYTES: usize = 384 << 20;
+const MAX_BUILDER_BYTES: usize = 192 << 20;
 
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: u64 = 4096;

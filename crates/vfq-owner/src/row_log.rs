@@ -18,15 +18,20 @@ use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{self, Blake3Hasher, MerkleError, NodeReader, TreeHasher};
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
-use vfq_core::schema::MAX_ROW_COUNT;
+use vfq_core::schema::{MAX_MAGNITUDE, MAX_ROW_COUNT};
+use vfq_core::state::MAX_ATTRIBUTES;
 
-/// The number of rows that are encoded and hashed together, so that they stay in the CPU cache.
-const CHUNK_ROWS: usize = 1024;
+/// The number of rows that are encoded together, so that they stay in the first-level cache.
+const CHUNK_ROWS: usize = 128;
+/// The number of leaves that are reduced together. Only the top levels leave SIMD lanes unused.
+const SUBTREE_LEAVES: usize = 2048;
 const ROW_INDEX_BYTES: usize = size_of::<u32>();
 /// A field of at most this size is written with one store.
 const WORD_BYTES: usize = size_of::<u128>();
 
 const _: () = assert!(MAX_ROW_COUNT <= u32::MAX as u64);
+// An integer's field fits a `u64`: 2 bytes of attribute, 1 of length and 5 of value.
+const _: () = assert!(MAX_ATTRIBUTES < 1 << 14 && MAX_MAGNITUDE < 1 << 39);
 
 /// The hashes of consecutive rows, as the roots of their maximal complete subtrees.
 ///
@@ -71,18 +76,19 @@ impl RowLogRange {
     /// Hashes and appends the rows of a validated `batch`.
     pub fn append_batch(&mut self, hasher: &RowHasher, batch: &RowBatch) {
         let mut encoder = RowEncoder::new(batch);
-        let mut start = 0;
-        while start < batch.row_count {
-            let end = batch.row_count.min(start + CHUNK_ROWS - self.rows.end as usize % CHUNK_ROWS);
-            encoder.encode_rows(start..end, self.rows.end as u32);
-            self.push_leaves(&encoder.hash_rows(&hasher.0));
-            start = end;
+        let mut leaves = Vec::with_capacity(batch.row_count);
+        for start in (0..batch.row_count).step_by(CHUNK_ROWS) {
+            let first_row_index = (self.rows.end + start as u64) as u32;
+            encoder.encode_rows(start..batch.row_count.min(start + CHUNK_ROWS), first_row_index);
+            leaves.extend(encoder.hash_rows(&hasher.0));
         }
+        self.push_leaves(&leaves);
     }
 
     fn push_leaves(&mut self, mut leaves: &[Hash]) {
         while !leaves.is_empty() {
-            let level = self.rows.end.trailing_zeros().min(leaves.len().ilog2());
+            let level =
+                self.rows.end.trailing_zeros().min(leaves.len().min(SUBTREE_LEAVES).ilog2());
             let (subtree_leaves, remainder) = leaves.split_at(1 << level);
             self.push_subtree(level as u8, hash_subtree(subtree_leaves));
             leaves = remainder;
@@ -206,7 +212,7 @@ impl<'a> ColumnEncoder<'a> {
 
     fn max_field_bytes(&self) -> usize {
         match self {
-            Self::Integers { tag, .. } => tag.len() + 1 + size_of::<i64>(),
+            Self::Integers { .. } => size_of::<u64>(),
             Self::Texts { spans, .. } => {
                 spans.iter().map(|span| span.1).max().unwrap_or(0) as usize
             }
@@ -221,16 +227,14 @@ impl<'a> ColumnEncoder<'a> {
     ) {
         match self {
             Self::Integers { tag, values } => {
-                let tag_word = tag.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte));
+                let tag_word = tag.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
                 for ((slot, length), &value) in outputs.zip(&values[rows]) {
+                    let mask = u64::from(value != NULL_INTEGER).wrapping_neg();
                     let zigzag = ((value << 1) ^ (value >> 63)) as u64;
-                    let byte_count = (u64::BITS - zigzag.leading_zeros()).div_ceil(8) as usize;
-                    let body = u128::from(zigzag) << 8 | (0x80 + byte_count) as u128;
-                    let field = (body << (8 * tag.len()) | tag_word, tag.len() + 1 + byte_count);
-                    let (word, size) =
-                        std::hint::select_unpredictable(value == NULL_INTEGER, (0, 0), field);
-                    slot[*length..][..WORD_BYTES].copy_from_slice(&word.to_le_bytes());
-                    *length += size;
+                    let byte_count = u64::from((zigzag << 8 | 1).ilog2() / 8);
+                    let word = (zigzag << 8 | 0x80 | byte_count) << (8 * tag.len()) | tag_word;
+                    slot[*length..][..8].copy_from_slice(&(word & mask).to_le_bytes());
+                    *length += (tag.len() + 1 + byte_count as usize) & mask as usize;
                 }
             }
             Self::Texts { fields, spans, indexes } => {
@@ -287,7 +291,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
     use vfq_core::merkle::{Frontier, verify_consistency};
-    use vfq_core::schema::{MAX_MAGNITUDE, ValueType};
+    use vfq_core::schema::ValueType;
     use vfq_core::value::Value;
 
     use super::*;

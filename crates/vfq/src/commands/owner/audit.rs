@@ -3,40 +3,24 @@
 use anyhow::anyhow;
 use vfq_owner::{AuditReport, audit_owner};
 
-use super::{ConfigArgument, ReportFormat, classify_error};
+use super::{ReportArguments, ReportFormat, classify_error};
 use crate::exit::{CommandResult, Failure, FailureKind};
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    config: ConfigArgument,
-    /// The output format
-    #[arg(long, default_value = "text")]
-    format: ReportFormat,
-}
-
-impl Arguments {
-    pub async fn run(self) -> CommandResult {
-        let report = audit_owner(self.config.read()?, None).await.map_err(classify_error)?;
-        let AuditReport { checkpoint_size, root, view_count, findings } = &report;
-        let subject = format!(
-            "version {} of owner {} in checkpoint {checkpoint_size}",
-            root.version, root.owner
-        );
-        match self.format {
-            ReportFormat::Json => println!("{}", serde_json::to_string(&report)?),
-            ReportFormat::Text if findings.is_empty() => println!(
-                "{subject} passed: its row log and {view_count} views match the {} stored rows",
-                root.row_count
-            ),
-            ReportFormat::Text => findings.iter().for_each(|finding| println!("{finding}")),
-        }
-        if !findings.is_empty() {
-            return Err(Failure::new(
-                FailureKind::Verification,
-                anyhow!("{subject} failed the audit"),
-            ));
-        }
-        Ok(())
+pub async fn run_audit(arguments: ReportArguments) -> CommandResult {
+    let report = audit_owner(arguments.config.read()?, None).await.map_err(classify_error)?;
+    let AuditReport { checkpoint_size, root, view_count, findings } = &report;
+    let subject =
+        format!("version {} of owner {} in checkpoint {checkpoint_size}", root.version, root.owner);
+    match arguments.format {
+        ReportFormat::Json => println!("{}", serde_json::to_string(&report)?),
+        ReportFormat::Text if findings.is_empty() => println!(
+            "{subject} passed: its row log and {view_count} views match the {} stored rows",
+            root.row_count
+        ),
+        ReportFormat::Text => findings.iter().for_each(|finding| println!("{finding}")),
     }
+    if !findings.is_empty() {
+        return Err(Failure::new(FailureKind::Verification, anyhow!("{subject} failed the audit")));
+    }
+    Ok(())
 }

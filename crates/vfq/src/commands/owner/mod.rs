@@ -25,9 +25,9 @@ pub enum OwnerCommand {
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),
     /// Show the state of the running owner
-    Status(status::Arguments),
+    Status(ReportArguments),
     /// Recompute the logged root from the stored rows
-    Audit(audit::Arguments),
+    Audit(ReportArguments),
     /// Print the log of who asked what, as CSV
     Queries(queries::Arguments),
     /// As the steward, log that an owner starts a new row log, and lift its suspension
@@ -51,6 +51,15 @@ struct PublishArguments {
     timeout: u32,
 }
 
+#[derive(clap::Args)]
+pub struct ReportArguments {
+    #[command(flatten)]
+    config: ConfigArgument,
+    /// The output format
+    #[arg(long, default_value = "text")]
+    format: ReportFormat,
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum ReportFormat {
     Text,
@@ -63,8 +72,8 @@ impl OwnerCommand {
             Self::Run(config) => block_on(run_owner(config.read()?)),
             Self::Ingest(arguments) => block_on(arguments.run()),
             Self::Announce(arguments) => block_on(arguments.run()),
-            Self::Status(arguments) => block_on(arguments.run()),
-            Self::Audit(arguments) => block_on(arguments.run()),
+            Self::Status(arguments) => block_on(status::print_status(arguments)),
+            Self::Audit(arguments) => block_on(audit::run_audit(arguments)),
             Self::Queries(arguments) => arguments.run(),
             Self::Reset(arguments) => block_on(arguments.run()),
         }

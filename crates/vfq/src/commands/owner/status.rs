@@ -6,32 +6,21 @@ use std::time::Duration;
 use anyhow::anyhow;
 use vfq_owner::{ControlClient, Status};
 
-use super::{ConfigArgument, ReportFormat, classify_error};
+use super::{ReportArguments, ReportFormat, classify_error};
 use crate::exit::{CommandResult, Failure, FailureKind};
 
-#[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    config: ConfigArgument,
-    /// The output format
-    #[arg(long, default_value = "text")]
-    format: ReportFormat,
-}
-
-impl Arguments {
-    pub async fn run(self) -> CommandResult {
-        let directory = self.config.read()?.data_directory;
-        let Some(mut client) = ControlClient::connect(&directory, Duration::MAX).await? else {
-            let error = anyhow!("no owner is running on {}", directory.display());
-            return Err(Failure::new(FailureKind::Unavailable, error));
-        };
-        let status = client.get_status().await.map_err(classify_error)?;
-        match self.format {
-            ReportFormat::Text => write_status(&mut io::stdout(), &status)?,
-            ReportFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?,
-        }
-        Ok(())
+pub async fn print_status(arguments: ReportArguments) -> CommandResult {
+    let directory = arguments.config.read()?.data_directory;
+    let Some(mut client) = ControlClient::connect(&directory, Duration::MAX).await? else {
+        let error = anyhow!("no owner is running on {}", directory.display());
+        return Err(Failure::new(FailureKind::Unavailable, error));
+    };
+    let status = client.get_status().await.map_err(classify_error)?;
+    match arguments.format {
+        ReportFormat::Text => write_status(&mut io::stdout(), &status)?,
+        ReportFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?,
     }
+    Ok(())
 }
 
 fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
