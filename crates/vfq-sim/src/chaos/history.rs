@@ -158,6 +158,8 @@ pub struct FaultRecord {
 pub enum Impact {
     /// Nothing: answers stay complete and writes are acknowledged.
     Tolerated,
+    /// One coordinator. By itself this excuses nothing either.
+    OneCoordinator,
     /// These owners' contributions and writes.
     Owners(Vec<OwnerId>),
     /// Everything.

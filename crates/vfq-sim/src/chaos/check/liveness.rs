@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use vfq_core::ids::OwnerId;
+use vfq_core::state::{OwnerRecord, RegistryState};
 use vfq_registry::NodeRole;
 
+use super::promises::compute_coverage;
 use super::{CheckResult, Evidence, encloses, list_expectations, list_queries, list_recordings};
 use crate::chaos::history::{Event, Expectation, FaultRecord, Impact, QueryOutcome, QueryRecord};
 use crate::hooks::OwnerWrite;
@@ -17,7 +19,8 @@ const NEW_VIEW_TIMEOUT_MS: u64 = 20_000;
 
 pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
     let faults = Faults::new(evidence.events);
-    list_queries(evidence.events).for_each(|query| check_query(&faults, query, result));
+    list_queries(evidence.events)
+        .for_each(|query| check_query(&evidence.log.final_state, &faults, query, result));
     check_writes(evidence, &faults, result);
     let expectations = list_expectations(evidence.events);
     for (period_ms, _) in
@@ -32,12 +35,17 @@ pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
 }
 
 /// A query returns in time, and omits only what a fault excuses.
-fn check_query(faults: &Faults, query: &QueryRecord, result: &mut CheckResult) {
+fn check_query(
+    state: &RegistryState,
+    faults: &Faults,
+    query: &QueryRecord,
+    result: &mut CheckResult,
+) {
     let QueryRecord { period_ms, request, outcome, .. } = query;
     let timeout_ms =
         RECOVERY_TIMEOUT_MS + if request.is_standing_only { 0 } else { NEW_VIEW_TIMEOUT_MS };
     // A query may wait for an absent owner without which it would be refused.
-    let may_delay = |impact: &Impact| *impact != Impact::Tolerated;
+    let may_delay = |impact: &Impact| matches!(impact, Impact::Owners(_) | Impact::Outage);
     let deadline_ms = faults.compute_deadline(period_ms.start, timeout_ms, may_delay);
     result.assert(period_ms.end <= deadline_ms, || {
         format!("{query} returned after {deadline_ms}{}", faults.describe(period_ms))
@@ -67,6 +75,16 @@ fn check_query(faults: &Faults, query: &QueryRecord, result: &mut CheckResult) {
     result.assert(problem.is_none(), || {
         format!("{query}{}: {}", faults.describe(period_ms), problem.unwrap_or_default())
     });
+}
+
+/// Returns whether the owners that no fault affects fall short of the query's threshold.
+fn needs_faulty_owners(state: &RegistryState, faults: &Faults, query: &QueryRecord) -> bool {
+    let is_healthy = |record: &&OwnerRecord| {
+        !faults.excuses(&query.period_ms, |impact| affects_owner(impact, record.id()))
+    };
+    let coverage =
+        compute_coverage(state, state.owners().filter(is_healthy).map(OwnerRecord::row_count));
+    coverage.owners.min(coverage.rows) < query.request.min_coverage
 }
 
 /// A write is acknowledged in time, unless its process died or a fault excuses its refusal.
@@ -111,7 +129,7 @@ fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) 
 
 fn affects_owner(impact: &Impact, owner: OwnerId) -> bool {
     match impact {
-        Impact::Tolerated => false,
+        Impact::Tolerated | Impact::OneCoordinator => false,
         Impact::Owners(owners) => owners.contains(&owner),
         Impact::Outage => true,
     }

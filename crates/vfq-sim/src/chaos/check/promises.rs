@@ -16,7 +16,7 @@ use vfq_verify::verify_receipt;
 
 use super::{CheckResult, Evidence, encloses, list_answers, list_expectations};
 use crate::chaos::history::{
-    AnswerRecord, Event, Expectation, IncludedOwner, QueryOutcome, QueryRecord,
+    AnswerRecord, CoverageRecord, Event, Expectation, IncludedOwner, QueryOutcome, QueryRecord,
 };
 use crate::hooks::{Change, OwnerWrite};
 use crate::oracle::check_answer;
@@ -226,12 +226,8 @@ fn check_answer_coverage(
         "it does not list each of the {} owners once with its logged row_count",
         state.owners().len()
     );
-    let divide = |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
-    let owners = divide(answer.included.len() as u64, state.owners().len() as u64);
-    let rows = divide(
-        included.map(|(_, row_count)| row_count).sum(),
-        state.owners().map(OwnerRecord::row_count).sum(),
-    );
+    let CoverageRecord { owners, rows } =
+        compute_coverage(state, included.map(|(_, row_count)| row_count));
     let reported = answer.coverage;
     ensure!(
         (reported.owners - owners).abs().max((reported.rows - rows).abs()) < COVERAGE_TOLERANCE,
@@ -245,6 +241,18 @@ fn check_answer_coverage(
         if is_answered { "answered" } else { "refused" }
     );
     Ok(())
+}
+
+/// Returns the share of `state` that owners with these `row_counts` make up.
+pub(super) fn compute_coverage(
+    state: &RegistryState,
+    row_counts: impl Iterator<Item = u64> + Clone,
+) -> CoverageRecord {
+    let divide = |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
+    CoverageRecord {
+        owners: divide(row_counts.clone().count() as u64, state.owners().len() as u64),
+        rows: divide(row_counts.sum(), state.owners().map(OwnerRecord::row_count).sum()),
+    }
 }
 
 fn get_record(state: &RegistryState, owner: OwnerId) -> anyhow::Result<&OwnerRecord> {

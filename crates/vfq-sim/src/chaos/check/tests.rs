@@ -339,3 +339,19 @@ fn detects_every_unexcused_loss_of_service() {
         assert_failed_checks(&[Check::Liveness], add_loss);
     }
 }
+
+#[test]
+fn excuses_a_faulty_coordinator_only_where_faulty_owners_prevent_an_answer() {
+    let cases = [
+        (vec![OwnerId(1)], 0.6, &[][..]),
+        (vec![OwnerId(1)], 0.5, &[Check::Liveness]),
+        (vec![], 1.0, &[Check::Liveness]),
+    ];
+    for (faulty_owners, min_coverage, expected) in cases {
+        assert_failed_checks(expected, |history| {
+            history.add_fault(Impact::OneCoordinator);
+            history.add_fault(Impact::Owners(faulty_owners));
+            history.add_query(min_coverage, 100, QueryOutcome::Unavailable("timeout".into()));
+        });
+    }
+}

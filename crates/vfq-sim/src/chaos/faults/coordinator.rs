@@ -18,13 +18,13 @@ const BEHAVIOR_DURATION: Duration = Duration::from_secs(1);
 pub fn kill_one(injector: &mut Injector) -> Result<Impact> {
     let coordinators = injector.shuffle_processes(ProcessKind::is_coordinator);
     injector.restart_processes(&coordinators[..1], Injector::hold_fault)?;
-    Ok(Impact::Tolerated)
+    Ok(Impact::OneCoordinator)
 }
 
 pub fn pause_one(injector: &mut Injector) -> Result<Impact> {
     let coordinator = injector.shuffle_processes(ProcessKind::is_coordinator)[0];
     injector.pause_process(coordinator)?;
-    Ok(Impact::Tolerated)
+    Ok(Impact::OneCoordinator)
 }
 
 pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
@@ -39,12 +39,12 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector.run_probe_query()?;
     }
     injector.inject_faults(&[coordinator], InjectedFaults::default())?;
-    Ok(Impact::Tolerated)
+    Ok(Impact::OneCoordinator)
 }
 
 pub fn cut_off_one(injector: &mut Injector) -> Result<Impact> {
     cut_off_during(injector, |injector, _| injector.hold_until_checkpoints_expire())?;
-    Ok(Impact::Tolerated)
+    Ok(Impact::OneCoordinator)
 }
 
 pub fn force_stale_failover(injector: &mut Injector) -> Result<Impact> {
