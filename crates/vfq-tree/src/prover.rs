@@ -60,10 +60,6 @@ impl Prover<'_> {
         };
         self.output.extend_from_slice(node.record());
         let Node::Inner(inner) = node else { return };
-        // Touching both children now overlaps their cache misses with the work on this node.
-        std::hint::black_box(
-            inner.children.each_ref().map(|child| child.record().first().copied()),
-        );
         let split = TreeRecord::read_split(&mut BitReader::new(&inner.record), self.space, key_box);
         let Ok(Some(split)) = split else { return };
         map_children(split, key_box, |side, key_box| {

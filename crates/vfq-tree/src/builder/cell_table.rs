@@ -44,8 +44,11 @@ impl CellTable {
         &mut self.fields
     }
 
-    #[inline]
-    pub fn get_fields(&self, offset: usize) -> &[i64] {
+    pub fn into_fields(self) -> Vec<i64> {
+        self.fields
+    }
+
+    fn get_fields(&self, offset: usize) -> &[i64] {
         &self.fields[offset..][..self.field_count]
     }
 

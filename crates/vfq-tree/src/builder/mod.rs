@@ -99,7 +99,7 @@ impl ViewBuilder {
     }
 
     pub(crate) fn into_cells(self) -> (KeySpace, Cells) {
-        let cells = sort_cells(&self.space, &self.dictionaries, &self.table);
+        let cells = sort_cells(&self.space, &self.dictionaries, self.table);
         (self.space, cells)
     }
 }
