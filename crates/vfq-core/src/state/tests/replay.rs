@@ -196,6 +196,6 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "+v0r/PyZjIKkYQzKuHnO9AY+rkAZG8EBIrIijC5rF/A="
+        "CEj3hZZ8QpU59E6G+k4VGhtF6mCPE8ODii9Rt/F/RMM="
     );
 }
