@@ -52,9 +52,14 @@ fn check_query(
     });
     let problem = match outcome {
         QueryOutcome::Failed(message) => Some(message.clone()),
-        QueryOutcome::Unavailable(message) => (!faults
-            .excuses(period_ms, |impact| *impact == Impact::Outage))
-        .then(|| message.clone()),
+        QueryOutcome::Unavailable(message) => {
+            // A client does not refuse for coverage on one coordinator's word. If it cannot ask the
+            // other about a faulty owner, it reports the network as unavailable instead.
+            let is_excused = faults.excuses(period_ms, |impact| *impact == Impact::Outage)
+                || faults.excuses(period_ms, |impact| *impact == Impact::OneCoordinator)
+                    && needs_faulty_owners(state, faults, query);
+            (!is_excused).then(|| message.clone())
+        }
         QueryOutcome::Answered(answer) | QueryOutcome::Refused(answer) => {
             // Once its threshold is met, a query does not wait for the rest to build a new view.
             let is_partial_view_allowed =
