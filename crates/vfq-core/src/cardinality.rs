@@ -13,7 +13,7 @@ pub const REFERENCE_ROW_COUNT: f64 = 1e6;
 
 const HISTORY_YEARS: f64 = 10.0;
 /// Most amounts lie within this many cents.
-const AMOUNT_SPREAD: f64 = 100_000.0;
+const AMOUNT_SPREAD: f64 = 40_000.0;
 
 /// Estimates the number of distinct keys of `dimension` at one owner.
 pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {

@@ -9,7 +9,7 @@ mod view_sql;
 
 pub use parser::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
 pub use planner::{
-    MAX_ANSWER_BYTES, Outcome, PlanOptions, Planned, PlanningError, ViewRequest,
-    estimate_proof_bytes, plan_query,
+    MAX_ANSWER_BYTES, MAX_IMMEDIATE_BYTES, Outcome, PlanOptions, Planned, PlanningError,
+    ViewRequest, estimate_proof_bytes, plan_query,
 };
 pub use view_sql::{describe_view, parse_view};

@@ -18,9 +18,13 @@ use super::selectivity::{estimate_filter_share, estimate_key_share, estimate_row
 /// A sibling hash with its split and count.
 const NODE_BYTES: f64 = 36.0;
 const NODE_BYTES_PER_MEASURE: f64 = 5.0;
-const CELL_BYTES: f64 = 1.3;
+const CELL_BYTES: f64 = 1.0;
 const CELL_BYTES_PER_MEASURE: f64 = 2.2;
+/// What a count, or a measure, adds to a cell each time its rows double.
+const CELL_BYTES_PER_DOUBLING: f64 = 0.1;
 const LEAF_BYTES: f64 = 80.0;
+/// The codes of a long list are mostly neighbors, which share their paths.
+const RANGE_CLUSTERING_EXPONENT: f64 = 0.7;
 /// The number of owners whose row counts stand for all.
 const SAMPLED_OWNER_COUNT: usize = 32;
 
@@ -36,7 +40,7 @@ struct Axis {
     key_count: f64,
     selected_key_count: f64,
     selected_row_share: f64,
-    /// The number of selected ranges, or 0 if the dimension is not filtered.
+    /// The number of separate selected ranges, or 0 if the dimension is not filtered.
     range_count: f64,
     /// The number of selected groups, or 0 if the dimension is not grouped.
     group_count: f64,
@@ -48,7 +52,7 @@ struct TreeModel<'a> {
     /// One for each dimension up to the last that the scan filters or groups by.
     axes: Vec<Axis>,
     node_bytes: f64,
-    cell_bytes: f64,
+    measure_count: f64,
 }
 
 /// Estimates the bytes of one owner's proof of `scan` on the view of `record`.
@@ -78,7 +82,7 @@ impl<'a> CostModel<'a> {
             dimensions: &view.definition.dimensions,
             axes,
             node_bytes: NODE_BYTES + NODE_BYTES_PER_MEASURE * measure_count,
-            cell_bytes: CELL_BYTES + CELL_BYTES_PER_MEASURE * measure_count,
+            measure_count,
         };
         let slot_depth = f64::from(self.slot_view_counts[usize::from(view.slot)].max(1)).log2();
         let row_count =
@@ -104,7 +108,7 @@ impl<'a> CostModel<'a> {
             key_count: estimate_key_count(dimension, self.schema),
             selected_key_count: count_selected(dimension.level),
             selected_row_share: estimate_row_share(key_share, &view.dimension_types[index]),
-            range_count: range_count as f64,
+            range_count: (range_count as f64).powf(RANGE_CLUSTERING_EXPONENT),
             group_count: grouping.map_or(0.0, |grouping| count_selected(grouping.level)),
         }
     }
@@ -140,6 +144,11 @@ impl TreeModel<'_> {
     }
 
     fn estimate_opened_bytes(&self, index: usize, row_count: f64) -> f64 {
-        estimate_cell_count(&self.dimensions[index..], self.schema, row_count) * self.cell_bytes
+        let cell_count = estimate_cell_count(&self.dimensions[index..], self.schema, row_count);
+        let magnitude_bytes = CELL_BYTES_PER_DOUBLING * (row_count / cell_count).max(1.0).log2();
+        cell_count
+            * (CELL_BYTES
+                + magnitude_bytes
+                + self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes))
     }
 }

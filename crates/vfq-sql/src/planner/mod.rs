@@ -29,7 +29,7 @@ use crate::describe_view;
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
 /// Above this estimate, waiting for a view with much smaller proofs is faster than downloading.
-const MAX_IMMEDIATE_BYTES: u64 = 64_000_000;
+pub const MAX_IMMEDIATE_BYTES: u64 = 80_000_000;
 /// The same for one owner. The margin below the proof limit allows for owners larger than the mean.
 const MAX_IMMEDIATE_PROOF_BYTES: u64 = MAX_PROOF_BYTES as u64 / 16;
 /// A declaration makes every owner scan its rows, which is not worthwhile for a smaller proof.
