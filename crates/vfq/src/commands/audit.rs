@@ -10,7 +10,7 @@ use anyhow::anyhow;
 use futures::StreamExt;
 use tokio::time::{Instant, interval_at};
 use vfq_client::audit::{AuditOptions, AuditReport, Auditor, Baselines, Verdict};
-use vfq_client::{ClientConfig, ErrorKind, Session};
+use vfq_client::{ClientConfig, QueryError, Session};
 use vfq_core::ids::OwnerId;
 use vfq_files::FileFormat;
 
@@ -19,6 +19,7 @@ use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
 const BASELINES_FORMAT: FileFormat = FileFormat { magic: b"vfq-audit\n", version: 1 };
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
@@ -90,13 +91,16 @@ impl AuditCommand {
         self.once || !self.owners.is_empty()
     }
 
-    /// A continuous audit waits for the network, like any other service.
+    /// A continuous audit stops only for a fork or a bad input file. Any other error, a denial
+    /// included, can come from one untrusted coordinator, which must not be able to end auditing.
+    fn should_retry(&self, error: &QueryError) -> bool {
+        !self.is_finite() && !matches!(error, QueryError::Fork { .. } | QueryError::Input(_))
+    }
+
     async fn connect_session(&self, config: &ClientConfig) -> CommandResult<Session> {
         loop {
             match Session::connect(config).await {
-                Err(error) if error.kind() == ErrorKind::Unavailable && !self.is_finite() => {
-                    tracing::warn!("{error}")
-                }
+                Err(error) if self.should_retry(&error) => wait_before_retry(&error).await,
                 result => return Ok(result?),
             }
         }
@@ -119,9 +123,7 @@ impl AuditCommand {
                 report = reports.next() => match report {
                     None => return Ok(()),
                     Some(Ok(report)) => self.handle_report(session, &report, summary)?,
-                    Some(Err(error)) if error.kind() == ErrorKind::Unavailable && !self.is_finite() => {
-                        tracing::warn!("{error}");
-                    }
+                    Some(Err(error)) if self.should_retry(&error) => wait_before_retry(&error).await,
                     Some(Err(error)) => return Err(error.into()),
                 },
                 _ = save_timer.tick() => {
@@ -202,6 +204,11 @@ impl Summary {
         }
         Ok(())
     }
+}
+
+async fn wait_before_retry(error: &QueryError) {
+    tracing::warn!("{error}");
+    tokio::time::sleep(RETRY_DELAY).await;
 }
 
 /// Describes `verdict`, and saves its evidence in `evidence_directory`.

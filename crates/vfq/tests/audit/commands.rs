@@ -1,10 +1,19 @@
 //! `vfq audit`, `vfq monitor` and `vfq evidence`, run as processes.
 
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use vfq_client::audit::AuditOptions;
+use vfq_core::entry::{MemberEnrollment, Role, Write};
+use vfq_core::ids::MemberId;
+use vfq_core::keys::Signed;
+use vfq_core::state::OwnerStatus;
+use vfq_core::testing::derive_key;
+use vfq_files::write_secret_key;
 
 use crate::dishonest::audit_owner;
-use crate::network::{Network, OWNER, wait_for};
+use crate::network::{CATEGORY_VIEW, Network, OWNER, wait_for};
 use crate::owners::Forger;
 
 const QUERY: &str =
@@ -72,4 +81,27 @@ async fn monitor_proves_fork_between_registries_that_share_keys() {
     let (_, path) = output.trim_end().split_once("the evidence is in ").unwrap();
     let finding = run_command(&first, &format!("evidence --trust trust.toml {path}"), 0).await;
     assert!(finding.contains("signed both: registry-0+"), "{finding}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn continuous_audit_continues_after_coordinators_deny_its_key() {
+    let (mut network, key) = (Network::start(1).await, derive_key("new", 0));
+    network.corrupt_owner(Forger::change_sex(Some(CATEGORY_VIEW))).await;
+    write_secret_key(&network.directory.path().join("analyst-0.key"), &key).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
+    command.args(["audit", "--config", "analyst.toml"]).current_dir(network.directory.path());
+    let mut auditor = command
+        .env("VFQ_LOG", "vfq::commands=warn")
+        .stdout(Stdio::null())
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut warnings = BufReader::new(auditor.stderr.take().unwrap()).lines();
+    wait_for(warnings.next_line()).await.unwrap();
+
+    let enrollment = MemberEnrollment::new(MemberId(4), key.public_key(), "auditor", Role::Analyst);
+    let enrollment = Signed::sign(enrollment, network.genesis.network(), &derive_key("steward", 0));
+    network.session.submit(Write::EnrollMember(enrollment)).await.unwrap();
+    network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
 }
