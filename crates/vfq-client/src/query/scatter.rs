@@ -22,6 +22,9 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The grace period is at least the duration of the fetch so far divided by this.
 const GRACE_DIVISOR: u32 = 4;
+/// The grace period is at least this multiplied by the fraction of targets that is late: 15 ms for
+/// one owner in 4,000, and 1.5 s for one in 40.
+const GRACE_PER_LATE_FRACTION: Duration = Duration::from_secs(60);
 
 /// Identifies a request within one fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -187,10 +190,7 @@ impl<'a> Scatter<'a> {
             self.last_progress = now;
         }
         let timeout = if is_any_pending { COORDINATOR_TIMEOUT } else { Duration::ZERO };
-        // A fetch that was slow for everyone gives its last owners proportionally longer.
-        let grace_period =
-            self.grace_period.max((self.last_progress / GRACE_DIVISOR).min(COORDINATOR_TIMEOUT));
-        let covered_deadline = self.last_progress + timeout.max(grace_period);
+        let covered_deadline = self.last_progress + timeout.max(self.compute_grace_period());
         let uncovered_deadline = self.last_progress + COVERAGE_TIMEOUT;
         if now < covered_deadline {
             Step::WaitUntil(covered_deadline)
@@ -219,6 +219,17 @@ impl<'a> Scatter<'a> {
         initial_requests
             .filter(|request| request.silent_count * 2 > request.owners.len())
             .map(|request| request.coordinator)
+    }
+
+    /// Late owners get longer if the fetch was slow for everyone, or if omitting them would cost a
+    /// noticeable part of the answer.
+    fn compute_grace_period(&self) -> Duration {
+        let target_count: usize = self.phase_counts.iter().sum();
+        let late_fraction = self.phase_counts[Phase::Late as usize] as f64 / target_count as f64;
+        let for_slow_fetch = (self.last_progress / GRACE_DIVISOR).min(COORDINATOR_TIMEOUT);
+        let for_late_fraction =
+            GRACE_PER_LATE_FRACTION.mul_f64(late_fraction).min(COVERAGE_TIMEOUT);
+        self.grace_period.max(for_slow_fetch).max(for_late_fraction)
     }
 
     fn get_hedge_time(&self) -> Option<Duration> {

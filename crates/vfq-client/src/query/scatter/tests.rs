@@ -109,12 +109,14 @@ fn does_not_hedge_a_large_answer_that_arrives_evenly() {
 }
 
 #[test]
-fn gives_a_late_owner_the_grace_period_once_coverage_is_met() {
-    let routes = build_routes(40);
-    let (mut scatter, _) = start_fetch_with_late_owner(&routes);
-    assert_eq!(scatter.poll(ms(139), || true), Step::WaitUntil(ms(140)));
-    assert_eq!(scatter.poll(ms(140), || true), Step::Finish);
-    assert_eq!(scatter.list_failures(), [(0, OwnerId(0), Stalled)]);
+fn gives_a_late_owner_a_grace_period_that_grows_with_its_share_of_the_answer() {
+    for (owner_count, deadline_ms) in [(4_000, 140), (40, 1_580)] {
+        let routes = build_routes(owner_count);
+        let (mut scatter, _) = start_fetch_with_late_owner(&routes);
+        assert_eq!(scatter.poll(ms(deadline_ms - 1), || true), Step::WaitUntil(ms(deadline_ms)));
+        assert_eq!(scatter.poll(ms(deadline_ms), || true), Step::Finish);
+        assert_eq!(scatter.list_failures(), [(0, OwnerId(0), Stalled)]);
+    }
 }
 
 #[test]
