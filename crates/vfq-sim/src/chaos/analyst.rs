@@ -52,7 +52,7 @@ pub(super) struct SuspendableClock(Mutex<Duration>);
 /// Returns a query that opens every owner's cells, and waits for all owners that can answer.
 pub(super) fn build_probe_request() -> QueryRequest {
     let sql = "SELECT sex, COUNT(*) FROM records GROUP BY sex".to_owned();
-    QueryRequest { sql, min_coverage: 1.0, is_standing_only: true, grace_period_ms: None }
+    QueryRequest { sql, min_coverage: 1.0, is_standing_only: true }
 }
 
 impl Analyst {
@@ -83,9 +83,6 @@ impl QueryClient for Analyst {
             standing_only: request.is_standing_only,
             ..Default::default()
         };
-        if let Some(grace_period_ms) = request.grace_period_ms {
-            options.grace_period = Duration::from_millis(grace_period_ms.into());
-        }
         let convert_report =
             |reports: Vec<Report>| serde_json::from_value(serde_json::to_value(reports.first())?);
         Ok(match self.session.query(&request.sql, &options).await {
@@ -113,7 +110,6 @@ impl CommandLineAnalyst {
         let mut command = Command::new(&self.executable);
         command.args(["query", "--format", "json", "--config"]).arg(&self.config_file);
         command.args(request.is_standing_only.then_some("--standing-only"));
-        command.args(request.grace_period_ms.map(|value| format!("--grace-period-ms={value}")));
         command.args(["--min-coverage", &request.min_coverage.to_string(), &request.sql]);
         command
     }

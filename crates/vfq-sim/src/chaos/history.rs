@@ -79,8 +79,6 @@ pub struct QueryRequest {
     pub min_coverage: f64,
     /// Whether on-demand views are forbidden.
     pub is_standing_only: bool,
-    /// Replaces the client's default wait for late owners.
-    pub grace_period_ms: Option<u16>,
 }
 
 /// How a query ended.

@@ -46,8 +46,6 @@ pub struct RecorderConfig {
     pub session_count: NonZeroUsize,
     /// The mean number of queries per second.
     pub query_rate: f64,
-    /// Replaces the clients' default wait for late owners.
-    pub grace_period_ms: Option<u16>,
     /// The vfq binary.
     pub executable: PathBuf,
 }
@@ -96,7 +94,6 @@ impl Recorder {
             statements: StatementGenerator::new(directory.dataset().clone(), config.seed),
             rng: ChaCha8Rng::seed_from_u64(config.seed),
             query_rate: config.query_rate,
-            grace_period_ms: config.grace_period_ms,
         };
         tasks.spawn(load.send_queries(stop.clone()));
         Ok(Self {
@@ -144,7 +141,6 @@ struct QueryLoad {
     statements: StatementGenerator,
     rng: ChaCha8Rng,
     query_rate: f64,
-    grace_period_ms: Option<u16>,
 }
 
 impl QueryLoad {
@@ -177,7 +173,6 @@ impl QueryLoad {
             sql: self.statements.generate_statement(class).sql,
             min_coverage: COVERAGE_THRESHOLDS.choose(&mut self.rng).copied().unwrap_or_default(),
             is_standing_only,
-            grace_period_ms: self.grace_period_ms,
         };
         let history = self.history.clone();
         queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });

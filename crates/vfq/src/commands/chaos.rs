@@ -73,7 +73,7 @@ struct RunArguments {
     #[arg(long, value_name = "N", default_value_t = 24)]
     owners: u32,
     /// Appends over all owners
-    #[arg(long, value_name = "PER_SECOND", default_value_t = 24.0)]
+    #[arg(long, value_name = "PER_SECOND", default_value_t = 40.0)]
     update_rate: f64,
     #[command(flatten)]
     load: LoadArguments,
@@ -96,9 +96,6 @@ struct LoadArguments {
     /// The number of long-lived sessions
     #[arg(long, value_name = "N", default_value = "4")]
     sessions: NonZeroUsize,
-    /// How long queries wait for late owners. Raise it on an overloaded machine
-    #[arg(long, value_name = "MS")]
-    grace_period_ms: Option<u16>,
 }
 
 const DEFAULT_RECORDER_NAME: &str = "analysts";
@@ -143,7 +140,6 @@ impl LoadArguments {
             seed: self.seed,
             session_count: self.sessions,
             query_rate: self.rate,
-            grace_period_ms: self.grace_period_ms,
             executable: std::env::current_exe()?,
         })
     }

@@ -1,9 +1,9 @@
 //! End-to-end tests that drive the `vfq` binary as a user does, against real processes.
 
-mod chaos;
 mod cluster;
 mod differential;
 mod harness;
+mod history;
 mod owner;
 mod query;
 mod registry;

@@ -23,7 +23,7 @@ use crate::oracle::check_answer;
 
 const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
 /// Beyond this many rows in all answers, an evenly spaced sample of the answers is scanned.
-const MAX_SCANNED_ROW_COUNT: u64 = 500_000_000;
+const MAX_SCANNED_ROW_COUNT: u64 = 1_000_000_000;
 /// JSON does not preserve the last bits of a fraction.
 const COVERAGE_TOLERANCE: f64 = 1e-9;
 

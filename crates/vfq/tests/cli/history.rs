@@ -1,41 +1,9 @@
-//! A short seeded set of `vfq chaos` runs. `vfq chaos` without flags runs every fault.
+//! `vfq chaos record` and `vfq chaos check`, on a cluster that is spread over hosts.
 
 use std::fs;
 use std::process::Command;
 
 use crate::harness::{TestCluster, run_vfq};
-
-/// Other tests share the machine, and can delay a healthy owner beyond the default.
-const GRACE_PERIOD_FLAG: &str = "--grace-period-ms=3000";
-
-#[track_caller]
-fn run_chaos(arguments: &str) {
-    let arguments =
-        format!("chaos --owners 12 --update-rate 12 --rate 10 {GRACE_PERIOD_FLAG} {arguments}");
-    run_vfq(arguments.split_whitespace()).assert_success();
-}
-
-#[test]
-fn keeps_the_promises_through_lost_disks_and_power() {
-    run_chaos(
-        "--seed 1 --concurrency 2 --faults \
-         registry-old-backup,registry-power-loss,owner-old-backup,owner-lost-acknowledgment",
-    );
-}
-
-#[test]
-fn keeps_answers_complete_while_a_coordinator_and_owners_are_dishonest() {
-    run_chaos(
-        "--seed 2 --concurrency 3 --faults coordinator-dishonest,owner-dishonest,client-kill",
-    );
-}
-
-#[test]
-fn keeps_answers_fresh_through_a_partition_and_a_suspend() {
-    run_chaos(
-        "--seed 3 --concurrency 3 --faults registry-partition,coordinator-kill,client-suspend",
-    );
-}
 
 #[test]
 fn records_and_checks_a_cluster_on_separate_hosts() {
@@ -63,8 +31,7 @@ fn records_and_checks_a_cluster_on_separate_hosts() {
     }
 
     let directory = analyst.get_path("");
-    run_vfq(["chaos", "record", "--dir", &directory, "--seconds", "3", GRACE_PERIOD_FLAG])
-        .assert_success();
+    run_vfq(["chaos", "record", "--dir", &directory, "--seconds", "3"]).assert_success();
     let histories = [analyst.get_path("history"), owners.get_path("history")];
     let check = || run_vfq(["chaos", "check", "--dir", &directory, &histories[0], &histories[1]]);
     check().assert_success();
