@@ -78,7 +78,7 @@ impl QueryClient for Analyst {
     }
 
     async fn run_query(&self, request: &QueryRequest) -> anyhow::Result<QueryOutcome> {
-        let mut options = QueryOptions {
+        let options = QueryOptions {
             min_coverage: request.min_coverage,
             standing_only: request.is_standing_only,
             ..Default::default()

@@ -121,7 +121,7 @@ fn gives_a_late_owner_a_grace_period_that_grows_with_its_share_of_the_answer() {
 
 #[test]
 fn waits_longer_for_a_late_owner_that_coverage_needs() {
-    let routes = build_routes(40);
+    let routes = build_routes(4_000);
     let (mut scatter, request) = start_fetch_with_late_owner(&routes);
     assert_eq!(scatter.poll(ms(140), || false), Step::WaitUntil(ms(80) + COVERAGE_TIMEOUT));
     scatter.record_verified(request, OwnerId(0), ms(900));
