@@ -29,9 +29,9 @@ pub(crate) struct Timeouts {
 
 /// Runs `attempt` on coordinators, healthy ones first, until it succeeds on one.
 ///
-/// [`QueryError::Unavailable`] is retried. A denial or a rejection carries no proof, so it ends
-/// the request only when a second coordinator confirms it or every other one has failed. Any other
-/// error ends the request at once.
+/// [`QueryError::Unavailable`] is retried. A denial or a rejection carries no proof. So a denial
+/// is returned only if every coordinator gives it, and a rejection ends the request only when a
+/// second coordinator confirms it or every other one has failed. Any other error ends it at once.
 pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryError>>>(
     table: &RoutingTable,
     operation: &str,
@@ -71,10 +71,15 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
         }
     }
 
+    let is_denied = is_denied_by_all(&errors);
     let mut message = format!("{operation} within {} ms", timeouts.total.as_millis());
     let failures = table.peers.iter().zip(errors).filter_map(|(peer, error)| Some((peer, error?)));
     for (position, (peer, error)) in failures.enumerate() {
-        let QueryError::Unavailable(reason) = error else { return Err(error) };
+        let reason = match error {
+            QueryError::Unavailable(reason) => reason,
+            QueryError::Denied(reason) if !is_denied => reason,
+            error => return Err(error),
+        };
         if position < MAX_CONCURRENT_ATTEMPTS {
             message += &format!("; coordinator {}: {reason}", peer.link.endpoint().address);
         }
@@ -108,10 +113,28 @@ fn is_refusal(error: &QueryError) -> bool {
     matches!(error, QueryError::Denied(_) | QueryError::Rejected(_))
 }
 
+fn is_denied_by_all(errors: &[Option<QueryError>]) -> bool {
+    errors.iter().all(|error| matches!(error, Some(QueryError::Denied(_))))
+}
+
 fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {
-    match errors.iter().flatten().filter(|error| is_refusal(error)).count() {
-        0 => false,
+    match errors.iter().filter(|error| matches!(error, Some(QueryError::Rejected(_)))).count() {
+        0 => is_denied_by_all(errors),
         1 => errors.iter().all(Option::is_some),
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn denial_needs_every_coordinator() {
+        let denied = || Some(QueryError::Denied(String::new()));
+        let unavailable = || Some(QueryError::Unavailable(String::new()));
+        assert!(!is_refusal_confirmed(&[denied(), unavailable()]));
+        assert!(!is_refusal_confirmed(&[denied(), denied(), None]));
+        assert!(is_refusal_confirmed(&[denied(), denied()]));
     }
 }
