@@ -20,7 +20,10 @@ use crate::storage::stored_rows::StoredRows;
 const SEGMENT_ROWS: u64 = 1 << 18;
 
 /// The memory of the builders of one pass. Beyond it, the largest start again in a later pass.
-const MAX_BUILDER_BYTES: usize = 192 << 20;
+const MAX_BUILDER_BYTES: usize = 256 << 20;
+
+/// Finishing a builder takes several times its memory, so larger ones are finished one at a time.
+const MAX_PARALLEL_FINISH_BYTES: usize = 16 << 20;
 
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: u64 = 4096;
@@ -95,10 +98,7 @@ impl Aggregator<'_> {
         let mut trees = BTreeMap::new();
         while !tasks.is_empty() {
             let deferred_tasks = self.run_pass(&mut tasks, &budget)?;
-            let work = tasks.iter().map(|task| task.rows.end - task.rows.start).sum();
-            let finished = tasks.into_par_iter().with_min_len(choose_min_task_count(work));
-            let finished: BTreeMap<_, _> =
-                finished.map(|task| (task.index, task.finish())).collect();
+            let finished = finish_tasks(tasks);
             trees.extend(finished.into_iter().filter(|(_, tree)| budget.reserve_memory(tree)));
             tasks = deferred_tasks;
         }
@@ -172,6 +172,17 @@ impl Task {
             None => self.builder.finish(),
         }
     }
+}
+
+fn finish_tasks(tasks: Vec<Task>) -> BTreeMap<usize, ViewTree> {
+    let work = tasks.iter().map(|task| task.rows.end - task.rows.start).sum();
+    let (small_tasks, large_tasks): (Vec<_>, Vec<_>) =
+        tasks.into_iter().partition(|task| task.builder.size_bytes() <= MAX_PARALLEL_FINISH_BYTES);
+    let finish_task = |task: Task| (task.index, task.finish());
+    let small_tasks = small_tasks.into_par_iter().with_min_len(choose_min_task_count(work));
+    let mut trees: BTreeMap<_, _> = small_tasks.map(finish_task).collect();
+    trees.extend(large_tasks.into_iter().map(finish_task));
+    trees
 }
 
 fn find_next_boundary(tasks: &[Task], row_index: u64) -> Option<u64> {
