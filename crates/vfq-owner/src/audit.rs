@@ -20,6 +20,7 @@ use crate::config::{Availability, OwnerConfig};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
+use crate::storage::journal::read_journal;
 use crate::storage::stored_rows::StoredRows;
 use crate::version::restore_versions;
 use crate::workers::{Queue, WorkerPool};
@@ -104,7 +105,9 @@ impl AuditReport {
         let aggregator =
             Aggregator { rows, interceptor: None, cancellation: &CancellationToken::new() };
         // The journal is read first, before a running owner can move far beyond `root`.
-        let restored = restore_versions(&config.data_directory, catalog, &aggregator, root.version);
+        let (mut records, _) = read_journal(&config.data_directory)?;
+        records.retain(|record| record.root().version <= root.version);
+        let restored = restore_versions(&config.data_directory, catalog, &aggregator, records);
         if rows.hash_rows(&identity.row_hasher, 0..root.row_count)?.root() != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }

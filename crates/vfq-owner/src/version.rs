@@ -13,11 +13,14 @@ use vfq_tree::{ViewMap, ViewTree};
 
 use crate::aggregation::{Aggregator, ViewBudget};
 use crate::error::OwnerError;
-use crate::storage::journal::{VersionRecord, read_journal};
+use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::{list_snapshots, read_snapshot};
 
 /// The time for which an owner answers at a version after a newer one is logged.
 pub const RETENTION: Duration = Duration::from_secs(60);
+
+/// A restart restores the versions of this period, which covers every fresh checkpoint.
+const RESTORED_PERIOD: Duration = Duration::from_secs(15);
 
 /// The measured size of the leaf and the inner nodes that one appended row replaces in one tree.
 const REPLACED_BYTES_PER_ROW: u64 = 300;
@@ -76,16 +79,14 @@ pub fn derive_views(
     Ok(aggregator.extend_trees(kept_trees.chain(added_trees), row_count)?.into_iter().collect())
 }
 
-/// Reproduces the recent versions up to `max_version`, checking each against its signed root.
+/// Reproduces the recent versions among `records`, checking each against its signed root.
 /// Writes nothing. Fails only if the newest version cannot be reproduced.
 pub fn restore_versions(
     directory: &Path,
     catalog: &Catalog,
     aggregator: &Aggregator,
-    max_version: u64,
+    mut records: Vec<VersionRecord>,
 ) -> Result<RestoredVersions, OwnerError> {
-    let (mut records, _) = read_journal(directory)?;
-    records.retain(|record| record.root().version <= max_version);
     let replay =
         Replay { directory, catalog, aggregator, first_retained: find_first_retained(&records) };
     let (snapshot_index, mut versions) = replay.restore_segment(&records)?;
@@ -105,7 +106,7 @@ pub fn restore_versions(
 fn find_first_retained(records: &[VersionRecord]) -> usize {
     let last_time_ms = records.last().map_or(0, |record| record.created_at_ms);
     let is_recent = |record: &&VersionRecord| {
-        Duration::from_millis(record.created_at_ms.abs_diff(last_time_ms)) < RETENTION
+        Duration::from_millis(record.created_at_ms.abs_diff(last_time_ms)) < RESTORED_PERIOD
     };
     records.len().saturating_sub(records.iter().rev().take_while(is_recent).count() + 2)
 }

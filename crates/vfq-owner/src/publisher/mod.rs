@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::status::Publication;
+use crate::storage::journal::{VersionRecord, read_journal};
 use crate::storage::row_store::RowStore;
 use crate::version::{Version, restore_versions};
 use crate::workers::Queue;
@@ -186,12 +187,22 @@ impl Publisher {
         state: &VerifiedOwnerState,
         row_count: u64,
     ) -> Result<(), OwnerError> {
+        let job = self
+            .context
+            .run_job(Queue::Disk, |context| Ok(read_journal(&context.config.data_directory)?));
+        let (records, _) = job.await?;
+        let is_usable = |newest: &VersionRecord| {
+            self.can_continue_from(&newest.update, newest.reset_count, state.record())
+        };
+        if !records.last().is_some_and(is_usable) {
+            return Ok(());
+        }
         let catalog = state.catalog().clone();
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let rows = context.access_rows(|store| store.select_rows(0..row_count));
             let aggregator = context.create_aggregator(&rows);
             let restored =
-                restore_versions(&context.config.data_directory, &catalog, &aggregator, u64::MAX)?;
+                restore_versions(&context.config.data_directory, &catalog, &aggregator, records)?;
             // A snapshot restores a version without reading its rows, which may have been replaced.
             if let Some(root) = restored.versions.last().map(|version| version.root())
                 && context.access_rows(|store| store.read_row_log(0..root.row_count))?.root()
@@ -208,10 +219,7 @@ impl Publisher {
             }
             result => result?,
         };
-        let newest = restored.versions.last();
-        if let Some(version) =
-            newest.filter(|version| self.can_continue_from(version, state.record()))
-        {
+        if let Some(version) = restored.versions.last() {
             self.snapshots.resume(restored.snapshot_version, &restored.records, version);
             let declined_views = list_declined_views(&self.context, state);
             let mut served = self.context.handler.served.write();
@@ -223,19 +231,24 @@ impl Publisher {
         Ok(())
     }
 
-    /// Returns whether `version` is the logged one, or can still become its successor.
-    fn can_continue_from(&self, version: &Version, record: &OwnerRecord) -> bool {
-        let (identity, root) = (&self.context.identity, version.root());
+    /// Returns whether `update` holds the logged root, or can still become its successor.
+    fn can_continue_from(
+        &self,
+        update: &RootUpdate,
+        reset_count: u32,
+        record: &OwnerRecord,
+    ) -> bool {
+        let (identity, root) = (&self.context.identity, &update.root.body);
         let is_logged =
             root.compute_digest(identity.trust.network()) == self.next_root.previous_root;
         let is_successor = root.previous_root == self.next_root.previous_root
-            && version.update.public_key == identity.key.public_key();
-        (is_logged || is_successor) && version.reset_count == record.reset_count
+            && update.public_key == identity.key.public_key();
+        (is_logged || is_successor) && reset_count == record.reset_count
     }
 
     fn check_head(&mut self, record: &OwnerRecord) {
         let Some(Head { version, .. }) = &self.head else { return };
-        if self.can_continue_from(version, record) {
+        if self.can_continue_from(&version.update, version.reset_count, record) {
             return;
         }
         if version.reset_count == record.reset_count {
