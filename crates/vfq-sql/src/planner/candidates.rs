@@ -17,6 +17,8 @@ const BUILD_TIMEOUT_MS: u64 = 15_000;
 const MIN_TARGET_SHARE: f64 = 0.9;
 /// A standing view was committed before the question was known, which is worth this many bytes.
 const ON_DEMAND_PENALTY_BYTES: u64 = 200;
+/// Each scan is one more exchange with every owner, which is worth this many bytes.
+const SCAN_PENALTY_BYTES: u64 = 300;
 
 /// A view that serves a subquery.
 #[derive(Clone, Copy)]
@@ -57,7 +59,7 @@ impl<'a> CandidateSearch<'a> {
             let served = measures.iter().filter(|id| record.view.definition.measures.contains(id));
             let penalty_bytes =
                 ON_DEMAND_PENALTY_BYTES * u64::from(record.kind == ViewKind::OnDemand);
-            (proof_bytes + penalty_bytes) / served.count().max(1) as u64
+            (proof_bytes + penalty_bytes + SCAN_PENALTY_BYTES) / served.count().max(1) as u64
         });
 
         let mut candidates = Candidates::default();

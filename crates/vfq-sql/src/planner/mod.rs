@@ -15,7 +15,7 @@ use vfq_core::disclosure::DisclosureError;
 use vfq_core::ids::AttributeId;
 use vfq_core::plan::{Decomposition, Plan, PlanError, Quantity, Subquery};
 use vfq_core::query::Query;
-use vfq_core::state::RegistryState;
+use vfq_core::state::{RegistryState, ViewKind};
 use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_core::view::{MAX_MEASURES, View, ViewError};
 
@@ -189,11 +189,10 @@ impl Planner<'_> {
         let usable = [complete, sufficient, incomplete.filter(|_| !can_wait)].into_iter().flatten();
         let current = usable.clone().find(|candidate| candidate.proof_bytes <= max_proof_bytes);
         let current = current.or_else(|| usable.min_by_key(|candidate| candidate.proof_bytes));
-        let current_bytes = current.map_or(u64::MAX, |candidate| candidate.proof_bytes);
 
         if !options.standing_only
-            && let Some(design) = self.propose_views(&designer, current_bytes)?
-            && (current.is_none() || (can_wait && current_bytes > max_proof_bytes))
+            && let Some(design) = self.propose_views(&designer, current)?
+            && current.is_none_or(|current| can_wait && current.proof_bytes > max_proof_bytes)
         {
             return Ok(match incomplete {
                 Some(pending) if !is_much_smaller(design.proof_bytes, pending.proof_bytes) => {
@@ -216,19 +215,26 @@ impl Planner<'_> {
         Some(Choice { view: choice.view.clone(), proof_bytes: 0, is_built: choice.is_built })
     }
 
-    /// Returns a view with proofs much smaller than `current_bytes`, and records what to learn.
+    /// Returns a view with much smaller proofs than `current`, and records what to learn.
     fn propose_views(
         &mut self,
         designer: &Designer,
-        current_bytes: u64,
+        current: Option<Candidate>,
     ) -> Result<Option<Design>, PlanningError> {
-        if current_bytes < MIN_IMPROVABLE_PROOF_BYTES {
+        let current_bytes = current.map_or(u64::MAX, |current| current.proof_bytes);
+        // Even if this query on a code list is cheap, a trend or a cohort on it would not be.
+        let is_new_code_list = current
+            .is_some_and(|current| current.record.kind == ViewKind::Standing)
+            && designer.has_code_list();
+        if current_bytes < MIN_IMPROVABLE_PROOF_BYTES && !is_new_code_list {
             return Ok(None);
         }
         let is_worthwhile = |design: &Design| is_much_smaller(design.proof_bytes, current_bytes);
         if let Some((design, requests)) = designer.design_code_set_views() {
-            let design = Some(design).filter(is_worthwhile);
-            return Ok(design.inspect(|_| extend_distinct(&mut self.views_to_learn, requests)));
+            if is_new_code_list || is_worthwhile(&design) {
+                extend_distinct(&mut self.views_to_learn, requests);
+            }
+            return Ok(Some(design).filter(is_worthwhile));
         }
         let design = Some(designer.design_small_view()?).filter(is_worthwhile);
         Ok(design.inspect(|design| {

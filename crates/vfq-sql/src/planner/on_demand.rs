@@ -22,6 +22,7 @@ use super::PlanningError;
 use super::cost::CostModel;
 use super::selectivity::{estimate_filter_share, estimate_key_share};
 
+const MIN_CODE_LIST_LENGTH: usize = 5;
 /// The most cells of a view that is larger than its query needs, until queries like it recur.
 const MAX_SPECULATIVE_CELL_COUNT: u64 = 1_500;
 /// The most bytes that such a view may add to one owner's proof.
@@ -88,6 +89,14 @@ impl Designer<'_> {
                 && design.proof_bytes <= minimal.proof_bytes + MAX_SPECULATIVE_OVERHEAD_BYTES
         });
         Ok(reusable.unwrap_or(minimal))
+    }
+
+    /// Returns whether the subquery selects a list of codes, not just a few codes or prefixes.
+    pub fn has_code_list(&self) -> bool {
+        self.subquery.filter.conjuncts().iter().any(|condition| {
+            matches!(condition, Predicate::In(_, set) if set.ranges().len() >= MIN_CODE_LIST_LENGTH)
+                && self.is_code_condition(condition)
+        })
     }
 
     /// Returns the one of the [`CODE_SET_VIEWS`] for the subquery's codes that serves it, and the
