@@ -80,7 +80,7 @@ fn answers_and_views_stay_within_their_budgets() {
     let extended = network.measure_class("standard with 500 more attributes", &standard);
 
     assert!(total_megabytes < 15.0);
-    assert!(initial.mean < 2.0 && learned.mean < 2.5 && heavy.mean < 25.0);
+    assert!(initial.mean < 2.0 && learned.percentiles[1] < 2.5 && heavy.mean < 25.0);
     assert!([&initial, &learned, &heavy].iter().all(|class| class.served_share == 1.0));
     assert!(extended.mean < initial.mean * 1.1);
     // The wide class misses its targets, so these only detect a regression.

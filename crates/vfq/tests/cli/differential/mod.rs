@@ -54,7 +54,7 @@ async fn random_statements_match_duckdb() {
         let columns = columns.iter().filter(|column| has_announced || !is_announced(column));
         Generator { columns: columns.collect(), rng }.generate_case()
     };
-    let cases: Vec<_> = (0..statement_count).map(generate_case).collect();
+    let cases: Vec<_> = (0..statement_count).map(generate_case).chain(list_fixed_cases()).collect();
     let results = run_statements(&cluster, &cases).await;
     let reference_sqls = cases.iter().zip(&results).map(|(case, result)| {
         let excluded = result.as_ref().map_or(&[][..], |answer| &answer.excluded_owners);
@@ -91,6 +91,31 @@ async fn random_statements_match_duckdb() {
     assert!(
         get_percent("no rows") < 35 && get_percent("refused") < 10 && get_percent("Standing") > 10
     );
+}
+
+/// Returns what the generator lacks: the longest lists, and aliases that shadow columns.
+fn list_fixed_cases() -> impl Iterator<Item = Case> {
+    let codes = ('A'..='E').flat_map(|letter| {
+        (0..1_000).map(move |number| format!("'{letter}{:02}.{}'", number / 10, number % 10))
+    });
+    let pairs =
+        (0..2_500).map(|index| format!("age = {} AND days_supply = {}", index % 83, index % 91));
+    let statements = [
+        &format!(
+            "SELECT COUNT(*) FROM records WHERE diagnosis_code IN ({})",
+            codes.collect::<Vec<_>>().join(", ")
+        ),
+        &format!("SELECT SUM(age) FROM records WHERE {}", pairs.collect::<Vec<_>>().join(" OR ")),
+        "SELECT FLOOR(age / 10) * 10 AS age, COUNT(*) FROM records GROUP BY age ORDER BY age, 2",
+        "SELECT FLOOR(age / 10) * 10 AS age FROM records WHERE age > 35 GROUP BY 1 HAVING age < 55 ORDER BY 1",
+        "SELECT SUM(age) AS age FROM records GROUP BY age HAVING age > 100 ORDER BY age DESC",
+        "SELECT SUM(Age) AS age, AVG(r.age) FROM records r WHERE 1 = 1 HAVING SUM(age) > 0;",
+        "SELECT LEFT(payer, 3), COUNT(*) FROM records GROUP BY payer ORDER BY ALL",
+        "SELECT sex, 5 * FLOOR(\"age\" / 5), COUNT() FROM records GROUP BY ALL ORDER BY ALL DESC",
+    ];
+    statements
+        .map(|sql| Case { sql: sql.to_owned(), fully_ordered_sql: sql.to_owned() })
+        .into_iter()
 }
 
 /// Starts simulated owners and a standalone owner of edge values, and writes `export.csv`.
