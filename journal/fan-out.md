@@ -105,14 +105,17 @@ runtimes to hurt the owners' tail, and the quiet run does not show that.
 One 32-core VM, 4,000 owners of 100,000 to 200,000 rows, 70 updates/s, 1.5% offline, standard queries,
 before the last two changes. One run of 20 s each.
 
-| LAN | p50 ms | p99 ms | Coverage | Cores: owners, coordinators, analysts |
-| --- | --- | --- | --- | --- |
-| 100 queries/s | 78 | 187 | 0.9850 | 11.9, 5.4, 6.0 |
-| 300 queries/s | 178 | 578 | 0.9850 | 12.6, 4.2, 11.7 |
+| Queries/s, link, interval | VM wait, CPU-s | Refused | p50 / p99 ms | MB | Verify ms | Coverage | Cores: owners, coordinators, analysts |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100, LAN, 20 ms | 55 | 0 | 78 / 187 | 1.76 | 22.0 | 0.9850 | 11.9, 5.4, 6.0 |
+| 300, LAN, 20 ms | 5 | 0 | 178 / 578 | 1.76 | 22.7 | 0.9850 | 12.6, 4.2, 11.7 |
+| 300, LAN, 20 ms | 372 | 21% | 2,120 / miss | 1.80 | 27.4 | 0.9848 | 12.1, 4.9, 12.6 |
+| 300, LAN, 40 ms | 109 | 6% | 1,238 / miss | 1.79 | 27.0 | 0.9849 | 11.7, 4.0, 13.9 |
+| 300, WAN, 20 ms | 235 | 37% | 3,227 / miss | 1.78 | 26.8 | 0.9845 | 12.4, 4.6, 12.5 |
+| 300, WAN, 40 ms | 67 | 25% | 2,630 / miss | 1.79 | 26.8 | 0.9846 | 12.4, 4.5, 13.8 |
 
-Four more runs at 300 queries/s (LAN and WAN, 20 and 40 ms) had a contended host and were overloaded:
-6 to 37% of queries were refused, and p50 was 1.2 to 3.2 s. Coverage stayed at 0.9845 or more, so at
-most 0.05% of healthy owners were excluded even then.
+300 queries/s is at the limit of this machine: only the run on a quiet host sustained it. Coverage
+shows that about 0.05% of healthy owners were excluded at worst. These runs made no row-scan check.
 
 The 100 ms target is missed. Verification took 22 ms an answer at that commit, and proving,
 verification and sync lead the profile. The coordinators use less CPU at 300 queries/s than at 100,
