@@ -22,7 +22,7 @@ pub enum OwnerBehavior {
     TruncateProofs,
     /// Pads every proof beyond the size limit.
     OversizeProofs,
-    /// Answers from the version before the requested one.
+    /// Answers from the latest earlier version whose proof differs.
     ProveOlderVersion,
     /// Answers this analyst from an older version, and the others honestly.
     Equivocate(MemberId),
@@ -79,7 +79,7 @@ impl Interceptor for DishonestOwner {
             return self.prove_unlogged_rows(request, proof).ok_or(MissingReason::MissingView);
         }
         if behavior == Some(ProveOlderVersion) || behavior == Some(Equivocate(request.analyst)) {
-            request.version = request.version.saturating_sub(1);
+            return prove_older_version(honest_prover, request, proof);
         }
         honest_prover.prove(request, proof)?;
         match (behavior, proof.last_mut()) {
@@ -98,4 +98,22 @@ impl Interceptor for DishonestOwner {
             _ => None,
         }
     }
+}
+
+/// A version that only adds a view leaves other proofs unchanged, so an older one can be correct.
+fn prove_older_version(
+    prover: &dyn Prover,
+    request: ProofRequest<'_>,
+    proof: &mut Vec<u8>,
+) -> Result<(), MissingReason> {
+    let mut honest_proof = Vec::new();
+    prover.prove(request, &mut honest_proof)?;
+    for version in (1..request.version).rev() {
+        prover.prove(ProofRequest { version, ..request }, proof)?;
+        if *proof != honest_proof {
+            return Ok(());
+        }
+        proof.clear();
+    }
+    Err(MissingReason::UnknownVersion)
 }

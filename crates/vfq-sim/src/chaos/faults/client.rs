@@ -19,7 +19,7 @@ const KILLED_CALL_COUNT: usize = 20;
 const MAX_KILL_DELAY: Duration = Duration::from_millis(200);
 
 pub fn suspend_session(injector: &mut Injector) -> Result<Impact> {
-    injector.run_probe_query()?;
+    injector.wait_for_probe_answer()?;
     for _ in 0..SUSPEND_COUNT {
         injector.sleep(SUSPEND_INTERVAL)?;
         let expectation = Expectation::CheckpointsExpired { session: injector.probe.name.clone() };
@@ -27,7 +27,7 @@ pub fn suspend_session(injector: &mut Injector) -> Result<Impact> {
             injector.probe.clock.advance(SUSPEND_DURATION);
             Ok(())
         })?;
-        injector.run_probe_query()?;
+        injector.wait_for_probe_answer()?;
     }
     Ok(Impact::Tolerated)
 }

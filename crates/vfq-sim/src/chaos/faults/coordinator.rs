@@ -35,8 +35,8 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         let faults = InjectedFaults { coordinator_behavior: Some(behavior), ..Default::default() };
         injector.inject_faults(&[coordinator], faults)?;
         injector.sleep(BEHAVIOR_DURATION)?;
-        // At least one query must complete without the help of a change of behavior.
-        injector.run_probe_query()?;
+        // At least one query must end without the help of a change of behavior.
+        injector.record_probe_query()?;
     }
     injector.inject_faults(&[coordinator], InjectedFaults::default())?;
     Ok(Impact::OneCoordinator)

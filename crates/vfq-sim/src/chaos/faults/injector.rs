@@ -17,7 +17,7 @@ use vfq_registry::WriteFault;
 use walkdir::WalkDir;
 
 use crate::chaos::analyst::{Analyst, build_probe_request};
-use crate::chaos::history::{Event, Expectation};
+use crate::chaos::history::{Event, Expectation, QueryOutcome};
 use crate::chaos::injection::{FAULTS_EXTENSION, FAULTS_FORMAT, InjectedFaults};
 use crate::chaos::network::RelayedNetwork;
 use crate::chaos::recorder::Recorder;
@@ -136,13 +136,15 @@ impl Testbed<'_> {
     }
 
     /// Records queries of the probe session until one is answered or refused.
-    pub(super) fn run_probe_query(&self) -> Result<()> {
+    pub(super) fn wait_for_probe_answer(&self) -> Result<()> {
         self.wait_for("a probe query", || {
-            let outcome = self
-                .runtime
-                .block_on(self.recorder.record_query(&self.probe, build_probe_request()));
-            outcome.map(|outcome| outcome.get_record().map(drop)).transpose()
+            self.record_probe_query().map(|outcome| outcome.get_record().map(drop)).transpose()
         })?
+    }
+
+    /// Records one query of the probe session.
+    pub(super) fn record_probe_query(&self) -> Result<QueryOutcome> {
+        self.runtime.block_on(self.recorder.record_query(&self.probe, build_probe_request()))
     }
 
     /// Polls until `get_value` returns one.

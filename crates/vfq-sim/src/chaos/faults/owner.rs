@@ -172,7 +172,7 @@ fn expect_exclusion(injector: &mut Injector, owners: &[OwnerId]) -> Result<()> {
         session: injector.probe.name.clone(),
         owners: owners.to_vec(),
     };
-    injector.expect_during(expectation, |injector| injector.run_probe_query())
+    injector.expect_during(expectation, |injector| injector.wait_for_probe_answer())
 }
 
 /// Waits until the probe session sees, for each of `owners`, an append that began after this call.
