@@ -29,6 +29,9 @@ proofs, built in 48 s of CPU with a peak of 936 MB resident.
 
 Memory meets its goal and size misses by 1 to 5%. The three times miss theirs.
 
+In a running cluster verification is slower. `vfq bench` reported 3.2 µs a proof with 1,000 owners of 150,000 rows, with
+every process on the same 4 cores. By the profile about 2.5 µs of that is the proof code, which there sees each proof once.
+
 ## Roofline
 
 | Quantity | Limit (estimate) | Measured |
