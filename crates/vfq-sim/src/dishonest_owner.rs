@@ -70,7 +70,7 @@ impl Interceptor for DishonestOwner {
     fn prove(
         &self,
         honest_prover: &dyn Prover,
-        mut request: ProofRequest<'_>,
+        request: ProofRequest<'_>,
         proof: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         use OwnerBehavior::*;
