@@ -33,6 +33,9 @@ Three ideas removed most of the recovery code that the first sketch had:
 Fencing a process for good once it sees another's root was rejected: if the duplicate wins a race and is then killed,
 the original would never answer again. A process with the right rows takes over after 5 s instead.
 
+A plain directory lock was not enough. `ingest` runs a temporary owner when none is running, so after a crash a
+continuous feed held the lock and `run` exited. The independent promise check found this. `run` now waits, with priority.
+
 ## Row log hashing
 
 | Variant | ns a row |

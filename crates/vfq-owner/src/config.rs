@@ -65,7 +65,8 @@ pub struct OwnerOptions {
     pub link_shape: Option<LinkShape>,
     /// Threads shared with other owners. With `None` the owner starts its own.
     pub workers: Option<Arc<WorkerPool>>,
-    /// Whether to accept commands on a Unix socket in the data directory.
+    /// Whether to accept commands on a Unix socket in the data directory. Such an owner waits for
+    /// one without a socket to release the directory, and then precedes any other.
     pub control_socket: bool,
     /// The initial state of the connections.
     pub availability: Availability,

@@ -1,7 +1,5 @@
 //! The resources that the tasks of one owner share.
 
-use std::fs::{File, TryLockError};
-use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -9,7 +7,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
-use vfq_files::{FileError, create_private_directory};
+use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
 use vfq_tree::ViewMap;
 
@@ -21,6 +19,7 @@ use crate::identity::Identity;
 use crate::prover::RequestHandler;
 use crate::query_log::QueryBuffer;
 use crate::status::Publication;
+use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
 use crate::storage::row_store::RowStore;
 use crate::storage::stored_rows::StoredRows;
@@ -55,7 +54,7 @@ pub struct Context {
     tasks: TaskTracker,
     jobs: TaskTracker,
     span: Span,
-    directory_lock: File,
+    directory_lock: DirectoryLock,
 }
 
 impl Context {
@@ -68,7 +67,7 @@ impl Context {
         let identity = Arc::new(Identity::read(&config)?);
         let (directory, disk) = (&config.data_directory, &options.disk);
         create_private_directory(directory)?;
-        let directory_lock = lock_directory(directory)?;
+        let directory_lock = DirectoryLock::acquire(directory, options.control_socket)?;
         let row_store =
             RowStore::open(disk.clone(), directory, options.history.clone(), identity.row_hasher)?;
         let handler = Arc::new(RequestHandler {
@@ -216,14 +215,5 @@ impl Context {
         if let Err(error) = self.directory_lock.unlock() {
             tracing::warn!(%error, "cannot unlock the data directory");
         }
-    }
-}
-
-fn lock_directory(directory: &Path) -> Result<File, OwnerError> {
-    let file = File::open(directory).map_err(FileError::with_path(directory))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(OwnerError::DirectoryInUse(directory.to_owned())),
-        Err(TryLockError::Error(error)) => Err(FileError::with_path(directory)(error).into()),
     }
 }

@@ -6,6 +6,7 @@
 
 mod bit_packing;
 mod column_codec;
+pub mod directory_lock;
 pub mod disk;
 pub mod journal;
 pub mod record_file;
