@@ -81,6 +81,8 @@ pub enum ValueError {
     InvalidBoolean,
     #[error("the field exceeds {max_size_bytes} bytes")]
     TooLong { max_size_bytes: usize },
+    #[error("text must not contain control characters, such as line breaks and tabs")]
+    ControlCharacter,
     #[error("expected {0}")]
     OutsideDomain(ValueType),
 }

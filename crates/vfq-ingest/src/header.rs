@@ -78,6 +78,26 @@ impl Header {
         self.names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1)
     }
 
+    /// Returns the unmapped columns that the user may expect to be stored: all of them without
+    /// `mappings`, and otherwise those that are named like an unmapped attribute.
+    pub fn list_skipped_columns(
+        &self,
+        attributes: &[(AttributeId, &Attribute)],
+        mappings: &[ColumnMapping],
+    ) -> Vec<String> {
+        let mut indexes: Vec<usize> = if mappings.is_empty() {
+            (0..self.names.len()).filter(|&index| !self.names[index].is_empty()).collect()
+        } else {
+            attributes
+                .iter()
+                .filter(|(id, _)| self.mapped_fields.iter().all(|field| field.attribute_id != *id))
+                .flat_map(|(_, attribute)| self.find_fields(&attribute.name))
+                .collect()
+        };
+        indexes.retain(|&index| self.mapped_fields.iter().all(|field| field.field_index != index));
+        indexes.into_iter().map(|index| self.names[index].clone()).collect()
+    }
+
     /// Whether `record` is a copy of this header, as in concatenated files.
     pub fn is_repeated_by(&self, record: Record<'_>) -> bool {
         record.fields().eq(self.names.iter().map(String::as_bytes))

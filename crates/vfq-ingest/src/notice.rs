@@ -21,19 +21,32 @@ pub(crate) enum Notice {
     Converted { column: String, conversion: Conversion },
 }
 
-/// The number of rows to which each notice applies.
-#[derive(Debug, Default)]
-pub(crate) struct Notices(BTreeMap<Notice, u64>);
+/// All that was skipped or converted in one file.
+#[derive(Debug)]
+pub(crate) struct Notices {
+    skipped_columns: Vec<String>,
+    /// The number of rows to which each notice applies.
+    row_counts: BTreeMap<Notice, u64>,
+}
 
 impl Notices {
+    pub fn new(skipped_columns: Vec<String>) -> Self {
+        Self { skipped_columns, row_counts: BTreeMap::new() }
+    }
+
     pub fn add_rows(&mut self, notice: Notice, row_count: u64) {
         if row_count > 0 {
-            *self.0.entry(notice).or_default() += row_count;
+            *self.row_counts.entry(notice).or_default() += row_count;
         }
     }
 
     pub fn format_messages(&self) -> Vec<String> {
-        self.0.iter().map(|(notice, row_count)| format!("{notice}: {row_count}")).collect()
+        let Self { skipped_columns, row_counts } = self;
+        let skipped = (!skipped_columns.is_empty()).then(|| {
+            format!("columns not mapped to an attribute, and not stored: {skipped_columns:?}")
+        });
+        let counted = row_counts.iter().map(|(notice, row_count)| format!("{notice}: {row_count}"));
+        skipped.into_iter().chain(counted).collect()
     }
 }
 

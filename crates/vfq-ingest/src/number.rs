@@ -28,8 +28,11 @@ pub(crate) fn parse_number(
 
 /// Returns the meanings of `text` with a decimal point and with a decimal comma.
 pub(crate) fn interpret_number(text: &str) -> Interpretations<Decimal> {
-    let (is_negative, magnitude) = split_sign(text);
-    let magnitude = remove_currency_symbol(magnitude);
+    // The sign can be on either side of the currency symbol: `-$5` or `$-5`.
+    let (is_negative, magnitude) = match split_sign(text) {
+        (_, unsigned) if unsigned == text => split_sign(remove_currency_symbol(text)),
+        (is_negative, unsigned) => (is_negative, remove_currency_symbol(unsigned)),
+    };
     let parse = |decimal_separator, group_separator| {
         let number = parse_magnitude(magnitude, decimal_separator, group_separator)?;
         Some(if is_negative { -number } else { number })

@@ -57,12 +57,13 @@ impl<R: Read> CsvReader<R> {
             ColumnReader::new(field.clone(), parser)
         };
         let columns = header.mapped_fields.iter().map(create_column).collect();
+        let notices = Notices::new(header.list_skipped_columns(attributes, &options.mappings));
         Ok(Self {
             records: RecordReader::new(input, delimiter),
             header,
             columns,
             field_count: None,
-            notices: Notices::default(),
+            notices,
             has_failed: false,
         })
     }

@@ -1,7 +1,7 @@
 //! Converts the text of one field to a value of its attribute's type.
 
 use vfq_core::schema::{CodeSystem, ValueType};
-use vfq_core::value::{Value, encode_date};
+use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
 use crate::date::{Precision, interpret_date, parse_date, parse_date_with_format};
 use crate::error::ValueError;
@@ -80,9 +80,20 @@ impl ValueParser {
             ValueType::Category { .. } => (self.find_category(text).unwrap_or(text).into(), None),
         };
         if !self.value_type.admits(&value) {
-            return Err(ValueError::OutsideDomain(self.value_type.clone()));
+            return Err(self.explain_rejection(text));
         }
         Ok((value, conversion))
+    }
+
+    /// Returns the reason that the column's type does not admit `text`.
+    fn explain_rejection(&self, text: &str) -> ValueError {
+        match &self.value_type {
+            _ if text.contains(char::is_control) => ValueError::ControlCharacter,
+            ValueType::Category { values: None } if text.len() > MAX_TEXT_BYTES => {
+                ValueError::TooLong { max_size_bytes: MAX_TEXT_BYTES }
+            }
+            value_type => ValueError::OutsideDomain(value_type.clone()),
+        }
     }
 
     fn parse_date_value(&self, text: &str) -> Result<(Value, Option<Conversion>), ValueError> {

@@ -20,6 +20,7 @@ fn load(input: &[u8], options: &IngestOptions) -> Result<(Vec<String>, Vec<Strin
     schema
         .push(Attribute::new("ndc", ValueType::Code { system: CodeSystem::Plain, max_length: 16 }));
     schema.push(Attribute::new("smoker", ValueType::Boolean));
+    schema.push(Attribute::new("ward", ValueType::Category { values: None }));
     let attributes: Vec<_> = (0..).map(AttributeId).zip(&schema).collect();
     let mut reader = CsvReader::new(input, &attributes, options)?;
     let mut rows = Vec::new();
@@ -65,6 +66,9 @@ fn reads_ordinary_variations_like_a_clean_file() {
         CLEAN_FILE.replace('\n', "\n\n,,,,\n"),
         CLEAN_FILE.replace("E11.9", "e119").replace(",F,", ",f,"),
         CLEAN_FILE.replace("1234.50", "\"$1,234.5\"").replace("-0.05", "(0.050)"),
+        CLEAN_FILE.replace("-0.05", "-$0.05"),
+        CLEAN_FILE.replace("-0.05", "$-0.05"),
+        CLEAN_FILE.replace("-0.05", "$ (0.05)"),
         CLEAN_FILE.replace(',', ";").replace("1234.50", "1.234,50").replace("0.05", "0,05"),
         CLEAN_FILE.replace(",,,", ",N/A,NULL,"),
         CLEAN_FILE.replace("Ann", "\"Ann, \"\"A\"\"\nB\""),
@@ -166,6 +170,27 @@ fn rejects_malformed_files() {
     assert_error("age,note\n1,\n2,5,\n", &["line 3", "3 fields, expected 2"]);
     assert_error("age,note\n1,a\n2,\"b\n3,c\n", &["line 3, column 2", "closing quote"]);
     assert_error(format!("age,note\n1,\"{}", "2,b\n".repeat(1 << 19)), &["line 2", "exceeds"]);
+}
+
+#[test]
+fn reports_columns_that_are_not_stored() {
+    let list_notices = |input: &str, mappings: &[&str]| {
+        let mappings = mappings.iter().map(|mapping| mapping.parse().unwrap()).collect();
+        load(input.as_bytes(), &IngestOptions { mappings, ..Default::default() }).unwrap().1
+    };
+    let build_notice =
+        |names| format!("columns not mapped to an attribute, and not stored: {names}");
+    let input = "age,Sex,years,ssn,\n1,F,2,3,\n";
+    assert_eq!(list_notices(input, &[]), [build_notice(r#"["years", "ssn"]"#)]);
+    assert_eq!(list_notices(input, &["age=years"]), [build_notice(r#"["Sex"]"#)]);
+    assert!(list_notices(input, &["age=years", "sex=Sex"]).is_empty());
+    assert!(list_notices("age,sex\n1,F\n", &[]).is_empty());
+}
+
+#[test]
+fn names_the_cause_of_an_invalid_category() {
+    assert_error("ward\n\"A\nB\"\n", &["line 2", "control characters"]);
+    assert_error(format!("ward\n{}\n", "é".repeat(33)), &["line 2", "exceeds 64 bytes"]);
 }
 
 #[test]
