@@ -77,6 +77,12 @@ async fn gives_a_group_one_owner_set_and_can_scope_it_to_holders() {
     let attribute = *summary.attributes.first().unwrap();
     let predating_count = summary.owners.count_predating_rows(&answer.summary().state, attribute);
     assert_eq!(predating_count, get_row_count(1) + get_row_count(2));
+
+    let without_holders = "SELECT COUNT(*) FROM records WHERE smoker AND owner_id > 2";
+    let refusal = session.query(without_holders, &options).await.unwrap_err();
+    assert_eq!(refusal.kind(), ErrorKind::Refused);
+    let without_owners = "SELECT COUNT(*) FROM records WHERE smoker AND owner_id > 1000";
+    assert_eq!(get_counts(&session.query(without_owners, &options).await.unwrap()), [0]);
 }
 
 #[tokio::test]

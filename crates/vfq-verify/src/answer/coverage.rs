@@ -42,9 +42,9 @@ pub struct OwnerTotals {
 /// The included owners' share of the owners in scope.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct Coverage {
-    /// The fraction of owners, or 1 if none is in scope.
+    /// The fraction of owners, or 1 if the statement selects none.
     pub owners: f64,
-    /// The fraction of rows, or 1 if none is in scope.
+    /// The fraction of rows: 0 if every owner is excluded, or else 1 if no row is in scope.
     pub rows: f64,
     /// The numerators.
     #[serde(skip)]
@@ -128,10 +128,14 @@ impl CoverageReport {
             }
         }
         let in_scope = selected.filter(|(_, participant)| participant.is_in_scope);
-        let coverage = Coverage::compute(
+        let mut coverage = Coverage::compute(
             in_scope
                 .map(|(_, participant)| (participant.row_count, participant.exclusion.is_none())),
         );
+        // With no holder of the attributes the scope is empty, yet every owner was left out.
+        if included.is_empty() && !excluded.is_empty() {
+            (coverage.owners, coverage.rows) = (0.0, 0.0);
+        }
         Self { included, excluded, coverage }
     }
 

@@ -169,7 +169,15 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
         timeout: Duration::from_secs(600),
         ..QueryOptions::default()
     };
-    let answer = session.query(&sql, &options).await?;
+    let answer = match session.query(&sql, &options).await {
+        // None of the selected owners holds the attributes. The empty result is still compared.
+        Err(QueryError::Refused { summary, .. })
+            if summary.statements[0].owners.coverage.in_scope.owner_count == 0 =>
+        {
+            session.query(&sql, &QueryOptions { min_coverage: 0.0, ..options }).await?
+        }
+        result => result?,
+    };
     let names: Vec<_> = answer.table().columns.iter().map(|column| &column.name).collect();
     Ok(Observation {
         basis: answer.basis(),
