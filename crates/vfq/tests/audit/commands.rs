@@ -2,6 +2,7 @@
 
 use std::process::Stdio;
 
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use vfq_client::audit::AuditOptions;
@@ -21,7 +22,7 @@ const QUERY: &str =
 
 /// Runs `vfq` in the network's directory, checks its exit code and returns its output.
 /// The text after ` -- ` is one argument.
-async fn run_command(network: &Network, arguments: &str, expected_code: i32) -> String {
+pub async fn run_command(network: &Network, arguments: &str, expected_code: i32) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
     let mut parts = arguments.split(" -- ");
     command.args(parts.next().unwrap().split(' ')).args(parts);
@@ -30,6 +31,11 @@ async fn run_command(network: &Network, arguments: &str, expected_code: i32) -> 
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(expected_code), "vfq {arguments}: {text}");
     text
+}
+
+/// Parses the first line of the `output` of a command with `--format json`.
+pub fn parse_report(output: &str) -> Value {
+    serde_json::from_str(output.lines().next().unwrap()).unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -48,6 +54,13 @@ async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
     let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
     assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed false views"));
     assert!(run_command(&network, verify, 4).await.contains("includes owner 0"));
+    let report = run_command(&network, &format!("{verify} --format json"), 4).await;
+    let log_index = network.get_record().await.suspensions[0].entry_index;
+    assert_eq!(
+        parse_report(&report)["discredited"],
+        json!([{"owner_id": 0, "log_index": log_index}])
+    );
+    run_command(&network, "verify --trust trust.toml answer", 0).await;
     assert!(run_command(&network, QUERY, 3).await.contains("\"suspended\""));
     // The monitor verifies the logged fraud proof again.
     run_command(

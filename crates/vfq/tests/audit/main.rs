@@ -1,6 +1,7 @@
 //! Tests of audits and of the monitor on a running network.
 
 mod commands;
+mod cross_check;
 mod dishonest;
 mod framing;
 mod network;
