@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use serde_json::{Value, json};
 
@@ -118,6 +119,7 @@ fn exports_the_rows_of_a_saved_answer_while_owners_append_and_are_offline() {
     cluster
         .run_cluster_command(&format!("export --answer {answer_file} --output {csv_file}"))
         .assert_success();
+    assert_eq!(fs::metadata(&csv_file).unwrap().mode() & 0o777, 0o600);
     let csv = fs::read_to_string(&csv_file).unwrap();
     let mut records = csv.lines().map(|line| line.split(',').collect::<Vec<_>>());
     let header = records.next().unwrap();

@@ -5,6 +5,7 @@ mod arguments;
 use std::env::current_exe;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -226,7 +227,10 @@ fn export_rows(
     output_file: &Path,
 ) -> CommandResult {
     let answer = verify_saved_answer(answer_file, &cluster.read_trust()?)?;
-    let output = File::create(output_file).map_err(FileError::with_path(output_file))?;
+    // The file holds individual records, including those of standalone owners.
+    let output = (File::options().write(true).create(true).truncate(true).mode(0o600))
+        .open(output_file)
+        .map_err(FileError::with_path(output_file))?;
     let row_count = cluster.export_rows(&answer, output)?;
     eprintln!("wrote {row_count} rows to {}", output_file.display());
     Ok(())
