@@ -1,5 +1,8 @@
 //! The `vfq` command line.
 
+// `println!` panics if standard output is a closed pipe or a full disk.
+#![deny(clippy::print_stdout)]
+
 mod commands;
 mod exit;
 mod output;

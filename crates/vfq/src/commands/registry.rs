@@ -1,5 +1,6 @@
 //! `vfq registry`: runs a registry node, and repairs a registry that has lost nodes.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
@@ -93,7 +94,7 @@ fn generate_key(output_file: &Path) -> CommandResult {
     }
     let key = generate_secret_key();
     write_secret_key(output_file, &key)?;
-    println!("{}", key.public_key());
+    writeln!(io::stdout(), "{}", key.public_key())?;
     Ok(())
 }
 
@@ -114,7 +115,7 @@ fn replace_nodes(arguments: &ReplaceNodeArguments) -> CommandResult {
     .map_err(Failure::usage)?;
     write_toml(&arguments.output, &next)?;
     for key in &next.body.keys {
-        println!("{key}");
+        writeln!(io::stdout(), "{key}")?;
     }
     Ok(())
 }

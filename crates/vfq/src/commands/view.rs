@@ -1,5 +1,6 @@
 //! `vfq view`: lists, declares and retires views while the network runs.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
@@ -97,17 +98,18 @@ async fn create_view(
     submit_change(&session, action).await?;
     let state = session.sync().await?;
     let record = state.catalog().find_view(&definition).context("the view was removed again")?;
-    println!(
+    writeln!(
+        io::stdout(),
         "Declared view {}. `vfq view list` shows how many owners have built it.",
         record.view.id
-    );
+    )?;
     Ok(())
 }
 
 async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> CommandResult {
     let session = open_session(&config, None).await?;
     submit_change(&session, Action::RetireView(ViewId(view_id))).await?;
-    println!("Retired view {view_id}.");
+    writeln!(io::stdout(), "Retired view {view_id}.")?;
     Ok(())
 }
 

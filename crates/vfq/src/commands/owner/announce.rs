@@ -1,5 +1,7 @@
 //! `vfq owner announce`.
 
+use std::io::{self, Write};
+
 use anyhow::{Context, ensure};
 use rust_decimal::Decimal;
 use vfq_core::schema::{Attribute, CodeSystem, MAX_MAGNITUDE, MAX_SCALE, ValueType};
@@ -71,7 +73,11 @@ impl Arguments {
         let operation = self.publish.control_owner(async |client| {
             let (_, publication) =
                 client.announce_attribute(attribute.clone()).await.map_err(classify_error)?;
-            println!("announced {attribute}; {}", describe_publication(&publication));
+            writeln!(
+                io::stdout(),
+                "announced {attribute}; {}",
+                describe_publication(&publication)
+            )?;
             Ok(())
         });
         operation.await

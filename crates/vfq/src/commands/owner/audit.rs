@@ -1,5 +1,7 @@
 //! `vfq owner audit`.
 
+use std::io::{self, Write};
+
 use anyhow::anyhow;
 use vfq_owner::{AuditReport, audit_owner};
 
@@ -12,12 +14,15 @@ pub async fn run_audit(arguments: ReportArguments) -> CommandResult {
     let subject =
         format!("version {} of owner {} in checkpoint {checkpoint_size}", root.version, root.owner);
     match arguments.format {
-        ReportFormat::Json => println!("{}", serde_json::to_string(&report)?),
-        ReportFormat::Text if findings.is_empty() => println!(
+        ReportFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
+        ReportFormat::Text if findings.is_empty() => writeln!(
+            io::stdout(),
             "{subject} passed: its row log and {view_count} views match the {} stored rows",
             root.row_count
-        ),
-        ReportFormat::Text => findings.iter().for_each(|finding| println!("{finding}")),
+        )?,
+        ReportFormat::Text => {
+            findings.iter().try_for_each(|finding| writeln!(io::stdout(), "{finding}"))?
+        }
     }
     if !findings.is_empty() {
         return Err(Failure::new(FailureKind::Verification, anyhow!("{subject} failed the audit")));

@@ -2,7 +2,7 @@
 //! needs no access to the file and never sees its unmapped columns.
 
 use std::fs::{File, Metadata};
-use std::io::{self, IsTerminal, Seek};
+use std::io::{self, IsTerminal, Seek, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
@@ -77,17 +77,25 @@ impl Arguments {
             LoadStart::New(attributes) => {
                 (self.store_rows(client, input, attributes).await?, false)
             }
-            LoadStart::Duplicate(stored) => (stored, true),
+            LoadStart::Duplicate(stored) => {
+                eprintln!(
+                    "note: the file was not read, and the stored rows keep the columns and options \
+                     of their first load; to append its rows anyway, pass an unused --load-id"
+                );
+                (stored, true)
+            }
         };
         let row_count = stored.rows.end - stored.rows.start;
         let summary = if is_duplicate {
-            format!("{name} was already loaded ({row_count} rows), so nothing was added")
+            let identity =
+                self.load_id.as_ref().map_or(name, |label| format!("--load-id {label:?}"));
+            format!("{identity} was already loaded ({row_count} rows), so nothing was added")
         } else {
             format!("loaded {row_count} rows from {name}")
         };
         let error = match client.wait_until_published(stored).await {
             Ok(publication) => {
-                println!("{summary}; {}", describe_publication(&publication));
+                writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication))?;
                 return Ok(());
             }
             Err(OwnerError::RowsLost(loss)) => anyhow!("{summary}, but {loss}"),

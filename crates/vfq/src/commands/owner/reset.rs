@@ -1,5 +1,6 @@
 //! `vfq owner reset`: the steward's way out for an owner that cannot reload its committed rows.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
@@ -25,11 +26,12 @@ impl Arguments {
         let row_count = (session.state().get_owner(owner).map(|record| record.row_count()))
             .ok_or_else(|| Failure::usage(anyhow!("owner {owner} is not enrolled")))?;
         let receipt = session.submit_action(Action::ResetOwner(owner)).await?;
-        println!(
+        writeln!(
+            io::stdout(),
             "reset owner {owner} at log index {}; its commitment to {row_count} rows is void, and \
              it will publish the rows that it holds",
             receipt.index()
-        );
+        )?;
         Ok(())
     }
 }
