@@ -173,7 +173,7 @@ impl OwnerColumn {
 }
 
 impl GroupExpression {
-    /// Returns the coarsest dimension that determines the expression, or `None` for an owner column.
+    /// Returns the coarsest dimension that determines the expression. An owner column has none.
     pub fn to_dimension(self, schema: &[Attribute]) -> Option<Dimension> {
         let is_valid = self.level.is_valid_for(self.column.get_type(schema));
         Some(Dimension::new(

@@ -269,7 +269,8 @@ fn select_values(
                     *text = dotted;
                 } else if dotted != *text && text.as_bytes()[3].is_ascii_digit() {
                     let message = format!(
-                        "the bound '{text}' is ambiguous, because codes are ordered with their dot: write '{dotted}'"
+                        "the bound '{text}' is ambiguous, because codes are ordered with their \
+                         dot: write '{dotted}'"
                     );
                     return Err(Diagnostic::at(syntax, message));
                 }

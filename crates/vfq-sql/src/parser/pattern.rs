@@ -41,9 +41,10 @@ pub(super) fn select_matches(
         suffix if suffix.iter().all(|element| *element == Element::AnyText) => {
             Ok(ValueSet::with_prefix(&prefix))
         }
-        [Element::AnyCharacter, ..] => Err(
-            "LIKE with the wildcard _ is not supported: to match an underscore, write '\\_' ESCAPE '\\'",
-        ),
+        [Element::AnyCharacter, ..] => {
+            Err("LIKE with the wildcard _ is not supported: to match an underscore, \
+             write '\\_' ESCAPE '\\'")
+        }
         _ => Err("LIKE with % before other characters is not supported: expected 'prefix%'"),
     }
 }

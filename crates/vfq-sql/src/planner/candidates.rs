@@ -105,7 +105,7 @@ impl<'a> CandidateSearch<'a> {
     /// Returns the share of the targets that have the view, by owners or by rows, whichever is
     /// less. Targets that could not contribute through any view are not counted.
     fn compute_built_share(&self, record: &ViewRecord) -> f64 {
-        // Every root has the views of the genesis entry, which saves most queries a pass over owners.
+        // Every root has the views of the genesis entry, so most queries skip the pass over owners.
         if record.declared_at_ms == 0 && !self.attributes.iter().any(is_announced) {
             return 1.0;
         }

@@ -115,7 +115,7 @@ impl<'a> CostModel<'a> {
 }
 
 impl TreeModel<'_> {
-    /// Estimates the proof of a subtree of `row_count` rows with one key on each axis before `index`.
+    /// Estimates the proof of `row_count` rows that share their keys on the axes before `index`.
     fn estimate_subtree_bytes(&self, index: usize, row_count: f64) -> f64 {
         let opened_bytes = self.estimate_opened_bytes(index, row_count);
         let Some(axis) = self.axes.get(index) else { return opened_bytes.min(self.node_bytes) };

@@ -85,8 +85,8 @@ pub enum PlanningError {
     NoStandingView(String),
     /// The answer would be too large.
     #[error(
-        "the answer would take about {estimated_bytes} bytes; the limits are {MAX_ANSWER_BYTES} in all and \
-         {MAX_PROOF_BYTES} for one owner: use fewer or coarser groups"
+        "the answer would take about {estimated_bytes} bytes; the limits are {MAX_ANSWER_BYTES} \
+         in all and {MAX_PROOF_BYTES} for one owner: use fewer or coarser groups"
     )]
     TooLarge {
         /// The estimated size of all proofs.

@@ -155,7 +155,8 @@ fn a_sweep_proposes_one_view_for_all_codes_only_if_storage_is_spare() {
     {
         let network = Network::with_limits(2, Limits { max_on_demand_cells, ..Limits::default() });
         let [first, second] = ["E11", "I48"].map(|category| {
-            let sql = format!("SELECT AVG(days_supply) FROM records WHERE diagnosis_code LIKE '{category}%' GROUP BY age");
+            let filter = format!("diagnosis_code LIKE '{category}%'");
+            let sql = format!("SELECT AVG(days_supply) FROM records WHERE {filter} GROUP BY age");
             network.plan_query(&sql).unwrap().views_to_learn_if_recurring
         });
         assert_eq!((first.len(), &first), (usize::from(is_shared), &second));

@@ -107,7 +107,8 @@ fn list_fixed_cases() -> impl Iterator<Item = Case> {
         ),
         &format!("SELECT SUM(age) FROM records WHERE {}", pairs.collect::<Vec<_>>().join(" OR ")),
         "SELECT FLOOR(age / 10) * 10 AS age, COUNT(*) FROM records GROUP BY age ORDER BY age, 2",
-        "SELECT FLOOR(age / 10) * 10 AS age FROM records WHERE age > 35 GROUP BY 1 HAVING age < 55 ORDER BY 1",
+        "SELECT FLOOR(age / 10) * 10 AS age FROM records WHERE age > 35
+         GROUP BY 1 HAVING age < 55 ORDER BY 1",
         "SELECT SUM(age) AS age FROM records GROUP BY age HAVING age > 100 ORDER BY age DESC",
         "SELECT SUM(Age) AS age, AVG(r.age) FROM records r WHERE 1 = 1 HAVING SUM(age) > 0;",
         "SELECT LEFT(payer, 3), COUNT(*) FROM records GROUP BY payer ORDER BY ALL",
