@@ -19,6 +19,9 @@ pub struct Query {
     pub outputs: Vec<Output>,
     /// The `WHERE` condition.
     pub filter: Predicate<QueryColumn>,
+    /// The announced attributes that `WHERE` names, even if simplification removed them from
+    /// `filter`. So the owners that can contribute do not depend on the literals.
+    pub announced_filter_attributes: BTreeSet<AttributeId>,
     /// The `GROUP BY` expressions.
     pub groups: Vec<GroupExpression>,
     /// The `HAVING` condition.
@@ -128,7 +131,8 @@ impl Query {
         let columns =
             self.filter.columns().into_iter().chain(self.groups.iter().map(|group| group.column));
         let aggregated = self.list_terms().into_iter().filter_map(Term::attribute);
-        columns.filter_map(QueryColumn::attribute).chain(aggregated).collect()
+        let announced = self.announced_filter_attributes.iter().copied();
+        columns.filter_map(QueryColumn::attribute).chain(aggregated).chain(announced).collect()
     }
 }
 

@@ -78,6 +78,15 @@ async fn gives_a_group_one_owner_set_and_can_scope_it_to_holders() {
     let predating_count = summary.owners.count_predating_rows(&answer.summary().state, attribute);
     assert_eq!(predating_count, get_row_count(1) + get_row_count(2));
 
+    for (condition, expected_count) in
+        [("smoker IS NULL OR smoker IS NOT NULL", 1_000), ("smoker AND NOT smoker", 0)]
+    {
+        let answer =
+            session.query(&format!("{COUNT_ALL} WHERE {condition}"), &options).await.unwrap();
+        assert_eq!(answer.summary().statements[0].owners.included, [OwnerId(1), OwnerId(2)]);
+        assert_eq!(get_counts(&answer), [expected_count]);
+    }
+
     let without_holders = "SELECT COUNT(*) FROM records WHERE smoker AND owner_id > 2";
     let refusal = session.query(without_holders, &options).await.unwrap_err();
     assert_eq!(refusal.kind(), ErrorKind::Refused);

@@ -1,10 +1,15 @@
 //! Resolves columns, grouping expressions and aggregates.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+
 use rust_decimal::Decimal;
 use sqlparser::ast::{
     BinaryOperator, CeilFloorKind, DateTimeField, DuplicateTreatment, Expr, Function, FunctionArg,
     FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
 };
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::query::{GroupExpression, QueryColumn, Term};
 use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType};
@@ -32,6 +37,8 @@ pub(super) struct Scope<'a> {
     pub table_name: &'a str,
     /// The aliases of the outputs resolved so far.
     pub aliases: Vec<(String, Operand)>,
+    /// The announced attributes whose names were resolved so far.
+    pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
 }
 
 impl Scope<'_> {
@@ -73,6 +80,8 @@ impl Scope<'_> {
     fn resolve_name(&self, identifier: &Ident) -> Translation<Operand> {
         let name = identifier.value.to_ascii_lowercase();
         if let Some(column) = QueryColumn::find(self.schema, &name) {
+            let announced = column.attribute().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+            self.announced_attributes.borrow_mut().extend(announced);
             return Ok(Operand::Scalar(GroupExpression { column, level: Level::Exact }));
         }
         let name = format!("{name:.80}");

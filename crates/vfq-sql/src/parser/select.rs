@@ -34,7 +34,8 @@ pub(super) fn translate_query(
     schema: &[Attribute],
 ) -> Translation<Query> {
     let (select, table_name) = check_clauses(query, tokens)?;
-    let mut names = Scope { schema, table_name, aliases: Vec::new() };
+    let mut names =
+        Scope { schema, table_name, aliases: Vec::new(), announced_attributes: RefCell::default() };
     let (mut items, mut headings) = (Vec::new(), Vec::new());
     for item in &select.projection {
         let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
@@ -63,6 +64,8 @@ pub(super) fn translate_query(
     let having = select.having.as_ref().map(|syntax| scope.translate_condition(syntax, true));
     let order = query.order_by.as_ref().map(|order_by| scope.translate_order(order_by, &items));
     let (offset, limit) = translate_limit(query.limit_clause.as_ref())?;
+    let filter_names =
+        Scope { aliases: names.aliases.clone(), announced_attributes: RefCell::default(), ..names };
     Ok(Query {
         outputs: headings
             .into_iter()
@@ -72,7 +75,8 @@ pub(super) fn translate_query(
         filter: select
             .selection
             .as_ref()
-            .map_or(Ok(Predicate::TRUE), |syntax| translate_filter(syntax, &names))?,
+            .map_or(Ok(Predicate::TRUE), |syntax| translate_filter(syntax, &filter_names))?,
+        announced_filter_attributes: filter_names.announced_attributes.into_inner(),
         having: having.unwrap_or(Ok(Predicate::TRUE))?,
         order: order.transpose()?.unwrap_or_default(),
         groups: scope.groups.into_inner(),
