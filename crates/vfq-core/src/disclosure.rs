@@ -11,7 +11,6 @@ use crate::ids::AttributeId;
 use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::schema::{Attribute, Domain, ValueType};
-use crate::value::Value;
 use crate::value_set::ValueSet;
 use crate::view::ViewDefinition;
 
@@ -54,7 +53,7 @@ impl DisclosureLimit {
         let grouped_flags = (definition.dimensions.iter())
             .filter(|dimension| dimension.level == Level::Exact)
             .fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
-        let alternatives = list_alternative_flags(&definition.filter, schema);
+        let alternatives = list_alternative_flags(&definition.filter, definition, schema);
         if alternatives.iter().any(|flags| flags | grouped_flags == SINGLE_DAY | SINGLE_AGE) {
             return Err(DisclosureError::SingleDayAndAge);
         }
@@ -74,19 +73,29 @@ fn get_flag(attribute: AttributeId, schema: &[Attribute]) -> u8 {
 }
 
 /// Returns the distinct flags of the terms in the disjunctive normal form of `filter`.
-fn list_alternative_flags(filter: &Predicate<AttributeId>, schema: &[Attribute]) -> BTreeSet<u8> {
+fn list_alternative_flags(
+    filter: &Predicate<AttributeId>,
+    view: &ViewDefinition,
+    schema: &[Attribute],
+) -> BTreeSet<u8> {
     match filter {
         Predicate::In(attribute, set) => {
             let flag = get_flag(*attribute, schema);
+            let level = view.find_dimension(*attribute).map(|index| view.dimensions[index].level);
             let is_narrow = flag != 0
-                && has_single_integer(set, &schema[attribute.index()].value_type.domain());
+                && has_one_value_per_cell(
+                    set,
+                    &schema[attribute.index()].value_type.domain(),
+                    level,
+                );
             [if is_narrow { flag } else { 0 }].into()
         }
-        Predicate::Or(operands) => {
-            operands.iter().flat_map(|operand| list_alternative_flags(operand, schema)).collect()
-        }
+        Predicate::Or(operands) => operands
+            .iter()
+            .flat_map(|operand| list_alternative_flags(operand, view, schema))
+            .collect(),
         Predicate::And(operands) => operands.iter().fold([0].into(), |terms, operand| {
-            let operand_terms = list_alternative_flags(operand, schema);
+            let operand_terms = list_alternative_flags(operand, view, schema);
             terms
                 .iter()
                 .flat_map(|left| operand_terms.iter().map(move |right| left | right))
@@ -95,10 +104,14 @@ fn list_alternative_flags(filter: &Predicate<AttributeId>, schema: &[Attribute])
     }
 }
 
-fn has_single_integer(set: &ValueSet, domain: &Domain) -> bool {
+/// Returns whether `set` has members, and a grouping at `level` separates all of them.
+fn has_one_value_per_cell(set: &ValueSet, domain: &Domain, level: Option<Level>) -> bool {
     let &Domain::Integers { min, max } = domain else { return false };
     let members = set.intersection(&ValueSet::range(min.into(), Some((max + 1).into())));
-    matches!(members.boundaries(), [Value::Integer(start), Value::Integer(end)] if end - start == 1)
+    let ranges =
+        members.ranges().filter_map(|(start, end)| Some(start.as_integer()?..end?.as_integer()?));
+    let keys = ranges.flatten().map(|value| level.map(|level| level.apply_integer(value)));
+    !members.is_empty() && keys.is_sorted_by(|left, right| left < right)
 }
 
 #[cfg(test)]
@@ -136,6 +149,19 @@ mod tests {
         assert_eq!(check_view(&[], Predicate::or([day(), age()])), Ok(()));
         assert_eq!(check_view(&[by_day, (AGE, Level::Bucket(10))], Predicate::TRUE), Ok(()));
         assert_eq!(check_view(&[by_age], two_days), Ok(()));
+    }
+
+    #[test]
+    fn rejects_a_filter_whose_values_the_grouping_separates() {
+        let by_day_and_decade = [(SERVICE_DATE, Level::Exact), (AGE, Level::Bucket(10))];
+        let select_ages = |start: i64, end: i64| {
+            Predicate::In(AGE, ValueSet::range(start.into(), Some(end.into())))
+        };
+        assert_eq!(
+            check_view(&by_day_and_decade, select_ages(39, 41)),
+            Err(DisclosureError::SingleDayAndAge)
+        );
+        assert_eq!(check_view(&by_day_and_decade, select_ages(38, 42)), Ok(()));
     }
 
     #[test]
