@@ -48,18 +48,18 @@ pub async fn dispatch_jobs(
     let mut unbatched_budget = UNBATCHED_TARGET_BUDGET;
     loop {
         tokio::select! {
-                    job = new_jobs.recv() => {
-                        let Some(mut job) = job else { return };
-                        if job.targets.len() <= MAX_UNBATCHED_TARGETS.min(unbatched_budget) {
-        unbatched_budget -= job.targets.len();
-                            send_batch(std::slice::from_mut(&mut job), &shards);
-                        }
-                        if !job.targets.is_empty() {
-                            jobs.push(job);
-                        }
-                    }
-                    () = sleep_until(next_batch_time), if !jobs.is_empty() => {}
+            job = new_jobs.recv() => {
+                let Some(mut job) = job else { return };
+                if job.targets.len() <= MAX_UNBATCHED_TARGETS.min(unbatched_budget) {
+                    unbatched_budget -= job.targets.len();
+                    send_batch(std::slice::from_mut(&mut job), &shards);
                 }
+                if !job.targets.is_empty() {
+                    jobs.push(job);
+                }
+            }
+            () = sleep_until(next_batch_time), if !jobs.is_empty() => {}
+        }
         if !jobs.is_empty() && Instant::now() >= next_batch_time {
             let interval = (queueing_delay.get() * INTERVAL_PER_QUEUEING_DELAY)
                 .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
