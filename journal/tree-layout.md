@@ -104,6 +104,25 @@ In the order made. Build and append times are for all views at 1M rows.
 | Touch both children early in the prover | None (3.5 and 4.5 µs against 3.0 and 3.4); removed |
 | Compile for `x86-64-v3`; not adopted, since the binary must run on any x86-64 | Verification 1.96 and 2.27 to 1.88 and 1.81 µs |
 
+## A second attempt at verification time
+
+The cluster figure prompted a variant of the benchmark that verifies each proof once in a round: 160 owners of 500,000
+rows, 600 queries, and the fastest of 60 rounds, with the variants running side by side. The same binary took from 1.6 to
+2.9 µs depending on its neighbors on the host, which is far more than any change below.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Table lookup for text symbols, and a precomputed divisor for coarser groups | None | No |
+| Read fixed-width arrays without the bit buffer | None | No |
+| One code generation unit for `vfq-core` and `vfq-verify` | 4 to 5% | Yes |
+| Inline the box classifier, and skip a leaf's leading single-key axes | 4% | Yes |
+| `x86-64-v3` on top of those | -4 to 4% | No |
+| Prefer fixed-width columns unless another code saves 2.5 bits a value | 4 to 11%, for 13 to 18 more bytes | No |
+
+The last one saves about 0.5 ms of CPU in an answer and adds 4 to 6 ms of transfer at 100 Mbit/s. The profile is flat:
+inner nodes take a third, leaf decoding a third, selection a sixth and hashing an eighth. A large gain needs fewer proofs
+to verify, such as reusing the verified contributions of owners that have not changed.
+
 ## Not done
 
 - Aggregation is bound by cache misses, because 41 builders take turns on each batch. Batches of 131,072 rows instead

@@ -158,7 +158,7 @@ impl ForestHasher {
     }
 
     /// Stores a digest that is already known at `offset`.
-    #[inline]
+    #[inline(always)]
     pub fn set_digest(&mut self, offset: usize, digest: &[u8; HASH_BYTES]) {
         self.buffer[offset..][..HASH_BYTES].copy_from_slice(digest);
     }

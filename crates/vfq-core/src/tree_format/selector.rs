@@ -142,7 +142,7 @@ impl Selector {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn apply_formulas(&self, mut undecided: Undecided, key_box: &KeyBox) -> Overlap {
         if undecided.has_formula {
             match evaluate_operands(&self.formulas, false, key_box) {
@@ -193,7 +193,7 @@ impl Selector {
 
 impl AxisRule {
     /// Returns false if no key is selected, and true if all are selected and in one group.
-    #[inline]
+    #[inline(always)]
     fn evaluate(&self, Interval { min, max }: Interval) -> Option<bool> {
         let (is_selected, run_max) = self.find_run(min);
         let is_uniform = max <= run_max
@@ -201,7 +201,7 @@ impl AxisRule {
         is_uniform.then_some(is_selected)
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_run(&self, key: u64) -> (bool, u64) {
         let Some(boundaries) = &self.boundaries else { return (true, u64::MAX) };
         let index = match boundaries[..] {

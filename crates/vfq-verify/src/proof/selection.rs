@@ -29,10 +29,14 @@ pub(super) fn select_cells(
     contributions: &mut Contributions,
 ) {
     let last_axis = if has_formula { key_box.len() } else { count_bits(axes) as usize } - 1;
+    // Leading axes that are decided and have one key need no visit.
+    let needs_visit =
+        |&axis: &usize| has_formula || axes >> axis & 1 == 1 || leaf.dictionaries[axis].len() > 1;
+    let first_axis = (0..last_axis).find(needs_visit).unwrap_or(last_axis);
     contributions.set_group(selector, key_box);
     let mut selection =
         Selection { leaf, selector, has_formula, last_axis, key_box, contributions };
-    selection.visit_runs(0, 0, 0..leaf.positions.len());
+    selection.visit_runs(first_axis, 0, 0..leaf.positions.len());
 }
 
 impl Selection<'_> {
