@@ -1,6 +1,6 @@
 # Homomorphic commitments
 
-**Decision: not adopted.** On standard queries Pedersen commitments save 2% of the bytes and take five times the analyst's
+**Decision: not adopted.** On standard queries Pedersen commitments save 2 to 4% of the bytes and take five times the analyst's
 CPU. On heavy queries they are 13 times smaller and four times faster, but only by giving up the bound on each owner's
 influence. Restoring that bound costs the analyst more than the trees do, or moves the check to the registry. The code is
 in `experiments/pedersen`.
@@ -17,8 +17,8 @@ prototype checked a 2,048-cell histogram from 16 KB in 2 ms, but it was given th
   owner's logged root, one Ristretto decompression and one addition.
 - Code spaces are open, so owners cannot agree on cell numbers. Each generator is hashed from the cell's key and field
   instead. Blocks are then sparse and aligned with no shared dictionary, at about 13 µs for each uncached generator.
-- A block is all cells of one code if the query filters on the view's leading code, and otherwise the whole view. Every
-  measured query then read one block per owner, the best case.
+- A block is all cells of one code if the query filters on the view's leading code, and otherwise the whole view. The
+  measured queries then read a mean of 1.0 blocks per owner, the best case.
 - Commitments are the leaves of a weight-balanced Merkle search tree with plain row counts, which also proves that an owner
   lacks a code. The view map path has the product's depth, with placeholder siblings.
 
@@ -38,7 +38,14 @@ and each proof is verified 40 times to make 4,000. No proof is cached, and gener
 | Cohort | 2.09 | 1.91 | 14.7 | 50.8 | 23.1 | 25.4 | 1.4 | 0.9 |
 | **Heavy** | 11.99 | 0.94 | 150.9 | 36.0 | 9.2 | 21.6 | 0.9 | 4.4 |
 
-Uncached generators add 4 ms to a standard answer and 16 ms to a heavy one.
+Uncached generators add 4 ms to a standard answer and 16 ms to a heavy one. Other seeds gave the same order:
+
+| Class and seed | Trees, MB | Pedersen, MB | Trees, ms | Pedersen, ms |
+| --- | --- | --- | --- | --- |
+| Standard, 2 | 1.88 | 1.82 | 8.7 | 46.2 |
+| Standard, 3 | 1.86 | 1.79 | 9.7 | 46.4 |
+| Heavy, 2 | 14.05 | 0.95 | 255.5 | 49.2 |
+| Heavy, 3 | 12.28 | 0.94 | 200.3 | 45.2 |
 
 The opening is as cheap as the prototype said: 15 KB and 4 ms for a heavy answer. The wrong guess was that it is the main
 cost. A standard proof is mostly sibling hashes in either design, and hashes do not add.
@@ -58,8 +65,8 @@ The analyst sees only sums. In `accepts_count_of_minus_one_million_from_owner_wi
 the counts -1,000,000 and 1,000,600. Every summed count is non-negative, and they add up to the logged row counts, so the answer
 verifies with 199,700 where the honest owners alone have 1,199,700. With trees that owner can move a count by at most 600.
 
-`cargo run --release --bin range_proofs` measures one aggregated proof with `bulletproofs` 5.0. This is the first run; a later
-one was up to 1.9 times slower.
+`cargo run --release --bin range_proofs` measures one aggregated proof with `bulletproofs` 5.0. This is the first run; two
+more took 0.8 to 1.9 times as long.
 
 | Values | 32 bits: bytes | Prove, ms | Verify, ms | 8 bits: bytes | Prove, ms | Verify, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -97,7 +104,7 @@ The last two rows are affordable, so CPU cost alone does not exclude them. These
 - Plaintext increments show the registry the record behind a one-row append. A range proof over only the changed cells
   discloses their keys too, and 1.2 s of proving is five times the 250 ms target for a root update.
 - One wrong block fails the whole opening and names no owner. Excluding that owner needs per-owner openings or bisection.
-- Heavy queries are 1% of traffic, so the saving is at most 7% of the bytes that analysts receive. Their 12 MB take about
+- Heavy queries are 1% of traffic, so the saving is at most 7 to 8% of the bytes that analysts receive. Their 12 MB take about
   1 s at 100 Mbit/s, against a target of 5 s.
 
 Reconsider this if large tables become a major share of traffic and the consortium accepts that trust in the registry.
