@@ -16,6 +16,8 @@ pub const HASH_BYTES: usize = blake3::OUT_LEN;
 
 /// The number of inputs that the widest instruction set, AVX-512, hashes at once.
 const LANE_COUNT: usize = 16;
+/// The number of inputs that the narrowest instruction sets, SSE and NEON, hash at once.
+const MIN_LANE_COUNT: usize = 4;
 
 // Flags of the compression function, from section 2.2 of the BLAKE3 specification.
 const CHUNK_START: u8 = 1 << 0;
@@ -89,7 +91,11 @@ impl HashKey {
         inputs: impl ExactSizeIterator<Item = &'a [u8]>,
         digests: &mut [u8],
     ) {
-        let input_count = inputs.len();
+        // The library hashes a remainder in narrower steps, which is slower than idle lanes.
+        let lane_count = match inputs.len() {
+            input_count @ 0..=1 => input_count,
+            input_count => input_count.next_power_of_two().max(MIN_LANE_COUNT),
+        };
         let mut lanes = [const { &[0; SIZE] }; LANE_COUNT];
         for (lane, input) in lanes.iter_mut().zip(inputs) {
             *lane = input.first_chunk().expect("each input has at least SIZE bytes");
@@ -97,7 +103,7 @@ impl HashKey {
         let key_bytes = self.0.as_chunks().0;
         // `Platform` is outside blake3's stable API. The tests compare it with `keyed_hash`.
         Platform::detect().hash_many(
-            &lanes[..input_count],
+            &lanes[..lane_count],
             &std::array::from_fn(|index| u32::from_le_bytes(key_bytes[index])),
             0,
             IncrementCounter::No,

@@ -9,7 +9,7 @@ use vfq_core::state::OwnerRecord;
 
 use super::ReportedReason;
 use crate::VerifiedState;
-use crate::proof::{ProofError, ProofInput, ScanVerifier};
+use crate::proof::{ProofError, ScanVerifier, ViewCommitment};
 
 /// The reason that a contribution is not counted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,8 @@ pub struct ScanProofs {
     verifier: ScanVerifier,
     /// Indexed by owner id.
     slots: Vec<Slot>,
+    /// Indexed by owner id, and empty until the first contribution.
+    commitments: Vec<Option<ViewCommitment>>,
 }
 
 #[derive(Clone)]
@@ -56,7 +58,7 @@ impl ScanProofs {
             slots[owner.index()] = Slot::Missing { partition, reason: ReportedReason::Timeout };
         }
         let verifier = ScanVerifier::new(&bound.view, &bound.scan)?;
-        Ok(Self { state: state.clone(), bound, verifier, slots })
+        Ok(Self { state: state.clone(), bound, verifier, slots, commitments: Vec::new() })
     }
 
     /// Returns the scan.
@@ -81,17 +83,22 @@ impl ScanProofs {
                 _ => rejections.push((owner, ContributionError::Unexpected)),
             }
         }
-        let inputs = build_inputs(&self.state, &self.slots, owners);
-        // Roots are rarely in cache. Reading them in a tight loop overlaps the misses.
-        for ProofInput { root, .. } in &inputs {
-            std::hint::black_box((
-                root.row_count,
-                root.view_slots[usize::from(self.bound.view.slot)],
-            ));
+        if self.commitments.is_empty() {
+            // Roots are rarely in cache. One pass in order overlaps the misses.
+            let roots = self.state.owners().map(OwnerRecord::current_root);
+            self.commitments =
+                roots.map(|root| Some(self.verifier.select_commitment(root?))).collect();
         }
-        let invalid: Vec<_> = (inputs.iter().zip(self.verifier.verify_batch(&inputs)))
-            .filter_map(|(input, result)| Some((input.root.owner, input.partition, result.err()?)))
+        let inputs: Vec<_> = owners
+            .iter()
+            .map(|&owner| build_input(&self.slots, &self.commitments, owner))
             .collect();
+        let invalid: Vec<_> = (owners
+            .into_iter()
+            .zip(&inputs)
+            .zip(self.verifier.verify_committed(&inputs)))
+        .filter_map(|((owner, &(_, partition, _)), result)| Some((owner, partition, result.err()?)))
+        .collect();
         for (owner, partition, error) in invalid {
             let reason = ReportedReason::InvalidProof;
             self.slots[owner.index()] = Slot::Missing { partition, reason };
@@ -136,7 +143,7 @@ impl ScanProofs {
     /// Returns the totals of the verified proofs, with each owner's id as its partition.
     /// This verifies the proofs a second time.
     pub(super) fn compute_totals_by_owner(&self) -> GroupTotals {
-        self.recompute_totals(|input| input.root.owner.0)
+        self.recompute_totals(|owner, _| owner.0)
     }
 
     /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
@@ -147,15 +154,17 @@ impl ScanProofs {
         }
         // This is rare enough that verifying again is better than a way to subtract totals.
         excluded.iter().for_each(|owner| self.slots[owner.index()] = Slot::Unexpected);
-        (self.recompute_totals(|input| input.partition), contributions)
+        (self.recompute_totals(|_, partition| partition), contributions)
     }
 
-    fn recompute_totals(&self, get_partition: fn(&ProofInput) -> u32) -> GroupTotals {
-        let mut inputs = build_inputs(&self.state, &self.slots, self.list_owners());
-        inputs.iter_mut().for_each(|input| input.partition = get_partition(input));
+    fn recompute_totals(&self, get_partition: fn(OwnerId, u32) -> u32) -> GroupTotals {
+        let inputs = self.list_proofs().map(|(owner, _)| {
+            let (commitment, partition, proof) = build_input(&self.slots, &self.commitments, owner);
+            (commitment, get_partition(owner, partition), proof)
+        });
         let mut verifier = ScanVerifier::new(&self.bound.view, &self.bound.scan)
             .expect("ScanProofs::new accepted the scan");
-        let results = verifier.verify_batch(&inputs);
+        let results = verifier.verify_committed(&inputs.collect::<Vec<_>>());
         assert!(results.iter().all(Result::is_ok), "proof verification is deterministic");
         verifier.finish()
     }
@@ -165,16 +174,14 @@ impl ScanProofs {
     }
 }
 
-fn build_inputs<'a>(
-    state: &'a VerifiedState,
+/// Returns the commitment, the partition and the proof of an `owner` whose slot is filled.
+fn build_input<'a>(
     slots: &'a [Slot],
-    owners: impl IntoIterator<Item = OwnerId>,
-) -> Vec<ProofInput<'a>> {
-    let inputs = owners.into_iter().filter_map(|owner| {
-        let Slot::Filled { partition, proof } = &slots[owner.index()] else { return None };
-        let root = state.get_owner(owner).and_then(OwnerRecord::current_root);
-        let root = root.expect("only owners with a root are expected");
-        Some(ProofInput { root, partition: *partition, proof })
-    });
-    inputs.collect()
+    commitments: &[Option<ViewCommitment>],
+    owner: OwnerId,
+) -> (ViewCommitment, u32, &'a [u8]) {
+    match (&slots[owner.index()], commitments[owner.index()]) {
+        (Slot::Filled { partition, proof }, Some(commitment)) => (commitment, *partition, proof),
+        _ => unreachable!("only the slot of an owner with a root is filled"),
+    }
 }

@@ -17,6 +17,7 @@ mod selection;
 
 use std::sync::Arc;
 
+use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::{GroupTotals, Scan, ScanError};
 use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector};
@@ -42,6 +43,13 @@ pub struct ProofInput<'a> {
     pub partition: u32,
     /// The untrusted bytes.
     pub proof: &'a [u8],
+}
+
+/// The parts of an owner's root that a proof of one view depends on.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ViewCommitment {
+    row_count: u64,
+    slot_hash: Hash,
 }
 
 /// The reason that a proof is rejected.
@@ -87,15 +95,36 @@ impl ScanVerifier {
     ///
     /// The result for one input does not depend on the others. Hashing is fastest with at least
     /// 64 inputs.
-    pub fn verify_batch(&mut self, inputs: &[ProofInput]) -> Vec<Result<(), ProofError>> {
+    pub fn verify_batch<'a>(&mut self, inputs: &[ProofInput<'a>]) -> Vec<Result<(), ProofError>> {
+        let resolve_input = |input: &ProofInput<'a>| {
+            (self.select_commitment(input.root), input.partition, input.proof)
+        };
+        self.verify_committed(&inputs.iter().map(resolve_input).collect::<Vec<_>>())
+    }
+
+    pub(crate) fn select_commitment(&self, root: &OwnerRoot) -> ViewCommitment {
+        ViewCommitment { row_count: root.row_count, slot_hash: root.view_slots[self.slot] }
+    }
+
+    /// Like [`Self::verify_batch`], for a commitment, a partition and a proof of each owner.
+    pub(crate) fn verify_committed(
+        &mut self,
+        inputs: &[(ViewCommitment, u32, &[u8])],
+    ) -> Vec<Result<(), ProofError>> {
         let mut results = Vec::with_capacity(inputs.len());
         let mut pending = Vec::new();
-        for (index, input) in inputs.iter().enumerate() {
-            pending.push((input.root, self.parser.parse_proof(input)));
+        for (index, (commitment, partition, proof)) in inputs.iter().enumerate() {
+            pending.push((
+                &commitment.slot_hash,
+                self.parser.parse_proof(proof, commitment.row_count, *partition),
+            ));
             if self.parser.size_bytes() >= BATCH_BYTES || index + 1 == inputs.len() {
                 self.parser.hasher.hash_inputs();
-                results
-                    .extend(pending.drain(..).map(|(root, proof)| self.accept_proof(root, proof?)));
+                results.extend(
+                    pending
+                        .drain(..)
+                        .map(|(slot_hash, proof)| self.accept_proof(slot_hash, proof?)),
+                );
                 self.parser.clear();
             }
         }
@@ -113,8 +142,8 @@ impl ScanVerifier {
         self.groups.finish()
     }
 
-    fn accept_proof(&mut self, root: &OwnerRoot, proof: ParsedProof) -> Result<(), ProofError> {
-        if self.parser.hasher.get_digest(proof.digest_offset) != root.view_slots[self.slot] {
+    fn accept_proof(&mut self, slot_hash: &Hash, proof: ParsedProof) -> Result<(), ProofError> {
+        if self.parser.hasher.get_digest(proof.digest_offset) != *slot_hash {
             return Err(ProofError::RootMismatch);
         }
         self.groups.add_contributions(&self.parser.contributions, proof.contributions)

@@ -10,7 +10,7 @@ use vfq_core::tree_format::{
 
 use super::groups::Contributions;
 use super::selection::select_cells;
-use super::{MAX_PROOF_WORDS, ProofError, ProofInput};
+use super::{MAX_PROOF_WORDS, ProofError};
 
 /// Holds the parsed form of a batch of proofs.
 pub(super) struct ProofParser {
@@ -71,18 +71,23 @@ impl ProofParser {
     }
 
     /// Adds a proof to the batch. What a malformed proof leaves behind is never referred to.
-    pub fn parse_proof(&mut self, input: &ProofInput) -> Result<ParsedProof, ProofError> {
-        if input.proof.len() > MAX_PROOF_BYTES {
-            return Err(ProofError::TooLarge(input.proof.len()));
+    pub fn parse_proof(
+        &mut self,
+        proof: &[u8],
+        row_count: u64,
+        partition: u32,
+    ) -> Result<ParsedProof, ProofError> {
+        if proof.len() > MAX_PROOF_BYTES {
+            return Err(ProofError::TooLarge(proof.len()));
         }
         let first_contribution = self.contributions.len();
         let word_limit = self.contributions.word_count() + MAX_PROOF_WORDS;
-        let cursor = &mut Cursor { unread: input.proof, word_limit };
+        let cursor = &mut Cursor { unread: proof, word_limit };
         let slot = Link { depth: 0, digest_offset: self.hasher.add_root() };
         self.key_box.copy_from_slice(&self.root_box);
-        self.contributions.set_partition(input.partition);
+        self.contributions.set_partition(partition);
 
-        let (totals, link) = self.read_view_path(cursor, input.root.row_count, slot)?;
+        let (totals, link) = self.read_view_path(cursor, row_count, slot)?;
         self.read_subtree(cursor, &totals, self.root_overlap, link)?;
         if !cursor.unread.is_empty() {
             return Err(FormatError::TrailingBytes(cursor.unread.len()).into());
