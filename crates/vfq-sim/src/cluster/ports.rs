@@ -7,7 +7,7 @@ use anyhow::Context;
 use rand::seq::SliceRandom;
 
 /// Below the ephemeral range, from which an outgoing connection could take a stopped server's port.
-const PORT_RANGE: Range<u16> = 10_000..32_000;
+const PORT_RANGE: Range<u16> = 10_000..16_375;
 const BLOCK_SIZE: u16 = 25;
 
 /// Hands out ports from randomly chosen blocks. It keeps the first port of each block bound, which
