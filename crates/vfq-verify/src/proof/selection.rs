@@ -33,6 +33,14 @@ pub(super) fn select_cells(
     let needs_visit =
         |&axis: &usize| has_formula || axes >> axis & 1 == 1 || leaf.dictionaries[axis].len() > 1;
     let first_axis = (0..last_axis).find(needs_visit).unwrap_or(last_axis);
+    // A grouping on several axes makes most cells a run of their own, so a table is faster.
+    if !has_formula
+        && first_axis < last_axis
+        && selector.is_grouped(key_box.len() - 1)
+        && contributions.push_leaf(selector, leaf)
+    {
+        return;
+    }
     contributions.set_group(selector, key_box);
     let mut selection =
         Selection { leaf, selector, has_formula, last_axis, key_box, contributions };
