@@ -30,7 +30,7 @@ pub const FIRST_YEAR: i32 = 2017;
 /// The last year of the history.
 pub const LAST_YEAR: i32 = 2026;
 
-const BATCH_ROW_COUNT: usize = 16_384;
+const BATCH_ROW_COUNT: usize = 131_072;
 /// Rows are transposed into columns in blocks that fit the first-level cache.
 const BLOCK_ROW_COUNT: usize = 256;
 
