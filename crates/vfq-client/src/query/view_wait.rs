@@ -22,9 +22,10 @@ use vfq_verify::VerifiedState;
 use super::{Progress, QueryOptions};
 use crate::Session;
 
-/// The age of a view by which owners have normally published it. A query that could run waits no
-/// longer, because in a large network some owner is always just back from an outage and building.
+/// The age of a view by which owners have normally published it.
 const PUBLICATION_PERIOD_MS: u64 = 13_000;
+/// After that period, a query that could run waits only while owners keep publishing this often.
+const MAX_PUBLICATION_GAP_MS: u64 = 2_000;
 /// The least time without a publication before a query is refused for lack of a new view.
 const REFUSAL_DELAY_MS: u64 = 10_000;
 /// The time for which a probe waits for a connected owner to reply.
@@ -53,10 +54,10 @@ impl ViewWait {
         let Some(newest) = views.last() else { return false };
         let clock_ms = state.catalog().clock_ms();
         let is_old = clock_ms.saturating_sub(newest.declared_at_ms) >= PUBLICATION_PERIOD_MS;
-        if is_ready && is_old {
+        let is_settled = is_old && self.last_change.is_none();
+        if is_ready && is_settled {
             return false;
         }
-        let is_settled = is_old && self.last_change.is_none();
 
         // Owners process declarations in order, so a root with the newest view has them all.
         let mut builders = list_expected_roots(state, queries);
@@ -69,6 +70,12 @@ impl ViewWait {
         self.last_change.take_if(|(earlier_count, _)| *earlier_count != ready_count);
         let (_, changed_at_ms) = *self.last_change.get_or_insert((ready_count, clock_ms));
         let idle_ms = clock_ms.saturating_sub(changed_at_ms);
+        // In a large network some owner is always just back from an outage and building, so the
+        // wait also ends once coverage has a margin for owners that have the view but are down.
+        let has_margin = ready_count as f64 >= options.min_coverage.midpoint(1.0) * owner_count as f64;
+        if is_ready && is_old && (has_margin || idle_ms >= MAX_PUBLICATION_GAP_MS) {
+            return false;
+        }
         // A probe misses owners that are briefly stalled, so it does not decide a refusal alone.
         let is_covered = ready_count as f64 >= options.min_coverage * owner_count as f64;
         (!is_covered && !is_settled && idle_ms < REFUSAL_DELAY_MS)
