@@ -72,7 +72,8 @@ impl ViewWait {
         let idle_ms = clock_ms.saturating_sub(changed_at_ms);
         // In a large network some owner is always just back from an outage and building, so the
         // wait also ends once coverage has a margin for owners that have the view but are down.
-        let has_margin = ready_count as f64 >= options.min_coverage.midpoint(1.0) * owner_count as f64;
+        let has_margin =
+            ready_count as f64 >= options.min_coverage.midpoint(1.0) * owner_count as f64;
         if is_ready && is_old && (has_margin || idle_ms >= MAX_PUBLICATION_GAP_MS) {
             return false;
         }

@@ -40,12 +40,10 @@ impl ClusterDirectory {
         }
         pid_file.set_len(0)?;
         let log_file = open_for_append(&self.get_log_file(name))?;
-        let mut child = self
-            .build_command(executable, process)
+        let mut child = detach_session(&mut self.build_command(executable, process))
             .stdin(pid_file.try_clone()?)
             .stdout(log_file.try_clone()?)
             .stderr(log_file)
-            .process_group(0)
             .spawn()
             .with_context(|| format!("cannot start {name}"))?;
         write!(pid_file, "{}", child.id())?;
@@ -123,4 +121,12 @@ pub(crate) fn open_for_append(path: &Path) -> anyhow::Result<File> {
     path.parent().map_or(Ok(()), create_private_directory)?;
     let file = File::options().create(true).append(true).open(path);
     file.with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Gives the child its own session. In the caller's session, a child that is paused when the caller
+/// exits would receive SIGHUP as a member of an orphaned process group.
+#[allow(unsafe_code, reason = "the standard library has no stable `setsid`")]
+fn detach_session(command: &mut Command) -> &mut Command {
+    // SAFETY: `setsid` is async-signal-safe, and the closure neither allocates nor locks.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }
 }
