@@ -2,7 +2,8 @@
 
 A model that wrote none of the product's code recorded what analysts and owners sent and received while nodes failed
 under load, and checked the record against each promise. No run broke P1 to P5 or returned a wrong value. Three liveness
-bugs were found and fixed. One bug in the local launcher is open. The last commit checked is 38a4ce7.
+bugs and one bug in the local launcher were found and fixed. The last commit checked is 9b9d10e. Two of its five runs each
+reported one liveness violation. Both point to the test harnesses, and both are open (findings 7 and 8).
 
 ## Promises and checks
 
@@ -76,6 +77,27 @@ The product's `vfq chaos`, with seeds that its authors had not chosen:
 A bug in the Python recorder voided the first attempt at 7101 and 7102. Restarting the machines' programs also cut short
 one attempt at 90211 and 90213.
 
+## Repeat after the last fixes
+
+A second model that wrote none of the code ran the same scripts on 9b9d10e, which includes the view wait fix (58d6750)
+and the launcher fix. The fault schedules were not shortened, and no run was repeated.
+
+| Setup | Seed | Answers | Acknowledged writes | Slowest resumption | Result |
+| --- | --- | --- | --- | --- | --- |
+| Overlapping, without `nohup` | 8303 | 2,319 | 1,777 | 2.9 s | Pass |
+| Overlapping, without `nohup` | 9403 | 2,224 | 1,663 | 2.6 s | Pass |
+| Nine VMs | 9401 | 5,997 | 4,639 | 6.8 s | One liveness violation: finding 8 |
+
+All 10,540 answers had true values, and P1 to P5 held. In each run, the checker detected all 18 alterations, and
+`vfq chaos check` and `vfq monitor` passed.
+
+| `vfq chaos --concurrency 4`, seed | P1 to P5 and value violations | Liveness violations | Result |
+| --- | --- | --- | --- |
+| 94001 | 0 | 1 of 23,889 assertions | Fail: finding 7 |
+| 94002 | 0 | 0 of 22,120 assertions | Pass |
+
+The sequential run on one VM was not repeated. No run slowed the network, the condition that the view wait fix addresses.
+
 ## Findings
 
 | | Problem | Status |
@@ -85,7 +107,9 @@ one attempt at 90211 and 90213.
 | 3 | After power loss, 30 owners on 4 cores needed 13.1 s to answer again | 9.0 s after dd4710e, and 6.5 s at 38a4ce7 |
 | 4 | After an old backup, a new file that arrives before the reload makes that reload fail once | Documented: 6d0247b. The recorder now repeats the reload, as the error message asks |
 | 5 | Local clusters chose ports inside some machines' ephemeral range, so a node could fail to listen | Fixed: a5dbfb1 |
-| 6 | If a process is paused while its `vfq cluster start` still waits, the kernel kills it with SIGHUP when that command exits, because its process group becomes orphaned. The other nodes correctly reported `needs_operator` | Open. It was reproduced alone, and `nohup` prevents it. Starting the process in its own session should too |
+| 6 | If a process is paused while its `vfq cluster start` still waits, the kernel kills it with SIGHUP when that command exits, because its process group becomes orphaned. The other nodes correctly reported `needs_operator` | Fixed: 9b9d10e starts each process in its own session. Seed 8303 now passes without `nohup` |
+| 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Open. The cause is inferred, because write events do not name their process |
+| 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of the full-disk fault. That machine's injector ran 0.30 s ahead of the recorder's, and the Python checker allows 0.2 s | Open, in the throwaway scripts. The tolerance was not changed |
 
 ## Changes to fault tests
 
