@@ -21,8 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use vfq_core::ids::OwnerId;
 use vfq_net::LinkShape;
 use vfq_owner::{
-    Availability, OwnerError, OwnerHandle, OwnerOptions, Publication, Status, WorkerPool,
-    start_owner,
+    Availability, OwnerError, OwnerOptions, Publication, Status, WorkerPool, start_owner,
 };
 
 pub use self::outages::{Outage, schedule_outages};
@@ -88,17 +87,13 @@ impl OwnerHost {
         Ok(Self { owners, settings, load_tasks: JoinSet::new(), _stop_runtimes })
     }
 
-    /// Returns the handle of `owner`. Like the next two methods, it panics if the host lacks it.
-    pub fn get_handle(&self, owner: OwnerId) -> &OwnerHandle {
-        &self.get_owner(owner).handle
-    }
-
-    /// Opens, closes or stalls the connections of `owner`.
+    /// Opens, closes or stalls the connections of `owner`. Panics if the host lacks it.
     pub fn set_availability(&self, owner: OwnerId, availability: Availability) {
         self.get_owner(owner).set_availability(availability);
     }
 
     /// Appends the next 1 to 500 seeded rows of `owner`, and returns once they are in a checkpoint.
+    /// Panics if the host lacks `owner`.
     pub async fn append_rows(&self, owner: OwnerId) -> Result<Publication, OwnerError> {
         self.get_owner(owner).append_rows(None).await
     }
