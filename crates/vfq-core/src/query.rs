@@ -9,6 +9,7 @@ use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use crate::state::OwnerRecord;
+use crate::table::CellType;
 use crate::value::Value;
 use crate::view::Dimension;
 
@@ -76,6 +77,10 @@ pub enum Term {
     Sum(AttributeId),
     /// `AVG(attribute)`.
     Average(AttributeId),
+    /// `SUM(owner_id)`: the sum of each owner's identifier times its row count.
+    OwnerIdSum,
+    /// `AVG(owner_id)`.
+    OwnerIdAverage,
     /// The number `unscaled / 10^scale`.
     Constant {
         /// The digits without the point.
@@ -124,6 +129,12 @@ impl Query {
             HavingColumn::Difference(left, right) => terms.extend([left, right]),
         });
         terms
+    }
+
+    /// Returns whether some term is a sum or an average of `owner_id`.
+    pub fn aggregates_owner_id(&self) -> bool {
+        let terms = self.list_terms();
+        terms.contains(&Term::OwnerIdSum) || terms.contains(&Term::OwnerIdAverage)
     }
 
     /// Returns the attributes that an owner must hold to contribute.
@@ -202,7 +213,23 @@ impl Term {
     pub fn attribute(self) -> Option<AttributeId> {
         match self {
             Self::Count(id) | Self::Sum(id) | Self::Average(id) => Some(id),
-            Self::Key(_) | Self::CountRows | Self::Constant { .. } => None,
+            Self::Key(_)
+            | Self::CountRows
+            | Self::OwnerIdSum
+            | Self::OwnerIdAverage
+            | Self::Constant { .. } => None,
+        }
+    }
+
+    /// Returns the type of the term's values in a query with `groups`.
+    pub fn get_cell_type(self, groups: &[GroupExpression], schema: &[Attribute]) -> CellType {
+        match self {
+            Self::Key(index) => groups[index].column.get_type(schema).into(),
+            Self::Sum(id) => (&schema[id.index()].value_type).into(),
+            Self::CountRows | Self::Count(_) | Self::OwnerIdSum => CellType::Integer,
+            Self::Constant { scale: 0, .. } => CellType::Integer,
+            Self::Constant { scale, .. } => CellType::Decimal { scale },
+            Self::Average(_) | Self::OwnerIdAverage => CellType::Float,
         }
     }
 }

@@ -38,6 +38,7 @@ pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, Sql
         .substitute(&mut |column, set| Some(Predicate::In(column.attribute()?, set.clone())));
     let (filter, dimensions) = filter
         .zip(dimensions)
+        .filter(|_| !query.aggregates_owner_id())
         .ok_or_else(|| reject("owner columns: queries can use them with any view"))?;
     Ok(ViewDefinition { dimensions, measures: measures.into_iter().collect(), filter })
 }

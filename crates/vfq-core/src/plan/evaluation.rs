@@ -11,7 +11,8 @@ use crate::table::{Cell, CellType, ResultColumn, ResultRow, ResultTable};
 use crate::value::Value;
 use crate::view::View;
 
-/// The totals of one result group. A quantity that only counts has a sum of 0.
+/// The totals of one result group. The sum of [`Quantity::Rows`] is that of `owner_id` if the
+/// query aggregates it. Any other quantity that only counts has a sum of 0.
 type Totals = BTreeMap<Quantity, MeasureTotal>;
 
 impl BoundPlan {
@@ -66,14 +67,17 @@ impl BoundPlan {
         if self.query.groups.is_empty() {
             groups.insert(Vec::new(), Totals::new());
         }
+        let aggregates_owner_id = self.query.aggregates_owner_id();
         for ((scan, role), scan_totals) in self.scans.iter().zip(&self.scan_roles).zip(scan_totals)
         {
             for (key, aggregate) in scan_totals {
                 let totals = groups.entry(self.evaluate_keys(&key)).or_default();
+                let last_key = self.partitions[key.partition as usize].last();
+                let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
                 for &quantity in &role.quantities {
                     let total = totals.entry(quantity).or_default();
-                    let sum = total.checked_add(select_total(quantity, &scan.view, &aggregate));
-                    *total = sum.expect(
+                    let addend = select_total(quantity, &scan.view, &aggregate, owner_id);
+                    *total = total.checked_add(addend).expect(
                         "2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow",
                     );
                 }
@@ -104,8 +108,9 @@ impl BoundPlan {
             },
             Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
             Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
-            Term::Sum(_) | Term::Average(_) if non_null_count == 0 => Cell::Null,
-            Term::Sum(_) => cell_type.build_cell(sum),
+            _ if non_null_count == 0 => Cell::Null,
+            Term::Sum(_) | Term::OwnerIdSum => cell_type.build_cell(sum),
+            Term::OwnerIdAverage => Cell::Float(sum as f64 / non_null_count as f64),
             Term::Average(id) => {
                 let scale = self.catalog.attributes()[id.index()].value_type.numeric_scale();
                 Cell::Float(
@@ -123,14 +128,7 @@ impl BoundPlan {
     }
 
     fn get_cell_type(&self, term: Term) -> CellType {
-        let schema = self.catalog.attributes();
-        match term {
-            Term::Key(index) => self.query.groups[index].column.get_type(schema).into(),
-            Term::Sum(id) => (&schema[id.index()].value_type).into(),
-            Term::CountRows | Term::Count(_) | Term::Constant { scale: 0, .. } => CellType::Integer,
-            Term::Constant { scale, .. } => CellType::Decimal { scale },
-            Term::Average(_) => CellType::Float,
-        }
+        term.get_cell_type(&self.query.groups, self.catalog.attributes())
     }
 
     /// Compares by the sort keys, then by the group keys in ascending order with NULL last.
@@ -151,14 +149,20 @@ impl BoundPlan {
     }
 }
 
-fn select_total(quantity: Quantity, view: &View, aggregate: &Aggregate) -> MeasureTotal {
+fn select_total(
+    quantity: Quantity,
+    view: &View,
+    aggregate: &Aggregate,
+    owner_id: Option<i64>,
+) -> MeasureTotal {
     match quantity {
         Quantity::Measure(id) => {
             let index = view.definition.measures.binary_search(&id);
             aggregate.measures[index.expect("binding checked that the view has the measure")]
         }
         Quantity::Values(_) | Quantity::Rows => {
-            MeasureTotal { non_null_count: aggregate.count, sum: 0 }
+            let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));
+            MeasureTotal { non_null_count: aggregate.count, sum }
         }
     }
 }

@@ -6,7 +6,7 @@ use super::PlanError;
 use crate::ids::{AttributeId, OwnerId};
 use crate::level::Level;
 use crate::predicate::Predicate;
-use crate::query::{Query, QueryColumn, Term};
+use crate::query::{OwnerColumn, Query, QueryColumn, Term};
 use crate::scan::{Grouping, Scan};
 use crate::schema::Attribute;
 use crate::state::{OwnerRecord, RegistryState};
@@ -24,7 +24,8 @@ pub struct Decomposition {
     pub subqueries: Vec<Subquery>,
     /// For each class of owners with the same row filter, its owners and their partitions.
     pub owner_classes: Vec<Vec<(OwnerId, u32)>>,
-    /// For each partition, the keys of the query's groups on owner columns.
+    /// For each partition, the keys of the query's groups on owner columns, followed by its only
+    /// owner's identifier if the query aggregates `owner_id`.
     pub(super) partitions: Vec<Vec<Value>>,
     /// The attributes that the query groups by, each at a level that determines all its groups.
     pub(super) dimensions: Vec<Dimension>,
@@ -61,6 +62,7 @@ impl Decomposition {
         validate_query(query, schema)?;
         let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
         let mut owner_classes: Vec<Vec<_>> = Vec::new();
+        let aggregates_owner_id = query.aggregates_owner_id();
         let mut assign_owner = |owner: &OwnerRecord| {
             let filter = restrict_filter(query, owner);
             // A condition that no row can satisfy is not a condition on owners.
@@ -71,12 +73,14 @@ impl Decomposition {
                 QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
                 QueryColumn::Attribute(_) => None,
             });
+            let keys = keys.chain(aggregates_owner_id.then(|| OwnerColumn::Id.get_value(owner)));
             let partition = intern_key(&mut partition_indexes, keys.collect::<Vec<_>>());
             Some((intern_key(&mut class_indexes, filter), partition as u32))
         };
         let mut columns = query.filter.columns();
         columns.extend(query.groups.iter().map(|group| group.column));
-        let has_owner_columns = columns.iter().any(|column| column.attribute().is_none());
+        let has_owner_columns =
+            aggregates_owner_id || columns.iter().any(|column| column.attribute().is_none());
         let mut assignment = None;
         for owner in state.owners().filter(|owner| !owner.enrollment.body.is_revoked) {
             if has_owner_columns || assignment.is_none() {

@@ -135,9 +135,12 @@ impl Scope<'_> {
                 .attribute()
                 .map_or(Term::CountRows, Term::Count),
             ("sum" | "avg", [Some(argument)]) => {
-                let id = self.resolve_numeric_column(argument)?.attribute();
-                let id = id.ok_or_else(|| Diagnostic::unsupported(*argument, "an attribute"))?;
-                if name == "sum" { Term::Sum(id) } else { Term::Average(id) }
+                match (self.resolve_numeric_column(argument)?.attribute(), name.as_str()) {
+                    (Some(id), "sum") => Term::Sum(id),
+                    (Some(id), _) => Term::Average(id),
+                    (None, "sum") => Term::OwnerIdSum,
+                    (None, _) => Term::OwnerIdAverage,
+                }
             }
             ("left", [Some(text), Some(length)]) => return self.resolve_prefix(text, length),
             ("date_trunc", [Some(unit), Some(date)]) => return self.resolve_period(unit, date),

@@ -5,8 +5,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
+use super::columns::Column;
 use super::columns::ColumnType::{Boolean, Date, Decimal, Enumerated, Integer, Text};
-use super::columns::{Column, Origin};
 
 const COMPARISONS: [&str; 7] = ["=", "<>", "!=", "<", "<=", ">", ">="];
 const ORDERINGS: [&str; 6] =
@@ -108,8 +108,7 @@ impl<'a> Generator<'a> {
 
     fn generate_aggregate(&mut self) -> String {
         let column = *self.columns.choose(self.rng).unwrap();
-        let is_measure =
-            matches!(column.column_type, Integer | Decimal) && column.origin != Origin::Registry;
+        let is_measure = matches!(column.column_type, Integer | Decimal);
         match self.rng.random_range(0..8) {
             _ if is_measure => {
                 format!("{}({})", self.choose(&["SUM", "sum", "AVG", "Avg", "COUNT"]), column.name)
