@@ -7,7 +7,10 @@ mod parser;
 mod planner;
 mod view_sql;
 
-pub use parser::{MAX_LITERALS, MAX_SQL_BYTES, SqlError, parse_query};
+pub use parser::{
+    BoundSql, Description, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, SqlError,
+    Template, describe_query, parse_query, split_statements,
+};
 pub use planner::{
     MAX_ANSWER_BYTES, MAX_IMMEDIATE_BYTES, Outcome, PlanOptions, Planned, PlanningError,
     ViewRequest, estimate_proof_bytes, plan_query,

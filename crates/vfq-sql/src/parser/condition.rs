@@ -41,6 +41,11 @@ pub(super) trait ConditionScope {
         truth: bool,
     ) -> Translation<Predicate<Self::Column>>;
 
+    /// Returns the items of `list`, the argument of `ANY` or `ALL`.
+    fn list_items<'a>(&self, list: &'a Expr) -> Translation<&'a [Expr]> {
+        list_array_items(list)
+    }
+
     /// Returns where `syntax` has the value `truth`.
     fn translate_condition(
         &self,
@@ -64,20 +69,7 @@ pub(super) trait ConditionScope {
                 combine_operands(operands, (*connective == BinaryOperator::And) == truth)
             }
             Expr::BinaryOp { left, op, right } => {
-                let (orderings, mirrored): (&[_], &[_]) = match op {
-                    BinaryOperator::Eq => (&[Equal], &[Equal]),
-                    BinaryOperator::NotEq => (&[Less, Greater], &[Less, Greater]),
-                    BinaryOperator::Lt => (&[Less], &[Greater]),
-                    BinaryOperator::Gt => (&[Greater], &[Less]),
-                    BinaryOperator::LtEq => (&[Less, Equal], &[Greater, Equal]),
-                    BinaryOperator::GtEq => (&[Greater, Equal], &[Less, Equal]),
-                    _ => {
-                        return Err(Diagnostic::at(
-                            syntax,
-                            format!("the operator {op} is not supported"),
-                        ));
-                    }
-                };
+                let (orderings, mirrored) = parse_comparison(op, syntax)?;
                 match (Literal::parse(left)?, Literal::parse(right)?) {
                     (Some(left), Some(right)) => {
                         let ordering = left
@@ -105,6 +97,18 @@ pub(super) trait ConditionScope {
                 combine_operands(
                     items.iter().map(|item| compare(expr, &[Equal], item, truth)),
                     !truth,
+                )
+            }
+            Expr::AnyOp { left, compare_op, right, .. }
+            | Expr::AllOp { left, compare_op, right } => {
+                let (orderings, _) = parse_comparison(compare_op, syntax)?;
+                // An empty list makes no comparison, but `left` must still be valid.
+                self.translate_test(left, Test::IsNull, truth)?;
+                combine_operands(
+                    self.list_items(right)?
+                        .iter()
+                        .map(|item| compare(left, orderings, item, truth)),
+                    matches!(syntax, Expr::AllOp { .. }) == truth,
                 )
             }
             Expr::In { .. } => Err(Diagnostic::at(
@@ -203,6 +207,33 @@ impl ConditionScope for GroupScope<'_> {
         };
         Ok(Predicate::in_set(HavingColumn::Difference(left, right), signs))
     }
+}
+
+/// Returns the items of a list written as `[a, b]` or `ARRAY[a, b]`.
+pub(super) fn list_array_items(list: &Expr) -> Translation<&[Expr]> {
+    match list {
+        Expr::Array(array) => Ok(&array.elem),
+        _ => Err(Diagnostic::unsupported(list, "a list of literals such as ['E10', 'E11']")),
+    }
+}
+
+/// Returns the orderings that satisfy `operator`, and those that do with its operands exchanged.
+fn parse_comparison(
+    operator: &BinaryOperator,
+    syntax: &Expr,
+) -> Translation<(&'static [Ordering], &'static [Ordering])> {
+    use Ordering::{Equal, Greater, Less};
+    Ok(match operator {
+        BinaryOperator::Eq => (&[Equal], &[Equal]),
+        BinaryOperator::NotEq => (&[Less, Greater], &[Less, Greater]),
+        BinaryOperator::Lt => (&[Less], &[Greater]),
+        BinaryOperator::Gt => (&[Greater], &[Less]),
+        BinaryOperator::LtEq => (&[Less, Equal], &[Greater, Equal]),
+        BinaryOperator::GtEq => (&[Greater, Equal], &[Less, Equal]),
+        _ => {
+            return Err(Diagnostic::at(syntax, format!("the operator {operator} is not supported")));
+        }
+    })
 }
 
 /// Iterates over a left-deep chain of `connective` without recursion.

@@ -13,7 +13,9 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::query::{GroupExpression, QueryColumn, Term};
 use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType};
+use vfq_core::table::CellType;
 
+use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
 
@@ -39,9 +41,22 @@ pub(super) struct Scope<'a> {
     pub aliases: Vec<(String, Operand)>,
     /// The announced attributes whose names were resolved so far.
     pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
+    /// Present only while a statement with placeholders is described.
+    pub parameter_types: Option<&'a ParameterTypes>,
 }
 
-impl Scope<'_> {
+impl<'a> Scope<'a> {
+    pub fn new(schema: &'a [Attribute], table_name: &'a str) -> Self {
+        let announced_attributes = RefCell::default();
+        Self {
+            schema,
+            table_name,
+            aliases: Vec::new(),
+            announced_attributes,
+            parameter_types: None,
+        }
+    }
+
     /// Resolves `syntax`. A column takes precedence over an alias with its name.
     pub fn resolve_operand(&self, syntax: &Expr) -> Translation<Operand> {
         match syntax {
@@ -149,10 +164,22 @@ impl Scope<'_> {
         Ok(Operand::Aggregate(term))
     }
 
+    /// Parses a function's literal argument. In a description, a placeholder gets `cell_type` and
+    /// stands for an argument that is always valid.
+    fn parse_argument(&self, syntax: &Expr, cell_type: CellType) -> Translation<Option<Literal>> {
+        if !self.parameter_types.is_some_and(|types| types.record_type(syntax, cell_type)) {
+            return Literal::parse(syntax);
+        }
+        Ok(Some(match cell_type {
+            CellType::Text => Literal::Text("day".to_owned()),
+            _ => Literal::Number(Decimal::ONE),
+        }))
+    }
+
     fn resolve_prefix(&self, text: &Expr, length_syntax: &Expr) -> Translation<Operand> {
         let column = self.resolve_column(text, "a code or category column", ValueType::is_text)?;
-        let length = match Literal::require(length_syntax)? {
-            Literal::Number(length) if length.is_integer() && length >= Decimal::ONE => {
+        let length = match self.parse_argument(length_syntax, CellType::Integer)? {
+            Some(Literal::Number(length)) if length.is_integer() && length >= Decimal::ONE => {
                 length.try_into().unwrap_or(u8::MAX)
             }
             _ => return Err(Diagnostic::unsupported(length_syntax, "a positive whole number")),
@@ -163,11 +190,15 @@ impl Scope<'_> {
     fn resolve_period(&self, unit: &Expr, date: &Expr) -> Translation<Operand> {
         let column = self
             .resolve_column(date, "a date column", |value_type| *value_type == ValueType::Date)?;
-        let level = match Literal::require(unit)? {
-            Literal::Text(name) if name.eq_ignore_ascii_case("year") => Level::Year,
-            Literal::Text(name) if name.eq_ignore_ascii_case("quarter") => Level::Quarter,
-            Literal::Text(name) if name.eq_ignore_ascii_case("month") => Level::Month,
-            Literal::Text(name) if name.eq_ignore_ascii_case("day") => Level::Exact,
+        let unit_name = match self.parse_argument(unit, CellType::Text)? {
+            Some(Literal::Text(name)) => name.to_ascii_lowercase(),
+            _ => String::new(),
+        };
+        let level = match unit_name.as_str() {
+            "year" => Level::Year,
+            "quarter" => Level::Quarter,
+            "month" => Level::Month,
+            "day" => Level::Exact,
             _ => return Err(Diagnostic::unsupported(unit, "'year', 'quarter', 'month' or 'day'")),
         };
         Ok(Operand::Scalar(GroupExpression { column, level }))
@@ -184,7 +215,8 @@ impl Scope<'_> {
         else {
             return Ok(None);
         };
-        let width = match (Literal::parse(right)?, Literal::parse(factor)?) {
+        let parse_width = |syntax| self.parse_argument(syntax, CellType::Decimal { scale: 0 });
+        let width = match (parse_width(right)?, parse_width(factor)?) {
             (Some(Literal::Number(divisor)), Some(Literal::Number(factor)))
                 if divisor == factor =>
             {

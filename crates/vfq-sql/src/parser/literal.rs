@@ -34,6 +34,7 @@ impl Literal {
             Some(Self::Text(text)) => parse_date(&text)
                 .map(|date| Some(Self::Date(date)))
                 .map_err(|message| Diagnostic::at(syntax, message)),
+            date @ Some(Self::Date(_)) => Ok(date),
             _ => Ok(None),
         };
         Ok(match syntax {
@@ -143,7 +144,7 @@ fn locate_number(number: Decimal, scale: u8) -> Position {
     Position { start, end }
 }
 
-fn parse_number(text: &str) -> Result<Decimal, String> {
+pub(super) fn parse_number(text: &str) -> Result<Decimal, String> {
     let number = if text.contains(['e', 'E']) {
         Decimal::from_scientific(text)
     } else {

@@ -34,27 +34,8 @@ pub(super) fn translate_query(
     schema: &[Attribute],
 ) -> Translation<Query> {
     let (select, table_name) = check_clauses(query, tokens)?;
-    let mut names =
-        Scope { schema, table_name, aliases: Vec::new(), announced_attributes: RefCell::default() };
-    let (mut items, mut headings) = (Vec::new(), Vec::new());
-    for item in &select.projection {
-        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
-            return Err(Diagnostic::at(
-                item,
-                format!("row selection (SELECT {item}) is not supported: select COUNT, SUM or AVG"),
-            ));
-        };
-        let operand = names.resolve_operand(expr)?;
-        items.push((expr, operand));
-        headings.push(match item {
-            SelectItem::ExprWithAlias { alias, .. } => {
-                names.aliases.push((alias.value.clone(), operand));
-                alias.value.clone()
-            }
-            _ => derive_heading(expr),
-        });
-    }
-
+    let mut names = Scope::new(schema, table_name);
+    let (items, headings) = resolve_outputs(select, &mut names)?;
     let groups = translate_groups(&select.group_by, &items, &names)?;
     let scope = GroupScope { groups: groups.into(), names: &names };
     let terms = items
@@ -83,6 +64,32 @@ pub(super) fn translate_query(
         offset: offset.unwrap_or(0),
         limit,
     })
+}
+
+/// Returns the outputs of `select` and their headings, and adds their aliases to `names`.
+pub(super) fn resolve_outputs<'a>(
+    select: &'a ast::Select,
+    names: &mut Scope,
+) -> Translation<(Vec<Item<'a>>, Vec<String>)> {
+    let (mut items, mut headings) = (Vec::new(), Vec::new());
+    for item in &select.projection {
+        let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else {
+            return Err(Diagnostic::at(
+                item,
+                format!("row selection (SELECT {item}) is not supported: select COUNT, SUM or AVG"),
+            ));
+        };
+        let operand = names.resolve_operand(expr)?;
+        items.push((expr, operand));
+        headings.push(match item {
+            SelectItem::ExprWithAlias { alias, .. } => {
+                names.aliases.push((alias.value.clone(), operand));
+                alias.value.clone()
+            }
+            _ => derive_heading(expr),
+        });
+    }
+    Ok((items, headings))
 }
 
 impl GroupScope<'_> {

@@ -2,10 +2,12 @@
 //!
 //! A statement can come from another party's saved answer, so it is untrusted input.
 
-use sqlparser::dialect::DuckDbDialect;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use std::ops::Range;
 
-use super::error::{Diagnostic, Translation};
+use sqlparser::dialect::DuckDbDialect;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+use super::error::{Diagnostic, SqlError, Translation};
 
 /// The longest statement.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
@@ -16,11 +18,29 @@ const MAX_TOKENS: usize = 64_000;
 const BASE_STACK_BYTES: usize = 256 << 10;
 const STACK_BYTES_PER_OPERATOR: usize = 4 << 10;
 
-/// Returns the tokens of `sql` without white space and comments.
+/// Returns the tokens of `sql`, each with its byte range.
+pub(super) fn locate_tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>, SqlError> {
+    let tokens = tokenize_text(sql).map_err(|diagnostic| diagnostic.into_error(sql))?;
+    let (mut characters, mut current) = (sql.char_indices(), Location::new(1, 1));
+    let mut advance_to = |target: Location| {
+        while current < target
+            && let Some((_, character)) = characters.next()
+        {
+            current = match character {
+                '\n' => Location::new(current.line + 1, 1),
+                _ => Location::new(current.line, current.column + 1),
+            };
+        }
+        characters.offset()
+    };
+    let locate_token =
+        |TokenWithSpan { token, span }| (token, advance_to(span.start)..advance_to(span.end));
+    Ok(tokens.into_iter().map(locate_token).collect())
+}
+
+/// Returns the tokens of one statement.
 pub(super) fn tokenize_statement(sql: &str) -> Translation<Vec<TokenWithSpan>> {
-    check_limit("bytes", sql.len(), MAX_SQL_BYTES)?;
-    let mut tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location()?;
-    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let tokens = tokenize_text(sql)?;
     check_limit("literals", tokens.iter().filter(|token| is_literal(token)).count(), MAX_LITERALS)?;
     check_limit("tokens", tokens.len(), MAX_TOKENS)?;
     Ok(tokens)
@@ -30,6 +50,14 @@ pub(super) fn tokenize_statement(sql: &str) -> Translation<Vec<TokenWithSpan>> {
 pub(super) fn estimate_stack_bytes(tokens: &[TokenWithSpan]) -> usize {
     let operators = tokens.iter().filter(|token| !is_literal(token) && token.token != Token::Comma);
     BASE_STACK_BYTES + operators.count() * STACK_BYTES_PER_OPERATOR
+}
+
+/// Returns the tokens of `sql` without white space and comments.
+fn tokenize_text(sql: &str) -> Translation<Vec<TokenWithSpan>> {
+    check_limit("bytes", sql.len(), MAX_SQL_BYTES)?;
+    let mut tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location()?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    Ok(tokens)
 }
 
 fn is_literal(token: &TokenWithSpan) -> bool {

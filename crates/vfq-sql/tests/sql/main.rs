@@ -2,5 +2,6 @@
 
 mod binding;
 mod network;
+mod parameters;
 mod parser;
 mod planner;

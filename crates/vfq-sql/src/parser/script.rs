@@ -1,0 +1,18 @@
+//! Finds the statements of a script without parsing them.
+
+use std::ops::Range;
+
+use sqlparser::tokenizer::Token;
+
+use super::SqlError;
+use super::tokens::locate_tokens;
+
+/// Returns the byte range of each statement in `script`, without its semicolon and without the
+/// comments around it.
+pub fn split_statements(script: &str) -> Result<Vec<Range<usize>>, SqlError> {
+    let tokens = locate_tokens(script)?;
+    let statements = tokens.split(|(token, _)| *token == Token::SemiColon);
+    Ok(statements
+        .filter_map(|tokens| Some(tokens.first()?.1.start..tokens.last()?.1.end))
+        .collect())
+}

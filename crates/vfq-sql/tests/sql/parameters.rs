@@ -1,0 +1,80 @@
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::predicate::Predicate;
+use vfq_core::table::CellType;
+use vfq_sql::{Parameter, SqlError, Template, describe_query, parse_query, split_statements};
+
+fn bind_values(sql: &str, values: &[Parameter]) -> Result<String, SqlError> {
+    let find_value = |name: &str| values.get(name.parse::<usize>().ok()? - 1);
+    Ok(Template::parse(sql)?.bind_values(find_value)?.sql)
+}
+
+#[test]
+fn writes_each_kind_of_value_as_a_literal() {
+    let values = [
+        Parameter::parse_number("-1.50").unwrap(),
+        Parameter::Date("2026-01-31".parse().unwrap()),
+        Parameter::List(vec![Parameter::Text("it's".into()), Parameter::Null]),
+    ];
+    let sql = bind_values("'$1' /* $2 */ 2-$1, $2\n\"$3\" ANY($3)", &values).unwrap();
+    assert_eq!(sql, "'$1' /* $2 */ 2- -1.50, DATE '2026-01-31'\n\"$3\" ANY(['it''s', NULL])");
+}
+
+#[test]
+fn any_text_stays_one_value() {
+    const FRAGMENTS: [&str; 12] =
+        ["'", "''", "\\", "\"", "--", "/*", "*/", "$1", ";", " OR TRUE", ")", "é"];
+    let (schema, mut rng) = (build_base_schema(), ChaCha8Rng::seed_from_u64(1));
+    for _ in 0..2_000 {
+        let text: String =
+            (0..rng.random_range(1..6)).map(|_| FRAGMENTS[rng.random_range(0..12)]).collect();
+        let template = "SELECT COUNT(*) FROM records WHERE owner_kind=$1";
+        let sql = bind_values(template, &[Parameter::Text(text.clone())]).unwrap();
+        let Predicate::In(_, set) = parse_query(&sql, &schema).unwrap().filter else {
+            panic!("{sql} is not one comparison");
+        };
+        assert!(set.contains(&text.as_str().into()), "{sql}");
+        assert!(!set.contains(&"clinic".into()), "{sql}");
+    }
+}
+
+#[test]
+fn rejects_missing_values_and_oversized_results() {
+    let error = bind_values("SELECT 'é', $2", &[Parameter::Null]).unwrap_err();
+    assert_eq!((error.message.as_str(), error.span), ("parameter $2 has no value", Some(13..15)));
+    let error = bind_values(&"$1 ".repeat(2_000), &[Parameter::Text("x".repeat(1_000))]);
+    assert!(error.unwrap_err().message.contains("exceeds 1048576 bytes"));
+}
+
+#[test]
+fn maps_offsets_back_to_the_template() {
+    let value = Parameter::Text("a long value".into());
+    let bound = Template::parse("a = $x AND b").unwrap().bind_values(|_| Some(&value)).unwrap();
+    let offsets = ["=", "long", "b"].map(|text| bound.sql.find(text).unwrap());
+    assert_eq!(offsets.map(|offset| bound.find_template_offset(offset)), [2, 4, 11]);
+}
+
+#[test]
+fn describes_outputs_and_placeholders() {
+    use CellType::{Date, Decimal, Float, Integer, Text};
+    let sql = "SELECT DATE_TRUNC($a, service_date), SUM(dispense_amount) AS total, AVG(age) \
+        FROM records WHERE $b <= age AND NOT service_date = ANY($c) AND drug_code LIKE $d \
+        GROUP BY 1 HAVING total BETWEEN 1 AND $e LIMIT $f";
+    let description = describe_query(sql, &build_base_schema()).unwrap();
+    let columns = description.columns.iter().map(|column| (&*column.name, column.cell_type));
+    let money = Decimal { scale: 2 };
+    let expected = [("date_trunc($a, service_date)", Date), ("total", money), ("avg(age)", Float)];
+    assert_eq!(columns.collect::<Vec<_>>(), expected);
+    let types = description.parameter_types.values().map(|found| (found.cell_type, found.is_list));
+    let expected = [Text, Integer, Date, Text, money, Integer].map(|item| (item, item == Date));
+    assert_eq!(types.collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn splits_a_script_only_at_semicolon_tokens() {
+    let script = "-- é;\r\nSELECT ';' /* ; */ AS \";\";;\n  SHOW\nx -- end";
+    let statements: Vec<_> =
+        split_statements(script).unwrap().into_iter().map(|span| &script[span]).collect();
+    assert_eq!(statements, ["SELECT ';' /* ; */ AS \";\"", "SHOW\nx"]);
+}
