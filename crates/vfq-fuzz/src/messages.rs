@@ -7,7 +7,7 @@ use vfq_core::ids::MemberId;
 use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_net::proofs::{
-    MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest, decode_items,
+    MissingReason, Outcome, ProofChunk, ProofRequest, ProofTarget, ProveRequest, decode_items,
 };
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
@@ -40,7 +40,7 @@ fn build_client_messages() -> Vec<Vec<u8>> {
     };
     let prove = ProveRequest {
         scan: "scan".into(),
-        targets: vec![(OWNER, 1)],
+        targets: vec![ProofTarget::new(OWNER, 1)],
         expected_proof_bytes: 400,
         max_proof_bytes: 4000,
     };

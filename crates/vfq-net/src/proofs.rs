@@ -13,13 +13,31 @@ use vfq_core::ids::{MemberId, OwnerId};
 pub struct ProveRequest {
     /// An encoded [`Scan`](vfq_core::scan::Scan), which the coordinator does not parse.
     pub scan: Bytes,
-    /// Distinct owners, each with the version of its root to prove against.
-    pub targets: Vec<(OwnerId, u64)>,
+    /// Distinct owners.
+    pub targets: Vec<ProofTarget>,
     /// The estimated mean size of one proof. It only affects scheduling.
     pub expected_proof_bytes: u32,
     /// The size above which the coordinator reports [`MissingReason::TooLarge`] instead of
     /// forwarding a proof, so that one owner cannot saturate the analyst's link.
     pub max_proof_bytes: u32,
+}
+
+/// One owner of a [`ProveRequest`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofTarget {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The version of the owner's root to prove against.
+    pub version: u64,
+    /// The number of leading bytes of the proof that the analyst has. The coordinator omits them.
+    pub known_prefix_bytes: u32,
+}
+
+impl ProofTarget {
+    /// Asks for the whole proof of `owner` at `version`.
+    pub fn new(owner: OwnerId, version: u64) -> Self {
+        Self { owner, version, known_prefix_bytes: 0 }
+    }
 }
 
 /// One item of a coordinator's batch to an owner. The owner answers items in order.
@@ -43,6 +61,16 @@ pub enum Outcome<'a> {
     Missing(MissingReason),
     /// The reply is overdue by the owner's own round-trip times. A final outcome follows.
     Late,
+}
+
+impl Outcome<'_> {
+    /// Removes the first `prefix_bytes` bytes of a proof. A shorter proof becomes empty.
+    pub fn omit_prefix(self, prefix_bytes: u32) -> Self {
+        match self {
+            Self::Proof(proof) => Self::Proof(proof.get(prefix_bytes as usize..).unwrap_or(&[])),
+            other => other,
+        }
+    }
 }
 
 /// The reported reason that an owner supplies no proof.

@@ -119,7 +119,7 @@ impl FaultHook for DishonestCoordinator {
                 request
                     .targets
                     .iter_mut()
-                    .for_each(|(_, version)| *version = version.saturating_sub(1));
+                    .for_each(|target| target.version = target.version.saturating_sub(1));
                 Interception::Forward
             }
             (Some(RejectWrites), Request::Submit(_)) => {

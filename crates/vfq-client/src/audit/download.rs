@@ -19,7 +19,7 @@ use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_core::value::Value;
 use vfq_core::view::View;
 use vfq_net::Link;
-use vfq_net::proofs::{MissingReason, Outcome, ProveRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, ProveRequest};
 use vfq_tree::{Gap, PartialTree};
 use vfq_verify::fraud::verify_scan;
 
@@ -159,7 +159,7 @@ impl Downloader<'_> {
     ) -> Result<(), MissingReason> {
         let request = ProveRequest {
             scan: encode(scan).into(),
-            targets: vec![(self.root.owner, self.root.version)],
+            targets: vec![ProofTarget::new(self.root.owner, self.root.version)],
             expected_proof_bytes: EXPECTED_PROOF_BYTES,
             max_proof_bytes: MAX_PROOF_BYTES as u32,
         };

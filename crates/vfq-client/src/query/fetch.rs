@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::RequestError;
 use vfq_net::{LinkError, ProofStream};
 use vfq_sql::MAX_ANSWER_BYTES;
@@ -171,7 +171,8 @@ impl Fetch<'_> {
         let FetchLimits { expected_proof_bytes, max_proof_bytes, .. } = self.limits;
         while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
             let request = self.scatter.get_request(id);
-            let add_version = |&owner| (owner, self.verifier.get_version(owner).unwrap_or(0));
+            let add_version =
+                |&owner| ProofTarget::new(owner, self.verifier.get_version(owner).unwrap_or(0));
             let link = &self.table.peers[usize::from(request.coordinator)].link;
             let chunks = link.prove(ProveRequest {
                 scan: self.encoded_scans[request.scan_index].clone(),

@@ -16,7 +16,7 @@ use vfq_core::query::Query;
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::Scan;
 use vfq_core::state::ViewRecord;
-use vfq_net::proofs::{MissingReason, Outcome, ProveRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, ProveRequest};
 use vfq_verify::VerifiedState;
 
 use super::{Progress, QueryOptions};
@@ -111,7 +111,8 @@ async fn is_any_connected(session: &Session, view: &ViewRecord, builders: &[&Own
         let roots = sample.clone().filter(|root| {
             routes.get(root.owner.index()).is_some_and(|route| route.contains(&index))
         });
-        let targets: Vec<_> = roots.map(|root| (root.owner, root.version)).collect();
+        let targets: Vec<_> =
+            roots.map(|root| ProofTarget::new(root.owner, root.version)).collect();
         (!targets.is_empty()).then(|| {
             let scan = encode(&scan).into();
             let request =

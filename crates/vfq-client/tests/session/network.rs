@@ -24,7 +24,7 @@ use vfq_core::sync::PrefixProof;
 use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProveRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_net::{Endpoint, Listener, Responder, serve_requests};
 use vfq_tree::{ViewBuilder, ViewMap};
@@ -226,7 +226,7 @@ impl Backend {
             hook(self);
         }
         let scan: Scan = decode(&request.scan).unwrap();
-        let prove = |&(owner, version): &(OwnerId, u64)| {
+        let prove = |&ProofTarget { owner, version, .. }: &ProofTarget| {
             let (source, version) = match behavior {
                 Behavior::SwapsProofs => (owner.index() ^ 1, 1),
                 Behavior::SendsOldVersions => (owner.index(), 1),
@@ -240,13 +240,14 @@ impl Backend {
             Some(proof)
         };
         let proofs: Vec<_> = request.targets.iter().map(prove).collect();
-        let items = request.targets.iter().zip(&proofs).flat_map(|(&(owner, _), proof)| {
+        let items = request.targets.iter().zip(&proofs).flat_map(|(target, proof)| {
+            let owner = target.owner;
             let is_offline =
                 behavior == Behavior::ClaimsOffline || self.owners[owner.index()].is_offline;
             let outcome = match proof {
                 _ if behavior == Behavior::ClaimsLate => Outcome::Late,
                 Some(proof) if !is_offline || behavior == Behavior::AltersProofs => {
-                    Outcome::Proof(proof)
+                    Outcome::Proof(proof).omit_prefix(target.known_prefix_bytes)
                 }
                 _ if is_offline => Outcome::Missing(MissingReason::Offline),
                 _ => Outcome::Missing(MissingReason::MissingView),

@@ -3,7 +3,7 @@
 
 use parking_lot::RwLock;
 use vfq_core::ids::OwnerId;
-use vfq_net::proofs::MissingReason;
+use vfq_net::proofs::{MissingReason, ProofTarget};
 
 type Availability = Result<(), MissingReason>;
 
@@ -25,10 +25,10 @@ impl AvailabilityTable {
     /// Removes the owners that cannot answer from `targets`, and returns them with the reasons.
     pub fn remove_unavailable(
         &self,
-        targets: &mut Vec<(OwnerId, u64)>,
+        targets: &mut Vec<ProofTarget>,
     ) -> Vec<(OwnerId, MissingReason)> {
         let (table, mut unavailable) = (self.0.read(), Vec::new());
-        targets.retain(|&(owner, _)| {
+        targets.retain(|&ProofTarget { owner, .. }| {
             let availability = table.get(owner.index()).unwrap_or(&OFFLINE);
             availability.inspect_err(|&reason| unavailable.push((owner, reason))).is_ok()
         });

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use vfq_core::ids::OwnerId;
+use vfq_net::proofs::ProofTarget;
 
 use super::query::Query;
 use super::router::Assignment;
@@ -33,7 +33,7 @@ const MAX_INTERVAL_FACTOR: u32 = 4;
 /// A query and the targets that have not been sent to a shard.
 pub struct Job {
     pub query: Arc<Query>,
-    pub targets: VecDeque<(OwnerId, u64)>,
+    pub targets: VecDeque<ProofTarget>,
 }
 
 /// Sends the targets of each job in `new_jobs` to `shards`.
@@ -79,7 +79,7 @@ fn send_batch(jobs: &mut [Job], shards: &Shards) {
     for Job { query, targets } in jobs {
         let mut targets_by_shard = vec![Vec::new(); shards.len()];
         for target in targets.drain(..query.count_dispatchable_targets(targets.len())) {
-            targets_by_shard[shards.get_shard_index(target.0)].push(target);
+            targets_by_shard[shards.get_shard_index(target.owner)].push(target);
         }
         for (batch, targets) in batches.iter_mut().zip(targets_by_shard) {
             if !targets.is_empty() {

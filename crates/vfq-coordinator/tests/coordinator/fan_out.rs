@@ -47,6 +47,19 @@ async fn routes_each_proof_to_its_own_query_and_reports_offline_owners() {
     assert_eq!(coordinator.get_status().pending_target_count, 0);
 }
 
+#[tokio::test]
+async fn omits_the_known_prefix_of_each_proof() {
+    let (_network, host, coordinator) = start_network(4).await;
+    let _owners = host.connect_owners(&coordinator, 4).await;
+    let mut request = build_request(b"scan", 0..4, 0);
+    for (target, known_prefix_bytes) in request.targets.iter_mut().zip([0, 5, 8, u32::MAX]) {
+        target.known_prefix_bytes = known_prefix_bytes;
+    }
+    let expected = [build_proof(0, b"scan"), Ok(b"can".to_vec()), Ok(Vec::new()), Ok(Vec::new())];
+    let outcomes = collect_outcomes(&host.connect("analyst", 0), request).await;
+    assert_eq!(outcomes, Ok((0..).zip(expected).collect()));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn four_thousand_owners_reconnect_at_once() {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();

@@ -17,7 +17,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::PrefixProof;
 use vfq_core::testing::{TestRegistry, derive_key};
-use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProveRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
@@ -185,7 +185,10 @@ pub fn build_request(
 ) -> ProveRequest {
     ProveRequest {
         scan: scan.to_vec().into(),
-        targets: owners.into_iter().map(|owner| (OwnerId(owner), proof_bytes.into())).collect(),
+        targets: owners
+            .into_iter()
+            .map(|owner| ProofTarget::new(OwnerId(owner), proof_bytes.into()))
+            .collect(),
         expected_proof_bytes: proof_bytes,
         max_proof_bytes: u32::MAX,
     }

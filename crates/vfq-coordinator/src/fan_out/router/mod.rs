@@ -17,7 +17,9 @@ use slab::Slab;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_net::frame::FrameError;
-use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, append_item, decode_items};
+use vfq_net::proofs::{
+    MissingReason, Outcome, ProofRequest, ProofTarget, append_item, decode_items,
+};
 use vfq_net::protocol::ServerMessage;
 
 use super::availability::AvailabilityTable;
@@ -36,7 +38,7 @@ const MIN_OUTLIER_COUNT: usize = 2;
 /// The targets of one query that one shard asks in one batch.
 pub struct Assignment {
     pub query: Arc<Query>,
-    pub targets: Vec<(OwnerId, u64)>,
+    pub targets: Vec<ProofTarget>,
 }
 
 /// Identifies a connection from [`Router::add_connection`] until [`Router::remove_connection`].
@@ -79,6 +81,7 @@ struct OwnerConnection {
 
 struct PendingRequest {
     collector_index: usize,
+    known_prefix_bytes: u32,
     sent_at: Duration,
     is_late: bool,
 }
@@ -169,8 +172,13 @@ impl Router {
         let Assignment { query, targets } = assignment;
         let collector_index =
             self.collectors.0.insert(Collector::new(query.clone(), targets.len()));
-        for (owner, version) in targets {
-            let mut request = PendingRequest { collector_index, sent_at: now, is_late: false };
+        for ProofTarget { owner, version, known_prefix_bytes } in targets {
+            let mut request = PendingRequest {
+                collector_index,
+                known_prefix_bytes,
+                sent_at: now,
+                is_late: false,
+            };
             let route = self.owners.get(&owner).ok_or(MissingReason::Offline);
             let connection = route.and_then(|route| route.selected).and_then(|id| {
                 let connection = &mut self.connections[id.0];
@@ -318,6 +326,7 @@ impl Collectors {
         now: Duration,
     ) {
         let collector = &mut self.0[request.collector_index];
+        let outcome = outcome.omit_prefix(request.known_prefix_bytes);
         collector.record_outcome(owner, outcome, request.is_late, now);
         if collector.is_finished() {
             self.0.remove(request.collector_index);

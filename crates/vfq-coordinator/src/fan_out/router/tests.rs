@@ -76,7 +76,8 @@ impl Simulation {
     }
 
     fn start_query(&mut self, scan: &[u8]) -> Chunks {
-        let targets: Vec<_> = (0..OWNER_COUNT).map(|owner| (OwnerId(owner), 1)).collect();
+        let targets: Vec<_> =
+            (0..OWNER_COUNT).map(|owner| ProofTarget::new(OwnerId(owner), 1)).collect();
         let reservation = self.load.reserve_targets(&Arc::default(), targets.len()).unwrap();
         let request = ProveRequest {
             scan: scan.to_vec().into(),
