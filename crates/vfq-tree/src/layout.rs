@@ -13,27 +13,39 @@ use vfq_core::tree_format::{KeyBox, KeySpace, NULL_KEY, Split, count_bits};
 use crate::cells::{Cells, find_partition_point};
 
 /// Nearly the smallest proofs: a split adds a hash and a record, and saves about half a leaf.
-const SMALL_LEAVES: LeafBudget = LeafBudget { base_bytes: 56, rarity_per_byte: 100 };
-/// About half the memory, for the views that serve few queries and that scans open in bulk.
-const LARGE_LEAVES: LeafBudget = LeafBudget { base_bytes: 128, rarity_per_byte: 20 };
-/// A larger leaf is always split.
-const MAX_LEAF_BYTES: u64 = 512;
+const SMALL_LEAVES: SizeRule = SizeRule { base_bytes: 56, rarity_per_byte: 100, max_bytes: 512 };
+/// Less memory, for the views that serve few queries and that scans open in bulk.
+const LARGE_LEAVES: SizeRule = SizeRule { base_bytes: 128, rarity_per_byte: 20, max_bytes: 512 };
+/// The proofs of frequent keys recompute almost no hash.
+const SMALL_PAGES: SizeRule = SizeRule { base_bytes: 128, rarity_per_byte: 8, max_bytes: 1024 };
+/// Larger pages would save little memory, and an append copies each page that it changes.
+const LARGE_PAGES: SizeRule = SizeRule { base_bytes: 1024, rarity_per_byte: 8, max_bytes: 1520 };
 /// NULL has no weight on this many leading axes. Each such axis can double the depth of a tree.
 const NULL_DISCOUNT_AXIS_COUNT: usize = 2;
 
 /// Answers layout questions about any range of a list of cells.
 pub(crate) struct Layout<'a> {
     cells: &'a Cells,
-    view_row_count: u64,
-    budget: LeafBudget,
+    budget: SizeBudget,
     /// The sums over the cells before each index.
     prefix_sums: Vec<PrefixSum>,
 }
 
-/// A leaf with one in `n` of the view's rows may have `base_bytes + n / rarity_per_byte` bytes.
-struct LeafBudget {
+/// The sizes that the leaves and the pages of one tree may have.
+#[derive(Clone, Copy)]
+pub(crate) struct SizeBudget {
+    view_row_count: u64,
+    leaves: SizeRule,
+    pages: SizeRule,
+}
+
+/// A subtree with one in `n` of the view's rows may have `base_bytes + n / rarity_per_byte` bytes,
+/// up to `max_bytes`.
+#[derive(Clone, Copy)]
+struct SizeRule {
     base_bytes: u64,
     rarity_per_byte: u64,
+    max_bytes: u16,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,9 +54,28 @@ struct PrefixSum {
     estimated_bits: u64,
 }
 
+impl SizeBudget {
+    pub fn new(space: &KeySpace, view_row_count: u64) -> Self {
+        let (leaves, pages) = match space.view().slot {
+            SHARED_SLOT => (LARGE_LEAVES, LARGE_PAGES),
+            _ => (SMALL_LEAVES, SMALL_PAGES),
+        };
+        Self { view_row_count, leaves, pages }
+    }
+
+    /// Returns the most bytes of a page with a positive `row_count`.
+    pub fn get_page_bytes(&self, row_count: u64) -> u16 {
+        self.apply_rule(self.pages, row_count)
+    }
+
+    fn apply_rule(&self, rule: SizeRule, row_count: u64) -> u16 {
+        let extra_bytes = self.view_row_count / (row_count * rule.rarity_per_byte);
+        (rule.base_bytes + extra_bytes).min(rule.max_bytes.into()) as u16
+    }
+}
+
 impl<'a> Layout<'a> {
-    /// Prepares `cells`, which are part of a view of `view_row_count` rows.
-    pub fn new(space: &KeySpace, cells: &'a Cells, view_row_count: u64) -> Self {
+    pub fn new(space: &KeySpace, cells: &'a Cells, budget: SizeBudget) -> Self {
         let mut sum = PrefixSum::default();
         let mut prefix_sums = Vec::with_capacity(cells.indexes().len() + 1);
         prefix_sums.push(sum);
@@ -53,8 +84,7 @@ impl<'a> Layout<'a> {
             sum.estimated_bits += u64::from(estimate_cell_bits(space, cells, index));
             sum
         }));
-        let budget = if space.view().slot == SHARED_SLOT { LARGE_LEAVES } else { SMALL_LEAVES };
-        Self { cells, view_row_count, budget, prefix_sums }
+        Self { cells, budget, prefix_sums }
     }
 
     pub fn cells(&self) -> &'a Cells {
@@ -64,10 +94,8 @@ impl<'a> Layout<'a> {
     /// Returns whether the non-empty `range` should be one leaf.
     pub fn prefers_leaf(&self, range: &Range<usize>) -> bool {
         let (start, end) = (self.prefix_sums[range.start], self.prefix_sums[range.end]);
-        let rarity = self.view_row_count / (end.row_count - start.row_count);
-        let max_bytes =
-            (self.budget.base_bytes + rarity / self.budget.rarity_per_byte).min(MAX_LEAF_BYTES);
-        range.len() == 1 || end.estimated_bits - start.estimated_bits <= 8 * max_bytes
+        let max_bytes = self.budget.apply_rule(self.budget.leaves, end.row_count - start.row_count);
+        range.len() == 1 || end.estimated_bits - start.estimated_bits <= 8 * u64::from(max_bytes)
     }
 
     /// Divides a `range` of two or more cells. Returns the split and the right child's first cell.

@@ -15,6 +15,7 @@ mod layout;
 mod node;
 mod node_builder;
 mod packing;
+mod page;
 mod partial_tree;
 mod prover;
 mod snapshot;

@@ -1,4 +1,7 @@
-//! Tree nodes in memory. They hold their records in wire encoding, so proving only copies bytes.
+//! Tree nodes in memory. They hold their records in wire encoding, so proving mostly copies bytes.
+//!
+//! The upper levels of a tree are [`InnerNode`]s, and the lower levels are [pages](crate::page).
+//! [`NodeRef`] hides the difference.
 
 use std::sync::Arc;
 
@@ -6,23 +9,24 @@ use smallvec::SmallVec;
 use vfq_core::hash::Hash;
 use vfq_core::tree_format::{HashInput, KeyBox, KeySpace, NodeKind, Split, Totals};
 
-/// The reference counts of an `Arc`, and the allocator's typical rounding.
-const ALLOCATION_OVERHEAD_BYTES: usize = 32;
+use crate::page::{PageRoot, compute_page_hash, encode_leaf_page, join_pages};
+
+/// The reference counts of an `Arc`.
+const ARC_HEADER_BYTES: usize = 2 * size_of::<usize>();
+/// The allocator has this many size classes between two powers of two.
+const SIZE_CLASS_COUNT: usize = 4;
 
 /// A subtree. Its box and totals follow from its ancestors, and its parent holds its hash.
 #[derive(Clone)]
-pub(crate) enum Node {
-    /// The record of a leaf, or no bytes for a subtree without rows.
-    Leaf(Arc<[u8]>),
+enum Node {
+    Page(Arc<[u8]>),
     Inner(Arc<InnerNode>),
 }
 
-pub(crate) struct InnerNode {
-    pub record: InnerRecord,
-    pub children: [Node; 2],
+struct InnerNode {
+    record: InnerRecord,
     /// The children's hashes are here so that pruning a child does not touch its memory.
-    pub child_hashes: [Hash; 2],
-    size_bytes: usize,
+    children: [HashedNode; 2],
 }
 
 pub(crate) type InnerRecord = SmallVec<[u8; 16]>;
@@ -30,59 +34,131 @@ pub(crate) type InnerRecord = SmallVec<[u8; 16]>;
 /// A subtree with its hash.
 #[derive(Clone)]
 pub(crate) struct HashedNode {
-    pub node: Node,
+    node: Node,
     pub hash: Hash,
 }
 
-impl Node {
-    pub fn record(&self) -> &[u8] {
-        match self {
-            Self::Leaf(record) => record,
-            Self::Inner(inner) => &inner.record,
-        }
-    }
-
-    /// Returns the approximate size of the subtree's allocations.
-    pub fn size_bytes(&self) -> usize {
-        match self {
-            Self::Leaf(record) if record.is_empty() => 0,
-            Self::Leaf(record) => record.len() + ALLOCATION_OVERHEAD_BYTES,
-            Self::Inner(inner) => inner.size_bytes,
-        }
-    }
-}
-
-impl InnerNode {
-    pub fn get_child(&self, side: usize) -> HashedNode {
-        HashedNode { node: self.children[side].clone(), hash: self.child_hashes[side] }
-    }
+/// Any node of a tree.
+#[derive(Clone, Copy)]
+pub(crate) enum NodeRef<'a> {
+    /// A node whose hash is stored.
+    Hashed(&'a HashedNode),
+    /// A node below the root of a page.
+    Paged(&'a [u8]),
 }
 
 impl HashedNode {
     pub fn empty() -> Self {
-        Self { node: Node::Leaf(Arc::default()), hash: Hash::ZERO }
+        Self { node: Node::Page(Arc::default()), hash: Hash::ZERO }
     }
 
-    pub fn new_leaf(space: &KeySpace, totals: &Totals, record: Arc<[u8]>) -> Self {
+    pub fn new_leaf(space: &KeySpace, totals: &Totals, record: Vec<u8>) -> Self {
         let fields = &totals.0[..space.field_count()];
         let hash = HashInput { kind: NodeKind::Leaf, fields, record: &record }.compute_hash(&[]);
-        Self { node: Node::Leaf(record), hash }
+        Self { node: Node::Page(encode_leaf_page(fields, &record)), hash }
     }
 
     pub fn new_inner(
         space: &KeySpace,
         totals: &Totals,
         record: InnerRecord,
-        [left, right]: [Self; 2],
+        children: [Self; 2],
     ) -> Self {
-        let (fields, child_hashes) = (&totals.0[..space.field_count()], [left.hash, right.hash]);
+        let fields = &totals.0[..space.field_count()];
         let input = HashInput { kind: NodeKind::Inner, fields, record: &record };
-        let hash = input.compute_hash(&child_hashes);
-        let own_size = size_of::<InnerNode>() + ALLOCATION_OVERHEAD_BYTES;
-        let size_bytes = own_size + left.node.size_bytes() + right.node.size_bytes();
-        let inner =
-            InnerNode { record, children: [left.node, right.node], child_hashes, size_bytes };
-        Self { node: Node::Inner(Arc::new(inner)), hash }
+        let hash = input.compute_hash(&[children[0].hash, children[1].hash]);
+        Self { node: Node::Inner(Arc::new(InnerNode { record, children })), hash }
+    }
+
+    /// Joins an inner node and its children in one page, if they fit `max_page_bytes`.
+    pub fn into_page(self, max_page_bytes: u16) -> Self {
+        if let Node::Inner(inner) = &self.node
+            && let [Node::Page(left), Node::Page(right)] =
+                inner.children.each_ref().map(|child| &child.node)
+            && let Some(page) = join_pages(&inner.record, [left, right], max_page_bytes)
+        {
+            return Self { node: Node::Page(page), hash: self.hash };
+        }
+        self
+    }
+
+    #[inline]
+    pub fn as_ref(&self) -> NodeRef<'_> {
+        NodeRef::Hashed(self)
+    }
+
+    /// Returns the size of the subtree's allocations, in time proportional to their number.
+    ///
+    /// Those that another tree also holds count only if `includes_shared`.
+    pub fn measure_size_bytes(&self, includes_shared: bool) -> usize {
+        let (size, reference_count, children) = match &self.node {
+            Node::Page(page) => (page.len(), Arc::strong_count(page), &[][..]),
+            Node::Inner(inner) => {
+                (size_of::<InnerNode>(), Arc::strong_count(inner), &inner.children[..])
+            }
+        };
+        if size == 0 || (reference_count > 1 && !includes_shared) {
+            return 0;
+        }
+        let size = size + ARC_HEADER_BYTES;
+        let child_sizes = children.iter().map(|child| child.measure_size_bytes(includes_shared));
+        size.next_multiple_of((1 << size.ilog2()) / SIZE_CLASS_COUNT) + child_sizes.sum::<usize>()
+    }
+}
+
+impl<'a> NodeRef<'a> {
+    /// Returns whether the node has no rows, and therefore no record.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        match self {
+            Self::Hashed(node) => node.hash == Hash::ZERO,
+            Self::Paged(page) => page.is_empty(),
+        }
+    }
+
+    /// Returns the node's record, which has no bytes if the node is empty.
+    #[inline]
+    pub fn record(self) -> &'a [u8] {
+        self.open().0
+    }
+
+    /// Returns the children of an inner node.
+    #[inline]
+    pub fn children(self) -> Option<[Self; 2]> {
+        self.open().1
+    }
+
+    /// Returns the node's hash. Within a page, that hashes every node below.
+    #[inline]
+    pub fn hash(self) -> Hash {
+        match self {
+            Self::Hashed(node) => node.hash,
+            Self::Paged(page) => compute_page_hash(page),
+        }
+    }
+
+    /// Returns the subtree, for use in another tree.
+    pub fn to_hashed_node(self) -> HashedNode {
+        match self {
+            Self::Hashed(node) => node.clone(),
+            Self::Paged(page) => HashedNode { node: Node::Page(page.into()), hash: self.hash() },
+        }
+    }
+
+    #[inline(always)]
+    fn open(self) -> (&'a [u8], Option<[Self; 2]>) {
+        let page = match self {
+            Self::Hashed(HashedNode { node: Node::Inner(inner), .. }) => {
+                return (&inner.record, Some(inner.children.each_ref().map(Self::Hashed)));
+            }
+            Self::Hashed(HashedNode { node: Node::Page(page), .. }) => page,
+            Self::Paged(page) => page,
+        };
+        match PageRoot::new(page) {
+            PageRoot::Empty => (&[], None),
+            PageRoot::Leaf { record, .. } => (record, None),
+            PageRoot::Inner { record, children } => (record, Some(children.map(Self::Paged))),
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use vfq_core::tree_format::{
 };
 
 use crate::cells::{Cells, find_partition_point};
-use crate::layout::Layout;
-use crate::node::{HashedNode, Node, map_children};
+use crate::layout::{Layout, SizeBudget};
+use crate::node::{HashedNode, NodeRef, map_children};
 use crate::packing::{pack_leaf, unpack_leaf, update_leaf};
 
 /// A subtree is rebuilt each time its row count doubles. That costs constant amortized time for each
@@ -21,67 +21,68 @@ const LEAF_THRESHOLD_BITS: u32 = 3;
 /// Creates the nodes of one tree, and holds the buffers for doing so.
 pub(crate) struct NodeBuilder<'a> {
     space: &'a KeySpace,
-    /// The number of rows in the resulting tree.
-    view_row_count: u64,
+    budget: SizeBudget,
     writer: BitWriter,
     leaf: Leaf,
 }
 
 impl<'a> NodeBuilder<'a> {
+    /// Creates the builder of a tree that will have `view_row_count` rows.
     pub fn new(space: &'a KeySpace, view_row_count: u64) -> Self {
-        Self { space, view_row_count, writer: BitWriter::default(), leaf: Leaf::new(space) }
+        let budget = SizeBudget::new(space, view_row_count);
+        Self { space, budget, writer: BitWriter::default(), leaf: Leaf::new(space) }
     }
 
     /// Returns the subtree that holds the cells of `old` and the `range` of `added`.
     pub fn add_cells(
         &mut self,
-        old: HashedNode,
+        old: NodeRef,
         old_totals: &Totals,
         key_box: &mut KeyBox,
         added: &Cells,
         range: Range<usize>,
     ) -> HashedNode {
         if range.is_empty() {
-            return old;
+            return old.to_hashed_node();
         }
         let totals = *old_totals + added.sum_totals(range.clone());
-        if let Node::Inner(inner) = &old.node
+        if let Some(old_children) = old.children()
             && !self.passes_threshold(old_totals, &totals, SUBTREE_THRESHOLD_BITS)
             && let TreeRecord::Inner(split, old_parts) =
-                self.read_record(&inner.record, old_totals, key_box)
+                self.read_record(old.record(), old_totals, key_box)
         {
             let is_left = |index| added.get_coordinate(index, split.axis) < split.boundary;
             let middle = find_partition_point(range.clone(), is_left);
             let ranges = [range.start..middle, middle..range.end];
             let children = map_children(split, key_box, |side, key_box| {
-                let child = inner.get_child(side);
+                let child = old_children[side];
                 self.add_cells(child, &old_parts[side], key_box, added, ranges[side].clone())
             });
             let left = old_parts[0] + added.sum_totals(range.start..middle);
             return self.create_inner(key_box, &totals, split, &left, children);
         }
-        if let Node::Leaf(record) = &old.node
+        if old.children().is_none()
             && !self.passes_threshold(old_totals, &totals, LEAF_THRESHOLD_BITS)
-            && let TreeRecord::Leaf = self.read_record(record, old_totals, key_box)
+            && let TreeRecord::Leaf = self.read_record(old.record(), old_totals, key_box)
             && update_leaf(&mut self.leaf, added, range.clone()).is_some()
         {
             return self.create_leaf(key_box, &totals);
         }
         let mut cells = Cells::with_capacity(self.space, MAX_LEAF_CELLS);
-        self.collect_cells(&old.node, old_totals, key_box, &mut cells);
+        self.collect_cells(old, old_totals, key_box, &mut cells);
         self.build_subtree(&cells.merge(self.space, added, range), key_box)
     }
 
     /// Returns a balanced subtree of `cells`.
     pub fn build_subtree(&mut self, cells: &Cells, key_box: &mut KeyBox) -> HashedNode {
-        let layout = Layout::new(self.space, cells, self.view_row_count);
+        let layout = Layout::new(self.space, cells, self.budget);
         self.build_range(&layout, cells.indexes(), key_box).0
     }
 
     /// Appends the cells under `node` to `cells`.
     pub fn collect_cells(
         &mut self,
-        node: &Node,
+        node: NodeRef,
         totals: &Totals,
         key_box: &mut KeyBox,
         cells: &mut Cells,
@@ -89,10 +90,10 @@ impl<'a> NodeBuilder<'a> {
         if totals.count() == 0 {
             return;
         }
-        match (node, self.read_record(node.record(), totals, key_box)) {
-            (Node::Inner(inner), TreeRecord::Inner(split, parts)) => {
+        match (node.children(), self.read_record(node.record(), totals, key_box)) {
+            (Some(children), TreeRecord::Inner(split, parts)) => {
                 map_children(split, key_box, |side, key_box| {
-                    self.collect_cells(&inner.children[side], &parts[side], key_box, cells);
+                    self.collect_cells(children[side], &parts[side], key_box, cells);
                 });
             }
             _ => unpack_leaf(&self.leaf, cells),
@@ -148,6 +149,7 @@ impl<'a> NodeBuilder<'a> {
     ) -> HashedNode {
         TreeRecord::write_inner(&mut self.writer, self.space, key_box, totals, split, left);
         HashedNode::new_inner(self.space, totals, self.writer.take_record(), children)
+            .into_page(self.budget.get_page_bytes(totals.count() as u64))
     }
 
     fn read_record(&mut self, record: &[u8], totals: &Totals, key_box: &KeyBox) -> TreeRecord {

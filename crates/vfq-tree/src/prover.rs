@@ -1,13 +1,12 @@
 //! Writes a tree, pruned as a scan allows.
 
-use vfq_core::hash::Hash;
 use vfq_core::ids::ViewId;
 use vfq_core::scan::{Scan, ScanError};
 use vfq_core::tree_format::{
     BitReader, KeyBox, KeySpace, MAX_PROOF_BYTES, Overlap, Selector, TreeRecord,
 };
 
-use crate::node::{Node, map_children};
+use crate::node::{NodeRef, map_children};
 use crate::view_tree::{ViewNode, ViewTree};
 
 /// The reason that an owner cannot prove a scan.
@@ -45,26 +44,26 @@ impl ViewTree {
         let overlap = selector.classify_box(key_box);
         output.extend_from_slice(record);
         let mut prover = Prover { space, selector, output, max_output_size };
-        prover.write_subtree(&root.node, &root.hash, overlap, key_box);
+        prover.write_subtree(root.as_ref(), overlap, key_box);
         if output.len() > max_output_size { Err(ProveError::TooLarge) } else { Ok(()) }
     }
 }
 
 impl Prover<'_> {
-    fn write_subtree(&mut self, node: &Node, hash: &Hash, overlap: Overlap, key_box: &mut KeyBox) {
-        if *hash == Hash::ZERO || self.output.len() > self.max_output_size {
+    fn write_subtree(&mut self, node: NodeRef, overlap: Overlap, key_box: &mut KeyBox) {
+        if node.is_empty() || self.output.len() > self.max_output_size {
             return;
         }
         let Overlap::Partial(undecided) = overlap else {
-            return self.output.extend_from_slice(&hash.0);
+            return self.output.extend_from_slice(&node.hash().0);
         };
         self.output.extend_from_slice(node.record());
-        let Node::Inner(inner) = node else { return };
-        let split = TreeRecord::read_split(&mut BitReader::new(&inner.record), self.space, key_box);
+        let Some(children) = node.children() else { return };
+        let split = TreeRecord::read_split(&mut BitReader::new(node.record()), self.space, key_box);
         let Ok(Some(split)) = split else { return };
         map_children(split, key_box, |side, key_box| {
             let overlap = self.selector.classify_child(undecided, split.axis, key_box);
-            self.write_subtree(&inner.children[side], &inner.child_hashes[side], overlap, key_box);
+            self.write_subtree(children[side], overlap, key_box);
         });
     }
 }

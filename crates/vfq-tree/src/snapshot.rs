@@ -10,7 +10,8 @@ use vfq_core::tree_format::{
 };
 use vfq_core::view::View;
 
-use crate::node::{HashedNode, Node, map_children};
+use crate::layout::SizeBudget;
+use crate::node::{HashedNode, map_children};
 use crate::view_tree::ViewTree;
 
 const SNAPSHOT_VERSION: u8 = 1;
@@ -31,6 +32,7 @@ pub enum SnapshotError {
 
 struct SnapshotReader<'a> {
     space: &'a KeySpace,
+    budget: SizeBudget,
     unread: &'a [u8],
     leaf: Leaf,
 }
@@ -41,12 +43,10 @@ impl ViewTree {
         let mut bytes = vec![SNAPSHOT_VERSION];
         bytes.extend(self.row_count().to_le_bytes());
         bytes.extend(&self.0.record);
-        let mut pending = vec![&self.0.root.node];
+        let mut pending = vec![self.0.root.as_ref()];
         while let Some(node) = pending.pop() {
             bytes.extend(node.record());
-            if let Node::Inner(inner) = node {
-                pending.extend(inner.children.iter().rev());
-            }
+            pending.extend(node.children().into_iter().flatten().rev());
         }
         bytes
     }
@@ -65,8 +65,12 @@ impl ViewTree {
             return Err(SnapshotError::MissingView);
         };
         let space = KeySpace::new(view);
-        let mut reader =
-            SnapshotReader { space: &space, unread: bits.finish()?.1, leaf: Leaf::new(&space) };
+        let mut reader = SnapshotReader {
+            space: &space,
+            budget: SizeBudget::new(&space, totals.count() as u64),
+            unread: bits.finish()?.1,
+            leaf: Leaf::new(&space),
+        };
         let root = reader.read_subtree(&totals, &mut space.build_root_box(), 0)?;
         match reader.unread.len() {
             0 => Ok(Self::new(space, root, totals)),
@@ -97,6 +101,7 @@ impl SnapshotReader<'_> {
         let [left, right] = map_children(split, key_box, |side, key_box| {
             self.read_subtree(&parts[side], key_box, depth + 1)
         });
-        Ok(HashedNode::new_inner(self.space, totals, record.into(), [left?, right?]))
+        let node = HashedNode::new_inner(self.space, totals, record.into(), [left?, right?]);
+        Ok(node.into_page(self.budget.get_page_bytes(totals.count() as u64)))
     }
 }

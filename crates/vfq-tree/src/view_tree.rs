@@ -1,7 +1,7 @@
 //! One version of one view.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use vfq_core::hash::Hash;
 use vfq_core::rows::RowBatch;
@@ -24,6 +24,7 @@ pub(crate) struct ViewNode {
     pub root: HashedNode,
     pub totals: Totals,
     hash: Hash,
+    size_bytes: OnceLock<usize>,
 }
 
 impl ViewTree {
@@ -34,7 +35,7 @@ impl ViewTree {
         let fields = &totals.0[..space.field_count()];
         let input = HashInput { kind: NodeKind::View, fields, record: &record };
         let hash = input.compute_hash(&[space.view().digest, root.hash]);
-        Self(Arc::new(ViewNode { space, record, root, totals, hash }))
+        Self(Arc::new(ViewNode { space, record, root, totals, hash, size_bytes: OnceLock::new() }))
     }
 
     /// Returns the view.
@@ -54,7 +55,13 @@ impl ViewTree {
 
     /// Returns the approximate memory of the tree, including nodes that it shares.
     pub fn size_bytes(&self) -> usize {
-        size_of::<ViewNode>() + self.0.root.node.size_bytes()
+        size_of::<ViewNode>()
+            + self.0.size_bytes.get_or_init(|| self.0.root.measure_size_bytes(true))
+    }
+
+    /// Returns the part of [`Self::size_bytes`] that no other version of the tree shares.
+    pub fn unshared_size_bytes(&self) -> usize {
+        size_of::<ViewNode>() + self.0.root.measure_size_bytes(false)
     }
 
     /// Returns the tree that also covers `rows`, which must match the schema.
@@ -80,7 +87,7 @@ impl ViewTree {
         let totals = *old_totals + added.sum_totals(added.indexes());
         let key_box = &mut space.build_root_box();
         let mut nodes = NodeBuilder::new(space, totals.count() as u64);
-        let root = nodes.add_cells(root.clone(), old_totals, key_box, &added, added.indexes());
+        let root = nodes.add_cells(root.as_ref(), old_totals, key_box, &added, added.indexes());
         Self::new(space.clone(), root, totals)
     }
 
@@ -98,7 +105,7 @@ impl ViewTree {
         let ViewNode { space, root, totals, .. } = &*self.0;
         let mut cells = Cells::with_capacity(space, 0);
         let mut nodes = NodeBuilder::new(space, self.row_count());
-        nodes.collect_cells(&root.node, totals, &mut space.build_root_box(), &mut cells);
+        nodes.collect_cells(root.as_ref(), totals, &mut space.build_root_box(), &mut cells);
         cells
     }
 }

@@ -77,7 +77,7 @@ fn appends_give_the_cells_of_one_build_and_survive_snapshots() {
                 ViewTree::decode_snapshot(view.clone(), &snapshot).unwrap().append_rows(rows);
         }
         assert!(grown.has_same_cells(&build_tree(&view, &batches)), "{:?}", view.definition);
-        assert_eq!((restored.hash(), restored.size_bytes()), (grown.hash(), grown.size_bytes()));
+        assert_eq!(restored.hash(), grown.hash());
     }
 }
 

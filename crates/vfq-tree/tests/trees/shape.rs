@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT};
+use vfq_core::default_catalog::SHARED_SLOT;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::Scan;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::View;
+use vfq_tree::ViewBuilder;
 
 use crate::support::{TestOwner, build_view};
 
@@ -67,4 +69,18 @@ fn frequent_key_has_a_short_path_and_its_ranges_are_pruned() {
     assert!(frequent < 4 * 32 && rare > 8 * 32, "{frequent} and {rare} bytes");
     let range = measure_proof(&owner, 77_775, ValueSet::range(1_234.into(), Some(8_765.into())));
     assert!(range < 700, "a range of about 3,800 cells took {range} bytes");
+}
+
+#[test]
+fn tree_takes_little_more_memory_than_its_records_and_shares_it_with_the_next_version() {
+    let keys: Vec<_> = (0..200_000).map(|index| (index % 1_009, index * index % 9_973)).collect();
+    let mut view = View::clone(&build_views()[0]);
+    view.slot = SHARED_SLOT;
+    let tree = ViewBuilder::new(view.into()).finish().append_rows(&build_rows(&keys));
+
+    let (size_bytes, record_bytes) = (tree.size_bytes(), tree.encode_snapshot().len());
+    assert!(size_bytes * 2 < record_bytes * 3, "{size_bytes} for {record_bytes} bytes");
+    assert_eq!(tree.unshared_size_bytes(), size_bytes);
+    let next_tree = tree.append_rows(&build_rows(&keys[..1]));
+    assert!((1..4_000).contains(&next_tree.unshared_size_bytes()));
 }
