@@ -18,6 +18,9 @@ use crate::view::{View, ViewDefinition};
 pub const ATTRIBUTE_VIEW_SLOT: u8 = 11;
 /// The slots of on-demand views. The steward chooses among the lower ones.
 pub const ON_DEMAND_SLOTS: Range<u8> = 12..VIEW_SLOT_COUNT as u8;
+/// The on-demand slots that hold only the views of code sets. Most other on-demand views are used
+/// once. Among those, a code set would have a longer path, and a slot hash that never stays the same.
+const CODE_SET_SLOTS: Range<u8> = ON_DEMAND_SLOTS.start + 1..ON_DEMAND_SLOTS.end;
 /// The most attributes of a network.
 pub const MAX_ATTRIBUTES: u64 = 4_096;
 /// The most views in the catalog.
@@ -70,8 +73,11 @@ impl Catalog {
         definition: &ViewDefinition,
         estimated_cell_count: u64,
     ) -> Result<(), Rejection> {
-        let slot =
-            ON_DEMAND_SLOTS.start + (self.view_count() as usize % ON_DEMAND_SLOTS.len()) as u8;
+        let slot = if is_code_set_view(definition, self.attributes()) {
+            CODE_SET_SLOTS.start + (self.view_count() as usize % CODE_SET_SLOTS.len()) as u8
+        } else {
+            ON_DEMAND_SLOTS.start
+        };
         let view = self.resolve_new_view(definition, slot)?;
         for id in self.select_evictions(estimated_cell_count)? {
             self.remove_view(id);
