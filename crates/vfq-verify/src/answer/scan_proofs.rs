@@ -140,10 +140,10 @@ impl ScanProofs {
         })
     }
 
-    /// Returns the totals of the verified proofs, with each owner's id as its partition.
-    /// This verifies the proofs a second time.
-    pub(super) fn compute_totals_by_owner(&self) -> GroupTotals {
-        self.recompute_totals(|owner, _| owner.0)
+    /// Returns the totals of `owners`, which all have proofs, with each owner's id as its
+    /// partition. This verifies the proofs a second time.
+    pub(super) fn compute_totals_by_owner(&self, owners: &[OwnerId]) -> GroupTotals {
+        self.recompute_totals(owners.iter().copied(), |owner, _| owner.0)
     }
 
     /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
@@ -154,11 +154,16 @@ impl ScanProofs {
         }
         // This is rare enough that verifying again is better than a way to subtract totals.
         excluded.iter().for_each(|owner| self.slots[owner.index()] = Slot::Unexpected);
-        (self.recompute_totals(|_, partition| partition), contributions)
+        let included = self.list_proofs().map(|(owner, _)| owner);
+        (self.recompute_totals(included, |_, partition| partition), contributions)
     }
 
-    fn recompute_totals(&self, get_partition: fn(OwnerId, u32) -> u32) -> GroupTotals {
-        let inputs = self.list_proofs().map(|(owner, _)| {
+    fn recompute_totals(
+        &self,
+        owners: impl Iterator<Item = OwnerId>,
+        get_partition: fn(OwnerId, u32) -> u32,
+    ) -> GroupTotals {
+        let inputs = owners.map(|owner| {
             let (commitment, partition, proof) = build_input(&self.slots, &self.commitments, owner);
             (commitment, get_partition(owner, partition), proof)
         });

@@ -1,6 +1,5 @@
 //! The only constructor of [`VerifiedAnswer`].
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -23,6 +22,8 @@ use crate::VerifiedState;
 pub const MAX_STATEMENTS: usize = 64;
 /// The most scans in one answer, cross-checks included.
 pub const MAX_SCANS: usize = 1_024;
+/// The number of owners whose separate totals a cross-check holds in memory at one time.
+const CROSS_CHECK_BATCH_SIZE: usize = 16;
 
 /// The reason that there is no verified answer.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -247,21 +248,20 @@ impl BoundStatement {
 
     /// Returns the owners that gave every proof of some cross-check and fail it.
     fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<OwnerId> {
-        let (mut owners, mut totals_by_scan) = (Vec::new(), BTreeMap::new());
+        let mut failed_owners = Vec::new();
         for (check, (bound, range)) in self.statement.cross_checks.iter().zip(&self.cross_checks) {
             let checked = &scans[self.scan_range.start + check.scan_index];
             let standing = &scans[range.clone()];
-            let totals = totals_by_scan
-                .entry(check.scan_index)
-                .or_insert_with(|| checked.compute_totals_by_owner());
-            let bounds: Vec<_> = standing.iter().map(ScanProofs::compute_totals_by_owner).collect();
-            let has_all_proofs = |owner: &OwnerId| {
-                standing.iter().chain([checked]).all(|scan| scan.has_proof(*owner))
-            };
-            let contradicting = bound.find_contradicting_owners(totals, &bounds);
-            owners.extend(contradicting.into_iter().filter(has_all_proofs));
+            let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
+            owners.retain(|&owner| standing.iter().all(|scan| scan.has_proof(owner)));
+            for batch in owners.chunks(CROSS_CHECK_BATCH_SIZE) {
+                let compute_totals = |scan: &ScanProofs| scan.compute_totals_by_owner(batch);
+                let bounds: Vec<_> = standing.iter().map(compute_totals).collect();
+                failed_owners
+                    .extend(bound.find_contradicting_owners(&compute_totals(checked), &bounds));
+            }
         }
-        owners
+        failed_owners
     }
 
     fn find_basis(&self, state: &VerifiedState) -> Basis {
