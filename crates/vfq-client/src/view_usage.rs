@@ -2,13 +2,13 @@
 //!
 //! Losing an update costs one more cross-check or declaration, so the file needs no lock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::{Hash, hash_value};
-use vfq_core::state::{Catalog, REQUEST_LIFETIME_MS};
+use vfq_core::state::{Catalog, CrossCheckStatus, REQUEST_LIFETIME_MS, ViewRecord};
 use vfq_core::view::{View, ViewDefinition};
 use vfq_files::FileFormat;
 
@@ -26,8 +26,8 @@ pub(crate) struct ViewUsage {
 
 #[derive(Default, Serialize, Deserialize)]
 struct Content {
-    /// The digests of the views whose latest cross-check no owner failed.
-    checked_views: BTreeSet<Hash>,
+    /// Whether the session's latest cross-check of a view passed, by the view's digest.
+    cross_checks: BTreeMap<Hash, bool>,
     /// The registry clock at each recent background declaration, by the definition's hash.
     learned_at_ms: BTreeMap<Hash, u64>,
     /// The registry clock at the first query that would have used a view, and the number of them.
@@ -41,16 +41,27 @@ impl ViewUsage {
         Self { path, content: Mutex::new(content.unwrap_or_default()) }
     }
 
-    pub fn is_checked(&self, view: &View) -> bool {
-        self.content.lock().checked_views.contains(&view.digest)
+    /// Returns whether an answer from the on-demand view `record` is cross-checked by default.
+    ///
+    /// Another analyst's report spares the check only for a query that has not waited for the
+    /// view, since owners know the question of a waiting query when they commit. After a failure
+    /// the checks continue, so that later answers exclude that owner too.
+    pub fn needs_cross_check(&self, record: &ViewRecord, has_waited: bool) -> bool {
+        let own_result = self.content.lock().cross_checks.get(&record.view.digest).copied();
+        match (record.cross_check_status, own_result) {
+            (CrossCheckStatus::Failed, _) | (CrossCheckStatus::Unchecked, None) => true,
+            (_, Some(has_passed)) => !has_passed,
+            (CrossCheckStatus::Passed, None) => has_waited,
+        }
     }
 
-    /// After a failure the view stays unchecked, so that the next answer excludes that owner too.
     pub fn record_cross_check(&self, view: &View, has_passed: bool, catalog: &Catalog) {
         let mut content = self.content.lock();
-        let views = &mut content.checked_views;
-        if if has_passed { views.insert(view.digest) } else { views.remove(&view.digest) } {
-            views.retain(|digest| catalog.views().iter().any(|other| other.view.digest == *digest));
+        let views = &mut content.cross_checks;
+        if views.insert(view.digest, has_passed) != Some(has_passed) {
+            views.retain(|digest, _| {
+                catalog.views().iter().any(|other| other.view.digest == *digest)
+            });
             self.store_content(&content);
         }
     }

@@ -3,17 +3,20 @@
 use std::collections::BTreeSet;
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::entry::Action;
 use vfq_core::ids::AttributeId;
 use vfq_core::plan::{BoundPlan, Quantity, bind_plan};
 use vfq_core::query::Query;
-use vfq_core::state::{ViewKind, ViewRecord};
+use vfq_core::state::{CrossCheckStatus, ViewKind, ViewRecord};
 use vfq_core::view::ViewDefinition;
 use vfq_sql::estimate_proof_bytes;
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::{AnswerSummary, BoundCrossCheck, CrossCheck, ExclusionReason, Statement};
+use vfq_verify::answer::{
+    AnswerSummary, BoundCrossCheck, CrossCheck, ExclusionReason, Statement, StatementSummary,
+};
 
 use super::CrossCheckMode;
-use crate::view_usage::ViewUsage;
+use crate::Session;
 
 /// The estimated bytes that [`CrossCheckMode::FirstUse`] may add to an answer.
 const FIRST_USE_BUDGET_BYTES: u64 = 8_000_000;
@@ -21,6 +24,8 @@ const FIRST_USE_BUDGET_BYTES: u64 = 8_000_000;
 const FULL_BUDGET_BYTES: u64 = 64_000_000;
 /// The estimated bytes that one owner may be asked for, however few owners there are.
 const MAX_OWNER_BYTES: u64 = 64_000;
+/// A passed check is reported to the log only if it included this share of the active owners.
+const MIN_REPORTED_OWNER_PERCENT: usize = 90;
 /// The most standing views for one scan.
 const MAX_VIEWS_PER_SCAN: usize = 4;
 
@@ -37,7 +42,7 @@ pub(super) fn add_cross_checks(
     statements: &mut [(Statement, Query)],
     state: &VerifiedState,
     mode: CrossCheckMode,
-    usage: &ViewUsage,
+    is_first_use: impl Fn(&ViewRecord) -> bool,
 ) -> u64 {
     let budget_bytes = match mode {
         CrossCheckMode::FirstUse => FIRST_USE_BUDGET_BYTES,
@@ -47,7 +52,7 @@ pub(super) fn add_cross_checks(
     let needs_check = |id| {
         state.catalog().get_view(id).is_some_and(|record| {
             record.kind == ViewKind::OnDemand
-                && (mode == CrossCheckMode::Always || !usage.is_checked(&record.view))
+                && (mode == CrossCheckMode::Always || is_first_use(record))
         })
     };
     let mut estimated_bytes = 0;
@@ -70,19 +75,37 @@ pub(super) fn add_cross_checks(
     estimated_bytes
 }
 
-/// Remembers whether the on-demand views of `summary` have passed their cross-checks.
-pub(super) fn record_cross_checks(usage: &ViewUsage, summary: &AnswerSummary, is_answered: bool) {
+/// Records whether the on-demand views of `summary` have passed their cross-checks: in the session,
+/// and in the log if that tells other analysts something new.
+pub(super) fn record_cross_checks(session: &Session, summary: &AnswerSummary, is_answered: bool) {
     let catalog = summary.state.catalog();
     for other in summary.statements.iter().filter(|other| !other.statement.cross_checks.is_empty())
     {
         let mut reasons = other.owners.excluded.iter().map(|exclusion| exclusion.reason);
-        let has_passed =
-            is_answered && reasons.all(|reason| reason != ExclusionReason::CrossCheckFailed);
+        let has_passed = reasons.all(|reason| reason != ExclusionReason::CrossCheckFailed);
+        if has_passed && !is_answered {
+            continue;
+        }
         let records = other.statement.plan.views.iter().filter_map(|&id| catalog.get_view(id));
         for record in records.filter(|record| record.kind == ViewKind::OnDemand) {
-            usage.record_cross_check(&record.view, has_passed, catalog);
+            session.view_usage().record_cross_check(&record.view, has_passed, catalog);
+            let is_news = match record.cross_check_status {
+                CrossCheckStatus::Unchecked => !has_passed || covers_network(other, &summary.state),
+                CrossCheckStatus::Passed => !has_passed,
+                CrossCheckStatus::Failed => false,
+            };
+            if is_news {
+                let report = Action::ReportCrossCheck { view: record.view.id, has_passed };
+                session.submit_in_background(report, catalog);
+            }
         }
     }
+}
+
+/// Returns whether `statement` checked enough owners to spare other analysts the check.
+fn covers_network(statement: &StatementSummary, state: &VerifiedState) -> bool {
+    let owners = state.owners().filter(|owner| owner.active_root().is_some());
+    statement.owners.included.len() * 100 >= owners.count() * MIN_REPORTED_OWNER_PERCENT
 }
 
 /// Returns one view that determines the scan if the budget allows it, or else the tightest views.

@@ -10,6 +10,7 @@ mod view_wait;
 
 use std::time::Duration;
 
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
@@ -55,6 +56,8 @@ impl Session {
             let PlannedQuery { snapshot, statements, estimated_bytes } =
                 plan_statements(self, sqls, options, &mut stats).await?;
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
+            let has_cross_checks =
+                statements.iter().any(|(other, _)| !other.cross_checks.is_empty());
             let mut verifier =
                 AnswerVerifier::new(&snapshot.state, options.get_policy(), statements)
                     .map_err(QueryError::InvalidRequest)?;
@@ -69,13 +72,21 @@ impl Session {
                 continue;
             }
 
-            let result = measure_cpu_time(&mut stats.verify_cpu_time, || verifier.finish());
+            let finish =
+                move || (measure_cpu_time(&mut stats.verify_cpu_time, || verifier.finish()), stats);
+            // Cross-checks compare totals owner by owner, which would delay this thread's other tasks.
+            let result;
+            (result, stats) = if has_cross_checks {
+                spawn_blocking(finish).await.expect("verification does not panic")
+            } else {
+                finish()
+            };
             let summary = match &result {
                 Ok(verified) => verified.summary(),
                 Err(AnswerError::Refused(summary)) => summary,
                 Err(error) => return Err(QueryError::InvalidRequest(error.clone())),
             };
-            cross_check::record_cross_checks(self.view_usage(), summary, result.is_ok());
+            cross_check::record_cross_checks(self, summary, result.is_ok());
             // This is the moment of acceptance. The process may have been suspended since the
             // first test, which only avoids discarding proofs.
             synchronizer.check_history()?;

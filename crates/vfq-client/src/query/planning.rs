@@ -13,13 +13,13 @@ use vfq_verify::VerifiedState;
 use vfq_verify::answer::Statement;
 
 use super::cross_check::add_cross_checks;
-use super::view_wait::ViewWait;
+use super::view_wait::{ViewWait, poll_state};
 use super::{Progress, QueryOptions};
 use crate::synchronizer::Snapshot;
 use crate::{AnswerStats, QueryError, Session};
 
-/// The delay between syncs while owners build a view.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The least delay before a refused declaration is submitted again.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Statements that can run at `snapshot`.
 pub(super) struct PlannedQuery {
@@ -57,11 +57,12 @@ pub(super) async fn plan_statements(
         let draft = Draft::new(sqls, state, &plan_options)?;
         let is_ready = draft.required_views.is_empty();
         let mut required = draft.required_views.iter();
-        if let Some(request) =
+        snapshot = if let Some(request) =
             required.find(|request| state.catalog().find_view(&request.definition).is_none())
         {
             declare_view(session, request, options, start).await?;
             plan_options.accept_incomplete_views = false;
+            session.get_recent_snapshot().await?
         } else if is_ready && plan_options.accept_incomplete_views {
             break draft;
         } else {
@@ -75,20 +76,17 @@ pub(super) async fn plan_statements(
                     continue;
                 }
             }
-            sleep(POLL_INTERVAL).await;
-        }
+            poll_state(session, &snapshot).await?
+        };
         stats.waited_for_view = true;
-        snapshot = session.synchronizer().sync().await?;
     };
 
     draft.maintain_views(session, &snapshot.state);
     let mut statements: Vec<_> = draft.statements.into_iter().zip(draft.queries).collect();
-    draft.estimated_bytes += add_cross_checks(
-        &mut statements,
-        &snapshot.state,
-        options.cross_check,
-        session.view_usage(),
-    );
+    let is_first_use =
+        |record: &ViewRecord| session.view_usage().needs_cross_check(record, stats.waited_for_view);
+    draft.estimated_bytes +=
+        add_cross_checks(&mut statements, &snapshot.state, options.cross_check, is_first_use);
     Ok(PlannedQuery { snapshot, statements, estimated_bytes: draft.estimated_bytes })
 }
 
@@ -170,7 +168,7 @@ async fn declare_view(
         match rejection.retry_after_ms().map(Duration::from_millis) {
             Some(delay) if delay < options.timeout.saturating_sub(query_start.elapsed()) => {
                 options.report_progress(Progress::Queued { delay });
-                sleep(delay.max(POLL_INTERVAL)).await;
+                sleep(delay.max(MIN_RETRY_DELAY)).await;
             }
             _ => return result.map(drop),
         }

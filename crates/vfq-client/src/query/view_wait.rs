@@ -1,14 +1,14 @@
 //! Decides how long a query waits for owners to build an on-demand view.
 //!
 //! The log shows who has committed the view, but not whether the others are slow or offline. So
-//! the coordinators are asked, and the wait ends when no connected owner is still building.
+//! the coordinators are asked, and the wait ends when nearly no connected owner is still building.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::select_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vfq_core::encoding::encode;
 use vfq_core::plan::Decomposition;
 use vfq_core::predicate::Predicate;
@@ -20,12 +20,23 @@ use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, ProveRequest};
 use vfq_verify::VerifiedState;
 
 use super::{Progress, QueryOptions};
-use crate::Session;
+use crate::synchronizer::Snapshot;
+use crate::{QueryError, Session};
 
 /// The age of a view by which owners have normally published it.
 const PUBLICATION_PERIOD_MS: u64 = 13_000;
-/// After that period, a query that could run waits only while owners keep publishing this often.
+/// The age of a view from which a query that could run stops waiting for slow owners,
+const MAX_WAIT_MS: u64 = 16_000;
+/// unless coverage has no margin and they keep publishing this often.
 const MAX_PUBLICATION_GAP_MS: u64 = 2_000;
+/// In a large network some owner is always just back from an outage and building. So one owner in
+/// this many is not waited for.
+const OWNERS_PER_IGNORED_BUILDER: usize = 1_000;
+/// Owners spread their roots over a period that grows with their number, and so does the delay
+/// between two polls, within these limits.
+const POLL_INTERVAL_PER_OWNER: Duration = Duration::from_micros(200);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(800);
 /// The least time without a publication before a query is refused for lack of a new view.
 const REFUSAL_DELAY_MS: u64 = 10_000;
 /// The time for which a probe waits for a connected owner to reply.
@@ -53,8 +64,8 @@ impl ViewWait {
     ) -> bool {
         let Some(newest) = views.last() else { return false };
         let clock_ms = state.catalog().clock_ms();
-        let is_old = clock_ms.saturating_sub(newest.declared_at_ms) >= PUBLICATION_PERIOD_MS;
-        let is_settled = is_old && self.last_change.is_none();
+        let age_ms = clock_ms.saturating_sub(newest.declared_at_ms);
+        let is_settled = age_ms >= PUBLICATION_PERIOD_MS && self.last_change.is_none();
         if is_ready && is_settled {
             return false;
         }
@@ -70,18 +81,33 @@ impl ViewWait {
         self.last_change.take_if(|(earlier_count, _)| *earlier_count != ready_count);
         let (_, changed_at_ms) = *self.last_change.get_or_insert((ready_count, clock_ms));
         let idle_ms = clock_ms.saturating_sub(changed_at_ms);
-        // In a large network some owner is always just back from an outage and building, so the
-        // wait also ends once coverage has a margin for owners that have the view but are down.
+        // The margin allows for owners that have the view but are down.
         let has_margin =
             ready_count as f64 >= options.min_coverage.midpoint(1.0) * owner_count as f64;
-        if is_ready && is_old && (has_margin || idle_ms >= MAX_PUBLICATION_GAP_MS) {
+        if is_ready && age_ms >= MAX_WAIT_MS && (has_margin || idle_ms >= MAX_PUBLICATION_GAP_MS) {
             return false;
         }
         // A probe misses owners that are briefly stalled, so it does not decide a refusal alone.
         let is_covered = ready_count as f64 >= options.min_coverage * owner_count as f64;
+        let ignored_count = if has_margin { owner_count / OWNERS_PER_IGNORED_BUILDER } else { 0 };
         (!is_covered && !is_settled && idle_ms < REFUSAL_DELAY_MS)
-            || is_any_connected(session, newest, &builders).await
+            || are_more_connected(session, newest, &builders, ignored_count).await
     }
+}
+
+/// Waits for one poll interval and returns a state later than `previous`. A session's waiting
+/// queries and its background task share their syncs.
+pub(super) async fn poll_state(
+    session: &Session,
+    previous: &Snapshot,
+) -> Result<Snapshot, QueryError> {
+    let interval = POLL_INTERVAL_PER_OWNER * previous.state.owners().len() as u32;
+    sleep(interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+    let latest = session.get_recent_snapshot().await?;
+    if latest.sealed_after > previous.sealed_after {
+        return Ok(latest);
+    }
+    session.synchronizer().sync().await
 }
 
 /// Returns the roots of the owners that some query selects and whose attributes they hold.
@@ -99,10 +125,16 @@ fn list_expected_roots<'a>(state: &'a VerifiedState, queries: &[Query]) -> Vec<&
     owners.into_iter().filter_map(|owner| state.get_owner(owner)?.active_root()).collect()
 }
 
-/// Asks `builders` for the view that they lack. Only a connected owner replies `MissingView`.
+/// Asks `builders` for the view that they lack, and returns whether more than `ignored_count` of
+/// them reply `MissingView`, which only a connected owner does.
 ///
 /// Both of an owner's coordinators are asked, so one of them cannot end the wait early.
-async fn is_any_connected(session: &Session, view: &ViewRecord, builders: &[&OwnerRoot]) -> bool {
+async fn are_more_connected(
+    session: &Session,
+    view: &ViewRecord,
+    builders: &[&OwnerRoot],
+    ignored_count: usize,
+) -> bool {
     let table = session.synchronizer().coordinators.get_table();
     let routes = table.get_routes();
     let scan = Scan { view: view.view.id, filter: Predicate::TRUE, groups: Vec::new() };
@@ -121,10 +153,13 @@ async fn is_any_connected(session: &Session, view: &ViewRecord, builders: &[&Own
         })
     }));
     let find_connected = async {
+        let mut connected = BTreeSet::new();
         while let Some(reply) = replies.next().await {
-            let is_connected =
-                |item| matches!(item, Ok((_, Outcome::Missing(MissingReason::MissingView))));
-            if reply.unwrap_or_default().iter().any(is_connected) {
+            connected.extend(reply.unwrap_or_default().iter().filter_map(|item| match item {
+                Ok((owner, Outcome::Missing(MissingReason::MissingView))) => Some(owner),
+                _ => None,
+            }));
+            if connected.len() > ignored_count {
                 return true;
             }
         }

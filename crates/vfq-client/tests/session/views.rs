@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 use vfq_client::{
     Basis, CrossCheckMode, ErrorKind, Progress, QueryOptions, Session, verify_saved_answer,
 };
-use vfq_core::entry::Limits;
+use vfq_core::entry::{Action, Limits};
+use vfq_core::state::CrossCheckStatus;
 
 use crate::network::*;
 
@@ -52,6 +53,42 @@ async fn keeps_excluding_owners_whose_view_is_above_or_below_its_bounds() {
             assert_eq!(get_counts(&answer), [18 * 14]);
             assert_eq!(list_exclusions(&answer), ["1 cross_check_failed", "2 cross_check_failed"]);
         }
+    }
+    session.flush_background_writes().await;
+    let state = session.sync().await.unwrap();
+    assert_eq!(
+        state.catalog().views().last().unwrap().cross_check_status,
+        CrossCheckStatus::Failed
+    );
+}
+
+#[tokio::test]
+async fn reported_cross_check_spares_other_sessions_until_one_fails() {
+    let network = MockNetwork::start();
+    let query_in_new_session = async |sql: &str, cross_check| {
+        let session = network.connect().await;
+        let options = QueryOptions { cross_check, ..require_coverage(0.9) };
+        let answer = session.query(sql, &options).await.unwrap();
+        session.flush_background_writes().await;
+        answer.basis()
+    };
+    let few_owners = format!("{COUNT_BY_DAYS} AND owner_id < 3");
+    for (sql, expected) in [
+        (&*few_owners, Basis::OnDemandBounded),
+        (COUNT_BY_DAYS, Basis::OnDemandBounded),
+        (COUNT_BY_DAYS, Basis::OnDemand),
+    ] {
+        assert_eq!(query_in_new_session(sql, CrossCheckMode::FirstUse).await, expected, "{sql}");
+    }
+    let forced = query_in_new_session(COUNT_BY_DAYS, CrossCheckMode::Always).await;
+    assert_eq!(forced, Basis::OnDemandBounded);
+
+    let session = network.connect().await;
+    let view = session.state().catalog().views().last().unwrap().view.id;
+    session.submit_action(Action::ReportCrossCheck { view, has_passed: false }).await.unwrap();
+    for _ in 0..2 {
+        let answer = session.query(COUNT_BY_DAYS, &QueryOptions::default()).await.unwrap();
+        assert_eq!(answer.basis(), Basis::OnDemandBounded);
     }
 }
 

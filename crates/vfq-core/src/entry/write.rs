@@ -101,6 +101,13 @@ pub enum Action {
     },
     /// Postpones the expiry and eviction of an on-demand view.
     RenewView(ViewId),
+    /// States the result of cross-checking an answer from an on-demand view. Nobody verifies it.
+    ReportCrossCheck {
+        /// The view.
+        view: ViewId,
+        /// Whether every included owner passed.
+        has_passed: bool,
+    },
     /// Requires an owner to open some cells of a view in the log.
     Challenge {
         /// The owner.

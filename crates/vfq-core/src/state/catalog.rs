@@ -27,9 +27,9 @@ pub struct Catalog {
     attribute_table: Table<Attribute>,
     /// A removed view's row is reused, so the table does not grow with the log.
     view_table: Table<Option<StoredView>>,
-    /// The renewal time of the view in the same row. It is a separate table so that a renewal
-    /// does not send the definition to every session again.
-    renewal_table: Table<u64>,
+    /// The renewal time and the cross-check status of the view in the same row. It is a separate
+    /// table so that a change does not send the definition to every session again.
+    renewal_table: Table<(u64, CrossCheckStatus)>,
     coordinator_table: Table<Signed<MemberEnrollment>>,
     /// The content of `attribute_table`.
     attributes: Arc<Vec<Attribute>>,
@@ -58,6 +58,19 @@ pub enum ViewKind {
     OnDemand,
 }
 
+/// What analysts have reported about their cross-checks of a view. It only ever increases.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CrossCheckStatus {
+    /// There is no report.
+    #[default]
+    Unchecked,
+    /// In every report, all owners passed.
+    Passed,
+    /// In some report, an owner failed.
+    Failed,
+}
+
 /// A view in the catalog.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ViewRecord {
@@ -71,6 +84,8 @@ pub struct ViewRecord {
     pub declared_at_ms: u64,
     /// The registry clock at the declaration or the latest renewal.
     pub renewed_at_ms: u64,
+    /// The reported cross-checks.
+    pub cross_check_status: CrossCheckStatus,
     row_index: u32,
 }
 
@@ -92,7 +107,7 @@ pub struct CatalogDelta {
     settings: Vec<Row<Settings>>,
     attributes: Vec<Row<Attribute>>,
     views: Vec<Row<Option<StoredView>>>,
-    renewals: Vec<Row<u64>>,
+    renewals: Vec<Row<(u64, CrossCheckStatus)>>,
     /// The changed enrollments of coordinators.
     pub coordinators: Vec<Row<Signed<MemberEnrollment>>>,
 }
@@ -187,10 +202,12 @@ impl Catalog {
         self.views.iter().find(|record| record.view.definition == *definition)
     }
 
-    /// Returns whether a client that uses the view `id` should renew it.
+    /// Returns whether a client that uses the view `id` should renew it. A view that has failed a
+    /// cross-check is left to expire, because every answer from it pays for another check.
     pub fn needs_renewal(&self, id: ViewId) -> bool {
         self.get_view(id).is_some_and(|record| {
             record.kind == ViewKind::OnDemand
+                && record.cross_check_status != CrossCheckStatus::Failed
                 && self.get_idle_ms(record) >= self.limits().view_lifetime_ms / RENEWAL_DIVISOR
         })
     }
@@ -293,7 +310,8 @@ impl Catalog {
             views.push(stored.to_record(Arc::new(view), row.index));
         }
         for record in views.iter_mut() {
-            record.renewed_at_ms = self.renewal_table.get(record.row_index).copied().unwrap_or(0);
+            (record.renewed_at_ms, record.cross_check_status) =
+                self.renewal_table.get(record.row_index).copied().unwrap_or_default();
         }
         views.sort_by_key(|record| record.view.id);
         match views.windows(2).find(|pair| pair[0].view.id == pair[1].view.id) {
@@ -349,16 +367,29 @@ impl Catalog {
     }
 
     pub(super) fn renew_view(&mut self, id: ViewId) {
-        let Ok(index) = self.search_view(id) else { return };
-        let record = &mut Arc::make_mut(&mut self.views)[index];
-        record.renewed_at_ms = self.counters.clock_ms;
-        self.renewal_table.set(record.row_index, self.counters.tree_size, record.renewed_at_ms);
+        let clock_ms = self.clock_ms();
+        self.update_renewal_row(id, |record| record.renewed_at_ms = clock_ms);
+    }
+
+    pub(super) fn record_cross_check(&mut self, id: ViewId, has_passed: bool) {
+        let status = if has_passed { CrossCheckStatus::Passed } else { CrossCheckStatus::Failed };
+        self.update_renewal_row(id, |record| {
+            record.cross_check_status = record.cross_check_status.max(status);
+        });
     }
 
     pub(super) fn remove_view(&mut self, id: ViewId) {
         let Ok(index) = self.search_view(id) else { return };
         let record = Arc::make_mut(&mut self.views).remove(index);
         self.view_table.set(record.row_index, self.counters.tree_size, None);
+    }
+
+    fn update_renewal_row(&mut self, id: ViewId, update: impl FnOnce(&mut ViewRecord)) {
+        let Ok(index) = self.search_view(id) else { return };
+        let record = &mut Arc::make_mut(&mut self.views)[index];
+        update(record);
+        let row = (record.renewed_at_ms, record.cross_check_status);
+        self.renewal_table.set(record.row_index, self.counters.tree_size, row);
     }
 
     fn search_view(&self, id: ViewId) -> Result<usize, usize> {
@@ -379,6 +410,7 @@ impl StoredView {
             estimated_cell_count,
             declared_at_ms,
             renewed_at_ms: declared_at_ms,
+            cross_check_status: CrossCheckStatus::Unchecked,
             row_index,
         }
     }

@@ -22,7 +22,9 @@ mod tests;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-pub use catalog::{Catalog, CatalogDelta, Coordinator, StandingView, ViewKind, ViewRecord};
+pub use catalog::{
+    Catalog, CatalogDelta, Coordinator, CrossCheckStatus, StandingView, ViewKind, ViewRecord,
+};
 pub use catalog_rules::{
     ATTRIBUTE_VIEW_SLOT, MAX_ATTRIBUTES, MAX_DEFINITION_BYTES, MAX_VIEWS, ON_DEMAND_SLOTS,
 };

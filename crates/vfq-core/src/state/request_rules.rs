@@ -97,6 +97,9 @@ impl RegistryState {
             }
             Action::DeclareStandingView(view) => catalog.declare_standing_view(view)?,
             Action::RenewView(id) => catalog.renew_view(catalog.require_view(*id)?.view.id),
+            &Action::ReportCrossCheck { view, has_passed } => {
+                catalog.record_cross_check(catalog.require_view(view)?.view.id, has_passed)
+            }
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
@@ -111,6 +114,7 @@ fn requires_steward(action: &Action) -> bool {
         Action::DeclareStandingView(_) | Action::RetireView(_) | Action::ResetOwner(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)
+        | Action::ReportCrossCheck { .. }
         | Action::Challenge { .. }
         | Action::ReportFraud { .. } => false,
     }

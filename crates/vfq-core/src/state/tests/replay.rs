@@ -188,6 +188,7 @@ fn log_with_every_kind_of_write_matches_test_vector() {
             estimated_cell_count: 1,
         }),
         Action::RenewView(ViewId(0)),
+        Action::ReportCrossCheck { view: ViewId(0), has_passed: true },
         Action::RetireView(ViewId(0)),
         build_fraud_report(ViewId(2), 1),
         Action::ResetOwner(OWNER),
@@ -196,6 +197,6 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "CEj3hZZ8QpU59E6G+k4VGhtF6mCPE8ODii9Rt/F/RMM="
+        "2v4RDr8n808fd8VaFIdfdeMlKTBKLbatWJwkOMr0w5U="
     );
 }

@@ -134,6 +134,21 @@ fn only_unused_on_demand_views_expire() {
 }
 
 #[test]
+fn failed_cross_check_is_final_and_ends_renewals() {
+    use crate::state::CrossCheckStatus::{Failed, Passed};
+    let mut registry = TestRegistry::new(0);
+    let view = declare_view(&mut registry, 0);
+    for (has_passed, expected) in [(true, Passed), (false, Failed), (true, Failed)] {
+        registry.advance_clock(REQUEST_LIFETIME_MS);
+        let report = Action::ReportCrossCheck { view, has_passed };
+        registry.submit_with_retry(registry.sign_action("analyst", report));
+        let catalog = registry.state().catalog();
+        assert_eq!(catalog.get_view(view).unwrap().cross_check_status, expected);
+        assert_eq!(catalog.needs_renewal(view), expected == Passed);
+    }
+}
+
+#[test]
 fn wall_clock_jumps_neither_expire_nor_preserve_views() {
     const HOUR_MS: u64 = 3_600_000;
     let mut registry =
