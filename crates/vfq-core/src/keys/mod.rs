@@ -4,14 +4,15 @@
 //! signatures. Otherwise a crafted signature could be admitted by the registry and then rejected
 //! by clients.
 
+mod batch;
+
 use std::fmt;
 use std::str::FromStr;
 
-use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-use rand_chacha_03::ChaCha20Rng;
-use rand_chacha_03::rand_core::SeedableRng;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{DecompressedKey, SignatureBatch};
 use crate::encoding::hex_or_raw;
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
@@ -118,44 +119,6 @@ impl<T: Signable> Signed<T> {
     }
 }
 
-/// Verifies many signatures at about half the cost of verifying each by itself.
-#[derive(Default)]
-pub struct SignatureBatch {
-    verifier: batch::Verifier,
-    transcript: blake3::Hasher,
-}
-
-impl SignatureBatch {
-    /// Creates an empty batch.
-    pub fn new() -> Self {
-        Self::default()
-    }
-
-    /// Adds the check that [`Signed::verify`] makes.
-    pub fn add<T: Signable>(&mut self, signed: &Signed<T>, network: NetworkId, key: &PublicKey) {
-        self.add_bytes(&signed.body.compute_digest(network).0, &signed.signature, key);
-    }
-
-    /// Adds the check that [`PublicKey::verify_bytes`] makes.
-    pub fn add_bytes(&mut self, message: &[u8], signature: &Signature, key: &PublicKey) {
-        let signature = signature.to_bytes();
-        self.transcript.update(&key.0).update(&signature);
-        self.transcript.update(&(message.len() as u64).to_le_bytes()).update(message);
-        self.verifier.queue((VerificationKeyBytes::from(key.0), signature.into(), message));
-    }
-
-    /// Succeeds only if every signature in the batch is valid.
-    pub fn verify(self) -> Result<(), SignatureError> {
-        if self.transcript.count() == 0 {
-            return Ok(());
-        }
-        // The coefficients depend on every input (Fiat-Shamir), so a signer cannot choose
-        // signatures that cancel, and verification needs no entropy source.
-        let coefficients = ChaCha20Rng::from_seed(self.transcript.finalize().into());
-        self.verifier.verify(coefficients).map_err(|_| SignatureError)
-    }
-}
-
 impl fmt::Debug for SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "SecretKey(for {})", self.public_key())
@@ -200,19 +163,5 @@ mod tests {
         assert!(signed.verify(NetworkId(Hash::ZERO), &key.public_key()).is_err());
         assert!(signed.verify(NETWORK, &SecretKey::from_seed([2; 32]).public_key()).is_err());
         assert!(Signed { body: 8, ..signed }.verify(NETWORK, &key.public_key()).is_err());
-    }
-
-    #[test]
-    fn batch_rejects_any_single_forgery() {
-        for forged_index in [None, Some(0), Some(3), Some(7)] {
-            let mut batch = SignatureBatch::new();
-            for index in 0..8u8 {
-                let key = SecretKey::from_seed([index; 32]);
-                let mut signed = Signed::sign(index, NETWORK, &key);
-                signed.body += u8::from(forged_index == Some(index));
-                batch.add(&signed, NETWORK, &key.public_key());
-            }
-            assert_eq!(batch.verify().is_ok(), forged_index.is_none());
-        }
     }
 }
