@@ -19,7 +19,12 @@ pub enum DecodeError {
 
 /// Returns the encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every encoded type has sequences of known length")
+    encode_into(Vec::new(), value)
+}
+
+/// Returns `buffer` followed by the encoding of `value`.
+pub fn encode_into<T: Serialize + ?Sized>(buffer: Vec<u8>, value: &T) -> Vec<u8> {
+    postcard::to_extend(value, buffer).expect("every encoded type has sequences of known length")
 }
 
 /// Decodes a value that occupies all of `bytes`.

@@ -4,7 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{encode, hex_or_raw};
+use crate::encoding::{encode_into, hex_or_raw};
+
+/// The initial size of the buffer that [`hash_value`] encodes into. An owner root fits.
+const INPUT_CAPACITY: usize = 1024;
 
 /// A 256-bit digest. Text formats show it in hexadecimal.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,7 +22,8 @@ impl Hash {
 ///
 /// Each `domain` must be used with one type only, which makes the hashed bytes injective.
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Hash {
-    Hash(blake3::hash(&encode(&(domain, value))).into())
+    let input = encode_into(Vec::with_capacity(INPUT_CAPACITY), &(domain, value));
+    Hash(blake3::hash(&input).into())
 }
 
 impl fmt::Display for Hash {

@@ -193,7 +193,7 @@ impl LoggedRoot {
             matches!(challenge.status, ChallengeStatus::Answered { root_digest, .. }
                 if root_digest == root.compute_digest(network))
         });
-        if self.record_proof.compute_state_root(&self.catalog_root)
+        if self.record_proof.compute_state_root(&self.catalog_root, network)
             != Ok(self.checkpoint.seal.state_root)
             || !(record.current_root() == Some(root) || answered_challenge)
         {

@@ -10,6 +10,7 @@ mod checkpoint;
 mod fork;
 pub mod fraud;
 pub mod proof;
+mod records;
 mod state;
 mod trust;
 

@@ -1,20 +1,20 @@
 //! Verification of state updates.
 //!
-//! The registry quorum is trusted for one history and for which records are current. It is not
-//! trusted for the records: the steward's signature on each enrollment and the owner's signature
-//! on each root are checked here.
+//! The registry quorum is trusted for one history and for which records are current. The records
+//! themselves are checked by [`RecordVerifier`].
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use vfq_core::entry::Seal;
 use vfq_core::hash::Hash;
-use vfq_core::ids::{NetworkId, OwnerId};
-use vfq_core::keys::{PublicKey, Signable, SignatureBatch, Signed};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::{DecompressedKey, Signable};
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
-use vfq_core::state::{Catalog, DeltaError, OwnerRecord, OwnerState, RegistryState, StateDelta};
+use vfq_core::state::{Catalog, DeltaError, OwnerState, RegistryState};
 use vfq_core::sync::{Nonce, NonceProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope};
 
+use crate::records::{OwnerKeys, RecordVerifier};
 use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint};
 
 /// The whole registry state at a verified checkpoint. Clones share their content.
@@ -22,6 +22,7 @@ use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint}
 pub struct VerifiedState {
     checkpoint: VerifiedCheckpoint,
     sealed: Arc<SealedState>,
+    owner_keys: OwnerKeys,
 }
 
 /// The catalog and one owner's record at a verified checkpoint. Clones share their content.
@@ -72,11 +73,15 @@ impl VerifiedState {
         previous: Option<&Self>,
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
-        let next = Self::apply_update(trust, previous, update)?;
-        let owners = (update.delta.records.list_owners().into_iter()).filter_map(|owner| {
-            Some((next.get_owner(owner)?, previous.and_then(|known| known.get_owner(owner))))
-        });
-        verify_records(trust, &update.delta, owners)?;
+        let mut next = Self::apply_update(trust, previous, update)?;
+        let (state, mut verifier) = (&next.sealed.state, RecordVerifier::new(trust, &update.delta));
+        for owner in update.delta.records.list_owners() {
+            let record = state.get_owner(owner).expect("the delta has set this record");
+            let known = previous.and_then(|known| known.get_owner(owner));
+            let decompress_key = |key| next.owner_keys.decompress_key(owner, key);
+            verifier.add_owner(record, state.get_root_digest(owner), known, decompress_key)?;
+        }
+        verifier.verify_signatures()?;
         Ok(next)
     }
 
@@ -130,6 +135,7 @@ impl VerifiedState {
         Ok(Self {
             checkpoint,
             sealed: Arc::new(SealedState { checkpoint: update.checkpoint.clone(), state }),
+            owner_keys: previous.map(|known| known.owner_keys.clone()).unwrap_or_default(),
         })
     }
 }
@@ -148,11 +154,11 @@ impl VerifiedOwnerState {
         if state.record().id() != owner {
             return Err(DeltaError::WrongScope.into());
         }
-        verify_records(
-            trust,
-            &update.delta,
-            [(state.record(), previous.map(|known| known.record()))],
-        )?;
+        let (record, known) = (state.record(), previous.map(|known| known.record()));
+        let digest = record.root.as_ref().map(|root| root.body.compute_digest(trust.network()));
+        let mut verifier = RecordVerifier::new(trust, &update.delta);
+        verifier.add_owner(record, digest, known, DecompressedKey::new)?;
+        verifier.verify_signatures()?;
         Ok(Self {
             checkpoint,
             seal: Arc::new(update.checkpoint.seal.clone()),
@@ -262,62 +268,5 @@ fn verify_nonce(seal: &Seal, nonce: &Nonce, proof: Option<&NonceProof>) -> Resul
     ) {
         Ok(root) if seal.nonce_roots.contains(&root) => Ok(()),
         _ => Err(SyncError::MissingNonce),
-    }
-}
-
-/// Verifies the new signatures in `delta`. `owners` has each changed record, and the known one.
-fn verify_records<'a>(
-    trust: &Trust,
-    delta: &StateDelta,
-    owners: impl IntoIterator<Item = (&'a OwnerRecord, Option<&'a OwnerRecord>)>,
-) -> Result<(), SyncError> {
-    let mut verifier = RecordVerifier {
-        batch: SignatureBatch::new(),
-        network: trust.network(),
-        steward_key: trust.steward_key,
-    };
-    delta.catalog.coordinators.iter().for_each(|row| verifier.add_enrollment(&row.value));
-    delta.records.members().iter().for_each(|row| verifier.add_enrollment(&row.value.enrollment));
-    owners.into_iter().try_for_each(|(record, known)| verifier.add_owner(record, known))?;
-    verifier.batch.verify().map_err(|_| SyncError::InvalidRecordSignature)
-}
-
-struct RecordVerifier {
-    batch: SignatureBatch,
-    network: NetworkId,
-    steward_key: PublicKey,
-}
-
-impl RecordVerifier {
-    fn add_enrollment<T: Signable>(&mut self, enrollment: &Signed<T>) {
-        self.batch.add(enrollment, self.network, &self.steward_key);
-    }
-
-    fn add_owner(
-        &mut self,
-        record: &OwnerRecord,
-        known: Option<&OwnerRecord>,
-    ) -> Result<(), SyncError> {
-        let get_version = |record: &OwnerRecord| record.root.as_ref().map(|root| root.body.version);
-        let is_root_new = known.is_none_or(|known| known.root != record.root);
-        if known.is_some_and(|known| {
-            record.enrollment.body.sequence < known.enrollment.body.sequence
-                || (is_root_new && get_version(record) <= get_version(known))
-        }) {
-            return Err(SyncError::RolledBack(record.id()));
-        }
-        if known.is_none_or(|known| known.enrollment != record.enrollment) {
-            self.add_enrollment(&record.enrollment);
-        }
-        let Some(root) = record.root.as_ref().filter(|_| is_root_new) else { return Ok(()) };
-        let replaced =
-            record.root_enrollment.as_deref().inspect(|replaced| self.add_enrollment(replaced));
-        let enrollment = &replaced.unwrap_or(&record.enrollment).body;
-        let (row_count, max_rows) = (root.body.row_count, enrollment.max_rows);
-        if row_count > max_rows {
-            return Err(SyncError::TooManyRows { owner: record.id(), row_count, max_rows });
-        }
-        self.batch.add(root, self.network, &enrollment.public_key);
-        Ok(())
     }
 }

@@ -6,12 +6,13 @@
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::owner_entry::{OwnerEntry, RecordDigests};
 use super::{
     Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState,
     RootPatch, Row, RowProof, hash_state,
 };
 use crate::hash::Hash;
-use crate::ids::{MemberId, OwnerId};
+use crate::ids::{MemberId, NetworkId, OwnerId};
 
 /// The changes to the state since some tree size.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ pub enum RecordsDelta {
         members: Vec<Row<MemberRecord>>,
         /// The changed owners that are not in `roots`, ascending.
         owners: Vec<Row<OwnerRecord>>,
-        /// The owners whose only change is one new root, ascending.
+        /// The owners of which only the root has changed, ascending.
         roots: Vec<Row<RootPatch>>,
     },
     /// One owner's record, whether or not it changed.
@@ -59,12 +60,10 @@ impl RegistryState {
     pub fn delta_since(&self, tree_size: u64) -> StateDelta {
         let members = self.members.copy_changes(tree_size);
         let (mut owners, mut roots) = (Vec::new(), Vec::new());
-        for Row { index, changed_at, value: record } in self.owners.list_changes(tree_size) {
-            match (&record.root, record.patch_base) {
-                (Some(root), Some((base_index, changed))) if base_index < tree_size => {
-                    roots.push(Row { index, changed_at, value: RootPatch::new(root, changed) });
-                }
-                _ => owners.push(Row { index, changed_at, value: record.clone() }),
+        for row in self.owners.list_changes(tree_size) {
+            match row.value.build_patch(tree_size) {
+                Some(patch) => roots.push(row.with_value(patch)),
+                None => owners.push(row.with_value(row.value.record().clone())),
             }
         }
         StateDelta {
@@ -83,7 +82,7 @@ impl RegistryState {
     pub fn prove_owner(&self, owner: OwnerId) -> Option<RecordProof> {
         Some(RecordProof {
             members_root: self.members.root(),
-            row_proof: self.owners.prove_row(owner.0)?,
+            row_proof: self.owners.prove_row(owner.0)?.map_value(|entry| entry.record().clone()),
         })
     }
 
@@ -110,14 +109,15 @@ impl RegistryState {
             );
         }
         state.members.apply_changes(members)?;
-        state.owners.apply_changes(owners)?;
-        for &Row { index, changed_at, value: ref patch } in roots {
-            let record = state.owners.get_row(index).and_then(|row| {
-                let root = patch.apply(&row.value.root.as_ref()?.body, state.network())?;
-                Some(OwnerRecord::replace_root(&row, root, changed_at))
-            });
-            state.owners.set(index, changed_at, record.ok_or(DeltaError::InvalidPatch { index })?);
-        }
+        let network = state.network();
+        state.owners.merge_changes(owners, |row, _| {
+            Ok(OwnerEntry::new(row.value.clone(), None, row.changed_at, network))
+        })?;
+        state.owners.merge_changes(roots, |row, entry| {
+            let patched =
+                entry.and_then(|entry| entry.apply_patch(&row.value, row.changed_at, network));
+            patched.ok_or(DeltaError::InvalidPatch { index: row.index })
+        })?;
         Ok(state)
     }
 }
@@ -152,9 +152,14 @@ impl RecordProof {
     }
 
     /// Returns the state root that the proof implies together with `catalog_root`.
-    pub fn compute_state_root(&self, catalog_root: &Hash) -> Result<Hash, DeltaError> {
+    pub fn compute_state_root(
+        &self,
+        catalog_root: &Hash,
+        network: NetworkId,
+    ) -> Result<Hash, DeltaError> {
         check_owner_row(&self.row_proof.row)?;
-        Ok(hash_state(catalog_root, &self.members_root, &self.row_proof.compute_root()?))
+        let proof = self.row_proof.map_value(|record| RecordDigests::new(record, network));
+        Ok(hash_state(catalog_root, &self.members_root, &proof.compute_root()?))
     }
 }
 
@@ -165,7 +170,7 @@ impl OwnerState {
             return Err(DeltaError::WrongScope);
         };
         let catalog = Catalog::apply_delta(previous.map(Self::catalog), &delta.catalog)?;
-        let root = proof.compute_state_root(&catalog.root())?;
+        let root = proof.compute_state_root(&catalog.root(), catalog.network())?;
         Ok(Self {
             catalog,
             record: proof.record().clone(),

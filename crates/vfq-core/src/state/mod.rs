@@ -11,6 +11,7 @@ mod catalog_rules;
 mod delta;
 mod enrollment_rules;
 mod error;
+mod owner_entry;
 mod owner_rules;
 mod records;
 mod request_rules;
@@ -42,6 +43,7 @@ pub use table::Row;
 
 use self::catalog::Settings;
 use self::error::check_limit;
+use self::owner_entry::OwnerEntry;
 use self::request_rules::RecentRequests;
 use self::table::{RowProof, Table};
 use crate::base_schema::build_base_schema;
@@ -65,7 +67,7 @@ const EXPIRY_INTERVAL_MS: u64 = 1_000;
 pub struct RegistryState {
     catalog: Catalog,
     members: Table<MemberRecord>,
-    owners: Table<OwnerRecord>,
+    owners: Table<OwnerEntry>,
     /// The holder of the key in each current enrollment, revoked ones included.
     key_holders: Arc<HashMap<PublicKey, KeyHolder>>,
     recent_requests: RecentRequests,
@@ -119,12 +121,17 @@ impl RegistryState {
 
     /// Iterates over all owners, revoked ones included, by ascending identifier.
     pub fn owners(&self) -> impl ExactSizeIterator<Item = &OwnerRecord> + Clone {
-        self.owners.iter()
+        self.owners.iter().map(OwnerEntry::record)
     }
 
     /// Returns the record of `owner`.
     pub fn get_owner(&self, owner: OwnerId) -> Option<&OwnerRecord> {
-        self.owners.get(owner.0)
+        self.owners.get(owner.0).map(OwnerEntry::record)
+    }
+
+    /// Returns the digest of the latest root of `owner`, without hashing it again.
+    pub fn get_root_digest(&self, owner: OwnerId) -> Option<Hash> {
+        self.owners.get(owner.0)?.root_digest()
     }
 
     /// Returns the log index of the latest change to the record of `owner`.
@@ -134,7 +141,7 @@ impl RegistryState {
 
     /// Iterates over the owners whose records the entries from `tree_size` on have changed.
     pub fn list_changed_owners(&self, tree_size: u64) -> impl Iterator<Item = &OwnerRecord> {
-        self.owners.list_changes(tree_size).into_iter().map(|row| row.value)
+        self.owners.list_changes(tree_size).into_iter().map(|row| row.value.record())
     }
 
     /// Iterates over all analysts and coordinators, revoked ones included, by ascending identifier.
@@ -302,11 +309,9 @@ impl RegistryState {
     }
 
     fn set_owner(&mut self, record: OwnerRecord) {
-        self.owners.set(
-            record.id().0,
-            self.tree_size(),
-            OwnerRecord { patch_base: None, ..record },
-        );
+        let (index, log_index) = (record.id().0, self.tree_size());
+        let entry = OwnerEntry::new(record, self.owners.get(index), log_index, self.network());
+        self.owners.set(index, log_index, entry);
     }
 }
 

@@ -1,6 +1,7 @@
 //! The admission rules for roots, announcements, resets, suspensions and challenges.
 
 use super::error::{check_limit, check_sequence};
+use super::owner_entry::OwnerEntry;
 use super::{
     Admission, AnnouncedAttribute, Challenge, ChallengeStatus, NextRoot, OwnerRecord,
     RegistryState, Rejection, Suspension,
@@ -57,11 +58,13 @@ impl RegistryState {
         )
         .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
 
-        let row = self.owners.get_row(root.owner.0).expect("the record was found above");
-        let with_new_root = OwnerRecord::replace_root(&row, update.root.clone(), self.tree_size());
-        let mut record = with_new_root.clone();
-        record.root_enrollment = None;
-        record.is_reset = false;
+        let mut record = OwnerRecord {
+            root: Some(update.root.clone()),
+            root_index: self.tree_size(),
+            root_enrollment: None,
+            is_reset: false,
+            ..record.clone()
+        };
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
             uncommitted.first_row_index = row_count;
         }
@@ -70,12 +73,7 @@ impl RegistryState {
         {
             challenge.status = ChallengeStatus::Overdue;
         }
-        if record == with_new_root {
-            // Unlike `set_owner`, this keeps `patch_base`.
-            self.owners.set(root.owner.0, self.tree_size(), record);
-        } else {
-            self.set_owner(record);
-        }
+        self.set_owner(record);
         Ok(Admission::New)
     }
 
@@ -211,7 +209,7 @@ impl RegistryState {
 
     /// Drops the open challenges whose view was removed, and marks silent owners' as overdue.
     pub(super) fn expire_challenges(&mut self) {
-        for record in self.owners.clone().iter() {
+        for record in self.owners.clone().iter().map(OwnerEntry::record) {
             let Some(challenge) = record.open_challenge() else { continue };
             let challenge = if self.catalog.get_view(challenge.scan.view).is_none() {
                 None

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Row;
-use super::root_patch::HashMask;
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
 use crate::hash::Hash;
@@ -63,9 +61,6 @@ pub struct OwnerRecord {
     pub challenge: Option<Box<Challenge>>,
     /// The views that the owner has withdrawn in answer to challenges since its last reset.
     pub withdrawn_views: Vec<ViewId>,
-    /// If the latest change replaced only the root: the log index of the change before it, and the
-    /// hashes that it changed. A party that has seen that index needs only a `RootPatch`.
-    pub(super) patch_base: Option<(u64, HashMask)>,
 }
 
 /// An attribute that an owner has announced.
@@ -162,7 +157,6 @@ impl OwnerRecord {
             suspensions: Vec::new(),
             challenge: None,
             withdrawn_views: Vec::new(),
-            patch_base: None,
         }
     }
 
@@ -264,17 +258,6 @@ impl OwnerRecord {
                 .current_root()
                 .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
         }
-    }
-
-    /// Returns the record in `row` with only its root replaced, by the entry at `root_index`.
-    pub(super) fn replace_root(row: &Row<&Self>, root: Signed<OwnerRoot>, root_index: u64) -> Self {
-        let changed = row
-            .value
-            .root
-            .as_ref()
-            .map(|previous| HashMask::compare_roots(&previous.body, &root.body));
-        let patch_base = changed.map(|changed| (row.changed_at, changed));
-        Self { root: Some(root), root_index, patch_base, ..row.value.clone() }
     }
 
     /// Returns whether the enrollment and the root both belong to `owner`.

@@ -1,74 +1,119 @@
-//! The difference between consecutive roots of one owner: the bulk of state sync.
+//! The difference between two roots of one owner: the bulk of state sync.
 
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Hash;
-use crate::ids::NetworkId;
-use crate::keys::{Signable, Signature, Signed};
+use crate::keys::{Signature, Signed};
 use crate::root::{OwnerRoot, VIEW_SLOT_COUNT};
 
-/// A signed root without what follows from the previous one.
+/// The hashes of a root: the view slots, `row_log_root` and `previous_root`, in this order.
+const HASH_COUNT: usize = VIEW_SLOT_COUNT + 2;
+const _: () = assert!(HASH_COUNT < u64::BITS as usize);
+
+/// A signed root without what follows from an earlier one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootPatch {
+    version: u64,
     row_count: u64,
     view_count: u32,
     attribute_count: u32,
-    changed: HashMask,
-    /// The new value of each hash in `changed`.
+    /// One bit for each hash of the root. Without its bit, `previous_root` is the earlier root's
+    /// digest, and any other hash is unchanged.
+    hash_mask: u64,
+    /// The new value of each hash in `hash_mask`.
     hashes: Vec<Hash>,
     signature: Signature,
 }
 
-/// Selects hashes of a root: one bit for each view slot, then one for the row log.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct HashMask(u32);
+/// When each part of an owner's record last changed, so that one state yields a patch for a party
+/// at any earlier checkpoint. It is no part of the state root: a wrong patch only fails to verify.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct ChangeIndexes {
+    /// The log index of the latest change that no patch can express.
+    record_index: u64,
+    /// For each hash of the root, the log index from which a party can derive it.
+    hash_indexes: [u64; HASH_COUNT],
+}
 
-impl HashMask {
-    pub fn compare_roots(previous: &OwnerRoot, next: &OwnerRoot) -> Self {
-        let pairs = list_hashes(previous).zip(list_hashes(next));
-        Self(pairs.enumerate().map(|(bit, (old, new))| u32::from(old != new) << bit).sum())
+impl ChangeIndexes {
+    /// Records that the entry at `log_index` may have changed everything.
+    pub fn new(log_index: u64) -> Self {
+        Self { record_index: log_index, hash_indexes: [log_index; HASH_COUNT] }
     }
 
-    fn select<T>(self, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
-        items.enumerate().filter(move |(bit, _)| self.0 >> bit & 1 == 1).map(|(_, item)| item)
+    /// Records that `next` has replaced `previous`. Each comes with its log index.
+    pub fn add_root(
+        mut self,
+        (previous, previous_index): (&OwnerRoot, u64),
+        (next, next_index): (&OwnerRoot, u64),
+    ) -> Self {
+        let pairs = list_hashes(previous).zip(list_hashes(next));
+        for (hash_index, (old, new)) in self.hash_indexes.iter_mut().zip(pairs) {
+            if old != new {
+                *hash_index = next_index;
+            }
+        }
+        if previous.version.checked_add(1) == Some(next.version) {
+            self.hash_indexes[HASH_COUNT - 1] = previous_index;
+        }
+        self
+    }
+
+    /// Returns the patch to `root` for a party at `tree_size`, unless it needs the whole record.
+    pub fn build_patch(&self, root: &Signed<OwnerRoot>, tree_size: u64) -> Option<RootPatch> {
+        if self.record_index >= tree_size {
+            return None;
+        }
+        let bits = self.hash_indexes.iter().enumerate();
+        let hash_mask: u64 = bits.map(|(bit, &index)| u64::from(index >= tree_size) << bit).sum();
+        let mut hashes = Vec::with_capacity(hash_mask.count_ones() as usize);
+        hashes.extend(select_items(hash_mask, list_hashes(&root.body)));
+        let OwnerRoot { version, row_count, view_count, attribute_count, .. } = root.body;
+        let signature = root.signature;
+        Some(RootPatch {
+            version,
+            row_count,
+            view_count,
+            attribute_count,
+            hash_mask,
+            hashes,
+            signature,
+        })
     }
 }
 
 impl RootPatch {
-    pub(super) fn new(root: &Signed<OwnerRoot>, changed: HashMask) -> Self {
-        let OwnerRoot { row_count, view_count, attribute_count, .. } = root.body;
-        let hashes = changed.select(list_hashes(&root.body)).copied().collect();
-        Self { row_count, view_count, attribute_count, changed, hashes, signature: root.signature }
-    }
-
-    /// Returns the root after `previous`, or `None` if the patch is malformed.
+    /// Returns the later root, or `None` if the patch is malformed.
     pub(super) fn apply(
         &self,
-        previous: &OwnerRoot,
-        network: NetworkId,
+        earlier: &OwnerRoot,
+        earlier_digest: Hash,
     ) -> Option<Signed<OwnerRoot>> {
-        let Self { row_count, view_count, attribute_count, changed, ref hashes, signature } = *self;
-        if changed.0 >> (VIEW_SLOT_COUNT + 1) != 0
-            || changed.0.count_ones() as usize != hashes.len()
-        {
+        let Self { version, row_count, view_count, attribute_count, hash_mask, .. } = *self;
+        if hash_mask >> HASH_COUNT != 0 || hash_mask.count_ones() as usize != self.hashes.len() {
             return None;
         }
-        let (version, previous_root) =
-            (previous.version.checked_add(1)?, previous.compute_digest(network));
         let mut body = OwnerRoot {
             version,
-            previous_root,
+            previous_root: earlier_digest,
             row_count,
             view_count,
             attribute_count,
-            ..*previous
+            ..*earlier
         };
-        let targets = changed.select(body.view_slots.iter_mut().chain([&mut body.row_log_root]));
-        targets.zip(hashes).for_each(|(target, hash)| *target = *hash);
-        Some(Signed { body, signature })
+        let targets =
+            body.view_slots.iter_mut().chain([&mut body.row_log_root, &mut body.previous_root]);
+        select_items(hash_mask, targets)
+            .zip(&self.hashes)
+            .for_each(|(target, hash)| *target = *hash);
+        Some(Signed { body, signature: self.signature })
     }
 }
 
 fn list_hashes(root: &OwnerRoot) -> impl Iterator<Item = &Hash> {
-    root.view_slots.iter().chain([&root.row_log_root])
+    root.view_slots.iter().chain([&root.row_log_root, &root.previous_root])
+}
+
+fn select_items<T>(mask: u64, items: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    items.enumerate().filter(move |(bit, _)| mask >> bit & 1 == 1).map(|(_, item)| item)
 }

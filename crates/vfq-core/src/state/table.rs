@@ -37,6 +37,12 @@ pub struct RowProof<T> {
 }
 
 impl<T: Serialize> RowProof<T> {
+    /// Returns the same path with another form of the row's value.
+    pub(super) fn map_value<U>(&self, convert: impl FnOnce(&T) -> U) -> RowProof<U> {
+        let (row_count, siblings) = (self.row_count, self.siblings.clone());
+        RowProof { row: self.row.with_value(convert(&self.row.value)), row_count, siblings }
+    }
+
     /// Returns the table root that the proof implies.
     pub(super) fn compute_root(&self) -> Result<Hash, DeltaError> {
         let malformed = DeltaError::MalformedPath { index: self.row.index };
@@ -157,6 +163,15 @@ impl<T: Clone + Serialize> Table<T> {
 
     /// Applies untrusted rows. The caller compares the resulting root with a trusted one.
     pub fn apply_changes(&mut self, rows: &[Row<T>]) -> Result<(), DeltaError> {
+        self.merge_changes(rows, |row, _| Ok(row.value.clone()))
+    }
+
+    /// Like [`Self::apply_changes`], with each value computed from a row and the current value.
+    pub fn merge_changes<U>(
+        &mut self,
+        rows: &[Row<U>],
+        merge_row: impl Fn(&Row<U>, Option<&T>) -> Result<T, DeltaError>,
+    ) -> Result<(), DeltaError> {
         let mut min_index = 0;
         for row in rows {
             if !(min_index..=self.row_count).contains(&row.index) {
@@ -166,7 +181,7 @@ impl<T: Clone + Serialize> Table<T> {
                     max_index: self.row_count,
                 });
             }
-            self.set(row.index, row.changed_at, row.value.clone());
+            self.set(row.index, row.changed_at, merge_row(row, self.get(row.index))?);
             min_index = row.index + 1;
         }
         Ok(())
@@ -210,9 +225,16 @@ impl<T: Clone + Serialize> Table<T> {
     }
 }
 
+impl<T> Row<T> {
+    /// Returns a row with the position of this one and `value`.
+    pub(super) fn with_value<U>(&self, value: U) -> Row<U> {
+        Row { index: self.index, changed_at: self.changed_at, value }
+    }
+}
+
 impl<T: Clone> Row<&T> {
     fn cloned(self) -> Row<T> {
-        Row { index: self.index, changed_at: self.changed_at, value: self.value.clone() }
+        self.with_value(self.value.clone())
     }
 }
 

@@ -231,7 +231,10 @@ fn parse_comparison(
         BinaryOperator::LtEq => (&[Less, Equal], &[Greater, Equal]),
         BinaryOperator::GtEq => (&[Greater, Equal], &[Less, Equal]),
         _ => {
-            return Err(Diagnostic::at(syntax, format!("the operator {operator} is not supported")));
+            return Err(Diagnostic::at(
+                syntax,
+                format!("the operator {operator} is not supported"),
+            ));
         }
     })
 }

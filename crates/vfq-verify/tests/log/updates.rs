@@ -1,5 +1,6 @@
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{OwnerEnrollment, RootUpdate, Write};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
@@ -59,6 +60,51 @@ fn update_carries_only_changed_roots() {
     replace_records(&mut update, Vec::new());
     let result = VerifiedState::advance(&trust, Some(&known), &update);
     assert!(matches!(result, Err(SyncError::StateRootMismatch { .. })));
+}
+
+#[test]
+fn patch_spans_several_versions_and_carries_only_unknown_hashes() {
+    let (mut registry, trust, first) = start_session();
+    let (mut states, mut slots) = (vec![first], SLOTS);
+    for slot_index in 0..3 {
+        slots[slot_index] = Hash([0xab; 32]);
+        registry.publish_root(OWNER, 10, slots).unwrap();
+        let update = registry.build_update(SyncScope::Full, 0);
+        states.push(VerifiedState::advance(&trust, None, &update).unwrap());
+    }
+    let measure_patch = |known: &VerifiedState| {
+        let update = registry.build_update(SyncScope::Full, known.tree_size());
+        let next = VerifiedState::advance(&trust, Some(known), &update).unwrap();
+        assert_eq!(next.get_owner(OWNER), registry.state().get_owner(OWNER));
+        encode(&update.delta.records).len()
+    };
+    let [three_behind, two_behind, one_behind] =
+        [0, 1, 2].map(|index| measure_patch(&states[index]));
+    assert!(one_behind < 120, "{one_behind} bytes");
+    assert_eq!(three_behind - two_behind, 32);
+    // A party that has skipped a version also lacks `previous_root`, and its mask is longer.
+    assert!((64..72).contains(&(two_behind - one_behind)));
+}
+
+#[test]
+fn rejects_root_signed_with_the_key_that_a_rotation_replaced() {
+    let (mut registry, trust, known) = start_session();
+    let (old_key, new_key) = (derive_key("owner", 0), derive_key("new", 0));
+    let public_key = new_key.public_key();
+    let enrollment = known.get_owner(OWNER).unwrap().enrollment.body.clone();
+    let enrollment = OwnerEnrollment { sequence: 1, public_key, ..enrollment };
+    let enrollment = Signed::sign(enrollment, trust.network(), &derive_key("steward", 0));
+    registry.submit(&Write::EnrollOwner(enrollment)).unwrap();
+    for (key, expected) in [(new_key, None), (old_key, Some(SyncError::InvalidRecordSignature))] {
+        let mut branch = registry.clone();
+        let (root, row_log_proof) = branch.build_root(OWNER, 11, SLOTS);
+        let root = Signed::sign(root, trust.network(), &key);
+        let write = Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof }));
+        branch.apply_write(&write).unwrap();
+        branch.seal(Vec::new());
+        let update = branch.build_update(SyncScope::Full, known.tree_size());
+        assert_eq!(VerifiedState::advance(&trust, Some(&known), &update).err(), expected);
+    }
 }
 
 #[test]

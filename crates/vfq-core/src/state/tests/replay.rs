@@ -197,6 +197,6 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "2v4RDr8n808fd8VaFIdfdeMlKTBKLbatWJwkOMr0w5U="
+        "vmd71AFH3p1VlByZtf7y+LGaOR4WyG/+QvHbynPMtpQ="
     );
 }
