@@ -53,6 +53,19 @@ pub enum ErrorKind {
     Other,
 }
 
+impl ErrorKind {
+    /// Returns the name by which interfaces call the kind.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Usage => "usage",
+            Self::Refused => "refused",
+            Self::Verification => "verification",
+            Self::Unavailable => "unavailable",
+            Self::Other => "other",
+        }
+    }
+}
+
 impl QueryError {
     /// Classifies the error.
     pub fn kind(&self) -> ErrorKind {

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::fmt;
 
 use chrono::NaiveDate;
-use compact_str::CompactString;
+use compact_str::{CompactString, ToCompactString};
 use serde::{Serialize, Serializer};
 
 use crate::query::Term;
@@ -79,6 +79,18 @@ pub enum Cell {
 }
 
 impl CellType {
+    /// Returns the name by which interfaces call the type.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Integer => "integer",
+            Self::Decimal { .. } => "decimal",
+            Self::Float => "float",
+            Self::Text => "text",
+            Self::Date => "date",
+            Self::Boolean => "boolean",
+        }
+    }
+
     /// Converts a `stored` integer, or a sum of them, to a cell of this type.
     pub(crate) fn build_cell(self, stored: i128) -> Cell {
         match self {
@@ -103,6 +115,11 @@ impl From<&ValueType> for CellType {
 }
 
 impl Cell {
+    /// Creates a text cell that shows `value`.
+    pub fn text(value: impl fmt::Display) -> Self {
+        Self::Text(value.to_compact_string())
+    }
+
     /// Compares as SQL does. Returns `None` if either cell is NULL or the types are unrelated.
     pub fn compare(&self, other: &Self) -> Option<Ordering> {
         match (self, other) {

@@ -1,5 +1,6 @@
 //! An analyst's choices for one query.
 
+use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,23 @@ pub enum Progress {
         /// The owners that are expected to.
         owner_count: usize,
     },
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Queued { delay } => {
+                let seconds = delay.as_secs_f64();
+                write!(formatter, "Waiting {seconds:.0} s for the quota of on-demand views")
+            }
+            Self::BuildingView { ready_count, owner_count } => {
+                write!(
+                    formatter,
+                    "Building an on-demand view: {ready_count} of {owner_count} owners"
+                )
+            }
+        }
+    }
 }
 
 impl Default for QueryOptions {

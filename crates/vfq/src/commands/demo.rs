@@ -87,7 +87,7 @@ async fn print_answer(session: &Session, sql: &str) -> CommandResult<Answer> {
     let answer = session
         .query(sql, &QueryOptions { grace_period: GRACE_PERIOD, ..Default::default() })
         .await?;
-    AnswerOutput::default().print_reports(&answer.build_reports(None), answer.tables())?;
+    AnswerOutput::default().print_reports(&answer.build_reports(None))?;
     writeln!(io::stdout())?;
     Ok(answer)
 }

@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod chaos;
 mod cluster;
+mod completions;
 mod coordinator;
 mod demo;
 mod evidence;
@@ -57,6 +58,8 @@ pub enum Command {
     Monitor(monitor::MonitorCommand),
     /// Check the evidence of a fork or of an owner's fraud
     Evidence(evidence::EvidenceCommand),
+    /// Print a completion script for a shell
+    Completions(completions::CompletionsCommand),
 }
 
 impl Command {
@@ -78,6 +81,7 @@ impl Command {
             Self::Audit(command) => command.run(),
             Self::Monitor(command) => command.run(),
             Self::Evidence(command) => command.run(),
+            Self::Completions(command) => command.run(),
         }
     }
 }

@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use vfq_client::{
-    ClientConfig, CoverageScope, CrossCheckMode, Progress, QueryOptions, Session, SessionOptions,
-};
+use vfq_client::{ClientConfig, Progress, QueryOptions, QuerySettings, Session, SessionOptions};
 
 use crate::exit::{CommandResult, Failure};
 use crate::output::{AnswerOutput, locate_sql_error};
 use crate::process::block_on;
 
+/// The environment variable that replaces `--config` in an analyst's commands.
+pub const CONFIG_VARIABLE: &str = "VFQ_CONFIG";
 /// Longer than the library's default, because a command already takes about this long to sync.
 const GRACE_PERIOD_MS: u16 = 250;
 /// How long the command stays after the answer, for view renewals and declarations.
@@ -24,7 +24,7 @@ const CLEAR_LINE: &str = "\r\x1b[K";
 #[derive(clap::Args)]
 pub struct QueryCommand {
     /// The analyst's configuration
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
     config: PathBuf,
     /// Refuse an answer that covers a smaller fraction of the owners or of their rows
     #[arg(long, value_name = "FRACTION", default_value_t = QueryOptions::default().min_coverage)]
@@ -47,9 +47,8 @@ pub struct QueryCommand {
     #[arg(long)]
     standing_only: bool,
     /// The timeout, including any wait for an on-demand view
-    #[arg(long, value_name = "SECONDS", default_value_t = QueryOptions::default().timeout.as_secs())]
-    #[arg(value_parser = clap::value_parser!(u64).range(1..=86_400))]
-    timeout: u64,
+    #[arg(long, value_name = "SECONDS", default_value_t = QuerySettings::default().timeout)]
+    timeout: f64,
     /// How long to wait for late owners once coverage is met
     #[arg(long, value_name = "MS", default_value_t = GRACE_PERIOD_MS)]
     grace_period_ms: u16,
@@ -63,57 +62,57 @@ impl QueryCommand {
         if let Some(sql) = self.sql.iter_mut().find(|sql| *sql == "-") {
             *sql = io::read_to_string(io::stdin()).map_err(Failure::usage)?;
         }
+        let options = self.build_options()?;
         block_on(async {
-            let session =
-                open_session(&self.config, Some(Duration::from_secs(self.timeout))).await?;
-            let result = self.run_query(&session).await;
+            let session = open_session(&self.config, Some(options.timeout)).await?;
+            let result = self.run_query(&session, options).await;
             let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush_background_writes()).await;
             result
         })
     }
 
-    async fn run_query(&self, session: &Session) -> CommandResult {
+    async fn run_query(&self, session: &Session, options: QueryOptions) -> CommandResult {
         let statements: Vec<_> = self.sql.iter().map(String::as_str).collect();
-        let result = session.query_group(&statements, &self.build_options()).await;
+        let result = session.query_group(&statements, &options).await;
+        // This erases the progress line.
+        drop(options);
         match result {
             Ok(answer) => {
                 if let Some(path) = &self.save {
                     answer.save(path)?;
                 }
                 let reports = answer.build_reports(self.output.min_cell_count);
-                Ok(self.output.print_reports(&reports, answer.tables())?)
+                Ok(self.output.print_reports(&reports)?)
             }
             Err(error) => {
                 if let Some(reports) = error.build_refusal_reports() {
-                    self.output.print_reports(&reports, &[])?;
+                    self.output.print_reports(&reports)?;
                 }
                 Err(locate_sql_error(error))
             }
         }
     }
 
-    fn build_options(&self) -> QueryOptions {
-        let cross_check = if self.no_cross_check {
-            CrossCheckMode::Never
-        } else if self.cross_check || self.save.is_some() {
-            CrossCheckMode::Always
-        } else {
-            CrossCheckMode::FirstUse
+    fn build_options(&self) -> CommandResult<QueryOptions> {
+        let is_check_requested = self.cross_check || self.save.is_some();
+        let settings = QuerySettings {
+            min_coverage: self.min_coverage,
+            holders_only: self.holders_only,
+            standing_only: self.standing_only,
+            cross_check: if self.no_cross_check {
+                Some(false)
+            } else {
+                is_check_requested.then_some(true)
+            },
+            min_cell_count: self.output.min_cell_count,
+            timeout: self.timeout,
         };
         let display = ProgressDisplay::default();
-        QueryOptions {
-            min_coverage: self.min_coverage,
-            coverage_scope: if self.holders_only {
-                CoverageScope::Holders
-            } else {
-                CoverageScope::All
-            },
-            standing_only: self.standing_only,
-            cross_check,
-            timeout: Duration::from_secs(self.timeout),
+        Ok(QueryOptions {
             grace_period: Duration::from_millis(self.grace_period_ms.into()),
             on_progress: Some(Arc::new(move |progress| display.show_progress(progress))),
-        }
+            ..settings.to_options().map_err(Failure::usage)?
+        })
     }
 }
 
@@ -133,19 +132,11 @@ struct ProgressDisplay {
 
 impl ProgressDisplay {
     fn show_progress(&self, progress: Progress) {
-        let text = match progress {
-            Progress::Queued { delay } => {
-                format!("Waiting {:.0} s for the quota of on-demand views", delay.as_secs_f64())
-            }
-            Progress::BuildingView { ready_count, owner_count } => {
-                format!("Building an on-demand view: {ready_count} of {owner_count} owners")
-            }
-        };
         let Ok(mut last_update) = self.last_update.lock() else { return };
         if io::stderr().is_terminal() {
-            eprint!("{CLEAR_LINE}{text}");
+            eprint!("{CLEAR_LINE}{progress}");
         } else if last_update.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL) {
-            eprintln!("{text}");
+            eprintln!("{progress}");
         } else {
             return;
         }

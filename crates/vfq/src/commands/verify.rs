@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::anyhow;
-use vfq_client::{DiscreditedOwner, verify_saved_answer};
+use vfq_client::verify_saved_answer;
 use vfq_files::read_toml;
 
 use super::query::open_session;
@@ -37,19 +37,13 @@ impl VerifyCommand {
             if current.network() != trust.network() {
                 return Err(Failure::usage(anyhow!("{} names another network", path.display())));
             }
-            discredited = (answer.list_discredited_owners(&current).into_iter())
-                .map(|(owner_id, log_index)| DiscreditedOwner { owner_id, log_index })
-                .collect();
+            discredited = answer.report_discredited_owners(&current);
             reports.iter_mut().for_each(|report| report.discredited = Some(discredited.clone()));
         }
-        self.output.print_reports(&reports, answer.tables())?;
-        let Some(DiscreditedOwner { owner_id, log_index }) = discredited.first() else {
-            return Ok(());
-        };
-        let error = anyhow!(
-            "the answer includes owner {owner_id}, which the fraud proof at log index {log_index} \
-             has since suspended"
-        );
-        Err(Failure::new(FailureKind::Verification, error))
+        self.output.print_reports(&reports)?;
+        match discredited.into_iter().next() {
+            Some(owner) => Err(Failure::new(FailureKind::Verification, owner)),
+            None => Ok(()),
+        }
     }
 }

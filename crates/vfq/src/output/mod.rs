@@ -1,16 +1,17 @@
 //! Prints answers and listings for people and for programs.
 
 mod answer;
-mod grid;
-mod sql_error;
 
 use std::io::{self, BufWriter, Write};
 
+use anyhow::anyhow;
 use serde::Serialize;
+use vfq_client::QueryError;
+pub use vfq_client::report::escape_for_terminal;
+use vfq_client::report::{Field, Grid};
 
 pub use self::answer::AnswerOutput;
-pub use self::grid::{Field, Grid, escape_for_terminal};
-pub use self::sql_error::locate_sql_error;
+use crate::exit::Failure;
 
 const MAX_TABLE_TEXT_CHARACTERS: usize = 240;
 
@@ -50,11 +51,16 @@ pub fn print_listing(
         column_names: column_names.iter().map(|&name| name.to_owned()).collect(),
         rows: items.iter().map(convert_item).collect(),
     };
+    print_grid(&grid, &items, format)
+}
+
+/// Prints `grid` as a table or as CSV, or else `json`, which has the same content.
+pub fn print_grid(grid: &Grid, json: &impl Serialize, format: Format) -> io::Result<()> {
     let mut output = BufWriter::new(io::stdout().lock());
     match format {
-        Format::Table => grid.write_table(&mut output)?,
-        Format::Csv => grid.write_csv(&mut output)?,
-        Format::Json => write_json(&items, &mut output)?,
+        Format::Table => write!(output, "{}", grid.format_table())?,
+        Format::Csv => write!(output, "{}", grid.format_csv())?,
+        Format::Json => write_json(json, &mut output)?,
     }
     output.flush()
 }
@@ -62,4 +68,12 @@ pub fn print_listing(
 pub fn write_json(value: &impl Serialize, output: &mut impl Write) -> io::Result<()> {
     serde_json::to_writer(&mut *output, value)?;
     writeln!(output)
+}
+
+/// Converts `error`, adding an excerpt of the statement if the error has a position in it.
+pub fn locate_sql_error(error: QueryError) -> Failure {
+    match error {
+        QueryError::Sql { .. } => Failure::usage(anyhow!(error.format_with_excerpt())),
+        _ => error.into(),
+    }
 }

@@ -2,24 +2,24 @@
 
 use std::ops::Range;
 
-use anyhow::anyhow;
 use unicode_width::UnicodeWidthStr;
-use vfq_client::QueryError;
 
 use super::escape_for_terminal;
-use crate::exit::Failure;
+use crate::QueryError;
 
 /// The most bytes shown of the marked text, and of the text on each side of it.
 const MAX_EXCERPT_BYTES: usize = 60;
 
-/// Converts `error`, adding an excerpt of the statement if the error has a position in it.
-pub fn locate_sql_error(error: QueryError) -> Failure {
-    if let QueryError::Sql { sql, error } = &error
-        && let Some(span) = &error.span
-    {
-        return Failure::usage(anyhow!("{error}\n{}", mark_span(sql, span)));
+impl QueryError {
+    /// Returns the message, with an excerpt of the statement if the error has a position in it.
+    pub fn format_with_excerpt(&self) -> String {
+        match self {
+            Self::Sql { sql, error } if let Some(span) = &error.span => {
+                format!("{error}\n{}", mark_span(sql, span))
+            }
+            _ => self.to_string(),
+        }
     }
-    error.into()
 }
 
 /// Returns the line in which `span` starts, and a line that underlines the span.

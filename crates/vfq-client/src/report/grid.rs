@@ -1,27 +1,31 @@
-//! Writes rows as an aligned table or as CSV.
+//! Formats rows as an aligned table or as CSV.
 //!
 //! Owners choose names and category values. Such text must stay text: it may neither control a
 //! terminal nor become a formula in a spreadsheet.
 
 use std::borrow::Cow;
-use std::io::{self, Write};
 
 use unicode_width::UnicodeWidthStr;
+use vfq_core::table::Cell;
 
 /// One value of a [`Grid`].
 #[derive(Debug, Clone, PartialEq)]
 pub enum Field {
+    /// NULL.
     Null,
     /// A number that this program formatted. It is aligned right and never escaped.
     Number(String),
+    /// Text from any source.
     Text(String),
 }
 
 impl Field {
+    /// Creates a [`Self::Number`] that shows `value`.
     pub fn number(value: impl ToString) -> Self {
         Self::Number(value.to_string())
     }
 
+    /// Creates a [`Self::Text`] that shows `value`.
     pub fn text(value: impl ToString) -> Self {
         Self::Text(value.to_string())
     }
@@ -29,12 +33,25 @@ impl Field {
 
 /// Rows with one field for each of `column_names`.
 pub struct Grid {
+    /// The headings.
     pub column_names: Vec<String>,
+    /// The rows.
     pub rows: Vec<Vec<Field>>,
 }
 
 impl Grid {
-    pub fn write_table(&self, output: &mut impl Write) -> io::Result<()> {
+    pub(super) fn from_cells<'a>(names: impl Iterator<Item = &'a str>, rows: &[Vec<Cell>]) -> Self {
+        let convert_cell = |cell: &Cell| match cell {
+            Cell::Null => Field::Null,
+            Cell::Integer(_) | Cell::Decimal { .. } | Cell::Float(_) => Field::number(cell),
+            Cell::Text(_) | Cell::Date(_) | Cell::Boolean(_) => Field::text(cell),
+        };
+        let rows = rows.iter().map(|row| row.iter().map(convert_cell).collect());
+        Self { column_names: names.map(str::to_owned).collect(), rows: rows.collect() }
+    }
+
+    /// Returns an aligned table for a terminal.
+    pub fn format_table(&self) -> String {
         let mut lines = vec![String::new(); self.rows.len() + 2];
         for (index, name) in self.column_names.iter().enumerate() {
             let fields = self.rows.iter().map(|row| &row[index]);
@@ -52,11 +69,18 @@ impl Grid {
                 line.push_str("  ");
             }
         }
-        lines.iter().try_for_each(|line| writeln!(output, "{}", line.trim_end()))
+        lines.iter().flat_map(|line| [line.trim_end(), "\n"]).collect()
     }
 
-    pub fn write_csv(&self, output: &mut impl Write) -> io::Result<()> {
-        let mut writer = csv::Writer::from_writer(Vec::new());
+    /// Returns CSV with a header row.
+    pub fn format_csv(&self) -> String {
+        let mut bytes = Vec::new();
+        self.write_csv(&mut bytes).expect("each row has one field for each column");
+        String::from_utf8(bytes).expect("each field is UTF-8")
+    }
+
+    fn write_csv(&self, output: &mut Vec<u8>) -> csv::Result<()> {
+        let mut writer = csv::Writer::from_writer(output);
         let names = self.column_names.iter();
         writer.write_record(names.map(|name| escape_for_spreadsheet(name).into_owned()))?;
         for row in &self.rows {
@@ -66,7 +90,7 @@ impl Grid {
                 Field::Text(text) => escape_for_spreadsheet(text).into_owned(),
             }))?;
         }
-        output.write_all(&writer.into_inner().map_err(|error| error.into_error())?)
+        Ok(writer.flush()?)
     }
 }
 
@@ -88,7 +112,7 @@ pub fn escape_for_terminal(text: &str) -> String {
 }
 
 /// Prefixes an apostrophe to text that a spreadsheet would evaluate.
-fn escape_for_spreadsheet(text: &str) -> Cow<'_, str> {
+pub fn escape_for_spreadsheet(text: &str) -> Cow<'_, str> {
     if text.trim_start().starts_with(['=', '+', '-', '@']) {
         format!("'{text}").into()
     } else {
@@ -100,10 +124,8 @@ fn escape_for_spreadsheet(text: &str) -> Cow<'_, str> {
 mod tests {
     use super::*;
 
-    fn render(rows: Vec<Vec<Field>>, write: fn(&Grid, &mut Vec<u8>) -> io::Result<()>) -> String {
-        let mut output = Vec::new();
-        write(&Grid { column_names: vec!["name".into(), "n".into()], rows }, &mut output).unwrap();
-        String::from_utf8(output).unwrap()
+    fn build_grid(rows: Vec<Vec<Field>>) -> Grid {
+        Grid { column_names: vec!["name".into(), "n".into()], rows }
     }
 
     #[test]
@@ -113,7 +135,7 @@ mod tests {
             vec![Field::Null, Field::number(-120)],
         ];
         let expected = "name       n\n------  ----\n診療所     5\nNULL    -120\n";
-        assert_eq!(render(rows, Grid::write_table), expected);
+        assert_eq!(build_grid(rows).format_table(), expected);
     }
 
     #[test]
@@ -127,6 +149,6 @@ mod tests {
             vec![Field::text("=SUM(1,2)"), Field::number("-1.50")],
             vec![Field::text(" @x"), Field::Null],
         ];
-        assert_eq!(render(rows, Grid::write_csv), "name,n\n\"'=SUM(1,2)\",-1.50\n' @x,\n");
+        assert_eq!(build_grid(rows).format_csv(), "name,n\n\"'=SUM(1,2)\",-1.50\n' @x,\n");
     }
 }

@@ -1,0 +1,80 @@
+//! The settings that every interface offers to an analyst, under the same names.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CoverageScope, CrossCheckMode, QueryOptions};
+
+/// The longest timeout of a query, in seconds.
+pub const MAX_TIMEOUT_SECONDS: u64 = 86_400;
+
+/// An analyst's choices for a query and its reports.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QuerySettings {
+    /// The least fraction of owners, and of rows, that an answer must include.
+    pub min_coverage: f64,
+    /// Whether coverage is measured among the owners that hold the queried attributes.
+    pub holders_only: bool,
+    /// Whether to fail rather than use or declare an on-demand view.
+    pub standing_only: bool,
+    /// Whether to cross-check an on-demand view. `None` checks its first use.
+    pub cross_check: Option<bool>,
+    /// Aggregates over at least one but fewer than this many records are masked.
+    pub min_cell_count: Option<u64>,
+    /// The timeout in seconds, including any wait for a view.
+    pub timeout: f64,
+}
+
+/// A setting is out of range.
+#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum SettingError {
+    #[error("min_coverage {0} is not between 0 and 1")]
+    MinCoverage(f64),
+    #[error("timeout {0} is not between 0.001 and {MAX_TIMEOUT_SECONDS} seconds")]
+    Timeout(f64),
+}
+
+impl Default for QuerySettings {
+    fn default() -> Self {
+        let options = QueryOptions::default();
+        Self {
+            min_coverage: options.min_coverage,
+            holders_only: false,
+            standing_only: false,
+            cross_check: None,
+            min_cell_count: None,
+            timeout: options.timeout.as_secs_f64(),
+        }
+    }
+}
+
+impl QuerySettings {
+    /// Checks the settings, and returns the options of a query that has them.
+    pub fn to_options(self) -> Result<QueryOptions, SettingError> {
+        if !(0.0..=1.0).contains(&self.min_coverage) {
+            return Err(SettingError::MinCoverage(self.min_coverage));
+        }
+        if !(0.001..=MAX_TIMEOUT_SECONDS as f64).contains(&self.timeout) {
+            return Err(SettingError::Timeout(self.timeout));
+        }
+        Ok(QueryOptions {
+            min_coverage: self.min_coverage,
+            coverage_scope: if self.holders_only {
+                CoverageScope::Holders
+            } else {
+                CoverageScope::All
+            },
+            standing_only: self.standing_only,
+            cross_check: match self.cross_check {
+                None => CrossCheckMode::FirstUse,
+                Some(true) => CrossCheckMode::Always,
+                Some(false) => CrossCheckMode::Never,
+            },
+            timeout: Duration::from_secs_f64(self.timeout),
+            ..QueryOptions::default()
+        })
+    }
+}
