@@ -14,6 +14,8 @@ use serde::Deserialize;
 use vfq_core::schema::ValueType;
 use vfq_core::value::Value;
 
+use super::draws::{AliasTable, AliasTables};
+
 const DIAGNOSIS_CATEGORY_COUNT: usize = 1_900;
 const DIAGNOSIS_CODE_COUNT: usize = 16_000;
 /// Real codes that head the synthetic lists, so that familiar example queries find rows.
@@ -26,13 +28,16 @@ pub struct CodeList {
     /// The codes, followed by NULL.
     dictionary: Arc<[Value]>,
     weights: Vec<f64>,
-    sampler: CodeSampler,
+    distribution: WeightedAliasIndex<f32>,
 }
 
-/// Draws indexes from a range of a [`CodeList`] in proportion to their weights.
-pub(super) struct CodeSampler {
-    first_index: usize,
-    distribution: WeightedAliasIndex<f32>,
+/// The tables from which rows draw the codes of a [`CodeList`].
+pub(super) struct CodeTables {
+    pub aliases: AliasTables,
+    pub all_codes: AliasTable,
+    /// One for each prefix, in ascending order.
+    pub by_prefix: Vec<AliasTable>,
+    prefix_ranges: Vec<Range<usize>>,
 }
 
 #[derive(Deserialize)]
@@ -54,7 +59,7 @@ impl CodeList {
 
     /// Draws the index of a code in proportion to its weight.
     pub fn sample_index(&self, rng: &mut impl Rng) -> usize {
-        self.sampler.sample_index(rng)
+        rng.sample(&self.distribution)
     }
 
     /// Reads a CSV file with the header `code,weight`. Codes of weight 0 are skipped.
@@ -132,11 +137,6 @@ impl CodeList {
         &self.dictionary
     }
 
-    /// Returns the sampler over all codes.
-    pub(super) fn sampler(&self) -> &CodeSampler {
-        &self.sampler
-    }
-
     /// Returns the index ranges of the codes that share their first `prefix_length` characters.
     pub(super) fn list_prefix_ranges(&self, prefix_length: usize) -> Vec<Range<usize>> {
         let get_prefix = |index: usize| self.get_code(index).get(..prefix_length);
@@ -147,24 +147,24 @@ impl CodeList {
             .collect()
     }
 
-    /// Returns one sampler for each range of [`CodeList::list_prefix_ranges`].
-    pub(super) fn build_prefix_samplers(&self, prefix_length: usize) -> Vec<CodeSampler> {
-        let ranges = self.list_prefix_ranges(prefix_length).into_iter();
-        ranges.map(|range| CodeSampler::new(&self.weights, range)).collect()
-    }
-
-    /// Draws an index into `samplers` in proportion to the weight of each sampler's codes.
-    pub(super) fn sample_prefix(&self, samplers: &[CodeSampler], rng: &mut impl Rng) -> usize {
-        let code_index = self.sample_index(rng);
-        samplers.partition_point(|sampler| sampler.first_index <= code_index) - 1
+    /// Builds the tables of all codes, and of each prefix of `prefix_length` characters.
+    pub(super) fn build_tables(&self, prefix_length: usize) -> CodeTables {
+        let (mut aliases, prefix_ranges) =
+            (AliasTables::default(), self.list_prefix_ranges(prefix_length));
+        let mut add_table = |range| aliases.add_table(&self.weights, range);
+        let all_codes = add_table(0..self.code_count());
+        let by_prefix = prefix_ranges.iter().cloned().map(add_table).collect();
+        CodeTables { aliases, all_codes, by_prefix, prefix_ranges }
     }
 
     fn new(weight_by_code: BTreeMap<String, f64>) -> Self {
         let codes = weight_by_code.keys().map(|code| code.as_str().into());
         let weights: Vec<_> = weight_by_code.values().copied().collect();
+        let total: f64 = weights.iter().sum();
+        let shares = weights.iter().map(|weight| (weight / total) as f32).collect();
         Self {
             dictionary: codes.chain([Value::Null]).collect(),
-            sampler: CodeSampler::new(&weights, 0..weights.len()),
+            distribution: WeightedAliasIndex::new(shares).expect("shares add up to 1"),
             weights,
         }
     }
@@ -184,20 +184,10 @@ impl CodeList {
     }
 }
 
-impl CodeSampler {
-    fn new(weights: &[f64], range: Range<usize>) -> Self {
-        let (first_index, weights) = (range.start, &weights[range]);
-        let total: f64 = weights.iter().sum();
-        let shares = weights.iter().map(|weight| (weight / total) as f32).collect();
-        Self {
-            first_index,
-            distribution: WeightedAliasIndex::new(shares).expect("shares add up to 1"),
-        }
-    }
-
-    #[inline]
-    pub(super) fn sample_index(&self, rng: &mut impl Rng) -> usize {
-        self.first_index + rng.sample(&self.distribution)
+impl CodeTables {
+    /// Returns the index into `by_prefix` of the code at `code_index`.
+    pub fn find_prefix(&self, code_index: usize) -> usize {
+        self.prefix_ranges.partition_point(|range| range.end <= code_index)
     }
 }
 

@@ -4,6 +4,8 @@
 //! regenerate its history instead of storing it.
 
 mod codes;
+mod columns;
+mod draws;
 mod model;
 
 use std::collections::BTreeSet;
@@ -16,13 +18,17 @@ use anyhow::ensure;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE, build_base_schema};
+use vfq_core::base_schema::{
+    AGE, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, PAYER,
+    SERVICE_DATE, SEX, build_base_schema,
+};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::schema::{Domain, MAX_ROW_COUNT};
 use vfq_core::value::Value;
 
 pub use self::codes::CodeList;
+use self::columns::ColumnGenerator;
 use self::model::{Model, OwnerProfile};
 
 /// The first year of the history.
@@ -30,9 +36,8 @@ pub const FIRST_YEAR: i32 = 2017;
 /// The last year of the history.
 pub const LAST_YEAR: i32 = 2026;
 
-const BATCH_ROW_COUNT: usize = 131_072;
-/// Rows are transposed into columns in blocks that fit the first-level cache.
-const BLOCK_ROW_COUNT: usize = 256;
+/// A batch and its random draws fit the second-level cache.
+const BATCH_ROW_COUNT: usize = 4_096;
 
 /// Everything that determines a dataset.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +59,8 @@ pub struct DatasetConfig {
 pub struct Dataset {
     config: Arc<DatasetConfig>,
     model: Arc<Model>,
-    /// An empty column for each base attribute, which holds the shared dictionary if it is text.
-    empty_columns: Arc<[(AttributeId, Column)]>,
+    /// The dictionary of each base attribute. It is empty unless the attribute is text.
+    dictionaries: Arc<[Arc<[Value]>]>,
 }
 
 /// One simulated owner. As a [`RowSource`] it yields the owner's history.
@@ -86,17 +91,16 @@ impl Dataset {
             load_codes(&config.drug_codes, DRUG_CODE, CodeList::generate_drugs)?,
             config.seed,
         );
-        let empty_columns = (0..).map(AttributeId).zip(&schema).map(|(id, attribute)| {
-            let dictionary = match (id, attribute.value_type.domain()) {
+        let dictionaries = (0..).map(AttributeId).zip(&schema).map(|(id, attribute)| {
+            match (id, attribute.value_type.domain()) {
                 (DIAGNOSIS_CODE, _) => model.diagnoses.dictionary().clone(),
                 (DRUG_CODE, _) => model.drugs.dictionary().clone(),
                 (_, Domain::Enumerated(values)) => values.into_iter().map(Value::Text).collect(),
-                _ => return (id, Column::Integers(Vec::new())),
-            };
-            (id, Column::Texts { dictionary, indexes: Vec::new() })
+                _ => Arc::default(),
+            }
         });
         Ok(Self {
-            empty_columns: empty_columns.collect(),
+            dictionaries: dictionaries.collect(),
             config: config.into(),
             model: model.into(),
         })
@@ -152,29 +156,27 @@ impl OwnerData {
         attributes: Option<&BTreeSet<AttributeId>>,
         is_appended: bool,
     ) -> RowBatch {
-        let columns = self.dataset.empty_columns.iter();
-        let columns = columns.filter(|(id, _)| attributes.is_none_or(|set| set.contains(id)));
         let row_count = (rows.end - rows.start) as usize;
-        let mut batch = RowBatch { row_count, columns: columns.cloned().collect() };
-        let mut block = Vec::new();
-        for block_rows in split_range(rows, BLOCK_ROW_COUNT) {
-            block.clear();
-            block.extend(
-                block_rows.map(|index| {
-                    self.dataset.model.generate_row(&self.profile, index, is_appended)
-                }),
-            );
-            for (id, column) in &mut batch.columns {
-                let values = block.iter().map(|row| row[id.index()]);
-                match column {
-                    Column::Integers(integers) => extend_column(integers, row_count, values),
-                    Column::Texts { indexes, .. } => {
-                        extend_column(indexes, row_count, values.map(|index| index as u32))
-                    }
-                }
-            }
-        }
-        batch
+        let generator = ColumnGenerator::new(&self.dataset.model, self.profile, rows);
+        let generate_column = |(id, dictionary): (AttributeId, &Arc<[Value]>)| {
+            let create_texts = |indexes| Column::Texts { dictionary: dictionary.clone(), indexes };
+            let column = match id {
+                SERVICE_DATE => Column::Integers(generator.generate_dates(is_appended)),
+                DIAGNOSIS_CODE => create_texts(generator.diagnoses.clone()),
+                DRUG_CODE => create_texts(generator.get_drugs().clone()),
+                DISPENSE_AMOUNT => Column::Integers(generator.generate_amounts()),
+                DAYS_SUPPLY => Column::Integers(generator.generate_days_supply()),
+                AGE => Column::Integers(generator.generate_ages()),
+                SEX => create_texts(generator.generate_sexes()),
+                CARE_SETTING => create_texts(generator.generate_settings()),
+                PAYER => create_texts(generator.generate_payers()),
+                _ => unreachable!("attribute {id} is not a base attribute"),
+            };
+            (id, column)
+        };
+        let columns = (0..).map(AttributeId).zip(self.dataset.dictionaries.iter());
+        let columns = columns.filter(|(id, _)| attributes.is_none_or(|set| set.contains(id)));
+        RowBatch { row_count, columns: columns.map(generate_column).collect() }
     }
 }
 
@@ -205,14 +207,8 @@ fn split_range(range: Range<u64>, max_length: usize) -> impl Iterator<Item = Ran
     range.step_by(max_length).map(move |start| start..end.min(start + max_length as u64))
 }
 
-fn extend_column<T>(column: &mut Vec<T>, final_length: usize, values: impl Iterator<Item = T>) {
-    column.reserve_exact(final_length - column.len());
-    column.extend(values);
-}
-
 #[cfg(test)]
 mod tests {
-    use vfq_core::base_schema::{AGE, PAYER, SERVICE_DATE};
     use vfq_core::value::decode_date;
 
     use super::*;
@@ -231,6 +227,15 @@ mod tests {
         assert!(generate(1, 0, 300..700) == expected);
         assert!(generate(1, 1, 300..700) != expected);
         assert!(generate(2, 0, 300..700) != expected);
+    }
+
+    #[test]
+    fn column_does_not_depend_on_the_other_requested_columns() {
+        let owner = build_owner(1, 0);
+        for (id, expected) in owner.generate_batch(0..1_000, None, false).columns {
+            let batch = owner.generate_batch(0..1_000, Some(&[id].into()), false);
+            assert!(batch.columns == [(id, expected)].into(), "attribute {id}");
+        }
     }
 
     #[test]

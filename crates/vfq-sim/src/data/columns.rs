@@ -1,0 +1,203 @@
+//! Generates rows from the model, one column at a time.
+//!
+//! The diagnosis depends on the owner's specialty. Age, sex, care setting, season and drug class
+//! depend on the diagnosis category, the payer on age, and the amount on the drug and its supply.
+//!
+//! A row has five random words, and no two decisions read the same byte:
+//!
+//! | Word | Bytes 0 to 3 | Bytes 4 to 7 |
+//! | --- | --- | --- |
+//! | Diagnosis | Code | Specialty, presence |
+//! | Date | Two days | Growth, winter, lateness, recent day |
+//! | Drug | Code | Class, presence, supply |
+//! | Amount | Price | Billing |
+//! | Patient | Two for age, sex, acuteness | Setting, income, payer |
+
+use std::cell::OnceCell;
+use std::hint::select_unpredictable as select;
+use std::ops::Range;
+
+use vfq_core::rows::NULL_INTEGER;
+
+use super::draws::{Draw, combine_columns, generate_draws};
+use super::model::{DiagnosisProfile, Model, OwnerProfile};
+
+const DAYS_SUPPLY: Choices =
+    Choices::new([3, 5, 7, 10, 14, 28, 28, 30, 30, 30, 30, 30, 30, 60, 90, 90]);
+// These hold indexes into `CARE_SETTINGS` and `PAYERS`.
+const PHARMACY_SETTING: u32 = 3;
+const ROUTINE_SETTINGS: Choices = Choices::new([0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 4, 4]);
+const ACUTE_SETTINGS: Choices = Choices::new([0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2, 2]);
+const SENIOR_PAYERS: Choices = Choices::new([0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 4]);
+const INSURED_PAYERS: Choices = Choices::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
+const LOW_INCOME_PAYERS: Choices = Choices::new([0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 3, 4, 4, 4]);
+
+/// The columns of a range of one owner's rows. Each depends on the owner and the row index alone,
+/// so any range and any subset of the columns can be regenerated.
+pub(super) struct ColumnGenerator<'a> {
+    model: &'a Model,
+    owner: OwnerProfile,
+    rows: Range<u64>,
+    /// The dictionary index of each row's diagnosis.
+    pub diagnoses: Vec<u32>,
+    profiles: Vec<DiagnosisProfile>,
+    draws: [OnceCell<Vec<Draw>>; 5],
+    drugs: OnceCell<Vec<u32>>,
+}
+
+#[derive(Clone, Copy)]
+enum Word {
+    Diagnosis,
+    Date,
+    Drug,
+    Amount,
+    Patient,
+}
+
+/// 16 equally likely bytes. They are held in words, because shifts vectorize and indexing does not.
+#[derive(Clone, Copy)]
+struct Choices([u64; 2]);
+
+impl Choices {
+    const fn new(bytes: [u8; 16]) -> Self {
+        let bits = u128::from_le_bytes(bytes);
+        Self([bits as u64, (bits >> 64) as u64])
+    }
+
+    #[inline]
+    fn choose(self, random_byte: u64) -> u32 {
+        (select(random_byte & 8 == 0, self.0[0], self.0[1]) >> (random_byte % 8 * 8)) as u32 & 0xff
+    }
+}
+
+impl<'a> ColumnGenerator<'a> {
+    pub fn new(model: &'a Model, owner: OwnerProfile, rows: Range<u64>) -> Self {
+        let draws = generate_draws(owner.row_seed, rows.clone(), Word::Diagnosis as u64);
+        let (tables, null_index) = (&model.diagnosis_tables, model.diagnoses.code_count() as u32);
+        let (specialty, all_codes) = (tables.by_prefix[owner.specialty_chapter], tables.all_codes);
+        let positions = combine_columns(&draws, &draws, move |draw, _| {
+            let [special, general] =
+                [specialty, all_codes].map(|table| table.select_position(draw));
+            select(draw.get_byte(4) < owner.specialty.into(), special, general)
+        });
+        let codes = tables.aliases.look_up_indexes(&positions);
+        let diagnoses = combine_columns(&draws, &codes, move |draw, code| {
+            select(draw.get_byte(5) < owner.has_diagnosis.into(), code, null_index)
+        });
+        let profiles = diagnoses.iter().map(|&index| model.profiles[index as usize]).collect();
+        let (draws, drugs) = Default::default();
+        Self { model, owner, rows, diagnoses, profiles, draws, drugs }
+    }
+
+    /// Rows that are appended are mostly from the last 32 days of the history.
+    pub fn generate_dates(&self, is_appended: bool) -> Vec<i64> {
+        let (first_date, day_count) = (self.model.first_date, self.model.day_count);
+        combine_columns(self.get_draws(Word::Date), &self.profiles, move |draw, profile| {
+            let (day, other_day) =
+                (draw.select_below(0, day_count), draw.select_below(2, day_count));
+            // Sometimes taking the later of two days makes the volume grow linearly over the years.
+            let day = select(draw.get_byte(4) < 80, day.max(other_day), day) as u16;
+            let winter_day = day - day % 365 * 3 / 4;
+            let day = select(draw.get_byte(5) < profile.winter(), winter_day, day);
+            let recent_day = day_count - 1 - draw.get_byte(7) as u16 % 32;
+            first_date + i64::from(select(is_appended & (draw.get_byte(6) >= 16), recent_day, day))
+        })
+    }
+
+    /// Returns the dictionary index of each row's drug.
+    pub fn get_drugs(&self) -> &Vec<u32> {
+        self.drugs.get_or_init(|| {
+            let (tables, null_index) =
+                (&self.model.drug_tables, self.model.drugs.code_count() as u32);
+            let (draws, all_codes) = (self.get_draws(Word::Drug), tables.all_codes);
+            let classes: Vec<_> = self
+                .profiles
+                .iter()
+                .map(|profile| tables.by_prefix[profile.drug_class()])
+                .collect();
+            let positions = combine_columns(draws, &classes, move |draw, class| {
+                let [special, general] =
+                    [class, all_codes].map(|table| table.select_position(draw));
+                select(draw.get_byte(4) < 80, special, general)
+            });
+            let is_dispensed = self.create_dispensing_test();
+            combine_columns(
+                draws,
+                &tables.aliases.look_up_indexes(&positions),
+                move |draw, drug| select(is_dispensed(draw), drug, null_index),
+            )
+        })
+    }
+
+    pub fn generate_days_supply(&self) -> Vec<i64> {
+        let (draws, is_dispensed) = (self.get_draws(Word::Drug), self.create_dispensing_test());
+        combine_columns(draws, draws, move |draw, _| {
+            select(is_dispensed(draw), DAYS_SUPPLY.choose(draw.get_byte(6)).into(), NULL_INTEGER)
+        })
+    }
+
+    pub fn generate_amounts(&self) -> Vec<i64> {
+        let prices: Vec<_> =
+            self.get_drugs().iter().map(|&drug| self.model.prices[drug as usize]).collect();
+        // 30 times the list price of the supply, or a negative number for a row without a drug.
+        let scaled_prices =
+            combine_columns(&prices, &self.generate_days_supply(), |price, days| {
+                select(days == NULL_INTEGER, -1, price as i32 * days as i32)
+            });
+        combine_columns(self.get_draws(Word::Amount), &scaled_prices, |draw, scaled_price| {
+            let permille = 490 + (0..4).map(|index| draw.get_byte(index) as u32).sum::<u32>();
+            // This is `scaled_price * permille / 30_000` in 32-bit divisions, which vectorize.
+            let (quotient, remainder) =
+                (scaled_price as u32 / 30_000, scaled_price as u32 % 30_000);
+            let price = i64::from(quotient * permille + remainder * permille / 30_000);
+            let is_null = (scaled_price < 0) | (3..8).contains(&draw.get_byte(4));
+            select(is_null, NULL_INTEGER, select(draw.get_byte(4) < 3, -price, price))
+        })
+    }
+
+    pub fn generate_ages(&self) -> Vec<i64> {
+        let age_shift = self.owner.age_shift;
+        combine_columns(self.get_draws(Word::Patient), &self.profiles, move |draw, profile| {
+            // The offset of 43 * 6 makes the division round down.
+            let deviation = i64::from((258 + draw.get_byte(0) - draw.get_byte(1)) as u16 / 6) - 43;
+            (profile.mean_age() as i64 + age_shift + deviation).abs().min(110)
+        })
+    }
+
+    pub fn generate_sexes(&self) -> Vec<u32> {
+        combine_columns(self.get_draws(Word::Patient), &self.profiles, |draw, profile| {
+            u32::from(draw.get_byte(2) >= profile.female()) + u32::from(draw.get_byte(2) == 0xff)
+        })
+    }
+
+    pub fn generate_settings(&self) -> Vec<u32> {
+        if self.owner.is_pharmacy {
+            return vec![PHARMACY_SETTING; self.profiles.len()];
+        }
+        combine_columns(self.get_draws(Word::Patient), &self.profiles, |draw, profile| {
+            let [acute, routine] = [ACUTE_SETTINGS, ROUTINE_SETTINGS]
+                .map(|settings| settings.choose(draw.get_byte(4)));
+            select(draw.get_byte(3) < profile.acute(), acute, routine)
+        })
+    }
+
+    pub fn generate_payers(&self) -> Vec<u32> {
+        let low_income = self.owner.low_income.into();
+        combine_columns(self.get_draws(Word::Patient), &self.generate_ages(), move |draw, age| {
+            let [senior, subsidized, insured] = [SENIOR_PAYERS, LOW_INCOME_PAYERS, INSURED_PAYERS]
+                .map(|payers| payers.choose(draw.get_byte(6)));
+            select(age >= 65, senior, select(draw.get_byte(5) < low_income, subsidized, insured))
+        })
+    }
+
+    /// Returns the function that tells from a row's drug word whether the row has a drug.
+    fn create_dispensing_test(&self) -> impl Fn(Draw) -> bool + use<> {
+        let has_drug = self.owner.has_drug.into();
+        move |draw| draw.get_byte(5) < has_drug
+    }
+
+    fn get_draws(&self, word: Word) -> &[Draw] {
+        self.draws[word as usize]
+            .get_or_init(|| generate_draws(self.owner.row_seed, self.rows.clone(), word as u64))
+    }
+}
