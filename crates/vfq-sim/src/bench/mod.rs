@@ -4,12 +4,14 @@
 //! answer stays in the percentiles as a miss. Each analyst has its own session and verifies
 //! everything itself.
 
+mod health;
 mod record;
 mod report;
 mod runner;
 mod search;
+mod table;
 
 pub use record::{RECORD_FORMAT, RunRecord};
-pub use report::{Report, Summary};
+pub use report::{Interval, Report, Summary};
 pub use runner::{Bench, BenchOptions};
 pub use search::RateSearch;

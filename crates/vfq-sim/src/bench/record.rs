@@ -30,11 +30,14 @@ pub struct RunRecord {
 /// The outcome of one query.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Sample {
+    /// The scheduled time, from the end of the warm-up.
     pub at_ms: f64,
     pub class: Option<String>,
     pub shape: Option<String>,
     /// From the scheduled time to the verified answer. A miss has at least the query timeout.
     pub latency_ms: f64,
+    /// From the scheduled time to the answer or the error.
+    pub response_ms: f64,
     pub outcome: Outcome,
 }
 
@@ -50,6 +53,8 @@ pub(super) struct AnswerCosts {
     pub proof_bytes: u64,
     pub verify_cpu_ms: f64,
     pub owner_coverage: f64,
+    /// The fraction of selected owners that were excluded although they had no scheduled outage.
+    pub healthy_excluded: f64,
     pub waited_for_view: bool,
 }
 

@@ -1,13 +1,11 @@
 //! Summarizes the samples of a run.
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::num::NonZeroU64;
 
 use serde::Serialize;
 
 use super::record::{AnswerCosts, Outcome, RunRecord, Sample};
-
-const TIMELINE_INTERVAL_SECONDS: u64 = 60;
 
 /// The result of a run.
 #[derive(Debug, Clone, Serialize)]
@@ -20,12 +18,25 @@ pub struct Report {
     pub classes: BTreeMap<String, Summary>,
     /// The queries with each `class/shape` label.
     pub shapes: BTreeMap<String, Summary>,
-    /// For each minute, by its first second in the schedule, the p99 latency of each class.
-    pub timeline_p99_ms: BTreeMap<u64, BTreeMap<String, f64>>,
+    /// The queries that were scheduled in each interval, in order of time.
+    pub timeline: Vec<Interval>,
     /// The number of failures with each message, with digits replaced by `#`.
     pub errors: BTreeMap<String, usize>,
     /// The number of answers that were kept for comparison with a row scan.
     pub checked_answers: usize,
+}
+
+/// One part of a run.
+#[derive(Debug, Clone, Serialize)]
+pub struct Interval {
+    /// The start, from the end of the warm-up.
+    pub first_second: u64,
+    /// The rate at which queries were sent.
+    pub queries_per_second: f64,
+    /// All queries.
+    pub total: Summary,
+    /// The queries with each `class` label.
+    pub classes: BTreeMap<String, Summary>,
 }
 
 /// The statistics of a set of queries. Means are over verified answers.
@@ -47,6 +58,8 @@ pub struct Summary {
     pub p95_ms: f64,
     /// The 99th percentile of latency.
     pub p99_ms: f64,
+    /// The 99th percentile of the time that a refused or failed query took to return.
+    pub error_p99_ms: f64,
     /// The size of an answer's proofs.
     pub bytes_mean: f64,
     /// The run's state sync bytes divided by its number of queries.
@@ -57,11 +70,13 @@ pub struct Summary {
     pub sync_cpu_ms_mean: f64,
     /// The fraction of selected owners that an answer includes.
     pub coverage_mean: f64,
+    /// The fraction that it excludes although the simulator had not taken them down.
+    pub healthy_excluded_mean: f64,
 }
 
 impl Report {
-    /// Summarizes `record`.
-    pub fn new(record: &RunRecord) -> Self {
+    /// Summarizes `record`, with a timeline in steps of `interval_seconds`.
+    pub fn new(record: &RunRecord, interval_seconds: NonZeroU64) -> Self {
         let summarize_by =
             |samples: &[&Sample], get_label: fn(&Sample) -> Option<String>| -> BTreeMap<_, _> {
                 group_samples(samples, get_label)
@@ -69,14 +84,16 @@ impl Report {
                     .collect()
             };
         let samples: Vec<_> = record.samples.iter().collect();
-        let get_interval = |sample: &Sample| {
-            Some(
-                sample.at_ms as u64 / 1_000 / TIMELINE_INTERVAL_SECONDS * TIMELINE_INTERVAL_SECONDS,
-            )
-        };
-        let timeline = group_samples(&samples, get_interval).map(|(second, group)| {
-            let classes = summarize_by(&group, |sample| sample.class.clone());
-            (second, classes.into_iter().map(|(class, summary)| (class, summary.p99_ms)).collect())
+        let get_interval = |sample: &Sample| Some(sample.at_ms as u64 / 1_000 / interval_seconds);
+        let timeline = group_samples(&samples, get_interval).map(|(index, group)| Interval {
+            first_second: index * interval_seconds.get(),
+            queries_per_second: compute_ratio(
+                group.len() as f64,
+                (record.seconds - (index * interval_seconds.get()) as f64)
+                    .min(interval_seconds.get() as f64),
+            ),
+            total: Summary::new(&group, record),
+            classes: summarize_by(&group, |sample| sample.class.clone()),
         });
         let errors = group_samples(&samples, |sample| match &sample.outcome {
             Outcome::Failed(message) => {
@@ -91,7 +108,7 @@ impl Report {
             shapes: summarize_by(&samples, |sample| {
                 Some(format!("{}/{}", sample.class.as_ref()?, sample.shape.as_ref()?))
             }),
-            timeline_p99_ms: timeline.collect(),
+            timeline: timeline.collect(),
             errors: errors.map(|(message, group)| (message, group.len())).collect(),
             checked_answers: record.answers.len(),
         }
@@ -107,12 +124,11 @@ impl Report {
 
 impl Summary {
     fn new(samples: &[&Sample], record: &RunRecord) -> Self {
-        let mut latencies: Vec<_> = samples.iter().map(|sample| sample.latency_ms).collect();
-        latencies.sort_by(f64::total_cmp);
-        let find_percentile = |percent: usize| {
-            let rank = (latencies.len() * percent).div_ceil(100);
-            round_figure(latencies[..rank].last().copied().unwrap_or(0.0))
-        };
+        let [p50_ms, p95_ms, p99_ms] =
+            find_percentiles(samples.iter().map(|sample| sample.latency_ms), [50, 95, 99]);
+        let errors =
+            samples.iter().filter(|sample| !matches!(sample.outcome, Outcome::Verified(_)));
+        let [error_p99_ms] = find_percentiles(errors.map(|sample| sample.response_ms), [99]);
         let answers: Vec<_> = samples
             .iter()
             .filter_map(|sample| match &sample.outcome {
@@ -131,79 +147,18 @@ impl Summary {
             refused,
             failed: samples.len() - answers.len() - refused,
             on_demand: answers.iter().filter(|costs| costs.waited_for_view).count(),
-            p50_ms: find_percentile(50),
-            p95_ms: find_percentile(95),
-            p99_ms: find_percentile(99),
+            p50_ms,
+            p95_ms,
+            p99_ms,
+            error_p99_ms,
             bytes_mean: compute_mean(|costs| costs.proof_bytes as f64).round(),
             sync_bytes_mean: compute_ratio(record.sync_bytes as f64, record.samples.len() as f64)
                 .round(),
             verify_cpu_ms_mean: compute_mean(|costs| costs.verify_cpu_ms),
             sync_cpu_ms_mean: compute_ratio(record.sync_cpu_ms, record.samples.len() as f64),
             coverage_mean: compute_mean(|costs| costs.owner_coverage),
+            healthy_excluded_mean: compute_mean(|costs| costs.healthy_excluded),
         }
-    }
-}
-
-/// A table with a row for each class, each shape and the total.
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let headings = [
-            "sent",
-            "verified",
-            "refused",
-            "failed",
-            "new view",
-            "p50 ms",
-            "p95 ms",
-            "p99 ms",
-            "proof MB",
-            "verify ms",
-            "coverage",
-        ];
-        writeln!(
-            formatter,
-            "{:20}{}",
-            "class",
-            headings.map(|heading| format!("{heading:>10}")).concat()
-        )?;
-        let labeled: BTreeMap<_, _> = self
-            .classes
-            .iter()
-            .chain(&self.shapes)
-            .map(|(label, summary)| (label.as_str(), summary))
-            .collect();
-        for (label, summary) in labeled.into_iter().chain([("total", &self.total)]) {
-            let counts = [
-                summary.sent,
-                summary.verified,
-                summary.refused,
-                summary.failed,
-                summary.on_demand,
-            ];
-            writeln!(
-                formatter,
-                "{:20}{}{}{:10.2}{:10.2}{:10.4}",
-                label.escape_debug().to_string(),
-                counts.map(|count| format!("{count:10}")).concat(),
-                [summary.p50_ms, summary.p95_ms, summary.p99_ms]
-                    .map(|latency| format!("{latency:10.1}"))
-                    .concat(),
-                summary.bytes_mean / 1e6,
-                summary.verify_cpu_ms_mean,
-                summary.coverage_mean,
-            )?;
-        }
-        for (message, count) in &self.errors {
-            writeln!(formatter, "{count} failed: {message}")?;
-        }
-        write!(
-            formatter,
-            "{:.1} queries/s. State sync per query: {:.3} MB, {:.2} ms. {} answers matched a row scan.",
-            self.queries_per_second,
-            self.total.sync_bytes_mean / 1e6,
-            self.total.sync_cpu_ms_mean,
-            self.checked_answers,
-        )
     }
 }
 
@@ -218,6 +173,19 @@ fn group_samples<'a, K: Ord>(
         }
     }
     groups.into_iter()
+}
+
+/// Returns the nearest-rank percentiles of `values`, or 0 if there are none.
+fn find_percentiles<const N: usize>(
+    values: impl Iterator<Item = f64>,
+    percents: [usize; N],
+) -> [f64; N] {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    percents.map(|percent| {
+        let rank = (values.len() * percent).div_ceil(100);
+        round_figure(values[..rank].last().copied().unwrap_or(0.0))
+    })
 }
 
 fn compute_ratio(numerator: f64, denominator: f64) -> f64 {
@@ -239,6 +207,7 @@ mod tests {
             class: Some("standard".into()),
             shape: None,
             latency_ms: index.into(),
+            response_ms: (200 - index).into(),
             outcome: match index {
                 99 => Outcome::Refused,
                 100 => Outcome::Failed("timeout after 30 s".into()),
@@ -246,14 +215,18 @@ mod tests {
             },
         };
         let samples = (1..=100).map(build_sample).collect();
-        let report = Report::new(&RunRecord { samples, sync_bytes: 700, ..Default::default() });
+        let report = Report::new(
+            &RunRecord { samples, sync_bytes: 700, ..Default::default() },
+            NonZeroU64::MIN,
+        );
         let total = &report.total;
         assert_eq!([total.sent, total.verified, total.refused, total.failed], [100, 98, 1, 1]);
         assert_eq!(
             [total.p50_ms, total.p99_ms, total.bytes_mean, total.sync_bytes_mean],
             [50.0, 99.0, 500.0, 7.0]
         );
-        assert_eq!(report.classes["standard"], *total);
+        assert_eq!(total.error_p99_ms, 101.0);
+        assert_eq!([&report.classes["standard"], &report.timeline[0].total], [total; 2]);
         assert_eq!(report.errors["timeout after ## s"], 1);
         assert!(!report.is_sustained(1_000.0));
     }

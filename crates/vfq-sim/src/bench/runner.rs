@@ -1,6 +1,7 @@
 //! Opens the analysts' sessions and sends each query at its scheduled time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
@@ -8,11 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use vfq_client::{Answer, ErrorKind, QueryOptions, Session, SessionOptions};
+use vfq_core::ids::OwnerId;
 use vfq_net::LinkShape;
 
+use super::health::OutageIndex;
 use super::record::{AnswerCosts, Outcome, RecordedAnswer, RunRecord, Sample};
 use crate::cluster::ClusterDirectory;
 use crate::owner_host::WAN_ROUND_TRIP_TIME;
+use crate::time::read_unix_time_ms;
 use crate::workload::ScheduledQuery;
 
 const WAN_BITS_PER_SECOND: u64 = 100_000_000;
@@ -33,6 +37,7 @@ pub struct BenchOptions {
 
 /// Connected sessions, ready to run workloads.
 pub struct Bench {
+    cluster: ClusterDirectory,
     sessions: BTreeMap<usize, Session>,
     options: BenchOptions,
 }
@@ -61,7 +66,7 @@ impl Bench {
         };
         let sessions =
             stream::iter(analysts).map(connect_analyst).buffer_unordered(CONCURRENT_CONNECTS);
-        Ok(Self { sessions: sessions.try_collect().await?, options })
+        Ok(Self { cluster: cluster.clone(), sessions: sessions.try_collect().await?, options })
     }
 
     /// Sends the `queries` of the connected analysts, which must be in order of time.
@@ -82,7 +87,8 @@ impl Bench {
         let (initial_sync_bytes, initial_sync_cpu_ms) = self.sum_sync_costs();
         let results = self.send_queries(measured, start, &checked_indexes).await;
         let (sync_bytes, sync_cpu_ms) = self.sum_sync_costs();
-        let (samples, answers): (Vec<_>, Vec<_>) = results.join_all().await.into_iter().unzip();
+        let (mut samples, answers): (Vec<_>, Vec<_>) = results.join_all().await.into_iter().unzip();
+        samples.iter_mut().for_each(|sample| sample.at_ms -= warm_up_ms);
 
         let states =
             self.sessions.values().filter(|_| !checked_indexes.is_empty()).map(Session::state);
@@ -106,6 +112,14 @@ impl Bench {
         checked_indexes: &BTreeSet<usize>,
     ) -> JoinSet<(Sample, Option<RecordedAnswer>)> {
         let mut tasks = JoinSet::new();
+        let length = Duration::from_secs_f64(queries.last().map_or(0.0, |last| last.at_ms / 1e3));
+        let remaining =
+            (start + length + self.options.query.timeout).saturating_duration_since(Instant::now());
+        let now_ms = read_unix_time_ms();
+        let outages = Arc::new(OutageIndex::new(
+            &self.cluster,
+            now_ms..now_ms + remaining.as_millis() as u64,
+        ));
         for (index, query) in queries.into_iter().enumerate() {
             let scheduled = start + Duration::from_secs_f64(query.at_ms / 1e3);
             let session = self.sessions[&query.analyst].clone();
@@ -118,6 +132,7 @@ impl Bench {
                 options,
                 scheduled,
                 checked_indexes.contains(&index),
+                outages.clone(),
             ));
         }
         tasks
@@ -137,23 +152,35 @@ async fn measure_query(
     options: QueryOptions,
     scheduled: Instant,
     is_checked: bool,
+    outages: Arc<OutageIndex>,
 ) -> (Sample, Option<RecordedAnswer>) {
     let ScheduledQuery { at_ms, sql, class, shape, .. } = query;
     let result = session.query(&sql, &options).await;
-    let latency =
-        scheduled.elapsed().max(if result.is_ok() { Duration::ZERO } else { options.timeout });
+    let (response_ms, now_ms) = (convert_to_ms(scheduled.elapsed()), read_unix_time_ms());
+    let latency_ms =
+        if result.is_ok() { response_ms } else { response_ms.max(convert_to_ms(options.timeout)) };
+    let period_ms = now_ms - response_ms as u64..now_ms + 1;
     let outcome = match &result {
         Ok(answer) => Outcome::Verified(AnswerCosts {
             proof_bytes: answer.stats.answer_bytes,
             verify_cpu_ms: convert_to_ms(answer.stats.verify_cpu_time),
             owner_coverage: answer.coverage().owners,
+            healthy_excluded: compute_healthy_excluded(answer, |owner| {
+                outages.is_healthy(owner, &period_ms)
+            }),
             waited_for_view: answer.stats.waited_for_view,
         }),
         Err(error) if error.kind() == ErrorKind::Refused => Outcome::Refused,
         Err(error) => Outcome::Failed(error.to_string()),
     };
     let answer = result.ok().filter(|_| is_checked).map(|answer| record_answer(sql, &answer));
-    (Sample { at_ms, class, shape, latency_ms: convert_to_ms(latency), outcome }, answer)
+    (Sample { at_ms, class, shape, latency_ms, response_ms, outcome }, answer)
+}
+
+fn compute_healthy_excluded(answer: &Answer, is_healthy: impl Fn(OwnerId) -> bool) -> f64 {
+    let owners = &answer.summary().statements[0].owners;
+    let healthy = owners.excluded.iter().filter(|exclusion| is_healthy(exclusion.owner));
+    healthy.count() as f64 / (owners.included.len() + owners.excluded.len()).max(1) as f64
 }
 
 fn record_answer(sql: String, answer: &Answer) -> RecordedAnswer {

@@ -4,6 +4,7 @@ mod statements;
 
 use std::fs::File;
 use std::io::{BufReader, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -64,14 +65,23 @@ pub struct ScheduledQuery {
 pub struct WorkloadConfig {
     /// The seed of the arrivals, the statements and the code lists.
     pub seed: u64,
-    /// The mean arrival rate over all sessions.
-    pub queries_per_second: f64,
-    /// The length of the schedule.
-    pub duration: Duration,
+    /// Runs with one seed and different indexes share only the code lists.
+    pub run_index: u32,
+    /// The consecutive parts of the schedule.
+    pub phases: Vec<Phase>,
     /// The number of sessions, at least 1.
     pub analyst_count: usize,
     /// The classes to draw from, in their usual proportions.
     pub classes: Vec<QueryClass>,
+}
+
+/// A period with one arrival rate.
+#[derive(Debug, Clone, Copy)]
+pub struct Phase {
+    /// The mean arrival rate over all sessions.
+    pub queries_per_second: f64,
+    /// The length of the period.
+    pub duration: Duration,
 }
 
 impl QueryClass {
@@ -93,38 +103,30 @@ impl QueryClass {
 /// Generates the schedule that `config` describes, in order of time.
 pub fn generate_workload(dataset: &Dataset, config: &WorkloadConfig) -> Vec<ScheduledQuery> {
     let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
-    rng.set_stream(u64::MAX);
-    let duration_ms = config.duration.as_millis() as u64;
-    let mut arrivals = Vec::new();
-    let mut at_ms = 0.0;
-    while let Ok(&class) = config.classes.choose_weighted(&mut rng, |class| class.traffic_percent())
-    {
-        at_ms += rng.sample::<f64, _>(Exp1) * 1_000.0 / config.queries_per_second;
-        if !(0.0..duration_ms as f64).contains(&at_ms) {
-            break;
-        }
-        arrivals.push((at_ms as u64, class));
-    }
-    if config.classes.contains(&QueryClass::AdHoc) {
-        let times = (AD_HOC_INTERVAL_MS / 2..duration_ms).step_by(AD_HOC_INTERVAL_MS as usize);
-        arrivals.extend(times.map(|at_ms| (at_ms, QueryClass::AdHoc)));
-    }
-    arrivals.sort_by_key(|&(at_ms, _)| at_ms);
-
-    let analysts = WeightedIndex::new(compute_session_shares(config)).expect("analyst_count > 0");
+    rng.set_stream(u64::MAX - 2 * u64::from(config.run_index));
     let mut statements = StatementGenerator::new(dataset.clone(), config.seed);
-    let schedule_query = |(at_ms, class): (u64, QueryClass)| {
-        let Statement { sql, shape } = statements.generate_statement(class);
-        ScheduledQuery {
-            at_ms: at_ms as f64,
-            analyst: rng.sample(&analysts),
-            sql,
-            min_coverage: None,
-            class: Some(class.to_string()),
-            shape: Some(shape.to_owned()),
+    statements.select_stream(rng.get_stream() - 1);
+    let (mut queries, mut start_ms) = (Vec::new(), 0);
+    for phase in &config.phases {
+        let period_ms = start_ms..start_ms + phase.duration.as_millis() as u64;
+        start_ms = period_ms.end;
+        let shares = compute_session_shares(phase.queries_per_second, config.analyst_count);
+        let analysts = WeightedIndex::new(shares).expect("analyst_count > 0");
+        for (at_ms, class) in
+            sample_arrivals(period_ms, phase.queries_per_second, &config.classes, &mut rng)
+        {
+            let Statement { sql, shape } = statements.generate_statement(class);
+            queries.push(ScheduledQuery {
+                at_ms: at_ms as f64,
+                analyst: rng.sample(&analysts),
+                sql,
+                min_coverage: None,
+                class: Some(class.to_string()),
+                shape: Some(shape.to_owned()),
+            });
         }
-    };
-    arrivals.into_iter().map(schedule_query).collect()
+    }
+    queries
 }
 
 /// Reads a JSON Lines workload and sorts it by time.
@@ -150,11 +152,35 @@ pub fn write_workload(queries: &[ScheduledQuery], mut output: impl Write) -> std
     output.flush()
 }
 
+/// Returns the time and class of each arrival in `period_ms`, in order of time.
+fn sample_arrivals(
+    period_ms: Range<u64>,
+    queries_per_second: f64,
+    classes: &[QueryClass],
+    rng: &mut ChaCha8Rng,
+) -> Vec<(u64, QueryClass)> {
+    let (mut arrivals, mut at_ms) = (Vec::new(), period_ms.start as f64);
+    while let Ok(&class) = classes.choose_weighted(rng, |class| class.traffic_percent()) {
+        at_ms += rng.sample::<f64, _>(Exp1) * 1_000.0 / queries_per_second;
+        if !(0.0..period_ms.end as f64).contains(&at_ms) {
+            break;
+        }
+        arrivals.push((at_ms as u64, class));
+    }
+    if classes.contains(&QueryClass::AdHoc) {
+        let times = (AD_HOC_INTERVAL_MS / 2..period_ms.end).step_by(AD_HOC_INTERVAL_MS as usize);
+        let times = times.filter(|at_ms| period_ms.contains(at_ms));
+        arrivals.extend(times.map(|at_ms| (at_ms, QueryClass::AdHoc)));
+    }
+    arrivals.sort_by_key(|&(at_ms, _)| at_ms);
+    arrivals
+}
+
 /// Returns each session's share of the arrivals: Zipf weights, with the excess above one query a
 /// second passed on to later sessions. Above that rate for every session, shares are equal.
-fn compute_session_shares(config: &WorkloadConfig) -> Vec<f64> {
-    let max_share = 1.0 / config.queries_per_second.clamp(1.0, config.analyst_count as f64);
-    let weights = (1..=config.analyst_count).map(|rank| 1.0 / rank as f64);
+fn compute_session_shares(queries_per_second: f64, analyst_count: usize) -> Vec<f64> {
+    let max_share = 1.0 / queries_per_second.clamp(1.0, analyst_count as f64);
+    let weights = (1..=analyst_count).map(|rank| 1.0 / rank as f64);
     let (mut remaining_weight, mut remaining_share) = (weights.clone().sum::<f64>(), 1.0);
     let take_share = |weight: f64| {
         let share = max_share.min(remaining_share * weight / remaining_weight);
@@ -173,10 +199,18 @@ mod tests {
     use crate::data::DatasetConfig;
 
     fn generate_peak_load(seed: u64) -> Vec<ScheduledQuery> {
+        generate_minutes(seed, 0, &[300.0, 300.0])
+    }
+
+    fn generate_minutes(seed: u64, run_index: u32, rates: &[f64]) -> Vec<ScheduledQuery> {
+        let duration = Duration::from_secs(60);
         let config = WorkloadConfig {
             seed,
-            queries_per_second: 300.0,
-            duration: Duration::from_secs(120),
+            run_index,
+            phases: rates
+                .iter()
+                .map(|&rate| Phase { queries_per_second: rate, duration })
+                .collect(),
             analyst_count: 800,
             classes: QueryClass::ALL.to_vec(),
         };
@@ -202,6 +236,30 @@ mod tests {
         assert!((90..150).contains(&busiest.len()), "{}", busiest.len());
         let distinct: BTreeSet<_> = busiest.iter().map(|query| &query.sql).collect();
         assert!(distinct.len() * 10 >= busiest.len() * 8);
+    }
+
+    #[test]
+    fn each_phase_has_its_own_rate() {
+        let queries = generate_minutes(1, 0, &[10.0, 90.0, 30.0]);
+        assert!(queries.is_sorted_by_key(|query| query.at_ms));
+        for (minute, expected) in [600, 5_400, 1_800].into_iter().enumerate() {
+            let count =
+                queries.iter().filter(|query| query.at_ms as usize / 60_000 == minute).count();
+            assert!(count.abs_diff(expected) <= expected / 8, "minute {minute}: {count}");
+        }
+    }
+
+    #[test]
+    fn runs_with_one_seed_share_code_lists_but_not_statements() {
+        let [first, second] = [0, 1].map(|run_index| generate_minutes(1, run_index, &[300.0]));
+        let lists = first
+            .iter()
+            .chain(&second)
+            .filter_map(|query| query.sql.split_once(" IN (")?.1.split(')').next());
+        assert!((90..=100).contains(&lists.collect::<BTreeSet<_>>().len()));
+        assert!(
+            first.iter().zip(&second).filter(|(left, right)| left.sql == right.sql).count() < 50
+        );
     }
 
     #[test]

@@ -63,6 +63,11 @@ impl StatementGenerator {
         generator
     }
 
+    /// Draws later statements from another random stream, and keeps the code sets.
+    pub(super) fn select_stream(&mut self, stream: u64) {
+        self.rng.set_stream(stream);
+    }
+
     /// Generates the next statement of `class`.
     pub fn generate_statement(&mut self, class: QueryClass) -> Statement {
         match class {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,7 +11,8 @@ use vfq_client::QueryOptions;
 use vfq_sim::bench::{Bench, BenchOptions, RECORD_FORMAT, RateSearch, Report, RunRecord};
 use vfq_sim::cluster::ClusterDirectory;
 use vfq_sim::workload::{
-    QueryClass, ScheduledQuery, WorkloadConfig, generate_workload, read_workload, write_workload,
+    Phase, QueryClass, ScheduledQuery, WorkloadConfig, generate_workload, read_workload,
+    write_workload,
 };
 
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -25,10 +26,10 @@ pub struct BenchCommand {
     /// Send the queries in this JSON Lines file instead of generated ones
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
-    /// Generated queries per second
-    #[arg(long, value_name = "QPS", default_value_t = 300.0, value_parser = parse_rate)]
-    rate: f64,
-    /// The measured duration of a generated workload
+    /// Generated queries per second. Several rates, separated by commas, run one after another
+    #[arg(long, value_name = "QPS", value_delimiter = ',', default_value = "300", value_parser = parse_rate)]
+    rate: Vec<f64>,
+    /// The measured duration of each rate
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     seconds: u64,
     /// Seconds of load to send before measuring
@@ -40,6 +41,12 @@ pub struct BenchCommand {
     /// The seed of the generated workload
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Runs with one seed and different indexes have the same code sets and other statements
+    #[arg(long, value_name = "INDEX", default_value_t = 0)]
+    run: u32,
+    /// The length of each interval of the report's timeline
+    #[arg(long, value_name = "SECONDS", default_value = "60")]
+    interval: NonZeroU64,
     /// Never use or declare an on-demand view
     #[arg(long)]
     standing_only: bool,
@@ -92,7 +99,7 @@ impl BenchCommand {
         let cluster = ClusterDirectory::open(&self.dir).map_err(Failure::usage)?;
         if self.print_workload {
             return Ok(write_workload(
-                &self.generate_queries(&cluster, self.rate),
+                &self.generate_queries(&cluster, &self.rate, self.run),
                 BufWriter::new(io::stdout()),
             )?);
         }
@@ -109,7 +116,7 @@ impl BenchCommand {
         record.check_answers(|owner| cluster.regenerate_owner_rows(owner)).map_err(|error| {
             Failure::new(FailureKind::Verification, error.context("the run is void"))
         })?;
-        let report = Report::new(&record);
+        let report = Report::new(&record, self.interval);
         match self.format {
             ReportFormat::Table => writeln!(io::stdout(), "{report}")?,
             ReportFormat::Json => {
@@ -142,7 +149,9 @@ impl BenchCommand {
             return self.search_rates(&bench, cluster).await;
         }
         Ok(bench
-            .run_workload(scheduled.unwrap_or_else(|| self.generate_queries(cluster, self.rate)))
+            .run_workload(
+                scheduled.unwrap_or_else(|| self.generate_queries(cluster, &self.rate, self.run)),
+            )
             .await?)
     }
 
@@ -152,10 +161,14 @@ impl BenchCommand {
         cluster: &ClusterDirectory,
     ) -> CommandResult<RunRecord> {
         let (mut search, mut next_rate, mut best_record) =
-            (RateSearch::default(), Some(self.rate), None);
+            (RateSearch::default(), Some(self.rate[0]), None);
+        // Repeating one run's statements would find them in the sessions' caches.
+        let mut run_index = self.run;
         while let Some(rate) = next_rate {
-            let record = bench.run_workload(self.generate_queries(cluster, rate)).await?;
-            let report = Report::new(&record);
+            let record =
+                bench.run_workload(self.generate_queries(cluster, &[rate], run_index)).await?;
+            run_index = run_index.wrapping_add(1);
+            let report = Report::new(&record, self.interval);
             let (total, is_sustained) = (&report.total, report.is_sustained(self.max_p99_ms));
             let verdict = if is_sustained { "sustained" } else { "not sustained" };
             eprintln!(
@@ -169,11 +182,22 @@ impl BenchCommand {
             .ok_or_else(|| Failure::new(FailureKind::Unavailable, anyhow!("no rate was sustained")))
     }
 
-    fn generate_queries(&self, cluster: &ClusterDirectory, rate: f64) -> Vec<ScheduledQuery> {
+    fn generate_queries(
+        &self,
+        cluster: &ClusterDirectory,
+        rates: &[f64],
+        run_index: u32,
+    ) -> Vec<ScheduledQuery> {
+        let measured = rates.iter().map(|&rate| (rate, self.seconds));
+        let phases =
+            [(rates[0], self.warm_up)].into_iter().chain(measured).map(|(rate, seconds)| Phase {
+                queries_per_second: rate,
+                duration: Duration::from_secs(seconds),
+            });
         let config = WorkloadConfig {
             seed: self.seed,
-            queries_per_second: rate,
-            duration: Duration::from_secs(self.warm_up + self.seconds),
+            run_index,
+            phases: phases.collect(),
             analyst_count: cluster.settings().analyst_count.max(1),
             classes: self.classes.clone(),
         };
