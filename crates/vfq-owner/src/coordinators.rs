@@ -30,10 +30,13 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The shortest time between two syncs on one connection, however many notices arrive.
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(50);
+/// Every owner syncs after a catalog change. In a large network the shortest time between syncs
+/// grows, so that all owners together stay at this rate.
+const MAX_NETWORK_SYNCS_PER_SECOND: u32 = 4_000;
 /// The longest time between two syncs on one connection, in case a notice is lost.
 const MAX_SYNC_INTERVAL: Duration = Duration::from_secs(60);
-/// The time for which a notice from the secondary coordinator waits for the primary's sync.
-const SECONDARY_SYNC_DELAY: Duration = Duration::from_millis(250);
+/// The time for which a notice from the secondary coordinator waits once the primary's sync is due.
+const SECONDARY_SYNC_DELAY: Duration = Duration::from_millis(200);
 /// The time without a first state after which the owner dials every configured coordinator.
 const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -210,7 +213,7 @@ impl Coordinators {
             link.wait_until_connected().await;
             notices.mark_unchanged();
             let Err(error) = self.sync_through(link).await else {
-                sleep(MIN_SYNC_INTERVAL).await;
+                sleep(self.get_min_sync_interval()).await;
                 timeout(MAX_SYNC_INTERVAL, self.wait_for_unknown_change(&mut notices, rank))
                     .await
                     .ok();
@@ -229,11 +232,17 @@ impl Coordinators {
     async fn wait_for_unknown_change(&self, notices: &mut watch::Receiver<u64>, rank: u32) {
         while notices.changed().await.is_ok() {
             let notice_size = *notices.borrow_and_update();
-            sleep(SECONDARY_SYNC_DELAY * rank).await;
+            sleep((self.get_min_sync_interval() + SECONDARY_SYNC_DELAY) * rank).await;
             if get_checkpoint_size(&self.state.borrow()) < notice_size {
                 return;
             }
         }
+    }
+
+    fn get_min_sync_interval(&self) -> Duration {
+        let owner_count = self.state.borrow().as_ref().map_or(0, |state| state.owner_count());
+        MIN_SYNC_INTERVAL
+            .max(Duration::from_secs(owner_count.into()) / MAX_NETWORK_SYNCS_PER_SECOND)
     }
 
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
