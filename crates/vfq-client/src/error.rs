@@ -32,6 +32,10 @@ pub enum QueryError {
     Unavailable(String),
     #[error("the coordinators do not accept the request: {0}")]
     Denied(String),
+    #[error(
+        "no coordinator has a checkpoint that matches the trust file's origin and steward_key: {0}"
+    )]
+    UntrustedNetwork(String),
     #[error("the registry rejected the write: {0}")]
     Rejected(Rejection),
     #[error("the registry has forked, so the session has stopped: {evidence}{}", describe_path(.path))]
@@ -74,7 +78,9 @@ impl QueryError {
                 ErrorKind::Usage
             }
             Self::Refused { .. } => ErrorKind::Refused,
-            Self::InvalidAnswer(_) | Self::Fork { .. } => ErrorKind::Verification,
+            Self::InvalidAnswer(_) | Self::UntrustedNetwork(_) | Self::Fork { .. } => {
+                ErrorKind::Verification
+            }
             Self::Unavailable(_) => ErrorKind::Unavailable,
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable

@@ -77,7 +77,9 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     for (position, (peer, error)) in failures.enumerate() {
         let reason = match error {
             QueryError::Unavailable(reason) => reason,
-            QueryError::Denied(reason) if !is_denied => reason,
+            QueryError::Denied(reason) | QueryError::UntrustedNetwork(reason) if !is_denied => {
+                reason
+            }
             error => return Err(error),
         };
         if position < MAX_CONCURRENT_ATTEMPTS {
@@ -110,11 +112,16 @@ fn order_peers(table: &RoutingTable) -> impl Iterator<Item = usize> {
 }
 
 fn is_refusal(error: &QueryError) -> bool {
-    matches!(error, QueryError::Denied(_) | QueryError::Rejected(_))
+    is_denial(error) || matches!(error, QueryError::Rejected(_))
+}
+
+/// Returns whether the coordinator denies the client, or the client its checkpoints.
+fn is_denial(error: &QueryError) -> bool {
+    matches!(error, QueryError::Denied(_) | QueryError::UntrustedNetwork(_))
 }
 
 fn is_denied_by_all(errors: &[Option<QueryError>]) -> bool {
-    errors.iter().all(|error| matches!(error, Some(QueryError::Denied(_))))
+    errors.iter().all(|error| error.as_ref().is_some_and(is_denial))
 }
 
 fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {

@@ -5,6 +5,7 @@
 
 mod answer;
 pub mod audit;
+mod blocking;
 mod clock;
 mod config;
 mod coordinators;

@@ -13,6 +13,8 @@ use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat};
 use vfq_verify::{ForkEvidence, VerifiedState};
 
+use crate::blocking::run_blocking;
+
 /// The format of a file that holds one [`ForkEvidence`].
 pub const FORK_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fork\n", version: 1 };
 
@@ -92,14 +94,5 @@ impl SessionFile {
             }
         }
         Ok(None)
-    }
-}
-
-async fn run_blocking<T: Send + 'static>(operation: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(operation).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down and is about to drop the caller.
-        Err(Err(_)) => std::future::pending().await,
     }
 }

@@ -11,9 +11,12 @@ use parking_lot::Mutex;
 use vfq_core::sync::{Nonce, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
-use vfq_verify::{ForkEvidence, SyncError, Trust, VerifiedCheckpoint, VerifiedState};
+use vfq_verify::{
+    CheckpointError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, VerifiedState,
+};
 
 use crate::QueryError;
+use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
@@ -190,7 +193,9 @@ impl Synchronizer {
         let hedge_delay = if known.is_some() { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
         let timeouts = Timeouts { hedge_delay, total: self.timeout };
         let table = self.coordinators.get_table();
-        let attempt = |link| self.request_update(link, known);
+        // A hedged update is verified only if the one before it is invalid.
+        let verification_lock = tokio::sync::Mutex::new(());
+        let attempt = |link| self.request_update(link, known, &verification_lock);
         ask_any_coordinator(&table, "no fresh checkpoint", timeouts, attempt).await
     }
 
@@ -198,6 +203,7 @@ impl Synchronizer {
         &self,
         link: Link,
         known: Option<&VerifiedState>,
+        verification_lock: &tokio::sync::Mutex<()>,
     ) -> Result<Snapshot, QueryError> {
         let sealed_after = self.clock.now();
         let nonce = Nonce(rand::random());
@@ -205,17 +211,27 @@ impl Synchronizer {
         let request = SyncRequest { scope: SyncScope::Full, known_size, nonce: Some(nonce) };
         let (update, size_bytes) = link.sync(request).await?;
 
-        let mut cpu_time = Duration::ZERO;
-        let verified = measure_cpu_time(&mut cpu_time, || {
-            let state = VerifiedState::advance(&self.trust, known, &update)?;
-            state.verify_nonce(&nonce, update.nonce_proof.as_ref()).map(|()| state)
-        });
+        // An update takes milliseconds, for which the proofs of running queries must not wait.
+        let _guard = verification_lock.lock().await;
+        let (trust, previous) = (self.trust.clone(), known.cloned());
+        let (verified, cpu_time) = run_blocking(move || {
+            let mut cpu_time = Duration::ZERO;
+            let verified = measure_cpu_time(&mut cpu_time, move || {
+                let state = VerifiedState::advance(&trust, previous.as_ref(), &update)?;
+                state.verify_nonce(&nonce, update.nonce_proof.as_ref()).map(|()| state)
+            });
+            (verified, cpu_time)
+        })
+        .await;
         let mut stats = self.stats.lock();
         stats.bytes += size_bytes as u64;
         stats.cpu_time += cpu_time;
         match verified {
             Ok(state) => Ok(Snapshot { state, sealed_after }),
             Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
+            Err(SyncError::Checkpoint(
+                error @ (CheckpointError::WrongOrigin { .. } | CheckpointError::InvalidSignature),
+            )) if known.is_none() => Err(QueryError::UntrustedNetwork(error.to_string())),
             // Only the coordinator is at fault for certain, so another one is asked.
             Err(error) => Err(QueryError::Unavailable(format!("invalid update: {error}"))),
         }

@@ -6,7 +6,9 @@ use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
-use vfq_verify::ForkEvidence;
+use vfq_core::testing::{ORIGIN, derive_key};
+use vfq_files::write_toml;
+use vfq_verify::{ForkEvidence, Trust};
 
 use crate::network::*;
 
@@ -163,4 +165,26 @@ async fn continues_while_a_paused_process_holds_the_lock() {
     let lock = std::fs::File::open(network.directory.path().join("analyst.session.lock")).unwrap();
     lock.lock().unwrap();
     assert!(network.connect().await.state().tree_size() > earlier_size);
+}
+
+#[tokio::test]
+async fn reports_a_wrong_trust_file_without_waiting_for_the_timeout() {
+    let network = MockNetwork::start();
+    for (origin, role) in [("other.test/log", "steward"), (ORIGIN, "analyst")] {
+        let trust = Trust::new(origin, derive_key(role, 0).public_key());
+        write_toml(&network.config.trust_file, &trust).unwrap();
+        let connection = network.connect_within(Duration::from_secs(3_600));
+        let error = tokio::time::timeout(Duration::from_secs(60), connection).await.unwrap().err();
+        assert!(matches!(error, Some(QueryError::UntrustedNetwork(_))), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn one_coordinator_cannot_discredit_the_trust_file() {
+    let network = MockNetwork::start();
+    network.lock().behaviors = [Behavior::NamesOtherOrigin, Behavior::Honest];
+    // The first coordinator to ask is random, and a second sync shows that it was the faulty one.
+    while std::mem::take(&mut network.lock().sync_count) < 2 {
+        network.connect().await;
+    }
 }

@@ -55,6 +55,7 @@ pub enum Behavior {
     IgnoresNonces,
     /// Claims another root for the session's checkpoint, without a valid proof.
     ClaimsFork,
+    NamesOtherOrigin,
 }
 
 /// A clock that moves only when a test advances it.
@@ -204,6 +205,9 @@ impl Backend {
         };
         if let (Behavior::ClaimsFork, Some(prefix)) = (behavior, &mut update.prefix_proof) {
             prefix.root.0[0] ^= 1;
+        }
+        if behavior == Behavior::NamesOtherOrigin {
+            update.checkpoint.signed.body.origin.push('x');
         }
         Response::State(Box::new(update))
     }
