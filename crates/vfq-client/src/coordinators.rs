@@ -1,15 +1,19 @@
 //! A session's links to the coordinators, and the route to each owner.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::state::RegistryState;
 use vfq_net::assignment::select_coordinators;
 use vfq_net::{Endpoint, Link, LinkOptions};
+
+use crate::downlink::Downlink;
 
 /// How long a coordinator that trailed the others is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
@@ -19,6 +23,8 @@ pub(crate) type Route = [u16; 2];
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {
+    /// Schedules the proofs of all links.
+    pub downlink: Downlink,
     key: SecretKey,
     link_options: LinkOptions,
     bootstrap_endpoints: Vec<Endpoint>,
@@ -33,6 +39,8 @@ pub(crate) struct RoutingTable {
     enrolled_count: usize,
     /// Indexed by owner id. Empty if no coordinator is enrolled.
     routes: Vec<Route>,
+    /// The owners that were offline or stalled when they were last asked.
+    pub unavailable_owners: Mutex<BTreeSet<OwnerId>>,
 }
 
 /// One coordinator.
@@ -47,7 +55,13 @@ impl Coordinators {
         link_options: LinkOptions,
         bootstrap_endpoints: Vec<Endpoint>,
     ) -> Self {
-        let coordinators = Self { key, link_options, bootstrap_endpoints, table: Mutex::default() };
+        let coordinators = Self {
+            downlink: Downlink::default(),
+            key,
+            link_options,
+            bootstrap_endpoints,
+            table: Mutex::default(),
+        };
         let peers = coordinators.connect_peers(Vec::new(), &[]);
         *coordinators.table.lock() = Arc::new(RoutingTable { peers, ..RoutingTable::default() });
         coordinators
@@ -77,7 +91,8 @@ impl Coordinators {
             .collect();
         let enrolled_count = enrolled.len();
         let peers = self.connect_peers(enrolled, &table.peers);
-        *table = Arc::new(RoutingTable { peers, enrolled_count, routes });
+        *table =
+            Arc::new(RoutingTable { peers, enrolled_count, routes, ..RoutingTable::default() });
     }
 
     fn connect_peers(&self, mut endpoints: Vec<Endpoint>, open: &[Arc<Peer>]) -> Vec<Arc<Peer>> {

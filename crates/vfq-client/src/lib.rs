@@ -9,6 +9,7 @@ mod blocking;
 mod clock;
 mod config;
 mod coordinators;
+mod downlink;
 mod error;
 mod failover;
 mod query;

@@ -16,10 +16,11 @@ use vfq_net::{LinkError, ProofStream};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 
+use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
-use crate::AnswerStats;
 use crate::clock::measure_cpu_time;
-use crate::coordinators::RoutingTable;
+use crate::coordinators::{Coordinators, RoutingTable};
+use crate::{AnswerStats, QueryError};
 
 /// A proof may be this many times larger than the planner's estimate,
 const PROOF_SIZE_TOLERANCE: usize = 64;
@@ -29,6 +30,8 @@ const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
 const MAX_FRAMING_BYTES: usize = 32;
 /// The number of proofs that are verified together. Small batches leave SIMD lanes empty.
 const BATCH_SIZE: usize = 512;
+/// Large proofs fill the lanes by themselves, so a batch also ends at this size.
+const BATCH_BYTES: usize = 96 << 10;
 /// The longest time that a proof waits for its batch to fill.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(15);
 /// How long one answer's verification runs before other tasks on its thread get a turn.
@@ -40,10 +43,10 @@ const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub(super) struct FetchLimits {
-    /// How long to wait for late owners after the last proof, once coverage is met.
+    /// The least time to wait for a late owner, once coverage is met.
     grace_period: Duration,
     /// The estimated mean size of one proof.
-    expected_proof_bytes: u32,
+    expected_proof_bytes: usize,
     /// The size above which coordinators drop a proof, so that one owner cannot saturate the link.
     pub max_proof_bytes: usize,
 }
@@ -56,40 +59,45 @@ impl FetchLimits {
         let mean_bytes = (estimated_bytes as usize / proof_count.max(1)).min(MAX_PROOF_BYTES);
         let max_proof_bytes =
             (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
-        Self { grace_period, expected_proof_bytes: mean_bytes as u32, max_proof_bytes }
+        Self { grace_period, expected_proof_bytes: mean_bytes, max_proof_bytes }
     }
 }
 
 /// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
 pub(super) async fn fetch_proofs(
-    table: &RoutingTable,
+    coordinators: &Coordinators,
     verifier: &mut AnswerVerifier,
     limits: FetchLimits,
     stats: &mut AnswerStats,
-) {
+) -> Result<(), QueryError> {
+    let transfer = coordinators.downlink.start_transfer()?;
+    let table = coordinators.get_table();
     let routes = table.get_routes();
     let scans = verifier.scans();
     let owners_by_scan = scans.iter().map(|scan| {
         scan.list_missing().map(|(owner, _)| owner).filter(|owner| owner.index() < routes.len())
     });
+    let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
+    let mut scatter =
+        Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
     let mut fetch = Fetch {
-        scatter: Scatter::new(&routes, owners_by_scan, limits.grace_period),
+        pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
+        scatter,
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
-        table,
+        table: &table,
         verifier,
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
         unverified: Vec::with_capacity(BATCH_SIZE),
+        unverified_bytes: 0,
+        ended_requests: Vec::new(),
         stats,
     };
     fetch.run_to_completion().await;
-    for (scan_index, owner, reason) in fetch.scatter.list_failures() {
-        fetch.verifier.report_failure(scan_index, owner, reason);
-    }
-    for coordinator in fetch.scatter.list_slow_coordinators() {
-        table.peers[usize::from(coordinator)].demote();
-    }
+    fetch.report_failures();
+    fetch.update_routing_table();
+    Ok(())
 }
 
 /// A chunk, or the reason that the request will yield no more chunks.
@@ -100,6 +108,7 @@ struct ReceivedProof {
     scan_index: usize,
     owner: OwnerId,
     proof: Bytes,
+    wire_bytes: usize,
     arrival_time: Duration,
 }
 
@@ -110,10 +119,14 @@ struct Fetch<'a> {
     limits: FetchLimits,
     start: Instant,
     scatter: Scatter<'a>,
+    pacer: Pacer<'a>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
     /// In order of arrival. `scatter` still awaits these proofs.
     unverified: Vec<ReceivedProof>,
+    unverified_bytes: usize,
+    /// The requests to close once `unverified` is empty.
+    ended_requests: Vec<(RequestId, ReportedReason)>,
     stats: &'a mut AnswerStats,
 }
 
@@ -124,15 +137,24 @@ impl Fetch<'_> {
             // No timeout is judged while a proof that has arrived is unverified. Batches shrink
             // towards the end, so that the last proof is verified at once.
             let now = self.start.elapsed();
-            let batch_size = BATCH_SIZE.min(self.scatter.count_pending() * 3 / 4);
-            if now >= wake_time || self.unverified.len() >= batch_size {
+            let remaining_count =
+                self.scatter.count_pending().saturating_sub(self.unverified.len());
+            if now >= wake_time
+                || self.is_batch_full()
+                || self.unverified.len() >= 3 * remaining_count
+            {
                 self.verify_received();
             }
-            let step = self.scatter.poll(now, || self.verifier.is_coverage_met(|_| false));
-            let Step::WaitUntil(time) = step else { return };
+            let time = match self.scatter.poll(now, || self.verifier.is_coverage_met(|_| false)) {
+                Step::WaitUntil(time) => time,
+                Step::CheckRefusals if self.is_coverage_possible() => continue,
+                Step::CheckRefusals | Step::Finish => return,
+            };
+            if self.send_requests() > 0 {
+                continue;
+            }
             let oldest = self.unverified.first();
             wake_time = oldest.map_or(time, |first| time.min(first.arrival_time + MAX_BATCH_DELAY));
-            self.send_requests();
 
             if self.stats.verify_cpu_time - slice_start > TIME_SLICE {
                 tokio::task::yield_now().await;
@@ -144,12 +166,43 @@ impl Fetch<'_> {
         }
     }
 
+    fn is_batch_full(&self) -> bool {
+        self.unverified.len() >= BATCH_SIZE || self.unverified_bytes >= BATCH_BYTES
+    }
+
+    /// Returns whether coverage can be met without the owners whose coordinators are overloaded.
+    fn is_coverage_possible(&mut self) -> bool {
+        self.report_failures();
+        self.verifier.is_coverage_met(|reason| reason != ReportedReason::Overloaded)
+    }
+
+    fn report_failures(&mut self) {
+        for (scan_index, owner, reason) in self.scatter.list_failures() {
+            self.verifier.report_failure(scan_index, owner, reason);
+        }
+    }
+
+    /// Passes what the fetch has found about coordinators and owners on to later fetches.
+    fn update_routing_table(&self) {
+        use ReportedReason::{Offline, Stalled};
+        for coordinator in self.scatter.list_slow_coordinators() {
+            self.table.peers[usize::from(coordinator)].demote();
+        }
+        let mut unavailable_owners = self.table.unavailable_owners.lock();
+        for scan in self.verifier.scans() {
+            unavailable_owners.retain(|&owner| !scan.has_proof(owner));
+            let missing =
+                scan.list_missing().filter(|(_, reason)| matches!(reason, Offline | Stalled));
+            unavailable_owners.extend(missing.map(|(owner, _)| owner));
+        }
+    }
+
     /// Handles `first` and the replies that have already arrived, until a batch is full.
     fn handle_ready_replies(&mut self, first: Reply) {
         self.handle_reply(first);
         // The bound keeps an endless stream of empty chunks from suppressing timeouts.
         for _ in 0..BATCH_SIZE {
-            if self.unverified.len() >= BATCH_SIZE {
+            if self.is_batch_full() {
                 break;
             }
             let Some(reply) = self.replies.next().now_or_never().flatten() else { break };
@@ -160,17 +213,25 @@ impl Fetch<'_> {
     fn handle_reply(&mut self, (request, result): Reply) {
         match result {
             Ok(chunk) => self.handle_chunk(request, &chunk),
+            // The proofs that precede the end of a request are judged first.
+            Err(reason) if self.unverified.iter().any(|proof| proof.request == request) => {
+                self.ended_requests.push((request, reason));
+            }
             Err(reason) => {
-                self.verify_received();
-                self.scatter.close_request(request, reason);
+                self.scatter.close_request(request, reason, self.start.elapsed());
             }
         }
     }
 
-    fn send_requests(&mut self) {
-        let FetchLimits { expected_proof_bytes, max_proof_bytes, .. } = self.limits;
-        while let Some(id) = self.scatter.pop_request(self.start.elapsed()) {
+    /// Sends the requests that are due, and returns their number.
+    fn send_requests(&mut self) -> usize {
+        let expected_proof_bytes = self.pacer.estimate_proof_bytes() as u32;
+        let (max_proof_bytes, earlier_count) = (self.limits.max_proof_bytes, self.replies.len());
+        while let Some(id) = self.pacer.pop_request(&mut self.scatter, self.start.elapsed()) {
             let request = self.scatter.get_request(id);
+            if request.owners.is_empty() {
+                continue;
+            }
             let add_version =
                 |&owner| ProofTarget::new(owner, self.verifier.get_version(owner).unwrap_or(0));
             let link = &self.table.peers[usize::from(request.coordinator)].link;
@@ -183,10 +244,19 @@ impl Fetch<'_> {
             let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
             self.replies.push(read_replies(id, chunks, max_bytes.min(MAX_ANSWER_BYTES as usize)));
         }
+        self.replies.len() - earlier_count
     }
 
+    /// Returns `None` at `wake_time`, or when the window may have opened.
     async fn receive_reply(&mut self, wake_time: Instant) -> Option<Reply> {
-        match timeout_at(wake_time, self.replies.next()).await {
+        let reply = async {
+            tokio::select! {
+                biased;
+                Some(reply) = self.replies.next() => Some(reply),
+                () = self.pacer.wait_for_window() => None,
+            }
+        };
+        match timeout_at(wake_time, reply).await {
             Ok(reply) => reply,
             // On a busy machine, replies may sit in sockets that the links have not read yet.
             // The client's own delay must not count against owners.
@@ -208,16 +278,19 @@ impl Fetch<'_> {
             match outcome {
                 Outcome::Proof(_) if !self.scatter.is_awaited(request, owner) => {}
                 Outcome::Proof(proof) => {
+                    let wire_bytes = proof.len();
+                    self.unverified_bytes += wire_bytes;
                     let proof = chunk.0.slice_ref(proof);
                     self.unverified.push(ReceivedProof {
                         request,
                         scan_index,
                         owner,
                         proof,
+                        wire_bytes,
                         arrival_time,
                     });
                 }
-                Outcome::Late => self.scatter.record_late(request, owner),
+                Outcome::Late => self.scatter.record_late(request, owner, arrival_time),
                 Outcome::Missing(reason) => {
                     self.scatter.record_failure(request, owner, convert_reason(reason));
                 }
@@ -240,15 +313,31 @@ impl Fetch<'_> {
             for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
                 tracing::debug!("rejected a contribution of owner {owner}: {error}");
             }
-            let now = self.start.elapsed();
-            for ReceivedProof { request, owner, .. } in batch {
-                if self.verifier.scans()[scan_index].has_proof(owner) {
-                    self.scatter.record_verified(request, owner, now);
-                } else {
-                    self.scatter.record_failure(request, owner, ReportedReason::InvalidProof);
-                }
-            }
+            self.record_batch(scan_index, batch);
             self.unverified.retain(|other| self.scatter.is_awaited(other.request, other.owner));
+        }
+        self.unverified_bytes = 0;
+        for (request, reason) in self.ended_requests.drain(..) {
+            self.scatter.close_request(request, reason, self.start.elapsed());
+        }
+    }
+
+    /// Records which proofs of `batch` the verifier has accepted.
+    fn record_batch(&mut self, scan_index: usize, mut batch: Vec<ReceivedProof>) {
+        let scan = &self.verifier.scans()[scan_index];
+        for invalid in batch.extract_if(.., |proof| !scan.has_proof(proof.owner)) {
+            self.scatter.record_failure(
+                invalid.request,
+                invalid.owner,
+                ReportedReason::InvalidProof,
+            );
+        }
+        self.pacer.record_proofs(batch.len(), batch.iter().map(|proof| proof.wire_bytes).sum());
+        let now = self.start.elapsed();
+        for ReceivedProof { request, owner, .. } in batch {
+            if let Some(latency) = self.scatter.record_verified(request, owner, now) {
+                self.pacer.record_latency(request, latency, self.start + now);
+            }
         }
     }
 }

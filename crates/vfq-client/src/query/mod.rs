@@ -4,6 +4,7 @@
 mod cross_check;
 mod fetch;
 mod options;
+mod pacer;
 mod planning;
 mod scatter;
 mod view_wait;
@@ -113,8 +114,7 @@ impl Session {
         let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
         let mut delays = REFETCH_DELAYS.into_iter();
         loop {
-            let table = self.synchronizer().coordinators.get_table();
-            fetch_proofs(&table, verifier, limits, stats).await;
+            fetch_proofs(&self.synchronizer().coordinators, verifier, limits, stats).await?;
             if verifier.is_coverage_met(|_| false) {
                 return Ok(());
             }
@@ -124,8 +124,9 @@ impl Session {
             }
             limits.max_proof_bytes = MAX_PROOF_BYTES;
         }
-        let mut reasons = verifier.scans().iter().flat_map(|scan| scan.list_missing());
-        match reasons.find(|(_, reason)| reason.is_coordinator_failure()) {
+        let reasons = verifier.scans().iter().flat_map(|scan| scan.list_missing());
+        let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
+        match failures.max_by_key(|(_, reason)| *reason) {
             Some((owner, reason))
                 if verifier.is_coverage_met(ReportedReason::is_coordinator_failure) =>
             {

@@ -19,8 +19,8 @@ pub struct QueryOptions {
     pub cross_check: CrossCheckMode,
     /// The timeout of the whole query, including any wait for a view or for its quota.
     pub timeout: Duration,
-    /// How long to wait, after the last proof, for owners that both of their coordinators report
-    /// as overdue. Owners that coverage needs get longer.
+    /// The least time to wait for an owner that both of its coordinators report as overdue, from the
+    /// first report. Owners that coverage needs get longer.
     pub grace_period: Duration,
     /// Called while the query waits for a view.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,

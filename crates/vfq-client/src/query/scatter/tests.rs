@@ -1,5 +1,8 @@
+use rand::prelude::*;
+
+use super::timeouts::{COVERAGE_TIMEOUT, IDLE_HEDGE_DELAY};
 use super::*;
-use ReportedReason::{InvalidProof, Offline, Stalled, Timeout, Unreachable};
+use ReportedReason::{InvalidProof, Offline, Overloaded, Stalled, Timeout, Unreachable};
 
 const GRACE_PERIOD: Duration = Duration::from_millis(60);
 
@@ -15,9 +18,9 @@ fn build_routes(owner_count: u16) -> Vec<Route> {
 /// Starts a fetch of one scan from all owners, and returns each coordinator's request.
 fn start_fetch(routes: &[Route]) -> (Scatter<'_>, [RequestId; 2]) {
     let owners = (0..routes.len() as u32).map(OwnerId);
-    let mut scatter = Scatter::new(routes, [owners], GRACE_PERIOD);
-    let requests = [(); 2].map(|()| scatter.pop_request(ms(0)).unwrap());
-    assert_eq!(scatter.pop_request(ms(0)), None);
+    let mut scatter = Scatter::new(routes, [owners], &[], GRACE_PERIOD);
+    let requests = [(); 2].map(|()| scatter.pop_slice(usize::MAX, ms(0)).unwrap());
+    assert_eq!(scatter.pop_slice(usize::MAX, ms(0)), None);
     (scatter, requests)
 }
 
@@ -34,9 +37,9 @@ fn start_fetch_with_late_owner(routes: &[Route]) -> (Scatter<'_>, RequestId) {
     let (mut scatter, [even, odd]) = start_fetch(routes);
     deliver_except(&mut scatter, even, &[0], ms(80));
     deliver_except(&mut scatter, odd, &[], ms(80));
-    scatter.record_late(even, OwnerId(0));
-    let retry = scatter.pop_request(ms(80)).unwrap();
-    scatter.record_late(retry, OwnerId(0));
+    scatter.record_late(even, OwnerId(0), ms(80));
+    let retry = scatter.pop_retry(ms(80)).unwrap();
+    scatter.record_late(retry, OwnerId(0), ms(80));
     (scatter, even)
 }
 
@@ -45,7 +48,7 @@ fn retries_an_offline_owner_before_any_proof_arrives() {
     let routes = build_routes(40);
     let (mut scatter, [even, odd]) = start_fetch(&routes);
     scatter.record_failure(even, OwnerId(4), Offline);
-    let retry = scatter.pop_request(ms(40)).unwrap();
+    let retry = scatter.pop_retry(ms(40)).unwrap();
     let request = scatter.get_request(retry);
     assert_eq!((request.coordinator, &request.owners[..]), (1, &[OwnerId(4)][..]));
 
@@ -60,8 +63,8 @@ fn retries_an_offline_owner_before_any_proof_arrives() {
 fn fetches_the_share_of_a_dead_coordinator_from_the_other() {
     let routes = build_routes(40);
     let (mut scatter, [even, odd]) = start_fetch(&routes);
-    scatter.close_request(even, Unreachable);
-    let retry = scatter.pop_request(ms(1)).unwrap();
+    scatter.close_request(even, Unreachable, ms(1));
+    let retry = scatter.pop_retry(ms(1)).unwrap();
     assert_eq!(scatter.get_request(retry).owners, scatter.get_request(even).owners);
     deliver_except(&mut scatter, odd, &[], ms(80));
     deliver_except(&mut scatter, retry, &[], ms(81));
@@ -76,10 +79,10 @@ fn hedges_a_slow_coordinator_even_if_it_progresses_and_coverage_is_met() {
     deliver_except(&mut scatter, odd, &[], ms(100));
     scatter.record_verified(even, OwnerId(0), ms(199));
     assert_eq!(scatter.poll(ms(199), || true), Step::WaitUntil(ms(200)));
-    assert_eq!(scatter.pop_request(ms(199)), None);
+    assert_eq!(scatter.pop_retry(ms(199)), None);
 
     assert_ne!(scatter.poll(ms(200), || true), Step::Finish);
-    let hedge = scatter.pop_request(ms(200)).unwrap();
+    let hedge = scatter.pop_retry(ms(200)).unwrap();
     assert_eq!(scatter.get_request(hedge).owners.len(), 19);
     deliver_except(&mut scatter, hedge, &[], ms(300));
     assert_eq!(scatter.poll(ms(300), || true), Step::Finish);
@@ -102,7 +105,7 @@ fn does_not_hedge_a_large_answer_that_arrives_evenly() {
     for owner in 0..40 {
         let now = ms(100) * (owner + 1);
         assert_ne!(scatter.poll(now, || true), Step::Finish);
-        assert_eq!(scatter.pop_request(now), None);
+        assert_eq!(scatter.pop_retry(now), None);
         scatter.record_verified(requests[owner as usize % 2], OwnerId(owner), now);
     }
     assert_eq!(scatter.list_slow_coordinators().count(), 0);
@@ -135,7 +138,7 @@ fn times_out_when_every_coordinator_is_silent() {
     let (mut scatter, _) = start_fetch(&routes);
     let mut now = ms(0);
     while let Step::WaitUntil(deadline) = scatter.poll(now, || false) {
-        while scatter.pop_request(now).is_some() {}
+        while scatter.pop_retry(now).is_some() {}
         now = deadline;
     }
     assert_eq!(now, IDLE_HEDGE_DELAY + COVERAGE_TIMEOUT);
@@ -154,7 +157,7 @@ fn reports_an_invalid_proof_only_if_both_coordinators_delivered_one() {
         let (mut scatter, [even, odd]) = start_fetch(&routes);
         deliver_except(&mut scatter, odd, &[], ms(1));
         scatter.record_failure(even, OwnerId(0), first);
-        let retry = scatter.pop_request(ms(1)).unwrap();
+        let retry = scatter.pop_retry(ms(1)).unwrap();
         scatter.record_failure(retry, OwnerId(0), second);
         assert_eq!(scatter.list_failures(), [(0, OwnerId(0), expected)]);
     }
@@ -169,15 +172,134 @@ fn ignores_replies_that_the_request_does_not_owe() {
         assert!(!scatter.is_awaited(even, owner));
         scatter.record_failure(even, owner, Offline);
     }
-    assert_eq!(scatter.pop_request(ms(1)), None);
+    assert_eq!(scatter.pop_retry(ms(1)), None);
     assert!(scatter.is_awaited(odd, OwnerId(1)));
 }
 
 #[test]
 fn asks_a_sole_coordinator_once() {
-    let mut scatter = Scatter::new(&[[0, 0]], [[OwnerId(0)]], GRACE_PERIOD);
-    let request = scatter.pop_request(ms(0)).unwrap();
+    let mut scatter = Scatter::new(&[[0, 0]], [[OwnerId(0)]], &[OwnerId(0)], GRACE_PERIOD);
+    let request = scatter.pop_slice(usize::MAX, ms(0)).unwrap();
     scatter.record_failure(request, OwnerId(0), Offline);
-    assert_eq!(scatter.pop_request(ms(1)), None);
+    assert_eq!(scatter.pop_retry(ms(1)), None);
     assert_eq!(scatter.poll(ms(1), || false), Step::Finish);
+}
+
+#[test]
+fn grace_period_of_a_late_owner_runs_while_other_proofs_arrive() {
+    let routes = build_routes(4_000);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    scatter.record_late(even, OwnerId(0), ms(40));
+    let retry = scatter.pop_retry(ms(40)).unwrap();
+    deliver_except(&mut scatter, even, &[0], ms(160));
+    deliver_except(&mut scatter, odd, &[], ms(230));
+    assert_ne!(scatter.poll(ms(230), || true), Step::Finish, "one coordinator's report decided");
+    scatter.record_late(retry, OwnerId(0), ms(230));
+    assert_eq!(scatter.poll(ms(230), || true), Step::Finish);
+}
+
+#[test]
+fn proof_of_a_late_owner_restarts_the_grace_period_of_the_others() {
+    let routes = build_routes(4_000);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, even, &[0, 2], ms(80));
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    [0, 2].into_iter().for_each(|owner| scatter.record_late(even, OwnerId(owner), ms(80)));
+    let retry = scatter.pop_retry(ms(80)).unwrap();
+    [0, 2].into_iter().for_each(|owner| scatter.record_late(retry, OwnerId(owner), ms(90)));
+    scatter.record_verified(even, OwnerId(0), ms(139));
+    assert_eq!(scatter.poll(ms(140), || true), Step::WaitUntil(ms(139) + GRACE_PERIOD));
+}
+
+#[test]
+fn waits_for_a_silent_coordinator_in_proportion_to_the_owners_that_depend_on_it() {
+    for (offline_count, deadline_ms) in [(1, 600), (40, 900), (400, 1_300)] {
+        let routes = build_routes(4_000);
+        let (mut scatter, [_, odd]) = start_fetch(&routes);
+        deliver_except(&mut scatter, odd, &[], ms(100));
+        scatter.poll(ms(200), || true);
+        let hedge = scatter.pop_retry(ms(200)).unwrap();
+        let offline: Vec<_> = (0..offline_count).map(|index| 2 * index).collect();
+        deliver_except(&mut scatter, hedge, &offline, ms(300));
+        scatter.close_request(hedge, Offline, ms(300));
+        assert_eq!(scatter.poll(ms(300), || true), Step::WaitUntil(ms(deadline_ms)));
+        assert_eq!(scatter.count_in_flight(), 0);
+    }
+}
+
+#[test]
+fn asks_both_coordinators_at_once_about_an_owner_that_was_unavailable() {
+    let (routes, unavailable) = (build_routes(4), [OwnerId(0), OwnerId(1)]);
+    let mut scatter = Scatter::new(&routes, [(0..4).map(OwnerId)], &unavailable, GRACE_PERIOD);
+    let [even, odd] = [(); 2].map(|()| scatter.pop_slice(usize::MAX, ms(0)).unwrap());
+    assert_eq!(scatter.get_request(odd).owners, [0, 1, 3].map(OwnerId));
+    deliver_except(&mut scatter, even, &[0, 1], ms(40));
+    scatter.close_request(even, Offline, ms(40));
+    assert_eq!(scatter.pop_retry(ms(40)), None);
+    deliver_except(&mut scatter, odd, &[1], ms(80));
+    scatter.close_request(odd, Offline, ms(80));
+    assert_eq!(scatter.poll(ms(80), || true), Step::Finish);
+    assert_eq!(scatter.list_failures(), [(0, OwnerId(1), Offline)]);
+}
+
+#[test]
+fn sends_no_retry_if_both_coordinators_refuse() {
+    let routes = build_routes(40);
+    let mut scatter = Scatter::new(&routes, [(0..40).map(OwnerId)], &[], GRACE_PERIOD);
+    let [even, odd] = [(); 2].map(|()| scatter.pop_slice(5, ms(0)).unwrap());
+    scatter.close_request(even, Overloaded, ms(40));
+    assert_eq!((scatter.pop_retry(ms(40)), scatter.pop_slice(5, ms(40))), (None, None));
+    scatter.close_request(odd, Overloaded, ms(42));
+    assert_eq!(scatter.poll(ms(42), || false), Step::Finish);
+    let expected: Vec<_> = (0..40).map(|owner| (0, OwnerId(owner), Overloaded)).collect();
+    assert_eq!(scatter.list_failures(), expected);
+}
+
+#[test]
+fn retries_the_share_of_one_refusing_coordinator_after_a_pause() {
+    let routes = build_routes(40);
+    let (mut scatter, [even, _]) = start_fetch(&routes);
+    scatter.close_request(even, Overloaded, ms(40));
+    let resume_time = ms(40) + REFUSAL_PAUSE;
+    assert_eq!(scatter.poll(ms(40), || true), Step::WaitUntil(resume_time));
+    assert_eq!(scatter.poll(resume_time, || true), Step::CheckRefusals);
+    let retry = scatter.pop_retry(resume_time).unwrap();
+    assert_eq!(scatter.get_request(retry).owners.len(), 20);
+}
+
+#[test]
+fn every_owner_is_verified_or_asked_twice_under_random_replies() {
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let routes: Vec<Route> = (0..60).map(|id| [id % 4, (id + 1 + id / 20) % 4]).collect();
+        let unavailable: Vec<_> =
+            (0..60).map(OwnerId).filter(|_| random.random_bool(0.2)).collect();
+        let mut scatter = Scatter::new(&routes, [(0..60).map(OwnerId)], &unavailable, GRACE_PERIOD);
+        let (mut now, mut requests, mut asked) = (ms(0), Vec::new(), BTreeSet::new());
+        while scatter.poll(now, || true) != Step::Finish {
+            requests.extend(std::iter::from_fn(|| scatter.pop_retry(now)));
+            requests.extend(scatter.pop_slice(random.random_range(1..20), now));
+            let id = *requests.choose(&mut random).unwrap();
+            let owners = &scatter.get_request(id).owners;
+            let owner = owners.choose(&mut random).copied().unwrap_or(OwnerId(60));
+            match random.random_range(0..100) {
+                0 => scatter.close_request(id, Overloaded, now),
+                1..3 => scatter.close_request(id, Unreachable, now),
+                3..15 => scatter.record_late(id, owner, now),
+                15..30 => scatter.record_failure(id, owner, Offline),
+                _ => _ = scatter.record_verified(id, owner, now),
+            }
+            now += ms(random.random_range(0..40));
+        }
+        for Share { coordinator, owners, .. } in requests.iter().map(|&id| scatter.get_request(id))
+        {
+            assert!(owners.iter().all(|&owner| asked.insert((owner, *coordinator))), "seed {seed}");
+        }
+        for (_, owner, _) in scatter.list_failures() {
+            for coordinator in routes[owner.index()] {
+                let has_refused = scatter.overloaded_coordinators.contains(&coordinator);
+                assert!(has_refused || asked.contains(&(owner, coordinator)), "seed {seed}");
+            }
+        }
+    }
 }

@@ -1,0 +1,73 @@
+//! The state of one owner's contribution to one scan.
+
+use vfq_verify::answer::ReportedReason;
+
+use super::RequestId;
+
+/// One owner's contribution to one scan. `attempts` follows the owner's route.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Target {
+    pub attempts: [Attempt; 2],
+}
+
+/// The state of a contribution at one coordinator.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Attempt {
+    #[default]
+    Unused,
+    /// Part of a share, which is requested as the session's window allows.
+    Planned,
+    /// Part of a retry, which does not wait for the window.
+    Queued,
+    Sent(RequestId),
+    Late(RequestId),
+    Failed(ReportedReason),
+    Succeeded,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// The next attempt waits for the session's window.
+    Planned,
+    /// A coordinator has yet to say anything about the owner.
+    Pending,
+    /// Only the owner itself is awaited.
+    Late,
+    /// Verified, failed through every coordinator, or not part of the fetch.
+    Resolved,
+}
+
+impl Target {
+    pub fn is_verified(&self) -> bool {
+        self.attempts.contains(&Attempt::Succeeded)
+    }
+
+    pub fn is_reported_late(&self) -> bool {
+        self.attempts.iter().any(|attempt| matches!(attempt, Attempt::Late(_)))
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        use Attempt::{Late, Planned, Queued, Sent, Succeeded};
+        match self.attempts {
+            [Succeeded, _] | [_, Succeeded] => Phase::Resolved,
+            [Queued | Sent(_), _] | [_, Queued | Sent(_)] => Phase::Pending,
+            [Planned, _] | [_, Planned] => Phase::Planned,
+            [Late(_), _] | [_, Late(_)] => Phase::Late,
+            _ => Phase::Resolved,
+        }
+    }
+
+    /// Combines the attempts' outcomes. Returns `None` unless the contribution is missing.
+    pub fn get_reason(&self) -> Option<ReportedReason> {
+        if self.is_verified() {
+            return None;
+        }
+        let reasons = self.attempts.iter().filter_map(|attempt| match attempt {
+            Attempt::Unused | Attempt::Succeeded => None,
+            Attempt::Planned | Attempt::Queued | Attempt::Sent(_) => Some(ReportedReason::Timeout),
+            Attempt::Late(_) => Some(ReportedReason::Stalled),
+            Attempt::Failed(reason) => Some(*reason),
+        });
+        reasons.min()
+    }
+}

@@ -1,0 +1,155 @@
+//! When a [`Scatter`] hedges a request, and when it stops waiting.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::target::Phase;
+use super::{Request, RequestId, Scatter};
+
+/// Shortest time by which a request must exceed the median latency before it is hedged.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+/// Time without any progress after which requests are hedged although no coordinator is ahead.
+pub(super) const IDLE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The age at which any request is hedged, even if its proofs keep arriving one by one.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(10);
+/// The least time without progress after which a silent coordinator is given up, if coverage is met.
+const MIN_COORDINATOR_TIMEOUT: Duration = Duration::from_millis(300);
+/// The greatest such time.
+const MAX_COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time without progress after which the fetch ends although coverage is not met.
+pub(super) const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The grace period is at least the median latency divided by this.
+const GRACE_DIVISOR: u32 = 2;
+/// A wait is at least this multiplied by the fraction of targets that it may recover: 15 ms for one
+/// owner in 4,000, and 1.5 s for one in 40.
+const WAIT_PER_FRACTION: Duration = Duration::from_secs(60);
+/// How long nothing is sent after a coordinator reports overload. Overloaded coordinators refuse
+/// the same queries, so the other refusals arrive meanwhile and the retries are never sent.
+pub(super) const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
+
+/// What the caller does after sending the new requests.
+#[derive(Debug, PartialEq, Eq)]
+pub(in crate::query) enum Step {
+    /// Wait for a reply, at most until this time.
+    WaitUntil(Duration),
+    /// Finish if the refusals so far rule out coverage. Otherwise poll again.
+    CheckRefusals,
+    Finish,
+}
+
+/// The recent latency of each coordinator for one scan.
+pub(super) struct Latencies {
+    coordinator_count: usize,
+    by_coordinator: BTreeMap<u16, Duration>,
+    /// The lower median, which no single coordinator can raise. Known once half have a sample.
+    median: Option<Duration>,
+}
+
+impl Latencies {
+    pub fn new(coordinator_count: usize) -> Self {
+        Self { coordinator_count, by_coordinator: BTreeMap::new(), median: None }
+    }
+
+    /// A coordinator's latency rises at once and falls gradually.
+    pub fn add_sample(&mut self, coordinator: u16, sample: Duration) {
+        let latency = self.by_coordinator.entry(coordinator).or_default();
+        *latency = sample.max(*latency * 15 / 16);
+        let mut sorted: Vec<_> = self.by_coordinator.values().copied().collect();
+        sorted.sort_unstable();
+        self.median = sorted.get((self.coordinator_count - 1) / 2).copied();
+    }
+}
+
+impl Scatter<'_> {
+    /// Hedges the requests that are overdue, and decides whether to keep waiting. `is_coverage_met`
+    /// is called only when a timeout has passed.
+    pub fn poll(&mut self, now: Duration, is_coverage_met: impl FnOnce() -> bool) -> Step {
+        if self.phase_counts[..Phase::Resolved as usize] == [0; 3] {
+            return Step::Finish;
+        }
+        if self.paused_until.take_if(|time| *time <= now).is_some() {
+            return Step::CheckRefusals;
+        } else if let Some(time) = self.paused_until {
+            return Step::WaitUntil(time);
+        }
+        let next_hedge_time = self.hedge_overdue_requests(now);
+        if !self.retries.is_empty() {
+            self.last_progress = now;
+        }
+        if let Some(time) = next_hedge_time {
+            return Step::WaitUntil(time);
+        } else if self.count_planned() > 0 {
+            return Step::WaitUntil(now + IDLE_HEDGE_DELAY);
+        }
+        let covered_deadline = self.compute_covered_deadline();
+        let uncovered_deadline = self.last_progress + COVERAGE_TIMEOUT;
+        if now < covered_deadline {
+            Step::WaitUntil(covered_deadline)
+        } else if now < uncovered_deadline && !is_coverage_met() {
+            Step::WaitUntil(uncovered_deadline)
+        } else {
+            Step::Finish
+        }
+    }
+
+    /// Returns when the fetch ends if coverage is met. It waits longer if it was slow for everyone,
+    /// or if giving up would cost a noticeable part of the answer.
+    ///
+    /// A late owner's grace period runs while the other proofs arrive. A silent coordinator's
+    /// timeout starts after them, since its replies may be queued behind them.
+    fn compute_covered_deadline(&self) -> Duration {
+        let target_count: usize = self.phase_counts.iter().sum();
+        let scale_wait = |phase: Phase| {
+            WAIT_PER_FRACTION * self.phase_counts[phase as usize] as u32 / target_count as u32
+        };
+        let latency = self.latencies.iter().filter_map(|scan| scan.median).max();
+        let latency = latency.unwrap_or_default().min(MAX_COORDINATOR_TIMEOUT);
+        let grace_period = (self.grace_period.max(latency / GRACE_DIVISOR))
+            .max(scale_wait(Phase::Late).min(COVERAGE_TIMEOUT));
+        if self.count_pending() == 0 {
+            return self.grace_start + grace_period;
+        }
+        let coordinator_timeout = (scale_wait(Phase::Pending).max(latency))
+            .clamp(MIN_COORDINATOR_TIMEOUT, MAX_COORDINATOR_TIMEOUT);
+        self.last_progress + coordinator_timeout.max(grace_period)
+    }
+
+    /// Returns when the next request that has an alternative becomes overdue.
+    fn hedge_overdue_requests(&mut self, now: Duration) -> Option<Duration> {
+        let mut next_time: Option<Duration> = None;
+        let mut in_flight = std::mem::take(&mut self.in_flight);
+        in_flight.retain(|&id| {
+            let request = &self.requests[id.index()];
+            let hedge_time = self.compute_hedge_time(request);
+            if request.pending_count == 0 {
+                return false;
+            } else if hedge_time <= now {
+                self.hedge_request(id);
+                return false;
+            } else if !request.is_retry {
+                next_time = Some(next_time.map_or(hedge_time, |time| time.min(hedge_time)));
+            }
+            true
+        });
+        self.in_flight = in_flight;
+        next_time
+    }
+
+    /// The median coordinator is the reference, so a slow link or a large answer causes no hedge.
+    fn compute_hedge_time(&self, request: &Request) -> Duration {
+        let median = self.latencies[request.share.scan_index].median;
+        let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
+        (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(self.last_progress + IDLE_HEDGE_DELAY)
+    }
+
+    fn hedge_request(&mut self, id: RequestId) {
+        self.requests[id.index()].is_hedged = true;
+        let scan_index = self.get_request(id).scan_index;
+        for index in 0..self.get_request(id).owners.len() {
+            let owner = self.get_request(id).owners[index];
+            if self.is_awaited(id, owner) {
+                self.queue_second_attempt(scan_index, owner);
+            }
+        }
+    }
+}
