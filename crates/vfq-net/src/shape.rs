@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const MAX_BACKLOG: Duration = Duration::from_millis(10);
 pub struct LinkShape {
     uplink: Arc<Direction>,
     downlink: Arc<Direction>,
+    is_enabled: Arc<AtomicBool>,
 }
 
 impl LinkShape {
@@ -40,7 +42,18 @@ impl LinkShape {
         Self {
             uplink: build_direction(uplink_bits_per_second),
             downlink: build_direction(downlink_bits_per_second),
+            is_enabled: Arc::new(true.into()),
         }
+    }
+
+    /// Sets whether later connections are shaped. Initially they are.
+    pub fn set_enabled(&self, is_enabled: bool) {
+        self.is_enabled.store(is_enabled, Ordering::Relaxed);
+    }
+
+    /// Returns whether later connections are shaped.
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled.load(Ordering::Relaxed)
     }
 }
 

@@ -30,6 +30,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_QUEUE_BYTES)?;
+        let shape = shape.filter(LinkShape::is_enabled);
         if shape.is_some() {
             // The receive buffer is upstream of the simulated bottleneck, like a router's queue.
             SockRef::from(&stream).set_recv_buffer_size(KERNEL_QUEUE_BYTES as usize)?;

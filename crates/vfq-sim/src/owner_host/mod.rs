@@ -63,14 +63,15 @@ impl OwnerHost {
         let runtimes = (0..owner_ids.len().div_ceil(MIN_OWNERS_PER_RUNTIME).min(core_count))
             .map(|_| spawn_runtime(stop_runtimes.clone()))
             .collect::<Result<Vec<_>, _>>()?;
-        let create_link_shape =
-            || LinkShape::new(WAN_ROUND_TRIP_TIME, Some(WAN_UPLINK_BITS_PER_SECOND), None);
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
             let config = directory.get_owner_config(id)?;
+            let link_shape =
+                LinkShape::new(WAN_ROUND_TRIP_TIME, Some(WAN_UPLINK_BITS_PER_SECOND), None);
+            link_shape.set_enabled(directory.get_load().0.is_wan);
             let mut options = OwnerOptions {
                 history: directory.get_history(id),
-                link_shape: directory.get_load().0.is_wan.then(create_link_shape),
+                link_shape: Some(link_shape.clone()),
                 workers: Some(workers.clone()),
                 control_socket: false,
                 ..Default::default()
@@ -79,7 +80,7 @@ impl OwnerHost {
             let (dataset, hooks) = (directory.dataset().clone(), hooks.clone());
             starts.push(runtime.spawn(async move {
                 let handle = start_owner(config, options).await?;
-                anyhow::Ok(Arc::new(SimulatedOwner::new(id, handle, &dataset, hooks)))
+                anyhow::Ok(Arc::new(SimulatedOwner::new(id, handle, link_shape, &dataset, hooks)))
             }));
         }
         let owners = try_join_all(starts).await?.into_iter().collect::<Result<_, _>>()?;
@@ -115,6 +116,12 @@ impl OwnerHost {
     /// Replaces the running load by `load`, whose schedules begin at `start_ms`.
     pub fn apply_load(&mut self, load: LoadSettings, start_ms: u64) {
         self.load_tasks = JoinSet::new();
+        for owner in self.owners.iter().filter(|owner| owner.link_shape.is_enabled() != load.is_wan)
+        {
+            // The shape applies to new connections, so the owner reconnects.
+            owner.link_shape.set_enabled(load.is_wan);
+            owner.set_availability(Availability::Offline);
+        }
         for owner in self.owners.iter().filter(|owner| !owner.is_online()) {
             owner.set_availability(Availability::Online);
         }

@@ -14,6 +14,7 @@ use vfq_core::hash::hash_value;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::rows::Column;
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_net::LinkShape;
 use vfq_owner::{Availability, LoadId, OwnerError, OwnerHandle, Publication};
 
 use crate::data::{Dataset, OwnerData};
@@ -29,6 +30,7 @@ const MAX_BACKLOG: Duration = Duration::from_secs(1);
 pub(super) struct SimulatedOwner {
     pub id: OwnerId,
     pub handle: OwnerHandle,
+    pub link_shape: LinkShape,
     /// The runtime that drives the owner's connections.
     runtime: Handle,
     data: OwnerData,
@@ -41,10 +43,17 @@ pub(super) struct SimulatedOwner {
 
 impl SimulatedOwner {
     /// Wraps an owner that runs on the current runtime.
-    pub fn new(id: OwnerId, handle: OwnerHandle, dataset: &Dataset, hooks: Arc<dyn Hooks>) -> Self {
+    pub fn new(
+        id: OwnerId,
+        handle: OwnerHandle,
+        link_shape: LinkShape,
+        dataset: &Dataset,
+        hooks: Arc<dyn Hooks>,
+    ) -> Self {
         Self {
             id,
             handle,
+            link_shape,
             runtime: Handle::current(),
             data: dataset.owner(id),
             seed: dataset.config().seed,

@@ -54,7 +54,7 @@ pub struct NetworkArguments {
     /// The time between new attributes, or 0 for none [default: 0]
     #[arg(long, value_name = "SECONDS", help_heading = LOAD_HEADING)]
     attribute_interval: Option<u32>,
-    /// Give each owner a 40 ms round trip and a 20 Mbit/s uplink, from its next start
+    /// Give each owner a 40 ms round trip and a 20 Mbit/s uplink
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     #[arg(help_heading = LOAD_HEADING)]
     wan: Option<bool>,
