@@ -14,6 +14,8 @@ pub const REFERENCE_ROW_COUNT: f64 = 1e6;
 const HISTORY_YEARS: f64 = 10.0;
 /// Most amounts lie within this many cents.
 const AMOUNT_SPREAD: f64 = 40_000.0;
+/// Most values lie within two powers of ten, or are small or NULL.
+const LOGARITHMIC_KEY_COUNT: f64 = 8.0;
 
 /// Estimates the number of distinct keys of `dimension` at one owner.
 pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
@@ -34,6 +36,7 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
         (ValueType::Code { .. }, _) => {
             get_code_count([25.0, 250.0, 1_700.0, 1_700.0, 5_000.0, 8_000.0])
         }
+        (_, Level::Logarithmic(_)) => LOGARITHMIC_KEY_COUNT,
         _ if dimension.attribute == DISPENSE_AMOUNT => 2.0 + AMOUNT_SPREAD / width,
         _ if dimension.attribute == DAYS_SUPPLY => (2.0 + 90.0 / width).min(12.0),
         _ => match dimension.level.apply_domain(value_type.domain()) {

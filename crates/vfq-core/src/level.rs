@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::schema::{Domain, MAX_MAGNITUDE, ValueType};
 use crate::value::{Value, decode_date, encode_date};
 
+/// The starts of the logarithmic buckets within one power of ten.
+const DECADE_STEPS: [i64; 3] = [1, 2, 5];
+
 /// The granularity at which a view or a query distinguishes an attribute's values.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Level {
@@ -24,6 +27,9 @@ pub enum Level {
     Month,
     /// The key is the stored integer divided by this width, rounded down.
     Bucket(i64),
+    /// Keys 1, 2, 3, 4, ... begin at 1, 2, 5, 10, ... times this stored integer. Smaller values
+    /// have key 0, or -1 if they are negative. About ten keys decide the usual round thresholds.
+    Logarithmic(i64),
 }
 
 impl Level {
@@ -40,6 +46,9 @@ impl Level {
             (Self::Bucket(width), ValueType::Integer { .. } | ValueType::Decimal { .. }) => {
                 (2..=2 * MAX_MAGNITUDE).contains(&width)
             }
+            (Self::Logarithmic(start), ValueType::Integer { .. } | ValueType::Decimal { .. }) => {
+                (1..=MAX_MAGNITUDE).contains(&start)
+            }
             _ => false,
         }
     }
@@ -50,15 +59,19 @@ impl Level {
             (Self::Exact, _) | (Self::Month, Self::Quarter | Self::Year) => true,
             (Self::Quarter, Self::Year) => true,
             (Self::Prefix(fine), Self::Prefix(coarse)) => fine >= coarse,
-            (Self::Bucket(fine), Self::Bucket(coarse)) => coarse.checked_rem(fine) == Some(0),
+            (Self::Bucket(fine), Self::Bucket(coarse) | Self::Logarithmic(coarse)) => {
+                coarse.checked_rem(fine) == Some(0)
+            }
             _ => self == coarser,
         }
     }
 
-    /// Returns the finest level that both this level and `other` refine.
+    /// Returns the coarser of this level and `other`, or the narrowest bucket that both refine.
     pub fn find_common(self, other: Self) -> Option<Self> {
         let (Self::Bucket(width), Self::Bucket(other_width)) = (self, other) else {
-            return Some(if self.refines(other) { other } else { self });
+            return [self, other]
+                .into_iter()
+                .find(|&level| self.refines(level) && other.refines(level));
         };
         let (mut divisor, mut remainder) = (width, other_width);
         while remainder != 0 {
@@ -99,6 +112,9 @@ impl Level {
                 month.div_euclid(coarser.width())
             }
             _ if self == coarser => key,
+            (_, Self::Logarithmic(start)) => {
+                find_logarithmic_key(key.div_euclid(start / self.width()))
+            }
             _ => key.div_euclid(coarser.width() / self.width()),
         }
     }
@@ -112,6 +128,7 @@ impl Level {
                 let date = NaiveDate::from_ymd_opt((start / 12) as i32, (start % 12) as u32 + 1, 1);
                 encode_date(date.expect("the key of a valid date is a valid month"))
             }
+            Self::Logarithmic(unit) => find_logarithmic_start(*key, unit),
             _ => start,
         })
     }
@@ -133,9 +150,28 @@ impl Level {
             Self::Year => 12,
             Self::Quarter => 3,
             Self::Bucket(width) => width,
-            Self::Exact | Self::Month | Self::Prefix(_) => 1,
+            Self::Exact | Self::Month | Self::Prefix(_) | Self::Logarithmic(_) => 1,
         }
     }
+}
+
+/// Returns the key of the values that are `multiple` times the start of key 1, rounded down.
+#[inline]
+fn find_logarithmic_key(multiple: i64) -> i64 {
+    let Some(exponent) = multiple.checked_ilog10() else { return multiple.signum() };
+    let steps = DECADE_STEPS.iter().filter(|&step| multiple / step >= 10_i64.pow(exponent));
+    (exponent as usize * DECADE_STEPS.len() + steps.count()) as i64
+}
+
+/// Returns the least value with any `key`, given that of key 1.
+fn find_logarithmic_start(key: i64, unit: i64) -> i64 {
+    if key <= 0 {
+        return key.signum() * MAX_MAGNITUDE;
+    }
+    let (index, step_count) =
+        (u32::try_from(key - 1).unwrap_or(u32::MAX), DECADE_STEPS.len() as u32);
+    (10_i64.saturating_pow(index / step_count))
+        .saturating_mul(DECADE_STEPS[(index % step_count) as usize] * unit)
 }
 
 #[cfg(test)]
@@ -154,9 +190,28 @@ mod tests {
     }
 
     #[test]
+    fn logarithmic_keys_start_at_one_two_and_five_times_a_power_of_ten() {
+        let level = Level::Logarithmic(10);
+        for (key, start) in (0..).zip([0, 10, 20, 50, 100, 200, 500, 1_000, 2_000]) {
+            assert_eq!([start - 1, start].map(|raw| level.apply_integer(raw)), [key - 1, key]);
+            assert_eq!(level.find_start(&key.into()), start.into());
+        }
+        assert_eq!([i64::MIN, MAX_MAGNITUDE].map(|raw| level.apply_integer(raw)), [-1, 28]);
+        assert_eq!(level.find_start(&i64::MAX.into()), i64::MAX.into());
+        assert_eq!(level.find_common(Level::Bucket(5)), Some(level));
+        assert_eq!(level.find_common(Level::Bucket(4)), None);
+    }
+
+    #[test]
     fn coarsening_a_key_equals_mapping_the_raw_value() {
         use Level::*;
-        let pairs = [(Month, Quarter), (Month, Year), (Quarter, Year), (Bucket(5), Bucket(30))];
+        let pairs = [
+            (Month, Quarter),
+            (Month, Year),
+            (Quarter, Year),
+            (Bucket(5), Bucket(30)),
+            (Bucket(5), Logarithmic(10)),
+        ];
         for (fine, coarse) in pairs {
             assert!(fine.refines(coarse) && !coarse.refines(fine));
             for raw in -800..800 {

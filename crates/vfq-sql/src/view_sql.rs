@@ -11,11 +11,12 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 
-use crate::{SqlError, parse_query};
+use crate::SqlError;
+use crate::parser::parse_view_query;
 
 /// Returns the view that holds the result of `sql`, with its dimensions in `GROUP BY` order.
 pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, SqlError> {
-    let query = parse_query(sql, schema)?;
+    let query = parse_view_query(sql, schema)?;
     let reject = |construct: &str| SqlError {
         message: format!("a view cannot have {construct}"),
         span: None,
@@ -72,6 +73,9 @@ fn describe_dimension(dimension: Dimension, schema: &[Attribute]) -> String {
         Level::Month => format!("DATE_TRUNC('month', {name})"),
         Level::Bucket(width) => {
             format!("FLOOR({name} / {0}) * {0}", value_type.format_value(&width.into()))
+        }
+        Level::Logarithmic(start) => {
+            format!("LOG_BUCKET({name}, {})", value_type.format_value(&start.into()))
         }
     }
 }

@@ -64,6 +64,7 @@ fn find_least_raw_value(key: i64, level: Level) -> i64 {
     let months_per_key = match level {
         Level::Exact | Level::Prefix(_) => return key,
         Level::Bucket(width) => return key.saturating_mul(width),
+        Level::Logarithmic(_) => return level.find_start(&key.into()).as_integer().unwrap_or(key),
         Level::Year => 12,
         Level::Quarter => 3,
         Level::Month => 1,

@@ -37,6 +37,8 @@ pub(super) enum Operand {
 pub(super) struct Scope<'a> {
     pub schema: &'a [Attribute],
     pub table_name: &'a str,
+    /// Whether the statement defines a view.
+    pub is_view: bool,
     /// The aliases of the outputs resolved so far.
     pub aliases: Vec<(String, Operand)>,
     /// The announced attributes whose names were resolved so far.
@@ -51,6 +53,7 @@ impl<'a> Scope<'a> {
         Self {
             schema,
             table_name,
+            is_view: false,
             aliases: Vec::new(),
             announced_attributes,
             parameter_types: None,
@@ -159,6 +162,9 @@ impl<'a> Scope<'a> {
             }
             ("left", [Some(text), Some(length)]) => return self.resolve_prefix(text, length),
             ("date_trunc", [Some(unit), Some(date)]) => return self.resolve_period(unit, date),
+            ("log_bucket", [Some(number), Some(start)]) if self.is_view => {
+                return self.resolve_logarithmic_bucket(number, start);
+            }
             _ => return Err(Diagnostic::unsupported(function, SUPPORTED_FORMS)),
         };
         Ok(Operand::Aggregate(term))
@@ -202,6 +208,20 @@ impl<'a> Scope<'a> {
             _ => return Err(Diagnostic::unsupported(unit, "'year', 'quarter', 'month' or 'day'")),
         };
         Ok(Operand::Scalar(GroupExpression { column, level }))
+    }
+
+    fn resolve_logarithmic_bucket(&self, number: &Expr, start: &Expr) -> Translation<Operand> {
+        let column = self.resolve_numeric_column(number)?;
+        let value_type = column.get_type(self.schema);
+        if let Literal::Number(start) = Literal::require(start)?
+            && let stored_start = scale_number(start, value_type.numeric_scale().unwrap_or(0))
+            && stored_start.is_integer()
+            && let Ok(level) = stored_start.try_into().map(Level::Logarithmic)
+            && level.is_valid_for(value_type)
+        {
+            return Ok(Operand::Scalar(GroupExpression { column, level }));
+        }
+        Err(Diagnostic::unsupported(start, "a positive value of the column's type"))
     }
 
     /// Resolves `floor * factor`, or returns `None` unless it is `FLOOR(column / factor) * factor`.

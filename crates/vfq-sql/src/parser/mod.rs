@@ -36,7 +36,16 @@ type Translator<T> = fn(&ast::Query, &[TokenWithSpan], &[Attribute]) -> Translat
 
 /// Translates `sql` to a query on `schema`.
 pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-    translate_sql(sql, schema, select::translate_query)
+    translate_sql(sql, schema, |query, tokens, schema| {
+        select::translate_query(query, tokens, schema, false)
+    })
+}
+
+/// Like [`parse_query`], but also accepts the dimensions that only a view can have.
+pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
+    translate_sql(sql, schema, |query, tokens, schema| {
+        select::translate_query(query, tokens, schema, true)
+    })
 }
 
 /// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.

@@ -32,9 +32,10 @@ pub(super) fn translate_query(
     query: &ast::Query,
     tokens: &[TokenWithSpan],
     schema: &[Attribute],
+    is_view: bool,
 ) -> Translation<Query> {
     let (select, table_name) = check_clauses(query, tokens)?;
-    let mut names = Scope::new(schema, table_name);
+    let mut names = Scope { is_view, ..Scope::new(schema, table_name) };
     let (items, headings) = resolve_outputs(select, &mut names)?;
     let groups = translate_groups(&select.group_by, &items, &names)?;
     let scope = GroupScope { groups: groups.into(), names: &names };

@@ -1,7 +1,7 @@
 use vfq_core::entry::Limits;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, CodeSystem, MAX_MAGNITUDE, ValueType};
-use vfq_sql::{Outcome, PlanningError, describe_view, parse_view};
+use vfq_sql::{Outcome, PlanningError, describe_view, parse_query, parse_view};
 
 use crate::network::{Network, format_count};
 
@@ -208,5 +208,27 @@ fn a_described_view_parses_to_the_same_definition() {
     for record in network.registry.state().catalog().views() {
         let sql = describe_view(&record.view.definition, network.schema());
         assert_eq!(parse_view(&sql, network.schema()).unwrap(), record.view.definition, "{sql}");
+    }
+}
+
+#[test]
+fn logarithmic_view_serves_round_thresholds_only() {
+    let mut network = Network::new(2);
+    let grouping = "GROUP BY service_date, LOG_BUCKET(dispense_amount, 10)";
+    let view = network.declare_view(grouping);
+    network.publish_roots(0..2);
+    for (threshold, expected) in [(0, true), (20, true), (500, true), (5, false), (30, false)] {
+        let clauses =
+            format!("WHERE service_date = '2024-03-17' AND dispense_amount >= {threshold}");
+        assert_eq!(
+            network.list_planned_views(&format_count(&clauses)),
+            expected.then(|| vec![view]),
+            "{clauses}"
+        );
+    }
+    assert!(parse_query(&format_count(grouping), network.schema()).is_err());
+    for start in ["0", "-1", "0.001", "1e20", "'a'"] {
+        let sql = format_count(&format!("GROUP BY LOG_BUCKET(dispense_amount, {start})"));
+        assert!(parse_view(&sql, network.schema()).is_err(), "{sql}");
     }
 }

@@ -16,7 +16,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, MAX_DIMENSIONS, MAX_MEASURES, View, ViewDefinition};
 
-const LEVELS: [Level; 12] = [
+const LEVELS: [Level; 14] = [
     Level::Exact,
     Level::Prefix(1),
     Level::Prefix(3),
@@ -29,6 +29,8 @@ const LEVELS: [Level; 12] = [
     Level::Bucket(30),
     Level::Bucket(3_000_000),
     Level::Bucket(2 * MAX_MAGNITUDE),
+    Level::Logarithmic(1),
+    Level::Logarithmic(30),
 ];
 
 pub struct Generator {
