@@ -4,6 +4,7 @@
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
 use crate::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
+use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::entry::{Action, Genesis, MemberEnrollment, OwnerEnrollment, Role, Write};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, OwnerId};
@@ -34,7 +35,7 @@ pub fn derive_key(role: &str, index: u32) -> SecretKey {
     SecretKey::from_seed(hash_value("vfq/test-key/v1", &(role, index)).0)
 }
 
-/// Builds a genesis with the default catalog, 5 registry nodes, 2 analysts (members 0 and 1),
+/// Builds a genesis with the compact catalog, 5 registry nodes, 2 analysts (members 0 and 1),
 /// 2 coordinators (members 2 and 3) and `owner_count` owners.
 pub fn build_genesis(owner_count: u32) -> Genesis {
     let steward_key = derive_key("steward", 0);
@@ -43,6 +44,7 @@ pub fn build_genesis(owner_count: u32) -> Genesis {
         public_key: derive_key("registry", index).public_key(),
     });
     let mut genesis = Genesis::new(ORIGIN, &steward_key, registry_keys.collect());
+    genesis.views = build_default_views(CatalogSize::Compact);
     let network = genesis.network();
     // No server can listen on port 0.
     let coordinator = Role::Coordinator { address: "127.0.0.1:0".into() };

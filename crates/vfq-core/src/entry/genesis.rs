@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, MemberEnrollment, OwnerEnrollment};
 use crate::base_schema::build_base_schema;
 use crate::checkpoint::{RegistryKeySet, VerifierKey, compute_network_id};
-use crate::default_catalog::build_default_views;
+use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::disclosure::DisclosureLimit;
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signed};
@@ -82,7 +82,7 @@ impl Genesis {
             key_set: Signed::sign(key_set, network, steward_key),
             limits: Limits::default(),
             attributes: build_base_schema(),
-            views: build_default_views(),
+            views: build_default_views(CatalogSize::default()),
             members: Vec::new(),
             owners: Vec::new(),
         }

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::checkpoint::VerifierKey;
+use vfq_core::default_catalog::build_default_views;
 use vfq_core::entry::{Genesis, MemberEnrollment, OwnerEnrollment, Role};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{SecretKey, Signed};
@@ -184,6 +185,7 @@ impl ClusterDirectory {
         let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
         let mut genesis = Genesis::new(&origin, &steward_key, registry_keys);
         let network = genesis.network();
+        genesis.views = build_default_views(self.settings().get_catalog_size());
         genesis.limits = self.settings().limits;
         genesis.members = (self.enroll_members()?.into_par_iter())
             .map(|enrollment| Signed::sign(enrollment, network, &steward_key))

@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
+use vfq_core::default_catalog::CatalogSize;
 use vfq_core::entry::Limits;
 
 use crate::data::DatasetConfig;
@@ -11,6 +12,8 @@ use crate::data::DatasetConfig;
 pub const OWNER_REGIONS: [&str; 4] = ["northeast", "midwest", "south", "west"];
 /// The most simulated owners in one process, which keeps it within common open file limits.
 const MAX_OWNERS_PER_PROCESS: u32 = 500;
+/// The mean row count from which simulated owners get the catalog of a real network.
+const MIN_FULL_CATALOG_ROW_COUNT: u64 = 2_000_000;
 
 /// The settings that are fixed when a cluster is created.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -29,6 +32,8 @@ pub struct ClusterSettings {
     pub is_instrumented: bool,
     /// The simulated owners' rows.
     pub dataset: DatasetConfig,
+    /// The network's standing views, or `None` to choose by the owners' size.
+    pub catalog: Option<CatalogSize>,
     /// The network's quotas.
     pub limits: Limits,
 }
@@ -87,6 +92,7 @@ impl Default for ClusterSettings {
                 max_rows: 50_000,
                 ..Default::default()
             },
+            catalog: None,
             limits: Limits::default(),
         }
     }
@@ -98,6 +104,14 @@ impl ClusterSettings {
         let defaults = Self::default();
         let dataset = DatasetConfig { min_rows: 1_000, max_rows: 2_000, ..defaults.dataset };
         Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
+    }
+
+    /// Returns the size of the network's catalog.
+    pub fn get_catalog_size(&self) -> CatalogSize {
+        self.catalog.unwrap_or(match self.dataset.min_rows.midpoint(self.dataset.max_rows) {
+            MIN_FULL_CATALOG_ROW_COUNT.. => CatalogSize::Full,
+            _ => CatalogSize::Compact,
+        })
     }
 
     /// Checks that every count is in range.

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use vfq_client::QueryError;
 use vfq_client::audit::{AuditOptions, Verdict};
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
-use vfq_core::default_catalog::build_default_views;
+use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::level::Level;
@@ -24,7 +24,7 @@ use crate::owners::ProofSizeLimit;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sweep_under_churn_accuses_no_owner() {
-    let network = Network::start_with_views(4, build_default_views()).await;
+    let network = Network::start_with_views(4, build_default_views(CatalogSize::Compact)).await;
     // The small budget makes the auditor keep random subtrees instead of whole views.
     let auditor =
         network.create_auditor(AuditOptions { baseline_bytes: 600_000, ..Default::default() });

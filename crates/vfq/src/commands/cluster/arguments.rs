@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use vfq_core::default_catalog::CatalogSize;
 use vfq_sim::cluster::{ClusterDirectory, ClusterSettings, LoadSettings, Placement, RemoteHosts};
 
 const FIXED_HEADING: &str = "Fixed when the cluster is created";
@@ -38,6 +39,10 @@ pub struct NetworkArguments {
     /// Drug codes to draw from: CSV with the header code,weight
     #[arg(long, value_name = "FILE")]
     drug_codes: Option<PathBuf>,
+    /// The standing views: basic, compact or full [default: full for a mean of 2 million rows or
+    /// more, otherwise compact]
+    #[arg(long, value_name = "SIZE")]
+    catalog: Option<CatalogSize>,
     /// The network's quotas, as TOML
     #[arg(long, value_name = "FILE")]
     limits: Option<PathBuf>,
@@ -128,6 +133,7 @@ impl NetworkArguments {
             coordinator_count: self.coordinators.unwrap_or(base.coordinator_count),
             analyst_count: self.analysts.unwrap_or(base.analyst_count),
             is_instrumented: self.record_history || base.is_instrumented,
+            catalog: self.catalog.or(base.catalog),
             limits: self.limits.as_deref().map_or(Ok(base.limits), vfq_files::read_toml)?,
             dataset,
         })

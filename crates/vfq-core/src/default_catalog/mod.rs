@@ -4,6 +4,11 @@
 //! first, and ranges and groups last. Measures enlarge every node of a proof, so the most common
 //! counts have views without them.
 
+mod compact;
+mod full;
+
+use serde::{Deserialize, Serialize};
+
 use crate::base_schema::{
     AGE, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, PAYER,
     SERVICE_DATE, SEX, build_base_schema,
@@ -15,6 +20,33 @@ use crate::predicate::Predicate;
 use crate::schema::{Attribute, ValueType};
 use crate::state::{ATTRIBUTE_VIEW_SLOT, StandingView};
 use crate::view::{Dimension, ViewDefinition};
+
+/// How much of each owner's memory a network spends on standing views.
+///
+/// Every size answers the same statements. With a larger one, fewer wait for an on-demand view.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum CatalogSize {
+    /// Counts, sums, trends, cohorts and histograms of one code or category, and tables of codes.
+    Basic,
+    /// Also the mixes of up to four attributes that fit 15 MB at an owner of a million rows.
+    Compact,
+    /// Also the mixes of up to four attributes that fit 50 MB at an owner of 3 million rows.
+    #[default]
+    Full,
+}
 
 /// The slot of the views that serve few queries each.
 pub const SHARED_SLOT: u8 = 10;
@@ -46,9 +78,9 @@ const COUNT: &[AttributeId] = &[];
 const AMOUNT: &[AttributeId] = &[DISPENSE_AMOUNT];
 const ALL_SUMS: &[AttributeId] = &[DISPENSE_AMOUNT, DAYS_SUPPLY, AGE];
 
-/// The slot, dimensions and measures of each default view. Within a slot, earlier views have
-/// shorter paths.
-const DEFAULT_VIEWS: &[(u8, &[Dimension], &[AttributeId])] = &[
+/// The slot, dimensions and measures of each view of the basic catalog. Within a slot, earlier
+/// views have shorter paths.
+const BASIC_VIEWS: &[(u8, &[Dimension], &[AttributeId])] = &[
     // Counts, trends and sums of one code or category.
     (0, &[DIAGNOSIS, YEAR], COUNT),
     (1, &[DRUG, YEAR], COUNT),
@@ -87,59 +119,6 @@ const DEFAULT_VIEWS: &[(u8, &[Dimension], &[AttributeId])] = &[
     (SHARED_SLOT, &[BY_SEX, BY_SETTING, BY_PAYER, AGE_YEAR], ALL_SUMS),
     (SHARED_SLOT, &[DIAGNOSIS, BY_SEX, AGE_DECADE], COUNT),
     (SHARED_SLOT, &[DRUG, BY_SEX, AGE_DECADE], COUNT),
-    // Mixes of up to four attributes, most used first. `journal/catalog.md` describes the search.
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, AMOUNT_BAND], AMOUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, BY_SEX, AMOUNT_BAND], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_SEX, MONTH], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, SUPPLY_BAND, AGE_BAND, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_SEX, SUPPLY_BAND, DIAGNOSIS_CHAPTER], AMOUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, BY_PAYER, BY_SEX, MONTH], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, AGE_DECADE], COUNT),
-    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, AGE_BAND, BY_SETTING, BY_PAYER, BY_SEX], AMOUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, SUPPLY_BAND, BY_SETTING, BY_PAYER, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, SUPPLY_BAND, BY_SETTING, BY_SEX, MONTH], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_SEX, SUPPLY_BAND, DRUG_CHAPTER, AGE_BAND], COUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, AGE_DECADE, BY_SETTING, BY_SEX, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, AGE_BAND, BY_SETTING, BY_PAYER, BY_SEX], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, DRUG_CHAPTER], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, SUPPLY_BAND, DIAGNOSIS_CHAPTER, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, AGE_BAND, BY_SETTING, BY_PAYER, BY_SEX], AMOUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, BY_SETTING, BY_SEX, MONTH], AMOUNT),
-    (SHARED_SLOT, &[BY_PAYER, BY_SEX, SUPPLY_BAND, DIAGNOSIS_CHAPTER, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[BY_PAYER, BY_SEX, DIAGNOSIS_CHAPTER], AMOUNT),
-    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, SUPPLY_BAND, AGE_BAND, BY_SEX, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[BY_PAYER, BY_SEX, MONTH], COUNT),
-    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, DRUG_CHAPTER, SUPPLY_BAND, BY_PAYER, BY_SEX], COUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, DIAGNOSIS_CHAPTER, BY_PAYER, BY_SEX, SUPPLY_BAND], COUNT),
-    (SHARED_SLOT, &[BY_SEX, SUPPLY_BAND, AGE_BAND, MONTH], COUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, BY_SETTING, BY_PAYER, MONTH, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[SUPPLY_BAND, AGE_BAND, DIAGNOSIS_CHAPTER, BY_PAYER], COUNT),
-    (SHARED_SLOT, &[AGE_BAND, AMOUNT_BAND], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, SUPPLY_BAND, DRUG_CHAPTER], AMOUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, MONTH, BY_SETTING, BY_SEX, SUPPLY_BAND], COUNT),
-    (SHARED_SLOT, &[DRUG_CHAPTER, SUPPLY_BAND, BY_SETTING, BY_SEX, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[BY_PAYER, BY_SEX, AGE_BAND, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, AGE_BAND, BY_SEX, SUPPLY_BAND, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, AGE_BAND, MONTH], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, SUPPLY_BAND, DIAGNOSIS_CHAPTER], AMOUNT),
-    (SHARED_SLOT, &[DIAGNOSIS_CATEGORY, MONTH, AGE_BAND, BY_PAYER, BY_SEX], COUNT),
-    (SHARED_SLOT, &[DRUG_CATEGORY, MONTH, AGE_BAND, BY_SETTING, BY_PAYER], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_SEX, MONTH, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[MONTH, AMOUNT_BAND], COUNT),
-    (SHARED_SLOT, &[AGE_BAND, DRUG_CHAPTER, BY_PAYER, BY_SEX], COUNT),
-    (SHARED_SLOT, &[BY_SEX, DRUG_CHAPTER, AGE_BAND], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, DRUG_CHAPTER, YEAR], AMOUNT),
-    (SHARED_SLOT, &[MONTH, DRUG_CHAPTER, BY_SEX], AMOUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, AGE_BAND, MONTH], COUNT),
-    (SHARED_SLOT, &[MONTH, DIAGNOSIS_CHAPTER, BY_SETTING, BY_SEX], COUNT),
-    (SHARED_SLOT, &[MONTH, AGE_DECADE, BY_SETTING, BY_SEX], COUNT),
-    (SHARED_SLOT, &[BY_PAYER, AGE_BAND, YEAR], AMOUNT),
-    (SHARED_SLOT, &[MONTH, AGE_DECADE, BY_PAYER], AMOUNT),
-    (SHARED_SLOT, &[AGE_BAND, DIAGNOSIS_CHAPTER, BY_SETTING, BY_SEX], AMOUNT),
-    (SHARED_SLOT, &[MONTH, DRUG_CHAPTER, BY_SETTING, BY_PAYER, BY_SEX], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, BY_SEX, DIAGNOSIS_CHAPTER, AGE_BAND], COUNT),
-    (SHARED_SLOT, &[BY_SETTING, BY_PAYER, DRUG_CHAPTER, AGE_BAND], AMOUNT),
-    (SHARED_SLOT, &[MONTH, DIAGNOSIS_CHAPTER, BY_SETTING, BY_PAYER], COUNT),
 ];
 
 /// The dimensions and measures of the views that a recurring code set gets: those that serve the
@@ -158,11 +137,18 @@ pub const FILTER_STRATA: [Dimension; 5] =
 pub const DRILL_DOWN_STRATA: [Dimension; 4] = [YEAR, BY_SEX, AGE_DECADE, BY_SETTING];
 
 /// Returns the standing views of a new network.
-pub fn build_default_views() -> Vec<StandingView> {
+pub fn build_default_views(size: CatalogSize) -> Vec<StandingView> {
     let schema = build_base_schema();
-    DEFAULT_VIEWS
-        .iter()
-        .map(|&(slot, dimensions, measures)| build_view(slot, dimensions, measures, &schema))
+    let added_views = match size {
+        CatalogSize::Basic => &[],
+        CatalogSize::Compact => compact::VIEWS,
+        CatalogSize::Full => full::VIEWS,
+    };
+    (BASIC_VIEWS.iter().copied())
+        .chain(
+            added_views.iter().map(|&(dimensions, measures)| (SHARED_SLOT, dimensions, measures)),
+        )
+        .map(|(slot, dimensions, measures)| build_view(slot, dimensions, measures, &schema))
         .collect()
 }
 
