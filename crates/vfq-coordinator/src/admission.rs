@@ -60,6 +60,8 @@ pub struct Account {
     /// algorithm).
     charged_until: Mutex<Instant>,
     pending_target_count: AtomicUsize,
+    /// The bytes by which proofs exceeded their estimates, and that have not been charged.
+    pub excess_bytes: AtomicUsize,
 }
 
 impl Default for Account {
@@ -68,6 +70,7 @@ impl Default for Account {
             connection_slots: Arc::new(Semaphore::new(MAX_CONNECTIONS_PER_KEY)),
             charged_until: Mutex::new(Instant::now()),
             pending_target_count: AtomicUsize::new(0),
+            excess_bytes: AtomicUsize::new(0),
         }
     }
 }
@@ -123,7 +126,7 @@ impl Load {
 /// The unanswered targets of one query. Dropping it releases them.
 pub struct Reservation {
     load: Load,
-    account: Arc<Account>,
+    pub account: Arc<Account>,
     count: AtomicUsize,
 }
 

@@ -21,6 +21,25 @@ pub const RECORDS_PER_REQUEST: usize = 50;
 pub const MAX_PENDING_TARGETS: usize = 1 << 18;
 /// An analyst is refused once its pending targets, times this factor, reach the free capacity.
 pub const FAIR_SHARE_FACTOR: usize = 4;
+/// Queries are refused once more requests than this are queued at a typical owner.
+pub const SHEDDING_BACKLOG: usize = 96;
+/// The refused fraction grows linearly, and is 1 at this number of queued requests.
+pub const MAX_BACKLOG: usize = 320;
+/// The period with which refusals rotate through the analysts.
+pub const SHEDDING_PERIOD_MS: u64 = 10_000;
+/// While several analysts query, the scans and proofs of one may take this many bytes a second for
+/// each connected owner. Further targets wait.
+pub const ANALYST_BYTES_PER_OWNER_SECOND: usize = 32 << 10;
+/// The least such rate, over all owners.
+pub const MIN_ANALYST_BYTES_PER_SECOND: usize = 8 << 20;
+/// An analyst may exceed that rate by the bytes of this much time.
+pub const ANALYST_BURST: Duration = Duration::from_millis(40);
+/// The longest time for which an analyst waits because its proofs exceeded its estimates.
+pub const MAX_ANALYST_DEBT: Duration = Duration::from_secs(2);
+/// The least cost of a target, which stands for the work that does not depend on the proof's size.
+pub const MIN_TARGET_COST_BYTES: usize = 384;
+/// The most that one proof counts against the estimate, so that no owner can exhaust a budget.
+pub const MAX_TARGET_COST_BYTES: usize = 64 << 10;
 /// The most bytes of one query that are expected from owners or wait for the analyst's socket.
 pub const QUERY_WINDOW_BYTES: usize = 4 << 20;
 /// The longest time that one request for proofs may take.

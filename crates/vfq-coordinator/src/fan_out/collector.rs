@@ -8,6 +8,7 @@ use vfq_core::ids::OwnerId;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 
 use super::query::Query;
+use crate::limits::MAX_TARGET_COST_BYTES;
 
 /// A chunk is sent at this size, which takes 5 ms at 100 Mbit/s.
 const CHUNK_BYTES: usize = 60 << 10;
@@ -37,6 +38,7 @@ struct Chunk {
     started_at: Duration,
     final_count: usize,
     proof_count: usize,
+    cost_bytes: usize,
     has_late_notice: bool,
 }
 
@@ -60,10 +62,16 @@ impl Collector {
         &mut self,
         owner: OwnerId,
         outcome: Outcome<'_>,
+        known_prefix_bytes: u32,
         was_late: bool,
         now: Duration,
     ) {
-        let outcome = match outcome {
+        self.chunk.cost_bytes += match outcome {
+            Outcome::Proof(proof) => proof.len().min(MAX_TARGET_COST_BYTES),
+            Outcome::Missing(MissingReason::TooLarge) => MAX_TARGET_COST_BYTES,
+            _ => 0,
+        };
+        let outcome = match outcome.omit_prefix(known_prefix_bytes) {
             Outcome::Proof(proof) if proof.len() > self.query.max_proof_bytes => {
                 Outcome::Missing(MissingReason::TooLarge)
             }
@@ -101,7 +109,8 @@ impl Collector {
     }
 
     fn send_chunk(&mut self) {
-        let Chunk { items, final_count, proof_count, .. } = take(&mut self.chunk);
+        let Chunk { items, final_count, proof_count, cost_bytes, .. } = take(&mut self.chunk);
+        self.query.record_cost(cost_bytes);
         self.query.deliver_chunk(ProofChunk(items.into()), final_count, proof_count);
     }
 }

@@ -14,7 +14,9 @@ mod collector;
 mod dispatcher;
 mod query;
 mod router;
+mod scheduler;
 mod shard;
+mod shedding;
 mod timing;
 
 use std::io;
@@ -24,7 +26,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_net::Connection;
@@ -33,11 +35,12 @@ use vfq_net::proofs::{Outcome, ProveRequest};
 use vfq_net::protocol::RequestError;
 
 use self::availability::AvailabilityTable;
-use self::dispatcher::Job;
 pub use self::query::ChunkSink;
 use self::query::Query;
 use self::router::Router;
+use self::scheduler::{Job, Scheduler};
 use self::shard::Shards;
+use self::shedding::Backlog;
 use self::timing::QueueingDelay;
 use crate::CoordinatorConfig;
 use crate::admission::{Account, Load};
@@ -51,6 +54,9 @@ const MAX_DEFAULT_SHARD_COUNT: usize = 8;
 /// A handle to the dispatcher and the shards.
 pub struct FanOut {
     availability: Arc<AvailabilityTable>,
+    /// One for each shard.
+    backlogs: Vec<Backlog>,
+    mirror: Arc<Mirror>,
     load: Load,
     /// Bounded by `load`, since every job holds a reservation.
     jobs: mpsc::UnboundedSender<Job>,
@@ -72,17 +78,28 @@ impl FanOut {
 
         let availability = Arc::<AvailabilityTable>::default();
         let queueing_delay = QueueingDelay::default();
-        let build_router = || Router::new(availability.clone(), queueing_delay.clone());
+        let backlogs: Vec<_> = (0..shard_count).map(|_| Backlog::default()).collect();
+        let build_router = |index: usize| {
+            Router::new(availability.clone(), queueing_delay.clone(), backlogs[index].clone())
+        };
         let shards = Shards::start(shard_count, build_router, mirror, tasks)?;
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         let min_interval = Duration::from_millis(interval_ms.into());
         tasks.spawn(dispatcher::dispatch_jobs(
+            Scheduler::new(min_interval, Instant::now()),
             job_receiver,
             shards.clone(),
-            min_interval,
+            availability.clone(),
             queueing_delay,
         ));
-        Ok(Self { availability, load: Load::default(), jobs, shards })
+        Ok(Self {
+            availability,
+            backlogs,
+            mirror: mirror.clone(),
+            load: Load::default(),
+            jobs,
+            shards,
+        })
     }
 
     /// Passes a new connection of `owner` to its shard.
@@ -108,6 +125,10 @@ impl FanOut {
     ) -> Result<(), RequestError> {
         check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
         check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
+        let backlog = self.backlogs.iter().map(Backlog::get).max().unwrap_or(0);
+        let timestamp_ms =
+            self.mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.seal.timestamp_ms);
+        shedding::admit_query(analyst, backlog, timestamp_ms)?;
         let unavailable = self.availability.remove_unavailable(&mut request.targets);
         let reservation = (!request.targets.is_empty())
             .then(|| self.load.reserve_targets(account, request.targets.len()))

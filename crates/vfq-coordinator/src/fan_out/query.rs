@@ -10,7 +10,7 @@ use vfq_core::ids::MemberId;
 use vfq_net::proofs::{ProofChunk, ProveRequest};
 
 use crate::admission::Reservation;
-use crate::limits::QUERY_WINDOW_BYTES;
+use crate::limits::{MIN_TARGET_COST_BYTES, QUERY_WINDOW_BYTES};
 
 /// The number of proofs that the analyst's size estimate is worth in the running mean.
 const ESTIMATE_WEIGHT: usize = 4;
@@ -32,6 +32,8 @@ pub struct Query {
     reservation: Reservation,
     proof_count: AtomicUsize,
     proof_bytes: AtomicUsize,
+    /// The bytes that were charged to the analyst and have not arrived.
+    prepaid_bytes: AtomicUsize,
     completion: Notify,
 }
 
@@ -51,13 +53,32 @@ impl Query {
             reservation,
             proof_count: ESTIMATE_WEIGHT.into(),
             proof_bytes: (ESTIMATE_WEIGHT * request.expected_proof_bytes as usize).into(),
+            prepaid_bytes: 0.into(),
             completion: Notify::new(),
         }
     }
 
     /// Returns the bytes that one more target is expected to cost: its scan and its proof.
     pub fn estimate_target_bytes(&self) -> usize {
-        (self.scan.len() + self.proof_bytes.load(Relaxed) / self.proof_count.load(Relaxed)).max(1)
+        let proof_bytes = self.proof_bytes.load(Relaxed) / self.proof_count.load(Relaxed);
+        (self.scan.len() + proof_bytes).max(MIN_TARGET_COST_BYTES)
+    }
+
+    pub fn add_prepaid_bytes(&self, size_bytes: usize) {
+        self.prepaid_bytes.fetch_add(size_bytes, Relaxed);
+    }
+
+    /// Records that owners sent `size_bytes`. What was not prepaid becomes the analyst's excess.
+    pub fn record_cost(&self, size_bytes: usize) {
+        let prepaid_bytes =
+            self.prepaid_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(size_bytes));
+        let excess_bytes = size_bytes.saturating_sub(prepaid_bytes);
+        self.reservation.account.excess_bytes.fetch_add(excess_bytes, Relaxed);
+    }
+
+    /// Returns and clears the excess of all of the analyst's queries.
+    pub fn take_excess_bytes(&self) -> usize {
+        self.reservation.account.excess_bytes.swap(0, Relaxed)
     }
 
     /// Returns how many of the `undispatched_count` targets fit in the query's window now.

@@ -46,7 +46,7 @@ impl Shards {
     /// Starts `shard_count` threads, which stop when `tasks` are aborted.
     pub fn start(
         shard_count: usize,
-        build_router: impl Fn() -> Router,
+        build_router: impl Fn(usize) -> Router,
         mirror: &Arc<Mirror>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -59,7 +59,7 @@ impl Shards {
         let notice_limit = MAX_NOTICES_PER_SWEEP.div_ceil(shard_count);
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
-            let (router, mirror) = (build_router(), mirror.clone());
+            let (router, mirror) = (build_router(index), mirror.clone());
             let shutdown = shutdown.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
@@ -71,26 +71,34 @@ impl Shards {
         (0..shard_count).map(start_shard).collect::<io::Result<_>>().map(Self)
     }
 
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn get_shard_index(&self, owner: OwnerId) -> usize {
-        owner.index() % self.len()
-    }
-
     pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
         let message = ShardMessage::Connection(owner, connection, handler);
         self.send_message(self.get_shard_index(owner), message);
     }
 
-    /// Sends each shard the batch at its index.
-    pub fn send_batches(&self, batches: Vec<Vec<Assignment>>) {
+    /// Sends each shard its part of `assignments`, as one batch.
+    pub fn send_assignments(&self, assignments: impl IntoIterator<Item = Assignment>) {
+        let mut batches: Vec<Vec<Assignment>> = self.0.iter().map(|_| Vec::new()).collect();
+        for Assignment { query, targets } in assignments {
+            let mut targets_by_shard = vec![Vec::new(); self.0.len()];
+            for target in targets {
+                targets_by_shard[self.get_shard_index(target.owner)].push(target);
+            }
+            for (batch, targets) in batches.iter_mut().zip(targets_by_shard) {
+                if !targets.is_empty() {
+                    batch.push(Assignment { query: query.clone(), targets });
+                }
+            }
+        }
         for (index, batch) in batches.into_iter().enumerate() {
             if !batch.is_empty() {
                 self.send_message(index, ShardMessage::Batch(batch));
             }
         }
+    }
+
+    fn get_shard_index(&self, owner: OwnerId) -> usize {
+        owner.index() % self.0.len()
     }
 
     fn send_message(&self, index: usize, message: ShardMessage) {

@@ -25,6 +25,7 @@ use vfq_net::protocol::ServerMessage;
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::query::Query;
+use super::shedding::Backlog;
 use super::timing::{QueueingDelay, RoundTripEstimate, compute_stall_age};
 use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE};
 
@@ -35,7 +36,7 @@ const CONGESTION_DIVISOR: usize = 64;
 /// This many overdue connections never count as congestion.
 const MIN_OUTLIER_COUNT: usize = 2;
 
-/// The targets of one query that one shard asks in one batch.
+/// The targets of one query that are asked in one batch.
 pub struct Assignment {
     pub query: Arc<Query>,
     pub targets: Vec<ProofTarget>,
@@ -51,6 +52,7 @@ pub struct Router {
     connections: Slab<OwnerConnection>,
     collectors: Collectors,
     queueing_delay: QueueingDelay,
+    backlog: Backlog,
     /// The estimate over all connections, for those that have not replied yet.
     round_trip: Option<RoundTripEstimate>,
 }
@@ -90,13 +92,18 @@ struct PendingRequest {
 struct Collectors(Slab<Collector>);
 
 impl Router {
-    pub fn new(availability: Arc<AvailabilityTable>, queueing_delay: QueueingDelay) -> Self {
+    pub fn new(
+        availability: Arc<AvailabilityTable>,
+        queueing_delay: QueueingDelay,
+        backlog: Backlog,
+    ) -> Self {
         Self {
             availability,
             owners: FxHashMap::default(),
             connections: Slab::new(),
             collectors: Collectors::default(),
             queueing_delay,
+            backlog,
             round_trip: None,
         }
     }
@@ -246,6 +253,8 @@ impl Router {
 
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
+        let connections = self.connections.iter();
+        self.backlog.add_sample(connections.map(|(_, other)| other.count_queued(now)).collect());
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
             let age = connection.get_age(now)?;
@@ -305,6 +314,11 @@ impl OwnerConnection {
         self.pending.front().map(|request| now - request.sent_at)
     }
 
+    /// Returns the number of requests that the shortest round trip would have answered by `now`.
+    fn count_queued(&self, now: Duration) -> usize {
+        self.pending.partition_point(|request| now - request.sent_at > self.min_round_trip)
+    }
+
     fn wake_task(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
@@ -326,8 +340,7 @@ impl Collectors {
         now: Duration,
     ) {
         let collector = &mut self.0[request.collector_index];
-        let outcome = outcome.omit_prefix(request.known_prefix_bytes);
-        collector.record_outcome(owner, outcome, request.is_late, now);
+        collector.record_outcome(owner, outcome, request.known_prefix_bytes, request.is_late, now);
         if collector.is_finished() {
             self.0.remove(request.collector_index);
         }

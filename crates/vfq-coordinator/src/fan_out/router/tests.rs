@@ -54,7 +54,7 @@ impl Simulation {
     /// Starts after enough queries that owner `n` has a round-trip time of `round_trip_ms(n)`, which
     /// must not decrease with `n`.
     fn new(round_trip_ms: impl Fn(u32) -> u64) -> Self {
-        let router = Router::new(Arc::default(), QueueingDelay::default());
+        let router = Router::new(Arc::default(), QueueingDelay::default(), Backlog::default());
         let mut simulation =
             Self { router, ids: Vec::new(), load: Load::default(), now: Duration::ZERO };
         (0..OWNER_COUNT).for_each(|owner| simulation.connect_owner(owner));
@@ -148,6 +148,17 @@ fn owners_that_are_slow_together_get_the_longest_timeouts() {
     assert_eq!((query.list_late_owners(), query.list_stalled_owners()), (vec![0, 1, 2], vec![]));
     simulation.advance_time(1);
     assert_eq!(query.list_stalled_owners(), [0, 1, 2]);
+}
+
+#[test]
+fn backlog_counts_only_requests_that_are_older_than_the_round_trip() {
+    let mut simulation = Simulation::new(|_| 200);
+    for _ in 0..30 {
+        simulation.start_query(b"scan");
+        simulation.advance_time(10);
+    }
+    (0..100).for_each(|_| simulation.advance_time(0));
+    assert_eq!(simulation.router.backlog.get(), 10);
 }
 
 #[test]

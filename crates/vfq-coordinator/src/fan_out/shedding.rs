@@ -1,0 +1,108 @@
+//! Refuses a part of the queries while replies queue up. It does no I/O and reads no clock.
+//!
+//! A query needs nearly every coordinator. If each refused a random tenth, almost every query would
+//! be refused somewhere and retried elsewhere. So all coordinators order the analysts in the same
+//! way, and each refuses those at the front. The order rotates, so refusals are spread evenly.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use vfq_core::ids::MemberId;
+use vfq_net::protocol::RequestError;
+
+use crate::limits::{MAX_BACKLOG, SHEDDING_BACKLOG, SHEDDING_PERIOD_MS};
+
+/// The distance between analysts with adjacent ids. It is the period divided by the golden ratio,
+/// which spreads any range of ids evenly, and is coprime to the period.
+const ANALYST_STRIDE_MS: u64 = SHEDDING_PERIOD_MS * 618 / 1000 + 1;
+
+/// The backlog is averaged over about this many samples, which span several batches.
+const SMOOTHING_SAMPLE_COUNT: usize = 8;
+
+/// The number of queued requests at a typical owner of one shard. Clones share the value.
+#[derive(Clone, Default)]
+pub struct Backlog {
+    /// The mean multiplied by [`SMOOTHING_SAMPLE_COUNT`].
+    scaled_mean: Arc<AtomicUsize>,
+}
+
+impl Backlog {
+    pub fn get(&self) -> usize {
+        self.scaled_mean.load(Relaxed) / SMOOTHING_SAMPLE_COUNT
+    }
+
+    /// Adds the upper quartile of `queued_counts`, which has one item for each connection.
+    ///
+    /// Half of the connections only serve retries, so this is the median of the others. Slow or
+    /// dishonest owners cannot cause refusals unless they are that many.
+    pub fn add_sample(&self, mut queued_counts: Vec<usize>) {
+        let sample = match queued_counts.len() {
+            0 => 0,
+            length => *queued_counts.select_nth_unstable(length * 3 / 4).1,
+        };
+        self.scaled_mean.store(self.scaled_mean.load(Relaxed) - self.get() + sample, Relaxed);
+    }
+}
+
+/// Admits a query of `analyst` at `backlog`. `timestamp_ms` is that of the latest seal, which all
+/// coordinators share without synchronized clocks.
+pub fn admit_query(
+    analyst: MemberId,
+    backlog: usize,
+    timestamp_ms: u64,
+) -> Result<(), RequestError> {
+    let offset_ms = u64::from(analyst.0) * ANALYST_STRIDE_MS;
+    let rank = (offset_ms + timestamp_ms % SHEDDING_PERIOD_MS) % SHEDDING_PERIOD_MS;
+    let excess = backlog.saturating_sub(SHEDDING_BACKLOG) as u64;
+    if rank < excess * SHEDDING_PERIOD_MS / (MAX_BACKLOG - SHEDDING_BACKLOG) as u64 {
+        let reason = format!("{backlog} requests are queued at a typical owner");
+        return Err(RequestError::Overloaded(reason));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    const HALF_BACKLOG: usize = SHEDDING_BACKLOG.midpoint(MAX_BACKLOG);
+
+    fn list_refused(backlog: usize, timestamp_ms: u64) -> BTreeSet<u32> {
+        (0..800).filter(|&id| admit_query(MemberId(id), backlog, timestamp_ms).is_err()).collect()
+    }
+
+    #[test]
+    fn refused_fraction_grows_with_the_backlog_and_includes_earlier_refusals() {
+        let [none, half, more, all] =
+            [SHEDDING_BACKLOG, HALF_BACKLOG, HALF_BACKLOG + 9, MAX_BACKLOG]
+                .map(|backlog| list_refused(backlog, u64::MAX));
+        assert_eq!((none.len(), all.len()), (0, 800));
+        assert!(half.len().abs_diff(400) <= 8, "{}", half.len());
+        assert!(half.is_subset(&more) && half != more);
+    }
+
+    #[test]
+    fn every_analyst_is_refused_equally_often() {
+        for analyst in [0, 1, 799].map(MemberId) {
+            let is_refused = |&time_ms: &u64| admit_query(analyst, HALF_BACKLOG, time_ms).is_err();
+            assert_eq!(
+                (0..SHEDDING_PERIOD_MS).filter(is_refused).count() as u64,
+                SHEDDING_PERIOD_MS / 2
+            );
+        }
+    }
+
+    #[test]
+    fn backlog_follows_most_busy_connections_but_not_a_few() {
+        let backlog = Backlog::default();
+        for (slow_count, expected) in [(20, 0), (40, 500), (0, 0)] {
+            let counts =
+                Vec::from_iter((0..100).map(|index| if index < slow_count { 500 } else { 0 }));
+            (0..100).for_each(|_| backlog.add_sample(counts.clone()));
+            assert_eq!(backlog.get(), expected);
+        }
+    }
+}
