@@ -119,6 +119,16 @@ impl Level {
         }
     }
 
+    /// Returns the number of integer keys of this level in each key of `coarser`, if it is constant.
+    pub fn find_divisor(self, coarser: Self) -> Option<i64> {
+        match (self, coarser) {
+            (Self::Month | Self::Quarter, _) | (Self::Exact | Self::Bucket(_), Self::Bucket(_)) => {
+                Some(coarser.width() / self.width())
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the least raw value with `key`, which must be the key of some valid raw value.
     pub fn find_start(self, key: &Value) -> Value {
         let Value::Integer(key) = key else { return key.clone() };

@@ -3,9 +3,12 @@
 use std::ops::Range;
 
 use smallvec::{SmallVec, smallvec};
-use vfq_core::tree_format::{KeySpace, Leaf, MAX_LEAF_CELLS};
+use vfq_core::tree_format::{KeySpace, Leaf, MAX_LEAF_CELLS, NULL_KEY};
 
 use crate::cells::Cells;
+
+/// Keys that lie this close together, NULL aside, are ranked with a table instead of a sort.
+const RANK_TABLE_LENGTH: usize = 256;
 
 /// Fills `leaf` with the `range` of `cells`. Returns false if one leaf cannot hold them.
 pub(crate) fn pack_leaf(
@@ -21,21 +24,14 @@ pub(crate) fn pack_leaf(
     leaf.positions.resize(range.len(), 0);
     for (axis, keys) in leaf.dictionaries.iter_mut().enumerate() {
         let coordinates = range.clone().map(|index| cells.get_coordinate(index, axis));
-        let is_contiguous =
-            fill_dictionary(keys, coordinates.clone(), space.axes()[axis].text_length.is_none());
-        for (position, key) in leaf.positions.iter_mut().zip(coordinates) {
-            let key_index = match is_contiguous {
-                true => key - keys[0],
-                false => keys.partition_point(|&other| other < key) as u64,
-            };
-            *position = position.wrapping_mul(keys.len() as u64).wrapping_add(key_index);
-        }
+        let is_numbered = space.axes()[axis].text_length.is_none();
+        pack_axis(coordinates, is_numbered, keys, &mut leaf.positions);
     }
     for (field, column) in leaf.columns.iter_mut().enumerate() {
         column.clear();
         column.extend(range.clone().map(|index| cells.get_fields(index)[field] as u64));
     }
-    leaf.compute_grid_size(0).is_some()
+    leaf.compute_grid_size().is_some()
 }
 
 /// Appends the cells of `leaf` to `cells`.
@@ -82,26 +78,64 @@ pub(crate) fn update_leaf(leaf: &mut Leaf, cells: &Cells, range: Range<usize>) -
     Some(())
 }
 
-/// Replaces `keys` with a superset of `coordinates`, and returns whether it is a whole interval.
-///
-/// An interval takes a few bits however long it is, but its unused keys make the grid sparser.
-fn fill_dictionary(
-    keys: &mut Vec<u64>,
-    coordinates: impl ExactSizeIterator<Item = u64> + Clone,
+/// Replaces `keys` with a dictionary for `coordinates`, and appends the index of each coordinate to
+/// its cell's position, as the last digit.
+fn pack_axis(
+    coordinates: impl Iterator<Item = u64> + Clone,
     is_numbered: bool,
-) -> bool {
-    let widen = |(min, max): (u64, u64), key| (min.min(key), max.max(key));
-    let (min, max) = coordinates.clone().fold((u64::MAX, 0), widen);
-    let is_contiguous =
-        is_numbered && max - min < (2 * coordinates.len()).min(MAX_LEAF_CELLS) as u64;
+    keys: &mut Vec<u64>,
+    positions: &mut [u64],
+) {
+    // Subtracting `offset` maps the least key other than NULL to 1.
+    let widen =
+        |(offset, max): (u64, u64), key: u64| (offset.min(key.wrapping_sub(1)), max.max(key));
+    let (offset, max) = coordinates.clone().fold((u64::MAX, NULL_KEY), widen);
+    let find_slot = |key: u64| key.saturating_sub(offset) as usize;
     keys.clear();
-    if is_contiguous || min == max {
-        keys.extend(min..=max);
-        return true;
+    if max.saturating_sub(offset) >= RANK_TABLE_LENGTH as u64 {
+        keys.extend(coordinates.clone());
+        keys.dedup();
+        keys.sort_unstable();
+        keys.dedup();
+        let mut index = 0;
+        let indexes = coordinates.map(|key| {
+            if keys[index] != key {
+                index = keys.partition_point(|&other| other < key);
+            }
+            index as u64
+        });
+        return append_digits(positions, keys.len(), indexes);
     }
-    keys.extend(coordinates);
-    keys.dedup();
-    keys.sort_unstable();
-    keys.dedup();
-    false
+
+    let mut ranks = [0_u8; RANK_TABLE_LENGTH];
+    coordinates.clone().for_each(|key| ranks[find_slot(key)] = 1);
+    keys.extend((ranks[0] == 1).then_some(NULL_KEY));
+    keys.extend(
+        (1..=find_slot(max)).filter(|&slot| ranks[slot] == 1).map(|slot| offset + slot as u64),
+    );
+    let (min, used_count) = (keys[0], keys.len() as u64);
+    if is_numbered && prefers_interval(max - min + 1, used_count, positions.len() as u64) {
+        keys.clear();
+        keys.extend(min..max + 1);
+        return append_digits(positions, keys.len(), coordinates.map(|key| key - min));
+    }
+    (0..=u8::MAX).zip(&*keys).for_each(|(rank, &key)| ranks[find_slot(key)] = rank);
+    append_digits(positions, keys.len(), coordinates.map(|key| ranks[find_slot(key)].into()));
+}
+
+/// Returns whether to list all `key_count` keys of an interval, of which the cells use `used_count`.
+///
+/// That saves the column of gaps, about a byte and two bits for each used key. It makes the grid
+/// sparser, which costs bits for each cell.
+fn prefers_interval(key_count: u64, used_count: u64, cell_count: u64) -> bool {
+    key_count <= 2 * used_count
+        && cell_count * (key_count - used_count) / used_count <= 8 + 2 * used_count
+}
+
+fn append_digits(positions: &mut [u64], radix: usize, digits: impl Iterator<Item = u64>) {
+    if radix > 1 {
+        for (position, digit) in positions.iter_mut().zip(digits) {
+            *position = position.wrapping_mul(radix as u64).wrapping_add(digit);
+        }
+    }
 }

@@ -6,7 +6,7 @@ use vfq_core::tree_format::{
     BitReader, KeyBox, KeySpace, MAX_PROOF_BYTES, Overlap, Selector, TreeRecord,
 };
 
-use crate::node::{NodeRef, map_children};
+use crate::node::NodeRef;
 use crate::view_tree::{ViewNode, ViewTree};
 
 /// The reason that an owner cannot prove a scan.
@@ -61,9 +61,11 @@ impl Prover<'_> {
         let Some(children) = node.children() else { return };
         let split = TreeRecord::read_split(&mut BitReader::new(node.record()), self.space, key_box);
         let Ok(Some(split)) = split else { return };
-        map_children(split, key_box, |side, key_box| {
-            let overlap = self.selector.classify_child(undecided, split.axis, key_box);
-            self.write_subtree(children[side], overlap, key_box);
-        });
+        let interval = key_box[split.axis];
+        for child in self.selector.order_children(undecided, split, key_box) {
+            key_box[split.axis] = child.interval;
+            self.write_subtree(children[child.side], child.overlap, key_box);
+        }
+        key_box[split.axis] = interval;
     }
 }

@@ -3,12 +3,18 @@
 use super::FormatError;
 
 /// The fewest bits that [`BitReader::peek`] returns.
-pub(super) const PEEK_BITS: u32 = 56;
+pub(super) const PEEK_BITS: u32 = 57;
 
 /// Returns the number of bits in `value` without its leading zeros.
 #[inline]
 pub fn count_bits(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
+}
+
+/// Returns the low `width` bits of `word`. `width` is below 64.
+#[inline(always)]
+pub(super) fn keep_low_bits(word: u64, width: u32) -> u64 {
+    word & ((1 << width) - 1)
 }
 
 /// Maps integers of small magnitude to small unsigned integers.
@@ -25,13 +31,13 @@ pub(super) fn decode_zigzag(value: u64) -> i64 {
 
 /// Returns the class of `value` in the gamma code of `order`: its bits beyond `order`.
 #[inline]
-pub(super) fn classify_value(value: u64, order: u32) -> u32 {
+fn classify_value(value: u64, order: u32) -> u32 {
     count_bits(value).saturating_sub(order)
 }
 
 /// Returns the bits that identify a value within its class. Above class 0 the top bit is implied.
 #[inline]
-pub(super) fn count_payload_bits(class: u32, order: u32) -> u32 {
+fn count_payload_bits(class: u32, order: u32) -> u32 {
     (order + class.saturating_sub(1)).min(u64::BITS - 1)
 }
 
@@ -69,20 +75,17 @@ impl BitWriter {
         self.write_bits(value, count_bits(max));
     }
 
-    /// Writes `zero_count` zeros and a one. `zero_count` is at most 64.
-    #[inline]
-    pub(super) fn write_unary(&mut self, zero_count: u32) {
-        if zero_count < u64::BITS {
-            return self.write_bits(1 << zero_count, zero_count + 1);
-        }
-        self.write_bits(0, zero_count);
-        self.write_flag(true);
-    }
-
     /// Writes `value` in the gamma code of `order`: its class in unary, then its payload.
+    ///
+    /// # Panics
+    /// If `value` has more than `order + 56` bits.
     pub fn write_gamma(&mut self, value: u64, order: u32) {
         let class = classify_value(value, order);
-        self.write_unary(class);
+        assert!(
+            class < PEEK_BITS,
+            "value {value} is too large for the gamma code of order {order}"
+        );
+        self.write_bits(1 << class, class + 1);
         self.write_bits(value, count_payload_bits(class, order));
     }
 
@@ -104,109 +107,82 @@ impl BitWriter {
 #[derive(Clone)]
 pub struct BitReader<'a> {
     bytes: &'a [u8],
-    /// The next `buffered_bit_count` bits, in its low bits.
-    buffer: u64,
-    buffered_bit_count: u32,
-    /// The index of the bit after the buffered ones.
-    buffer_end: usize,
+    bit_index: usize,
 }
 
 impl<'a> BitReader<'a> {
     /// Starts at the first bit of `bytes`.
     #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self::start_at(bytes, 0)
+        Self { bytes, bit_index: 0 }
     }
 
-    /// Returns the next [`PEEK_BITS`] bits.
+    /// Returns a word that starts with the next [`PEEK_BITS`] bits.
     #[inline(always)]
-    pub(super) fn peek(&mut self) -> u64 {
-        *self = Self::start_at(self.bytes, self.bit_index());
-        self.buffer & ((1 << PEEK_BITS) - 1)
+    pub(super) fn peek(&self) -> u64 {
+        let byte_index = self.bit_index / 8;
+        let word = match self.bytes.get(byte_index..byte_index + 8) {
+            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
+            None => read_last_bytes(self.bytes, byte_index),
+        };
+        word >> (self.bit_index % 8)
     }
 
-    /// Advances by `width` of the bits that [`Self::peek`] returned.
+    /// Advances by `width` bits.
     #[inline(always)]
     pub(super) fn skip_bits(&mut self, width: u32) {
-        self.buffer >>= width;
-        self.buffered_bit_count -= width;
+        self.bit_index += width as usize;
+    }
+
+    /// Goes back by `width` of the bits that have been read.
+    #[inline(always)]
+    pub(super) fn unread_bits(&mut self, width: u32) {
+        self.bit_index -= width as usize;
+    }
+
+    /// Reads `width` bits. `width` is at most [`PEEK_BITS`].
+    #[inline(always)]
+    pub(super) fn read_narrow_bits(&mut self, width: u32) -> u64 {
+        let value = keep_low_bits(self.peek(), width);
+        self.skip_bits(width);
+        value
     }
 
     /// Reads `width` bits. `width` is at most 64.
     #[inline(always)]
     pub fn read_bits(&mut self, width: u32) -> u64 {
-        if width > self.buffered_bit_count {
-            let low_bits = self.peek();
-            if width > PEEK_BITS {
-                std::hint::cold_path();
-                self.skip_bits(PEEK_BITS);
-                self.peek();
-                return low_bits | self.take_buffered_bits(width - PEEK_BITS) << PEEK_BITS;
-            }
+        if width > PEEK_BITS {
+            std::hint::cold_path();
+            return self.read_narrow_bits(32) | self.read_narrow_bits(width - 32) << 32;
         }
-        self.take_buffered_bits(width)
+        self.read_narrow_bits(width)
     }
 
     /// Reads one bit.
     #[inline(always)]
     pub fn read_flag(&mut self) -> bool {
-        self.read_bits(1) == 1
+        self.read_narrow_bits(1) == 1
     }
 
-    /// Reads as many bits as `max` has. The result can exceed `max`.
+    /// Reads as many bits as `max` has, which is at most 57. The result can exceed `max`.
     #[inline(always)]
     pub fn read_bounded(&mut self, max: u64) -> u64 {
-        self.read_bits(count_bits(max))
-    }
-
-    /// Reads the payload of a value of `class` in the gamma code of `order`.
-    #[inline(always)]
-    pub(super) fn read_payload(&mut self, class: u32, order: u32) -> u64 {
-        let width = count_payload_bits(class, order);
-        self.read_bits(width) | u64::from(class > 0) << width
+        self.read_narrow_bits(count_bits(max))
     }
 
     /// Reads a value in the gamma code of `order`.
     #[inline(always)]
     pub fn read_gamma(&mut self, order: u32) -> u64 {
-        let mut class = self.buffer.trailing_zeros();
-        if class < self.buffered_bit_count {
-            self.skip_bits(class + 1);
-        } else {
-            let start = self.bit_index();
-            class = self.read_bits(u64::BITS).trailing_zeros();
-            *self = Self::start_at(self.bytes, start + class as usize + 1);
-        }
-        self.read_payload(class, order)
+        let class = (self.peek() | 1 << (PEEK_BITS - 1)).trailing_zeros();
+        self.skip_bits(class + 1);
+        let width = count_payload_bits(class, order);
+        self.read_bits(width) | u64::from(class > 0) << width
     }
 
     /// Returns the bytes of the record and the bytes after it.
     #[inline(always)]
     pub fn finish(self) -> Result<(&'a [u8], &'a [u8]), FormatError> {
-        self.bytes.split_at_checked(self.bit_index().div_ceil(8)).ok_or(FormatError::Truncated)
-    }
-
-    #[inline(always)]
-    fn start_at(bytes: &'a [u8], bit_index: usize) -> Self {
-        let byte_index = bit_index / 8;
-        let word = match bytes.get(byte_index..byte_index + 8) {
-            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
-            None => read_last_bytes(bytes, byte_index),
-        };
-        let (buffer, buffer_end) = (word >> (bit_index % 8), bit_index + PEEK_BITS as usize);
-        Self { bytes, buffer, buffered_bit_count: PEEK_BITS, buffer_end }
-    }
-
-    #[inline(always)]
-    fn bit_index(&self) -> usize {
-        self.buffer_end - self.buffered_bit_count as usize
-    }
-
-    #[inline(always)]
-    fn take_buffered_bits(&mut self, width: u32) -> u64 {
-        let value = self.buffer & ((1 << width) - 1);
-        self.skip_bits(width);
-        value
+        self.bytes.split_at_checked(self.bit_index.div_ceil(8)).ok_or(FormatError::Truncated)
     }
 }
 
@@ -232,12 +208,12 @@ mod tests {
             let value = 0xd6e8_feb8_6659_fd93_u64.unbounded_shr(64 - width);
             writer.write_bits(0, padding);
             writer.write_bits(value, width);
-            writer.write_gamma(value, padding);
+            writer.write_gamma(value, 8 + padding);
             let record: Vec<u8> = writer.take_record();
 
             let mut reader = BitReader::new(&record);
             reader.skip_bits(padding);
-            assert_eq!((reader.read_bits(width), reader.read_gamma(padding)), (value, value));
+            assert_eq!((reader.read_bits(width), reader.read_gamma(8 + padding)), (value, value));
             assert_eq!(reader.finish(), Ok((&record[..], &[][..])));
         }
     }

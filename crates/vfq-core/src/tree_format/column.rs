@@ -1,147 +1,111 @@
 //! Sequences of integers whose length the reader knows.
 //!
-//! A column holds its least value and each value's difference from it, in one of three codes. The
-//! unary parts of all values precede their binary parts, so that decoding one value does not wait
-//! for the previous one.
+//! A column holds a base, and each value's difference from it in blocks of four. Each block has a
+//! width of its own. Neighboring cells are of similar magnitude, so this is as compact as a
+//! variable-length code for each value, and a whole block decodes from one load.
 
-use super::FormatError;
-use super::bits::{
-    BitReader, BitWriter, PEEK_BITS, classify_value, count_bits, count_payload_bits,
-};
+use std::array;
 
+use super::bits::{BitReader, BitWriter, PEEK_BITS, count_bits, keep_low_bits};
+
+const BLOCK_LENGTH: usize = 4;
 const BASE_ORDER: u32 = 0;
 const WIDTH_ORDER: u32 = 1;
-/// The greatest number that a writer puts in unary.
-const MAX_UNARY: u64 = 64;
-/// The gamma code decodes slowest, so it is chosen only if it saves a bit for this many values.
-const GAMMA_VALUES_PER_PENALTY_BIT: u64 = 4;
+/// The most bits in a block's *excess*: its width minus the column's least width.
+const MAX_EXCESS_BITS: u64 = 7;
+/// Enough bits for any count or gap, and few enough that no sum of a leaf's values overflows.
+const NARROW_BITS: u32 = 48;
+const MAX_BASE: u64 = (1 << NARROW_BITS) - 1;
 
-/// The codes, from the fastest to decode. Each has a width as its parameter.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Code {
-    /// Each value has `width` bits.
-    Fixed,
-    /// The low `width` bits are binary and the rest is unary. Best for values of one magnitude.
-    Rice,
-    /// The gamma code of order `width`. Best if a few values are much larger than the others.
-    Gamma,
-}
-
-/// Writes `values` in the code that makes them shortest. An empty column takes no bits.
+/// Writes `values`. An empty column takes no bits.
 pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
     let mut values: Vec<_> = values.collect();
-    let Some(&base) = values.iter().min() else { return };
+    let Some(base) = values.iter().min().map(|&min| min.min(MAX_BASE)) else { return };
     values.iter_mut().for_each(|value| *value -= base);
-    let (code, width) = choose_code(&values);
+    let blocks = values.chunks(BLOCK_LENGTH);
+    let find_width = |block: &[u64]| count_bits(block.iter().fold(0, |bits, value| bits | value));
+    let widths: Vec<_> = blocks.clone().map(find_width).collect();
+    let (min_width, excess_bits) = choose_widths(&widths);
     writer.write_gamma(base, BASE_ORDER);
-    writer.write_gamma(width.into(), WIDTH_ORDER);
-    writer.write_flag(code != Code::Fixed);
-    if code != Code::Fixed {
-        writer.write_flag(code == Code::Gamma);
-    }
-    let values = values.iter().copied();
-    if code == Code::Gamma {
-        values.clone().for_each(|value| writer.write_unary(classify_value(value, width)));
-        let get_width = |value| count_payload_bits(classify_value(value, width), width);
-        return values.for_each(|value| writer.write_bits(value, get_width(value)));
-    }
-    if code == Code::Rice {
-        values.clone().for_each(|value| writer.write_unary((value >> width) as u32));
-    }
-    if width > 0 {
-        values.for_each(|value| writer.write_bits(value, width));
+    writer.write_gamma(min_width.into(), WIDTH_ORDER);
+    writer.write_bounded(excess_bits.into(), MAX_EXCESS_BITS);
+    for (block, width) in blocks.zip(widths.iter().map(|&width| width.max(min_width))) {
+        let (excess, block_bits) = (u64::from(width - min_width), width * block.len() as u32);
+        if excess_bits + block_bits < u64::BITS {
+            let word = block.iter().rfold(0, |word, value| word << width | value);
+            writer.write_bits(word << excess_bits | excess, excess_bits + block_bits);
+        } else {
+            writer.write_bits(excess, excess_bits);
+            block.iter().for_each(|&value| writer.write_bits(value, width));
+        }
     }
 }
 
-/// Fills `values` from a column. Arithmetic wraps, so callers check the range of each value.
-pub(super) fn read_column(reader: &mut BitReader, values: &mut [u64]) -> Result<(), FormatError> {
-    if values.is_empty() {
-        return Ok(());
+/// Reads a column of `length` values, and appends the result of `convert` for each to `output`.
+///
+/// Returns whether the base and every width fit [`NARROW_BITS`]. Arithmetic wraps, and
+/// `convert` receives up to three arbitrary values after the last.
+#[inline(always)]
+pub(super) fn read_column(
+    reader: &mut BitReader,
+    length: usize,
+    output: &mut Vec<u64>,
+    mut convert: impl FnMut(u64) -> u64,
+) -> bool {
+    if length == 0 {
+        return true;
     }
     let base = reader.read_gamma(BASE_ORDER);
-    let width = reader.read_gamma(WIDTH_ORDER).min(PEEK_BITS.into()) as u32;
-    let has_unary_parts = reader.read_flag();
-    let is_gamma = has_unary_parts && reader.read_flag();
-    if has_unary_parts {
-        read_unary_parts(reader, values)?;
-    } else {
-        values.fill(0);
-    }
-    // A local copy keeps the bit index in a register.
-    let mut local = reader.clone();
-    if is_gamma {
-        replace_values(values, base, |class| local.read_payload(class as u32, width));
-    } else if width > 0 {
-        replace_values(values, base, |high| high << width | local.read_bits(width));
-    } else if base > 0 {
-        replace_values(values, base, |value| value);
-    }
-    *reader = local;
-    Ok(())
-}
-
-#[inline(always)]
-fn replace_values(values: &mut [u64], base: u64, mut decode: impl FnMut(u64) -> u64) {
-    for value in values {
-        *value = base.wrapping_add(decode(*value));
-    }
-}
-
-/// Returns the code and the width that take the fewest bits.
-fn choose_code(values: &[u64]) -> (Code, u32) {
-    let upper_bound = values.iter().fold(0, |bits, value| bits | value);
-    let (value_count, max_width) = (values.len() as u64, count_bits(upper_bound));
-    if max_width <= 1 {
-        return (Code::Fixed, max_width);
-    }
-    let mut best = (u64::MAX, Code::Gamma, 0);
-    let mut consider_code = |code, width: u32, extra_bits| {
-        if width <= PEEK_BITS {
-            best = best.min((value_count * u64::from(width) + extra_bits, code, width));
+    let min_width = reader.read_gamma(WIDTH_ORDER).min(u64::BITS.into()) as u32;
+    let excess_bits = reader.read_bounded(MAX_EXCESS_BITS) as u32;
+    let (mut is_narrow, mut width) = (base <= MAX_BASE, 0);
+    let (start, padded_length) = (output.len(), length.next_multiple_of(BLOCK_LENGTH));
+    output.resize(start + padded_length, 0);
+    for block in output[start..].as_chunks_mut::<BLOCK_LENGTH>().0 {
+        let word = reader.peek();
+        width = min_width + keep_low_bits(word, excess_bits) as u32;
+        let block_bits = excess_bits + width * BLOCK_LENGTH as u32;
+        let values = if block_bits <= PEEK_BITS {
+            reader.skip_bits(block_bits);
+            let mut word = word >> excess_bits;
+            array::from_fn(|_| {
+                let value = keep_low_bits(word, width);
+                word >>= width;
+                value
+            })
+        } else {
+            (is_narrow, width) = (is_narrow && width <= NARROW_BITS, width.min(u64::BITS));
+            reader.skip_bits(excess_bits);
+            let values = read_wide_block(reader.clone(), width);
+            reader.skip_bits(width * BLOCK_LENGTH as u32);
+            values
+        };
+        for (result, value) in block.iter_mut().zip(values) {
+            *result = convert(base.wrapping_add(value));
         }
-    };
-    consider_code(Code::Fixed, max_width, 0);
-
-    let mean = values.iter().copied().fold(0, u64::wrapping_add) / value_count;
-    let width = (mean | 1).ilog2();
-    if upper_bound >> width <= MAX_UNARY {
-        consider_code(Code::Rice, width, values.iter().map(|value| (value >> width) + 1).sum());
     }
-
-    let mut counts_by_width = [0_u16; u64::BITS as usize + 1];
-    values.iter().for_each(|&value| counts_by_width[count_bits(value) as usize] += 1);
-    // A value of class `c` takes `width + 1` bits, and `2c - 1` more if `c` is positive.
-    let (mut wider_count, mut class_sum) = (0, 0);
-    for width in (0..max_width).rev() {
-        wider_count += u64::from(counts_by_width[width as usize + 1]);
-        class_sum += wider_count;
-        let penalty = value_count / GAMMA_VALUES_PER_PENALTY_BIT;
-        consider_code(Code::Gamma, width, value_count + 2 * class_sum - wider_count + penalty);
-    }
-    (best.1, best.2)
+    reader.unread_bits(width * (padded_length - length) as u32);
+    output.truncate(start + length);
+    is_narrow
 }
 
-/// Reads a unary number for each of `values`, by iterating over the set bits of whole words.
+/// Reads a block that one load does not cover. Inlining it would take registers from the caller.
 #[inline(never)]
-fn read_unary_parts(reader: &mut BitReader, values: &mut [u64]) -> Result<(), FormatError> {
-    let (mut index, mut zero_count) = (0, 0);
-    while zero_count <= MAX_UNARY {
-        let mut window = reader.peek();
-        // The offset at which the current number starts. It wraps if that is before the window.
-        let mut start = zero_count.wrapping_neg();
-        while window != 0 {
-            let end = u64::from(window.trailing_zeros());
-            values[index] = end.wrapping_sub(start);
-            (index, start, window) = (index + 1, end + 1, window & (window - 1));
-            if index == values.len() {
-                reader.skip_bits(start as u32);
-                return Ok(());
-            }
-        }
-        reader.skip_bits(PEEK_BITS);
-        zero_count = u64::from(PEEK_BITS).wrapping_sub(start);
-    }
-    Err(FormatError::Truncated)
+fn read_wide_block(mut reader: BitReader, width: u32) -> [u64; BLOCK_LENGTH] {
+    array::from_fn(|_| reader.read_bits(width))
+}
+
+/// Returns the least width and the excess bits that are shortest for blocks that need `widths`.
+fn choose_widths(widths: &[u32]) -> (u32, u32) {
+    let widen = |(min, max): (u32, u32), &width: &u32| (min.min(width), max.max(width));
+    let (least, greatest) = widths.iter().fold((u64::BITS, 0), widen);
+    let options = (0..=count_bits((greatest - least).into()))
+        .map(|excess_bits| (greatest.saturating_sub((1 << excess_bits) - 1), excess_bits));
+    let count_column_bits = |&(min_width, excess_bits): &(u32, u32)| {
+        let width_sum: u32 = widths.iter().map(|&width| width.max(min_width)).sum();
+        width_sum * BLOCK_LENGTH as u32 + excess_bits * widths.len() as u32
+    };
+    options.min_by_key(count_column_bits).expect("the range is not empty")
 }
 
 #[cfg(test)]
@@ -168,9 +132,11 @@ mod tests {
                 })
                 .collect();
             let record = encode_column(&expected);
-            let (mut reader, mut values) = (BitReader::new(&record), vec![0; expected.len()]);
-            read_column(&mut reader, &mut values).unwrap();
+            let (mut reader, mut values) = (BitReader::new(&record), Vec::new());
+            let is_narrow = read_column(&mut reader, expected.len(), &mut values, |value| value);
             assert_eq!(values, expected);
+            let max_width = values.iter().copied().map(count_bits).max().unwrap_or(0);
+            assert!(if is_narrow { max_width <= 49 } else { max_width > 48 });
             assert_eq!(reader.finish(), Ok((&record[..], &[][..])));
         }
     }
@@ -180,6 +146,6 @@ mod tests {
         let mut values = [0; 800];
         assert_eq!(encode_column(&values).len(), 1);
         values[7] = 1 << 40;
-        assert_eq!(encode_column(&values).len(), 111);
+        assert_eq!(encode_column(&values).len(), 172);
     }
 }

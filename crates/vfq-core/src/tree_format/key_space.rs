@@ -9,10 +9,13 @@ use std::sync::Arc;
 
 use crate::schema::Domain;
 use crate::value::{MAX_TEXT_BYTES, Value};
-use crate::view::View;
+use crate::view::{MAX_DIMENSIONS, View};
 
 /// The coordinate of NULL on every axis.
 pub const NULL_KEY: u64 = 0;
+
+/// The most axes of a key space.
+pub(super) const MAX_AXES: usize = MAX_DIMENSIONS * MAX_TEXT_BYTES.div_ceil(WORD_BYTES);
 
 const WORD_BYTES: usize = size_of::<u64>();
 

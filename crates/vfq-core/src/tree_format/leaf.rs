@@ -7,9 +7,9 @@
 use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
 use super::column::{read_column, write_column};
 use super::key_space::{Axis, Interval, KeyBox, KeySpace};
-use super::text::{read_text, write_text};
+use super::text::{increment_text, read_text, write_text};
 use super::totals::{Totals, is_valid_measure};
-use super::{FormatError, MAX_LEAF_CELLS};
+use super::{FormatError, MAX_GRID_SIZE, MAX_LEAF_CELLS};
 
 const KEY_COUNT_ORDER: u32 = 3;
 
@@ -34,11 +34,21 @@ impl Leaf {
         }
     }
 
-    /// Returns the number of grid positions that the axes from `first_axis` on span.
+    /// Returns the number of grid positions, unless it exceeds [`MAX_GRID_SIZE`].
     #[inline]
-    pub fn compute_grid_size(&self, first_axis: usize) -> Option<u64> {
-        let mut key_counts = self.dictionaries[first_axis..].iter().map(|keys| keys.len() as u64);
-        key_counts.try_fold(1, u64::checked_mul)
+    pub fn compute_grid_size(&self) -> Option<u64> {
+        let key_counts = self.dictionaries.iter().map(|keys| keys.len() as u64);
+        Some(key_counts.fold(1, u64::saturating_mul)).filter(|&size| size <= MAX_GRID_SIZE)
+    }
+
+    /// Sets `point` to the key of the cell at `index`.
+    #[inline]
+    pub fn locate_cell(&self, index: usize, point: &mut KeyBox) {
+        let mut position = self.positions[index];
+        for (interval, keys) in point.iter_mut().zip(&self.dictionaries).rev() {
+            *interval = Interval::point(keys[(position % keys.len() as u64) as usize]);
+            position /= keys.len() as u64;
+        }
     }
 
     pub(super) fn write(
@@ -51,7 +61,7 @@ impl Leaf {
         for ((keys, axis), interval) in self.dictionaries.iter().zip(space.axes()).zip(key_box) {
             write_dictionary(writer, keys, axis, *interval);
         }
-        let grid_size = self.compute_grid_size(0).unwrap_or(u64::MAX);
+        let grid_size = self.compute_grid_size().unwrap_or(u64::MAX);
         let last_index = self.positions.len() - 1;
         writer.write_bounded(last_index as u64, grid_size.min(MAX_LEAF_CELLS as u64) - 1);
         if self.positions.len() as u64 != grid_size {
@@ -89,38 +99,29 @@ impl Leaf {
         Ok(())
     }
 
+    #[inline(always)]
     fn read_positions(&mut self, reader: &mut BitReader) -> Result<(), FormatError> {
-        let grid_size = self.compute_grid_size(0).ok_or(FormatError::LeafTooLarge)?;
+        let grid_size = self.compute_grid_size().ok_or(FormatError::LeafTooLarge)?;
         let cell_count = reader.read_bounded(grid_size.min(MAX_LEAF_CELLS as u64) - 1) + 1;
-        self.columns.iter_mut().for_each(|column| column.resize(cell_count as usize, 0));
+        self.positions.clear();
         if cell_count == grid_size {
-            self.positions.clear();
             self.positions.extend(0..cell_count);
-            return Ok(());
-        }
-        self.positions.resize(cell_count as usize, 0);
-        read_column(reader, &mut self.positions)?;
-        if accumulate_gaps(&mut self.positions) >= grid_size {
+        } else if read_ascending(reader, cell_count as usize, &mut self.positions) >= grid_size {
             return Err(FormatError::InvalidPositions);
         }
         Ok(())
     }
 
+    #[inline(always)]
     fn read_counts(&mut self, reader: &mut BitReader, total: i64) -> Result<(), FormatError> {
-        let (last, counts) = self.columns[0].split_last_mut().expect("a leaf has a cell");
-        read_column(reader, counts)?;
-        // This loop has no branch, so it vectorizes. The sum is exact unless a high bit is set.
-        let (mut sum, mut used_bits) = (0_u64, 0);
-        for count in counts.iter_mut() {
-            used_bits |= *count;
-            *count = count.wrapping_add(1);
-            sum = sum.wrapping_add(*count);
-        }
-        if used_bits > u32::MAX.into() || sum >= total as u64 {
+        let counts = &mut self.columns[0];
+        let is_narrow = read_values(reader, self.positions.len() - 1, 1, counts);
+        let sum = counts.iter().copied().fold(0, u64::wrapping_add);
+        if !is_narrow || sum >= total as u64 {
             let largest = counts.iter().max_by_key(|count| count.wrapping_sub(1));
             return Err(FormatError::InvalidCount(largest.map_or(total, |&count| count as i64)));
         }
-        *last = total as u64 - sum;
+        counts.push(total as u64 - sum);
         Ok(())
     }
 
@@ -134,8 +135,8 @@ impl Leaf {
         let columns = self.columns.get_disjoint_mut([0, 1 + 2 * index, 2 + 2 * index]);
         let [counts, non_null_counts, sums] = columns.expect("each field has a column");
         let last_index = counts.len() - 1;
-        read_column(reader, &mut non_null_counts[..last_index])?;
-        read_column(reader, &mut sums[..last_index])?;
+        read_values(reader, last_index, 0, non_null_counts);
+        read_values(reader, last_index, 0, sums);
 
         let model = MeasureModel::new(totals, index);
         let check_cell = |count: u64, non_null_count, sum| {
@@ -151,8 +152,8 @@ impl Leaf {
             last_non_null_count -= *non_null_count as i64;
             last_sum = last_sum.wrapping_sub(*sum as i64);
         }
-        non_null_counts[last_index] = last_non_null_count as u64;
-        sums[last_index] = last_sum as u64;
+        non_null_counts.push(last_non_null_count as u64);
+        sums.push(last_sum as u64);
         check_cell(counts[last_index], last_non_null_count, last_sum)
     }
 }
@@ -189,18 +190,27 @@ fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval:
     }
     writer.write_gamma(keys.len() as u64 - 1, KEY_COUNT_ORDER);
     if let Some(length) = axis.text_length {
-        let mut reference = min;
-        for &key in keys {
-            write_text(writer, key, reference, length);
-            reference = key;
+        write_text(writer, keys[0], min, length);
+        for &[previous, key] in keys.array_windows() {
+            let is_increment = key == increment_text(previous);
+            writer.write_flag(is_increment);
+            if !is_increment {
+                write_text(writer, key, previous, length);
+            }
         }
     } else {
+        let gaps = (1..keys.len()).map(|index| get_gap(keys, index));
+        let has_gaps = gaps.clone().any(|gap| gap != 0);
         writer.write_bounded(keys[0].wrapping_sub(min), max - min);
-        write_column(writer, (1..keys.len()).map(|index| get_gap(keys, index)));
+        writer.write_flag(has_gaps);
+        if has_gaps {
+            write_column(writer, gaps);
+        }
     }
 }
 
 /// Replaces `keys` with at least one key, in strictly ascending order and inside the interval.
+#[inline(always)]
 fn read_dictionary(
     reader: &mut BitReader,
     keys: &mut Vec<u64>,
@@ -208,8 +218,8 @@ fn read_dictionary(
     axis: &Axis,
     Interval { min, max }: Interval,
 ) -> Result<(), FormatError> {
+    keys.clear();
     if min == max {
-        keys.clear();
         keys.push(min);
         return Ok(());
     }
@@ -217,18 +227,28 @@ fn read_dictionary(
     if last_index >= MAX_LEAF_CELLS as u64 {
         return Err(FormatError::LeafTooLarge);
     }
-    keys.resize(last_index as usize + 1, 0);
     let is_valid = if let Some(length) = axis.text_length {
-        let mut reference = min;
-        for key in keys.iter_mut() {
-            *key = read_text(reader, reference, length);
-            reference = *key;
+        let mut key = read_text(reader, min, length);
+        let mut is_ascending = min <= key;
+        keys.push(key);
+        for _ in 0..last_index {
+            let is_increment = reader.read_flag();
+            let next =
+                if is_increment { increment_text(key) } else { read_text(reader, key, length) };
+            (is_ascending, key) = (is_ascending & (key < next), next);
+            keys.push(key);
         }
-        keys.is_sorted_by(|left, right| left < right) && min <= keys[0] && reference <= max
+        is_ascending && key <= max
     } else {
-        keys[0] = min + reader.read_bounded(max - min);
-        read_column(reader, &mut keys[1..])?;
-        accumulate_gaps(keys) <= max
+        let first_key = min + reader.read_bounded(max - min);
+        let has_gaps = reader.read_flag();
+        if has_gaps {
+            keys.push(first_key);
+            read_ascending(reader, last_index as usize, keys) <= max
+        } else {
+            keys.extend(first_key..first_key + last_index + 1);
+            first_key + last_index <= max
+        }
     };
     if is_valid { Ok(()) } else { Err(FormatError::InvalidKeys(axis_index)) }
 }
@@ -241,14 +261,22 @@ fn get_gap(values: &[u64], index: usize) -> u64 {
     }
 }
 
-/// The inverse of [`get_gap`]. Returns the last value, or `u64::MAX` after an overflow. Otherwise
-/// `values` are strictly ascending.
-fn accumulate_gaps(values: &mut [u64]) -> u64 {
-    let mut next = 0_u128;
-    for value in values {
-        next += u128::from(*value);
-        *value = next as u64;
-        next += 1;
-    }
-    u64::try_from(next - 1).unwrap_or(u64::MAX)
+/// Extends `values` by a column of `length` gaps, as [`get_gap`] defines them. Returns the last
+/// value, or `u64::MAX` if a gap is too wide. Otherwise `values` are strictly ascending.
+#[inline(never)]
+fn read_ascending(reader: &mut BitReader, length: usize, values: &mut Vec<u64>) -> u64 {
+    let mut value = values.last().copied().unwrap_or(u64::MAX);
+    let is_narrow = read_column(reader, length, values, |gap| {
+        value = value.wrapping_add(gap.wrapping_add(1));
+        value
+    });
+    values.last().copied().filter(|_| is_narrow).unwrap_or(u64::MAX)
+}
+
+/// Replaces `values` with a column of `length` values, each plus `offset`. Returns as
+/// [`read_column`] does.
+#[inline(never)]
+fn read_values(reader: &mut BitReader, length: usize, offset: u64, values: &mut Vec<u64>) -> bool {
+    values.clear();
+    read_column(reader, length, values, |value| value.wrapping_add(offset))
 }

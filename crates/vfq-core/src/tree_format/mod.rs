@@ -5,22 +5,26 @@
 //! derives both from the node's ancestors, and every decoder here rejects a record that
 //! contradicts them. `docs/proof-format.md` specifies the format.
 
+mod axis_rule;
 mod bits;
 mod column;
 mod hash_input;
 mod key_space;
 mod leaf;
+mod prefix;
 mod record;
 mod selector;
 mod text;
 mod totals;
 
+pub use axis_rule::{AxisRule, SelectedKeys};
 pub use bits::{BitReader, BitWriter, count_bits};
 pub use hash_input::{HashInput, NodeKind, TREE_HASH_KEY};
 pub use key_space::{Axis, Interval, KeyBox, KeySpace, NULL_KEY, decode_key, encode_key};
 pub use leaf::Leaf;
+pub use prefix::PrefixFinder;
 pub use record::{MapRecord, Split, TreeRecord};
-pub use selector::{Overlap, Selector, Undecided};
+pub use selector::{Child, Overlap, Selector, Undecided};
 pub use totals::Totals;
 
 /// The largest proof that an owner produces and a verifier reads.
@@ -29,6 +33,8 @@ pub const MAX_PROOF_BYTES: usize = 4 << 20;
 pub const MAX_DEPTH: usize = 512;
 /// The most cells in a leaf, and the most keys in each of its dictionaries.
 pub const MAX_LEAF_CELLS: usize = 1024;
+/// The most positions in the grid of a leaf.
+pub const MAX_GRID_SIZE: u64 = u32::MAX as u64;
 
 /// The reason that a record is malformed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -54,8 +60,8 @@ pub enum FormatError {
     /// A leaf's cells are out of order or outside the grid of its dictionaries.
     #[error("a leaf's cells are not strictly ascending inside its grid")]
     InvalidPositions,
-    /// A leaf exceeds [`MAX_LEAF_CELLS`], or its grid has 2^64 positions or more.
-    #[error("a leaf has more than {MAX_LEAF_CELLS} cells or keys, or its grid overflows 64 bits")]
+    /// A leaf exceeds [`MAX_LEAF_CELLS`], or its grid exceeds [`MAX_GRID_SIZE`].
+    #[error("a leaf has more than {MAX_LEAF_CELLS} cells or keys, or {MAX_GRID_SIZE} positions")]
     LeafTooLarge,
     /// This row count is negative, above the count that includes it, or zero in a cell.
     #[error("count {0} is outside the range that the enclosing count allows")]

@@ -3,11 +3,12 @@
 //! The first bit of a record is 1 for a node with two children, and 0 for a leaf.
 
 use super::FormatError;
-use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
-use super::key_space::{Interval, KeyBox, KeySpace};
+use super::bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
+use super::key_space::{Interval, KeyBox, KeySpace, MAX_AXES};
 use super::leaf::Leaf;
 use super::text::{read_text, write_text};
 use super::totals::Totals;
+use crate::batch_hash::HASH_BYTES;
 use crate::schema::MAX_ROW_COUNT;
 use crate::view::View;
 
@@ -42,7 +43,7 @@ pub struct Split {
 }
 
 impl MapRecord {
-    /// Writes the record of an inner node.
+    /// Writes the record of an inner node. `boundary` is below 2^62.
     pub fn write_branch(writer: &mut BitWriter, boundary: u64) {
         writer.write_flag(true);
         writer.write_gamma(boundary, VIEW_ID_ORDER);
@@ -57,7 +58,7 @@ impl MapRecord {
     }
 
     /// Reads and checks a record on the path to `view`, in a root of `row_count` rows.
-    #[inline]
+    #[inline(always)]
     pub fn read(reader: &mut BitReader, view: &View, row_count: u64) -> Result<Self, FormatError> {
         if reader.read_flag() {
             return Ok(Self::Branch(reader.read_gamma(VIEW_ID_ORDER)));
@@ -68,6 +69,23 @@ impl MapRecord {
         }
         totals.check(view, row_count.min(MAX_ROW_COUNT) as i64)?;
         Ok(Self::View(totals))
+    }
+
+    /// Advances `proof` past the path to `view` without hashing it, and returns the view's totals.
+    pub fn skip_path(
+        proof: &mut &[u8],
+        view: &View,
+        row_count: u64,
+    ) -> Result<Totals, FormatError> {
+        loop {
+            let mut reader = BitReader::new(proof);
+            let record = Self::read(&mut reader, view, row_count)?;
+            (_, *proof) = reader.finish()?;
+            match record {
+                Self::Branch(_) => proof.split_off(..HASH_BYTES).ok_or(FormatError::Truncated)?,
+                Self::View(totals) => return Ok(totals),
+            };
+        }
     }
 }
 
@@ -135,16 +153,11 @@ impl Split {
     }
 
     fn write(self, writer: &mut BitWriter, space: &KeySpace, key_box: &KeyBox) {
-        writer.write_gamma(self.axis as u64, 0);
+        writer.write_bits(self.axis as u64, count_axis_bits(key_box));
         let Interval { min, max } = key_box[self.axis];
         match space.axes()[self.axis].text_length {
             None => writer.write_bounded(self.boundary.wrapping_sub(min), max - min),
-            Some(length) => {
-                // A boundary just above a short text is written as that text.
-                let is_successor = self.boundary & 0xff == 1;
-                writer.write_flag(is_successor);
-                write_text(writer, self.boundary - u64::from(is_successor), min, length);
-            }
+            Some(length) => write_text(writer, self.boundary, min, length),
         }
     }
 
@@ -154,17 +167,22 @@ impl Split {
         space: &KeySpace,
         key_box: &KeyBox,
     ) -> Result<Self, FormatError> {
-        let axis = reader.read_gamma(0) as usize;
+        let axis = reader.read_narrow_bits(count_axis_bits(key_box)) as usize;
         let &Interval { min, max } = key_box.get(axis).ok_or(FormatError::UnknownAxis(axis))?;
         let boundary = match space.axes()[axis].text_length {
             None => min + reader.read_bounded(max - min),
-            Some(length) => reader.read_bits(1).wrapping_add(read_text(reader, min, length)),
+            Some(length) => read_text(reader, min, length),
         };
         if boundary <= min || boundary > max {
             return Err(FormatError::SplitOutsideBox(axis));
         }
         Ok(Self { axis, boundary })
     }
+}
+
+#[inline(always)]
+fn count_axis_bits(key_box: &KeyBox) -> u32 {
+    count_bits((key_box.len().wrapping_sub(1) % MAX_AXES) as u64)
 }
 
 #[inline]

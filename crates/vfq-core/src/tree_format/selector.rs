@@ -5,17 +5,18 @@
 
 use std::ops::Range;
 
-use super::key_space::{Interval, KeyBox, KeySpace, NULL_KEY, decode_key, encode_key};
+use super::axis_rule::{AxisRule, GroupMap};
+use super::key_space::{Interval, KeyBox, KeySpace, MAX_AXES, decode_key, encode_key};
+use super::record::Split;
 use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::scan::{Grouping, Scan, ScanError};
 use crate::schema::Domain;
-use crate::value::{MAX_TEXT_BYTES, Value};
+use crate::value::Value;
 use crate::value_set::ValueSet;
-use crate::view::MAX_DIMENSIONS;
 
 // `Undecided` has one bit for each axis.
-const _: () = assert!(MAX_DIMENSIONS * MAX_TEXT_BYTES.div_ceil(8) <= u64::BITS as usize);
+const _: () = assert!(MAX_AXES <= u64::BITS as usize);
 
 /// A scan, compiled to conditions on the axes of a key space.
 #[derive(Debug)]
@@ -45,20 +46,15 @@ pub struct Undecided {
     pub has_formula: bool,
 }
 
-#[derive(Debug, Default)]
-struct AxisRule {
-    /// The boundaries of the selected keys, as in [`ValueSet`].
-    boundaries: Option<Vec<u64>>,
-    group_map: Option<GroupMap>,
-}
-
-/// A monotonic map from the keys of one axis to *group words*.
-#[derive(Debug)]
-enum GroupMap {
-    /// Keeps the bits of a text prefix, or all bits.
-    Mask(u64),
-    /// Maps to the key of a coarser level. Each level comes with the integer that has key 1.
-    Coarsen { fine: (Level, i64), coarse: (Level, i64) },
+/// One child of an opened inner node.
+#[derive(Debug, Clone, Copy)]
+pub struct Child {
+    /// 0 for the left child and 1 for the right.
+    pub side: usize,
+    /// Its interval on the axis of the split.
+    pub interval: Interval,
+    /// How its box relates to the scan.
+    pub overlap: Overlap,
 }
 
 #[derive(Debug)]
@@ -73,7 +69,7 @@ impl Selector {
     /// Validates and compiles `scan`.
     pub fn new(space: &KeySpace, scan: &Scan) -> Result<Self, ScanError> {
         scan.validate(space.view())?;
-        let rules = space.axes().iter().map(|_| AxisRule::default()).collect();
+        let rules = space.axes().iter().map(|_| AxisRule::ALL).collect();
         let mut selector = Self { rules, formulas: Vec::new() };
         selector.add_conjunct(space, &scan.filter);
         scan.groups.iter().for_each(|&grouping| selector.add_grouping(space, grouping));
@@ -93,41 +89,48 @@ impl Selector {
         self.apply_formulas(Undecided { axes, has_formula: true }, key_box)
     }
 
-    /// Classifies a box that differs only on `axis` from an enclosing box with `undecided`.
+    /// Classifies the children of a node with `undecided`, `split` and `key_box`, and returns them
+    /// in the order of a proof: a pruned child before an opened one, and otherwise left to right.
     #[inline(always)]
-    pub fn classify_child(
+    pub fn order_children(
         &self,
-        mut undecided: Undecided,
-        axis: usize,
-        key_box: &KeyBox,
-    ) -> Overlap {
-        if undecided.axes >> axis & 1 == 1 {
-            match self.rules[axis].evaluate(key_box[axis]) {
-                Some(false) => return Overlap::Outside,
-                Some(true) => undecided.axes ^= 1 << axis,
-                None => {}
-            }
+        undecided: Undecided,
+        split: Split,
+        key_box: &mut KeyBox,
+    ) -> [Child; 2] {
+        let interval = key_box[split.axis];
+        let intervals = split.divide_interval(interval);
+        key_box[split.axis] = intervals[0];
+        let overlap = self.classify_child(undecided, split.axis, key_box);
+        let left = Child { side: 0, interval: intervals[0], overlap };
+        key_box[split.axis] = intervals[1];
+        let overlap = self.classify_child(undecided, split.axis, key_box);
+        let right = Child { side: 1, interval: intervals[1], overlap };
+        key_box[split.axis] = interval;
+        match (left.overlap, right.overlap) {
+            (Overlap::Partial(_), Overlap::Outside | Overlap::Inside) => [right, left],
+            _ => [left, right],
         }
-        self.apply_formulas(undecided, key_box)
     }
 
-    /// Returns whether the filter on `axis` alone selects `key`, and the last key up to which
-    /// that stays so.
-    #[inline]
-    pub fn find_run(&self, axis: usize, key: u64) -> (bool, u64) {
-        self.rules[axis].find_run(key)
+    /// A shortcut for [`Self::order_children`] on the *spine*, the path to the selected keys.
+    ///
+    /// If it returns a side and an interval, that child has the same `undecided` as its parent, whose
+    /// interval on the axis of `split` is `interval`, and the other child is outside the scan.
+    #[inline(always)]
+    pub fn find_spine_child(
+        &self,
+        undecided: Undecided,
+        split: Split,
+        interval: Interval,
+    ) -> Option<(usize, Interval)> {
+        self.rules[split.axis].find_spine_child(split, interval).filter(|_| !undecided.has_formula)
     }
 
-    /// Returns whether the scan groups by `axis`.
+    /// Returns the filter and the grouping of each axis.
     #[inline]
-    pub fn is_grouped(&self, axis: usize) -> bool {
-        self.rules[axis].group_map.is_some()
-    }
-
-    /// Returns the word that identifies the group of `key` on `axis`, or 0 without grouping.
-    #[inline]
-    pub fn find_group_word(&self, axis: usize, key: u64) -> u64 {
-        self.rules[axis].find_group_word(key)
+    pub fn rules(&self) -> &[AxisRule] {
+        &self.rules
     }
 
     /// Converts the group words of the axes of `grouping` to a value, if they stand for one.
@@ -140,6 +143,19 @@ impl Selector {
             }
             domain => decode_key(domain, words),
         }
+    }
+
+    /// Classifies a box that differs only on `axis` from an enclosing box with `undecided`.
+    #[inline(always)]
+    fn classify_child(&self, mut undecided: Undecided, axis: usize, key_box: &KeyBox) -> Overlap {
+        if undecided.axes >> axis & 1 == 1 {
+            match self.rules[axis].evaluate(key_box[axis]) {
+                Some(false) => return Overlap::Outside,
+                Some(true) => undecided.axes ^= 1 << axis,
+                None => {}
+            }
+        }
+        self.apply_formulas(undecided, key_box)
     }
 
     #[inline(always)]
@@ -163,9 +179,10 @@ impl Selector {
             }
             Predicate::In(dimension, set)
                 if let axes = space.find_axes(usize::from(*dimension))
-                    && let [AxisRule { boundaries: None, .. }] = self.rules[axes.clone()] =>
+                    && let [rule] = &mut self.rules[axes.clone()]
+                    && !rule.has_filter() =>
             {
-                self.rules[axes.start].boundaries = Some(encode_set(space, *dimension, set));
+                rule.set_filter(&encode_set(space, *dimension, set));
             }
             _ => self.formulas.push(Formula::new(space, conjunct)),
         }
@@ -181,44 +198,11 @@ impl Selector {
                 (_, Level::Prefix(length)) => GroupMap::Mask(
                     u64::MAX.unbounded_shl(8 * text_end.saturating_sub(length.into())),
                 ),
-                (&Domain::Integers { min, .. }, _) if level != fine_level => GroupMap::Coarsen {
-                    fine: (fine_level, min),
-                    coarse: (level, fine_level.coarsen_integer(min, level)),
-                },
+                (&Domain::Integers { min, .. }, _) if level != fine_level => {
+                    GroupMap::coarsen(fine_level, min, level)
+                }
                 _ => GroupMap::Mask(u64::MAX),
             });
-        }
-    }
-}
-
-impl AxisRule {
-    /// Returns false if no key is selected, and true if all are selected and in one group.
-    #[inline(always)]
-    fn evaluate(&self, Interval { min, max }: Interval) -> Option<bool> {
-        let (is_selected, run_max) = self.find_run(min);
-        let is_uniform = max <= run_max
-            && (!is_selected || self.find_group_word(min) == self.find_group_word(max));
-        is_uniform.then_some(is_selected)
-    }
-
-    #[inline(always)]
-    fn find_run(&self, key: u64) -> (bool, u64) {
-        let Some(boundaries) = &self.boundaries else { return (true, u64::MAX) };
-        let index = match boundaries[..] {
-            [start, end] => usize::from(start <= key) + usize::from(end <= key),
-            _ => boundaries.partition_point(|&boundary| boundary <= key),
-        };
-        (index % 2 == 1, boundaries.get(index).map_or(u64::MAX, |next| next - 1))
-    }
-
-    #[inline]
-    fn find_group_word(&self, key: u64) -> u64 {
-        match self.group_map {
-            Some(GroupMap::Mask(mask)) => key & mask,
-            Some(GroupMap::Coarsen { fine, coarse }) if key != NULL_KEY => {
-                coarsen_key(key, fine, coarse)
-            }
-            _ => NULL_KEY,
         }
     }
 }
@@ -266,10 +250,6 @@ fn evaluate_operands(operands: &[Formula], absorbing: bool, key_box: &KeyBox) ->
         }
     }
     result
-}
-
-fn coarsen_key(key: u64, (level, min): (Level, i64), (coarser, coarser_min): (Level, i64)) -> u64 {
-    level.coarsen_integer(min + key as i64 - 1, coarser).abs_diff(coarser_min) + 1
 }
 
 /// Returns the words of the boundaries of `set`. Two boundaries with equal words cancel.

@@ -1,66 +1,144 @@
 //! Keys of a text axis, each coded relative to a nearby key.
 //!
-//! A key either increments the last character of its reference, or keeps a prefix of the reference
-//! and spells the rest in 4-bit symbols, which favor the characters of medical codes.
+//! A key is the index of a [`Form`], and then the symbols that the form calls for. A form fixes
+//! which bytes of the reference are kept and how many symbols of which alphabet follow, so a key
+//! decodes with one table lookup and no branch.
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::{BitReader, BitWriter, count_bits};
 
-// Symbols 0 to 9 are the digits.
-const DOT: u64 = 10;
-const END: u64 = 11;
-/// This symbol and the next start an 8-bit code for the bytes from `@` to `_`.
-const UPPERCASE: u64 = 12;
-/// This symbol and the next start an 11-bit code for any byte.
-const ESCAPE: u64 = 14;
+/// The digits with `.` and `-`, those with the uppercase letters, and all bytes.
+const ALPHABETS: [Alphabet; 3] =
+    [Alphabet::new(b'*', 4), Alphabet::new(b' ', 6), Alphabet::new(0, 8)];
+/// A form without symbols adds up to this much to one byte of the reference, and ends the key there.
+const MAX_STEP: usize = 2;
+
+/// Form 0 is the reference itself. The others are ordered by the first byte that they change,
+/// counted from the end, so a shorter axis needs fewer bits for the index.
+static FORMS: [Form; 128] = build_forms();
+
+/// The `2^symbol_bits` bytes from `first_byte` on.
+struct Alphabet {
+    first_byte: u8,
+    symbol_bits: u32,
+    /// Three steps give each of eight packed symbols a byte: they move the upper four, then the
+    /// upper two of each four, then the upper one of each two. A step is the mask of the bits to
+    /// move, and `2^distance - 1`.
+    spread_steps: [(u64, u64); 3],
+}
+
+/// The key `(reference & kept_mask) + addend + (symbols << shift)`, with one symbol in each byte.
+#[derive(Clone, Copy)]
+struct Form {
+    kept_mask: u64,
+    addend: u64,
+    alphabet: &'static Alphabet,
+    /// The size of all symbols together.
+    bit_count: u32,
+    shift: u32,
+}
 
 /// Writes `key`, a big-endian string of `length` bytes.
 pub(super) fn write_text(writer: &mut BitWriter, key: u64, reference: u64, length: u32) {
-    let is_increment = key == increment_text(reference);
-    writer.write_flag(is_increment);
-    if is_increment {
-        return;
+    let mut write_form = |index: usize| writer.write_bits(index as u64, count_form_bits(length));
+    let Some(first_index) = (key ^ reference).checked_ilog2().map(|bit| bit as usize / 8) else {
+        return write_form(0);
+    };
+    let last_index = first_index.min(key.trailing_zeros() as usize / 8);
+    let bytes = &key.to_le_bytes()[last_index..=first_index];
+    if let &[byte] = bytes
+        && let Some(step) = byte.checked_sub(reference.to_le_bytes()[first_index])
+        && usize::from(step) <= MAX_STEP
+    {
+        return write_form(find_step_form(first_index, step.into()));
     }
-    let first_byte_index = ((key ^ reference) | 1).ilog2() / 8;
-    writer.write_bounded(first_byte_index.into(), (length - 1).into());
-    for byte_index in (0..=first_byte_index).rev() {
-        if key.trailing_zeros() / 8 > byte_index {
-            return writer.write_bits(END, 4);
-        }
-        let byte = key >> (8 * byte_index) & 0xff;
-        match byte as u8 {
-            b'0'..=b'9' => writer.write_bits(byte, 4),
-            b'.' => writer.write_bits(DOT, 4),
-            b'@'..=b'_' => writer.write_bits(UPPERCASE | byte & 1 | byte >> 1 << 4, 8),
-            _ => writer.write_bits(ESCAPE | byte & 1 | byte >> 1 << 4, 11),
-        }
-    }
+    let has_bytes = |alphabet: &Alphabet| bytes.iter().all(|&byte| alphabet.contains(byte));
+    let alphabet_index = ALPHABETS.iter().position(has_bytes).expect("one alphabet has all bytes");
+    write_form(find_symbol_form(first_index, last_index, alphabet_index));
+    let Alphabet { first_byte, symbol_bits, .. } = ALPHABETS[alphabet_index];
+    bytes.iter().for_each(|byte| writer.write_bits((byte - first_byte).into(), symbol_bits));
 }
 
 /// Reads a key. It can be longer than `length` bytes, so callers check its range.
 #[inline(always)]
 pub(super) fn read_text(reader: &mut BitReader, reference: u64, length: u32) -> u64 {
-    if reader.read_flag() {
-        return increment_text(reference);
+    let form = &FORMS[reader.read_narrow_bits(count_form_bits(length)) as usize % FORMS.len()];
+    let mut symbols = reader.read_bits(form.bit_count);
+    for (mask, factor) in form.alphabet.spread_steps {
+        symbols += (symbols & mask) * factor;
     }
-    let first_byte_index = reader.read_bounded((length - 1).into());
-    let mut key = reference & !0xff << (8 * first_byte_index);
-    for byte_index in (0..first_byte_index + 1).rev() {
-        let byte = match reader.read_bits(4) {
-            digit @ ..DOT => u64::from(b'0') | digit,
-            DOT => b'.'.into(),
-            END => break,
-            symbol @ UPPERCASE..ESCAPE => u64::from(b'@') | symbol & 1 | reader.read_bits(4) << 1,
-            symbol => symbol & 1 | reader.read_bits(7) << 1,
-        };
-        key |= byte << (8 * byte_index);
-    }
-    key
+    (reference & form.kept_mask).wrapping_add(form.addend).wrapping_add(symbols << form.shift)
 }
 
 /// Adds one to the last nonzero byte of `key`.
 #[inline]
-fn increment_text(key: u64) -> u64 {
+pub(super) fn increment_text(key: u64) -> u64 {
     key.wrapping_add(1_u64.wrapping_shl(key.trailing_zeros() / 8 * 8))
+}
+
+impl Alphabet {
+    const fn new(first_byte: u8, symbol_bits: u32) -> Self {
+        /// Moves the upper `symbol_count` symbols of the groups that start at the `group_bits`.
+        const fn build_step(symbol_bits: u32, symbol_count: u32, group_bits: u64) -> (u64, u64) {
+            let width = symbol_count * symbol_bits;
+            ((((1 << width) - 1) << width) * group_bits, (1 << (8 * symbol_count - width)) - 1)
+        }
+        let spread_steps = [
+            build_step(symbol_bits, 4, 1),
+            build_step(symbol_bits, 2, 0x0000_0001_0000_0001),
+            build_step(symbol_bits, 1, 0x0001_0001_0001_0001),
+        ];
+        Self { first_byte, symbol_bits, spread_steps }
+    }
+
+    fn contains(&self, byte: u8) -> bool {
+        u32::from(byte.wrapping_sub(self.first_byte)) >> self.symbol_bits == 0
+    }
+}
+
+/// Returns the number of forms that change only the last `length` bytes.
+const fn count_forms(length: usize) -> usize {
+    1 + MAX_STEP * length + ALPHABETS.len() * length * (length + 1) / 2
+}
+
+/// Returns the size of a form's index on an axis of `length` bytes.
+#[inline(always)]
+fn count_form_bits(length: u32) -> u32 {
+    let bit_count = [3, 4, 5, 6, 6, 7, 7, 7][(length - 1) as usize % 8];
+    debug_assert_eq!(bit_count, count_bits(count_forms(length as usize) as u64 - 1));
+    bit_count
+}
+
+const fn find_step_form(byte_index: usize, step: usize) -> usize {
+    count_forms(byte_index) + step - 1
+}
+
+const fn find_symbol_form(first_index: usize, last_index: usize, alphabet_index: usize) -> usize {
+    count_forms(first_index) + MAX_STEP + ALPHABETS.len() * last_index + alphabet_index
+}
+
+const fn build_forms() -> [Form; 128] {
+    let identity =
+        Form { kept_mask: u64::MAX, addend: 0, alphabet: &ALPHABETS[0], bit_count: 0, shift: 0 };
+    let mut forms = [identity; 128];
+    let (mut index, mut first_index) = (1, 0);
+    while index < count_forms(size_of::<u64>()) {
+        if index == count_forms(first_index + 1) {
+            first_index += 1;
+        }
+        let (offset, first_shift) = (index - count_forms(first_index), 8 * first_index as u32);
+        forms[index] = if let Some(offset) = offset.checked_sub(MAX_STEP) {
+            let alphabet = &ALPHABETS[offset % ALPHABETS.len()];
+            let (kept_mask, shift) = (!0xff << first_shift, 8 * (offset / ALPHABETS.len()) as u32);
+            let addend = u64::from_le_bytes([alphabet.first_byte; 8]) << shift & !kept_mask;
+            let bit_count = ((first_shift - shift) / 8 + 1) * alphabet.symbol_bits;
+            Form { kept_mask, addend, alphabet, bit_count, shift }
+        } else {
+            let addend = (offset as u64 + 1) << first_shift;
+            Form { kept_mask: u64::MAX << first_shift, addend, ..identity }
+        };
+        index += 1;
+    }
+    forms
 }
 
 #[cfg(test)]
@@ -71,7 +149,11 @@ mod tests {
     fn round_trips_relative_to_any_reference() {
         let texts = [
             *b"\0\0\0\0\0\0\0\0",
+            *b")*9:\x1f _`",
+            *b"*-.09876",
             *b"A10BA02\0",
+            *b"E11.6\0\0\0",
+            *b"E11.7123",
             *b"E11.8\0\0\0",
             *b"E11.9\0\0\0",
             *b"E11.9\0\0\x01",
@@ -85,7 +167,9 @@ mod tests {
                 let mut writer = BitWriter::default();
                 write_text(&mut writer, key, reference, length);
                 let record: Vec<u8> = writer.take_record();
-                assert_eq!(read_text(&mut BitReader::new(&record), reference, length), key);
+                let mut reader = BitReader::new(&record);
+                assert_eq!(read_text(&mut reader, reference, length), key);
+                assert_eq!(reader.finish(), Ok((&record[..], &[][..])));
             }
         }
     }

@@ -7,6 +7,9 @@ use super::FormatError;
 use super::bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
 use crate::view::{MAX_MEASURES, View};
 
+/// The least order of a gamma code that can hold any 64-bit value.
+const MIN_SUM_ORDER: u32 = 8;
+
 /// The *fields* of an aggregate: the row count, then each measure's non-null count and sum.
 ///
 /// Unused fields are zero. Arithmetic wraps, which is exact for totals that pass
@@ -46,13 +49,8 @@ impl Totals {
         if !(0..=max_count).contains(&self.count()) {
             return Err(FormatError::InvalidCount(self.count()));
         }
-        for (index, &range) in view.measure_ranges.iter().enumerate() {
-            let (non_null_count, sum) = self.get_measure(index);
-            if !is_valid_measure(self.count(), non_null_count, sum, range) {
-                return Err(FormatError::InvalidMeasure(index));
-            }
-        }
-        Ok(())
+        let mut ranges = view.measure_ranges.iter().enumerate();
+        ranges.try_for_each(|(index, &range)| self.check_measure(index, range))
     }
 
     /// Writes these totals as a part of `whole`. A field that `whole` determines takes no bits.
@@ -81,7 +79,10 @@ impl Totals {
         let [left, right] = children;
         left.0[0] = reader.read_bounded(self.count() as u64) as i64;
         right.0[0] = self.count() - left.count();
-        for index in 0..view.measure_ranges.len() {
+        if right.count() < 0 {
+            return Err(FormatError::InvalidCount(left.count()));
+        }
+        for (index, &range) in view.measure_ranges.iter().enumerate().take(MAX_MEASURES) {
             let (min, spread) = self.bound_non_null_count(index, left.count());
             let non_null_count = min + reader.read_bounded(spread) as i64;
             let sum = match self.infer_sum(index, non_null_count) {
@@ -91,9 +92,17 @@ impl Totals {
             let whole = self.get_measure(index);
             left.set_measure(index, non_null_count, sum);
             right.set_measure(index, whole.0 - non_null_count, whole.1.wrapping_sub(sum));
+            left.check_measure(index, range)?;
+            right.check_measure(index, range)?;
         }
-        left.check(view, self.count())?;
-        right.check(view, self.count())
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn check_measure(&self, index: usize, range: (i64, i64)) -> Result<(), FormatError> {
+        let (non_null_count, sum) = self.get_measure(index);
+        let is_valid = is_valid_measure(self.count(), non_null_count, sum, range);
+        is_valid.then_some(()).ok_or(FormatError::InvalidMeasure(index))
     }
 
     /// Returns the least non-null count of `part_count` of the rows, and how much more it can be.
@@ -116,7 +125,7 @@ impl Totals {
 
     #[inline]
     fn choose_sum_order(&self, index: usize) -> u32 {
-        count_bits(self.get_measure(index).1.unsigned_abs())
+        count_bits(self.get_measure(index).1.unsigned_abs()).max(MIN_SUM_ORDER)
     }
 }
 

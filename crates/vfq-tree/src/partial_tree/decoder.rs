@@ -63,11 +63,8 @@ impl<'a> CellDecoder<'a> {
 pub(super) fn visit_leaf_cells(leaf: &Leaf, mut visit_cell: impl FnMut(&KeyBox, &Totals)) {
     let (mut point, mut totals) =
         (vec![Interval::point(0); leaf.dictionaries.len()], Totals::default());
-    for (index, mut position) in leaf.positions.iter().copied().enumerate() {
-        for (interval, keys) in point.iter_mut().zip(&leaf.dictionaries).rev() {
-            *interval = Interval::point(keys[(position % keys.len() as u64) as usize]);
-            position /= keys.len() as u64;
-        }
+    for index in 0..leaf.positions.len() {
+        leaf.locate_cell(index, &mut point);
         for (field, column) in totals.0.iter_mut().zip(&leaf.columns) {
             *field = column[index] as i64;
         }

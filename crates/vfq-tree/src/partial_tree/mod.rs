@@ -14,15 +14,14 @@ use vfq_core::hash::Hash;
 use vfq_core::scan::{Scan, ScanError};
 use vfq_core::schema::Domain;
 use vfq_core::tree_format::{
-    BitReader, FormatError, Interval, KeyBox, KeySpace, Leaf, MAX_PROOF_BYTES, Overlap, Selector,
-    Totals, TreeRecord,
+    BitReader, Child, FormatError, Interval, KeyBox, KeySpace, Leaf, MAX_PROOF_BYTES, MapRecord,
+    Overlap, Selector, Totals, TreeRecord,
 };
 use vfq_core::value::Value;
 use vfq_core::view::View;
 
 use self::decoder::{CellDecoder, round_key_down, visit_leaf_cells};
 use self::reader::ProofReader;
-use crate::node::map_children;
 
 /// The most nodes and cells that one traversal visits. A dishonest builder can use one subtree at
 /// many positions, so the number of stored nodes does not bound this.
@@ -133,7 +132,7 @@ impl PartialTree {
         *proof_bytes += proof.len();
         let (selector, leaf) = (Selector::new(space, scan)?, Leaf::new(space));
         let mut reader = ProofReader { space, selector, leaf, nodes, unread: proof };
-        let totals = reader.read_view_path(row_count)?;
+        let totals = MapRecord::skip_path(&mut reader.unread, space.view(), row_count)?;
         let view_path = proof[..proof.len() - reader.unread.len()].to_vec();
         let hash = reader.read_subtree(&totals, &mut space.build_root_box(), 0)?;
         *root = Some(Root { view_path, totals, hash });
@@ -264,9 +263,9 @@ impl PartialTree {
             if visit_count > MAX_VISIT_COUNT {
                 return Err(PartialTreeError::TooLarge);
             }
-            let node = match selector.classify_box(&key_box) {
+            let (node, undecided) = match selector.classify_box(&key_box) {
                 _ if totals.count() == 0 => continue,
-                Overlap::Partial(_) => self.nodes.get(hash),
+                Overlap::Partial(undecided) => (self.nodes.get(hash), undecided),
                 overlap => {
                     visit(
                         &key_box,
@@ -295,10 +294,11 @@ impl PartialTree {
                 }
                 Some((node, TreeRecord::Inner(split, child_totals))) => {
                     visit(&key_box, Visit::Inner { record: &node.record })?;
-                    let children = map_children(split, &mut key_box, |side, child_box| {
-                        (&node.child_hashes[side], child_totals[side], child_box.to_vec())
-                    });
-                    stack.extend(children.into_iter().rev());
+                    let children = selector.order_children(undecided, split, &mut key_box);
+                    for Child { side, interval, .. } in children.into_iter().rev() {
+                        key_box[split.axis] = interval;
+                        stack.push((&node.child_hashes[side], child_totals[side], key_box.clone()));
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@ mod audits;
 mod dishonest;
 mod generator;
 mod honest;
+mod prefixes;
 mod shape;
 mod support;
 mod tampering;

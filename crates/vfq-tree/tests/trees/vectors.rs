@@ -40,12 +40,12 @@ fn small_tree_matches_the_specification() {
 
     let view_record = pack_record(&["0"]);
     let leaf_record = pack_record(&[
-        "0",         // A leaf.
-        "1 100",     // Two keys.
-        "10",        // The first key is 1.
-        "1 10 0",    // The gaps: base 0, width 0, fixed.
-        "1",         // Two cells, which fill the grid.
-        "0010 10 0", // The counts minus 1, except the last: base 2, width 0, fixed.
+        "0",           // A leaf.
+        "1 100",       // Two keys.
+        "10",          // The first key is 1.
+        "0",           // No gaps.
+        "1",           // Two cells, which fill the grid.
+        "0010 10 000", // The counts minus 1, except the last: base 2, width 0, no excess bits.
     ]);
     assert_eq!(
         owner.prove_scan(&build_full_scan(&view)),
@@ -77,6 +77,6 @@ fn builds_and_appends_give_the_recorded_shape() {
     rows[10_000..].chunks(50).for_each(|rows| owner.append_rows(build_rows(attributes, rows)));
     assert_eq!(
         owner.root.view_slots[0].to_string(),
-        "32f88f1709cf9a7f77eab11efb45d19d4fbae33a32435354a9dbe2a38711fca2"
+        "9615f6d5b8ba587cab41303be075c650f5ea6b277623a3b78d37fc37a9c29bc6"
     );
 }

@@ -8,14 +8,9 @@ use std::ops::Range;
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
 use vfq_core::interner::{BitField, TupleInterner};
 use vfq_core::scan::{GroupKey, GroupTotals, Grouping};
-use vfq_core::tree_format::{KeyBox, KeySpace, Leaf, Selector};
+use vfq_core::tree_format::{KeyBox, KeySpace, Selector};
 
 use super::ProofError;
-
-/// The group of a grid position that the filter excludes. It absorbs every other word under OR.
-const UNSELECTED: u64 = u64::MAX;
-/// The most grid positions for each cell at which tabulating the whole grid pays off.
-const MAX_GRID_SPARSITY: u64 = 8;
 
 /// Contributions of proofs whose hashes have not been compared yet.
 pub(super) struct Contributions {
@@ -26,8 +21,6 @@ pub(super) struct Contributions {
     groups: Vec<u64>,
     /// For each field of the totals, its value in each contribution, in two's complement.
     columns: Vec<Vec<u64>>,
-    /// The group of each grid position of the current leaf.
-    grid: Vec<u64>,
 }
 
 /// The totals of the accepted proofs.
@@ -54,11 +47,12 @@ struct TupleLayout {
 impl TupleLayout {
     fn new(space: &KeySpace, selector: &Selector) -> Self {
         let axes = 0..space.axes().len();
-        let grouped = axes.clone().filter(|&axis| selector.is_grouped(axis));
+        let grouped = axes.clone().filter(|&axis| selector.rules()[axis].is_grouped());
         let max_words = grouped.map(|axis| space.axes()[axis].max_key);
         let (fields, width) = BitField::allocate([u32::MAX.into()].into_iter().chain(max_words));
         let mut axis_fields = fields[1..].iter().copied();
-        let axes = axes.map(|axis| selector.is_grouped(axis).then(|| axis_fields.next())?);
+        let axes =
+            axes.map(|axis| selector.rules()[axis].is_grouped().then(|| axis_fields.next())?);
         Self { width, partition: fields[0], axes: axes.collect() }
     }
 }
@@ -67,7 +61,7 @@ impl Contributions {
     pub fn new(space: &KeySpace, selector: &Selector) -> Self {
         let layout = TupleLayout::new(space, selector);
         let columns = vec![Vec::new(); space.field_count()];
-        Self { group: vec![0; layout.width], layout, groups: Vec::new(), columns, grid: Vec::new() }
+        Self { group: vec![0; layout.width], layout, groups: Vec::new(), columns }
     }
 
     /// Returns the number of contributions.
@@ -91,16 +85,16 @@ impl Contributions {
 
     /// Moves to the group of the least key in `key_box`.
     pub fn set_group(&mut self, selector: &Selector, key_box: &KeyBox) {
-        for (axis, interval) in key_box.iter().enumerate() {
-            self.set_key(selector, axis, interval.min);
+        for (axis, (interval, rule)) in key_box.iter().zip(selector.rules()).enumerate() {
+            self.set_group_word(axis, rule.find_group_word(interval.min));
         }
     }
 
-    /// Moves to the group that has `key` on `axis`, and is unchanged on the other axes.
+    /// Moves to the group that has `word` on `axis`, and is unchanged on the other axes.
     #[inline]
-    pub fn set_key(&mut self, selector: &Selector, axis: usize, key: u64) {
+    pub fn set_group_word(&mut self, axis: usize, word: u64) {
         if let Some(field) = &self.layout.axes[axis] {
-            field.set(&mut self.group, selector.find_group_word(axis, key));
+            field.set(&mut self.group, word);
         }
     }
 
@@ -113,82 +107,27 @@ impl Contributions {
         }
     }
 
-    /// Adds one contribution for each of the `cells` of `columns`, which have `keys` on `axis`.
+    /// Adds one contribution to the current group for each of the `cells` of `columns`.
     #[inline]
-    pub fn push_cells(
-        &mut self,
-        selector: &Selector,
-        axis: usize,
-        keys: impl Iterator<Item = u64>,
-        columns: &[Vec<u64>],
-        cells: Range<usize>,
-    ) {
-        if let (&[group], Some(field)) = (self.group.as_slice(), self.layout.axes[axis]) {
-            let words = keys.map(|key| selector.find_group_word(axis, key));
-            self.groups.extend(words.map(|word| field.replace_value(group, word)));
-        } else {
-            for key in keys {
-                self.set_key(selector, axis, key);
-                self.groups.extend_from_slice(&self.group);
-            }
+    pub fn push_cells(&mut self, columns: &[Vec<u64>], cells: Range<usize>) {
+        match self.group[..] {
+            [word] => self.groups.resize(self.groups.len() + cells.len(), word),
+            _ => cells.clone().for_each(|_| self.groups.extend_from_slice(&self.group)),
         }
-        self.push_fields(columns, cells);
-    }
-
-    /// Adds one contribution for each cell of `leaf` that the filters on single axes select.
-    ///
-    /// Returns false and adds nothing if the grid is sparse or a group does not fit one word.
-    pub fn push_leaf(&mut self, selector: &Selector, leaf: &Leaf) -> bool {
-        let max_grid_size = leaf.positions.len() as u64 * MAX_GRID_SPARSITY;
-        let partition = self.layout.partition.get(&self.group);
-        // The greatest partition could make a real group equal to `UNSELECTED`.
-        let fits_word = self.layout.width == 1 && partition < u32::MAX.into();
-        let Some(grid_size) =
-            leaf.compute_grid_size(0).filter(|&size| fits_word && size <= max_grid_size)
-        else {
-            return false;
-        };
-        self.grid.resize(grid_size as usize, 0);
-        self.grid[0] = self.layout.partition.replace_value(0, partition);
-        let mut stride = 1;
-        for (axis, keys) in leaf.dictionaries.iter().enumerate().rev() {
-            let field = self.layout.axes[axis];
-            let find_word = |key| match selector.find_run(axis, key) {
-                (true, _) => field
-                    .map_or(0, |field| field.replace_value(0, selector.find_group_word(axis, key))),
-                (false, _) => UNSELECTED,
-            };
-            let (first_block, other_blocks) = self.grid.split_at_mut(stride);
-            for (block, &key) in other_blocks.chunks_exact_mut(stride).zip(&keys[1..]) {
-                let word = find_word(key);
-                block
-                    .iter_mut()
-                    .zip(&*first_block)
-                    .for_each(|(group, inner)| *group = inner | word);
-            }
-            let word = find_word(keys[0]);
-            first_block.iter_mut().for_each(|group| *group |= word);
-            stride *= keys.len();
-        }
-
-        let mut start = 0;
-        while start < leaf.positions.len() {
-            let groups =
-                leaf.positions[start..].iter().map(|&position| self.grid[position as usize]);
-            let selected_count = groups.clone().take_while(|&group| group != UNSELECTED).count();
-            if selected_count > 0 {
-                self.groups.extend(groups.take(selected_count));
-                self.push_fields(&leaf.columns, start..start + selected_count);
-            }
-            start += selected_count + 1;
-        }
-        true
-    }
-
-    #[inline]
-    fn push_fields(&mut self, columns: &[Vec<u64>], cells: Range<usize>) {
         for (column, source) in self.columns.iter_mut().zip(columns) {
             column.extend_from_slice(&source[cells.clone()]);
+        }
+    }
+
+    /// Gives the last contributions one each of the group `words` on `axis`.
+    #[inline]
+    pub fn regroup_last(&mut self, axis: usize, words: impl ExactSizeIterator<Item = u64>) {
+        let (Some(field), width) = (self.layout.axes[axis], self.layout.width) else { return };
+        let groups = &mut self.groups[..];
+        let mut index = groups.len() - words.len() * width + field.word_index;
+        for word in words {
+            groups[index] = field.replace_value(groups[index], word);
+            index += width;
         }
     }
 }

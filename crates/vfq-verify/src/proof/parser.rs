@@ -9,7 +9,7 @@ use vfq_core::tree_format::{
 };
 
 use super::groups::Contributions;
-use super::selection::select_cells;
+use super::selection::CellSelection;
 use super::{MAX_PROOF_WORDS, ProofError};
 
 /// Holds the parsed form of a batch of proofs.
@@ -23,6 +23,7 @@ pub(super) struct ProofParser {
     /// The box of the current node.
     key_box: Vec<Interval>,
     leaf: Leaf,
+    selection: CellSelection,
 }
 
 /// Locates one well-formed proof in a [`ProofParser`].
@@ -56,6 +57,7 @@ impl ProofParser {
             key_box: root_box.clone(),
             root_box,
             leaf: Leaf::new(&space),
+            selection: CellSelection::default(),
             space,
             selector,
         }
@@ -167,16 +169,11 @@ impl ProofParser {
         let (fields, record) = (&totals.0[..self.space.field_count()], cursor.take_record(reader)?);
         let links = self.queue_hash(HashInput { kind: NodeKind::Inner, fields, record }, link)?;
         let interval = self.key_box[split.axis];
-        let [left, right] = split.divide_interval(interval);
-
-        self.key_box[split.axis] = left;
-        let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
-        self.read_subtree(cursor, &child_totals[0], overlap, links[0])?;
-
-        self.key_box[split.axis] = right;
-        let overlap = self.selector.classify_child(undecided, split.axis, &self.key_box);
-        self.read_subtree(cursor, &child_totals[1], overlap, links[1])?;
-
+        let [first, second] = self.selector.order_children(undecided, split, &mut self.key_box);
+        self.key_box[split.axis] = first.interval;
+        self.read_subtree(cursor, &child_totals[first.side], first.overlap, links[first.side])?;
+        self.key_box[split.axis] = second.interval;
+        self.read_subtree(cursor, &child_totals[second.side], second.overlap, links[second.side])?;
         self.key_box[split.axis] = interval;
         Ok(())
     }
@@ -190,10 +187,10 @@ impl ProofParser {
         undecided: Undecided,
         link: Link,
     ) -> Result<(), ProofError> {
-        let Self { space, selector, key_box, leaf, contributions, .. } = self;
+        let Self { space, selector, key_box, leaf, selection, contributions, .. } = self;
         leaf.read(&mut reader, space, key_box, totals)?;
         let (fields, record) = (&totals.0[..space.field_count()], cursor.take_record(reader)?);
-        select_cells(leaf, selector, undecided, key_box, contributions);
+        selection.select_cells(leaf, selector, undecided.has_formula, contributions);
 
         let key_count: usize = leaf.dictionaries.iter().map(Vec::len).sum();
         let word_count = key_count + leaf.positions.len() * fields.len();

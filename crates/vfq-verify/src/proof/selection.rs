@@ -1,111 +1,200 @@
 //! Turns the selected cells of an opened leaf into contributions.
 //!
-//! Cells are in lexicographic order, so those that share their leading keys are consecutive. Whole
-//! runs of cells are skipped or summed as soon as the remaining axes cannot tell them apart.
+//! The filter and the grouping are evaluated on the leaf's dictionaries, which narrows the cells to
+//! one range. Each axis that still tells those cells apart then takes one pass over them.
 
 use std::ops::Range;
 
-use vfq_core::tree_format::{Interval, KeyBox, Leaf, Overlap, Selector, Undecided, count_bits};
+use vfq_core::tree_format::{Interval, Leaf, MAX_GRID_SIZE, Overlap, Selector};
 
 use super::groups::Contributions;
 
-struct Selection<'a> {
-    leaf: &'a Leaf,
-    selector: &'a Selector,
-    has_formula: bool,
-    /// The last axis that can affect a cell's selection or group.
-    last_axis: usize,
-    /// The leaf's box, narrowed to the keys that the current cells share.
-    key_box: &'a mut KeyBox,
-    contributions: &'a mut Contributions,
+/// The buffers for selecting the cells of one leaf at a time.
+#[derive(Default)]
+pub(super) struct CellSelection {
+    /// The axes on which some cells of the range may fail the filter.
+    filtered_axes: Vec<GridAxis>,
+    /// The axes on which the cells of the range may be in different groups.
+    grouped_axes: Vec<GridAxis>,
+    /// A result for each key of one dictionary.
+    key_table: Vec<u64>,
+    cell_indexes: Vec<usize>,
 }
 
-/// Adds the cells of `leaf` that `selector` selects to `contributions`. `key_box` is restored.
-pub(super) fn select_cells(
-    leaf: &Leaf,
-    selector: &Selector,
-    Undecided { axes, has_formula }: Undecided,
-    key_box: &mut KeyBox,
-    contributions: &mut Contributions,
-) {
-    let last_axis = if has_formula { key_box.len() } else { count_bits(axes) as usize } - 1;
-    // Leading axes that are decided and have one key need no visit.
-    let needs_visit =
-        |&axis: &usize| has_formula || axes >> axis & 1 == 1 || leaf.dictionaries[axis].len() > 1;
-    let first_axis = (0..last_axis).find(needs_visit).unwrap_or(last_axis);
-    // A grouping on several axes makes most cells a run of their own, so a table is faster.
-    if !has_formula
-        && first_axis < last_axis
-        && selector.is_grouped(key_box.len() - 1)
-        && contributions.push_leaf(selector, leaf)
-    {
-        return;
-    }
-    contributions.set_group(selector, key_box);
-    let mut selection =
-        Selection { leaf, selector, has_formula, last_axis, key_box, contributions };
-    selection.visit_runs(first_axis, 0, 0..leaf.positions.len());
+/// One axis of a leaf's grid that has several keys.
+struct GridAxis {
+    axis: usize,
+    /// The dictionary's indexes from the first selected key to the last.
+    selected: Range<usize>,
+    key_count: u64,
+    /// `2^64` divided by the number of positions after which the keys repeat, rounded up.
+    reciprocal: u64,
 }
 
-impl Selection<'_> {
-    /// Visits `cells`, which share their keys before `axis`. Their part of the grid starts at `base`.
-    fn visit_runs(&mut self, axis: usize, base: u64, mut cells: Range<usize>) {
-        let (keys, positions) = (&self.leaf.dictionaries[axis], &self.leaf.positions);
-        let stride = self.leaf.compute_grid_size(axis + 1).expect("the whole grid was checked");
-        while !cells.is_empty() {
-            let key = keys[((positions[cells.start] - base) / stride) as usize];
-            let (is_selected, run_max) = self.selector.find_run(axis, key);
-            let mut run = cells.clone();
-            if keys.last() > Some(&run_max) {
-                let end = base + stride * keys.partition_point(|&key| key <= run_max) as u64;
-                run.end = run.start + positions[run.clone()].partition_point(|&other| other < end);
-            }
-            cells.start = run.end;
-            if !is_selected {
-                continue;
-            }
-            let is_decided = axis == self.last_axis && !self.has_formula;
-            if is_decided && !self.selector.is_grouped(axis) {
-                self.add_cells(run);
-            } else if is_decided && stride == 1 {
-                let keys =
-                    positions[run.clone()].iter().map(|position| keys[(position - base) as usize]);
-                self.contributions.push_cells(self.selector, axis, keys, &self.leaf.columns, run);
-            } else {
-                self.visit_keys(axis, base, stride, run);
-            }
+impl CellSelection {
+    /// Adds the cells of `leaf` that `selector` selects to `contributions`, and overwrites `leaf`.
+    /// Unless `has_formula`, the conditions on several axes hold throughout the leaf.
+    #[inline(always)]
+    pub fn select_cells(
+        &mut self,
+        leaf: &mut Leaf,
+        selector: &Selector,
+        has_formula: bool,
+        contributions: &mut Contributions,
+    ) {
+        let Some(mut cells) = self.narrow_cells(leaf, selector, contributions) else { return };
+        if has_formula || !self.filtered_axes.is_empty() {
+            cells = 0..self.filter_cells(leaf, cells, selector, has_formula);
+        }
+        if cells.is_empty() {
+            return;
+        }
+        if self.grouped_axes.is_empty() {
+            // The checked cells of one owner cannot overflow.
+            let get_values = |field: usize| leaf.columns[field][cells.clone()].iter();
+            return contributions.push(|field| get_values(field).map(|&value| value as i64).sum());
+        }
+        contributions.push_cells(&leaf.columns, cells.clone());
+        for grid_axis @ GridAxis { axis, selected, .. } in &self.grouped_axes {
+            let (rule, keys) = (&selector.rules()[*axis], &leaf.dictionaries[*axis]);
+            self.key_table.clear();
+            self.key_table
+                .extend(keys[selected.clone()].iter().map(|&key| rule.find_group_word(key)));
+            let (group_words, start) = (&self.key_table[..], selected.start);
+            let find_word = |&position| group_words[grid_axis.find_key_index(position) - start];
+            contributions.regroup_last(*axis, leaf.positions[cells.clone()].iter().map(find_word));
         }
     }
 
-    /// Visits `cells` key by key. The filter on `axis` selects all of them.
-    fn visit_keys(&mut self, axis: usize, base: u64, stride: u64, mut cells: Range<usize>) {
-        let (keys, positions) = (&self.leaf.dictionaries[axis], &self.leaf.positions);
-        let interval = self.key_box[axis];
-        while !cells.is_empty() {
-            let key_index = (positions[cells.start] - base) / stride;
-            let (key, start) = (keys[key_index as usize], base + key_index * stride);
-            let sharing =
-                positions[cells.clone()].iter().take_while(|&&other| other < start + stride);
-            let run = cells.start..cells.start + sharing.count();
-            cells.start = run.end;
-
-            self.key_box[axis] = Interval::point(key);
-            self.contributions.set_key(self.selector, axis, key);
-            if axis < self.last_axis {
-                self.visit_runs(axis + 1, start, run);
-            } else if !self.has_formula
-                || self.selector.classify_box(self.key_box) == Overlap::Inside
-            {
-                self.add_cells(run);
+    /// Returns a range that has every selected cell, and lists the axes that tell its cells apart.
+    /// On the other axes it moves `contributions` to the group of those cells.
+    #[inline(always)]
+    fn narrow_cells(
+        &mut self,
+        leaf: &Leaf,
+        selector: &Selector,
+        contributions: &mut Contributions,
+    ) -> Option<Range<usize>> {
+        self.filtered_axes.clear();
+        self.grouped_axes.clear();
+        let (mut first_position, mut last_position) = (0, 0);
+        for (axis, (keys, rule)) in leaf.dictionaries.iter().zip(selector.rules()).enumerate() {
+            let found = rule.select_keys(Interval { min: *keys.first()?, max: *keys.last()? })?;
+            let selected = find_range(keys, found.hull)?;
+            let hull = Interval { min: keys[selected.start], max: keys[selected.end - 1] };
+            // Under a single key on all earlier axes, the range has no other keys than these.
+            let is_exact = first_position == last_position || selected.len() == keys.len();
+            if !(is_exact && found.is_contiguous) {
+                self.filtered_axes.push(GridAxis::new(leaf, axis, selected.clone()));
             }
+            if rule.is_grouped() {
+                contributions.set_group_word(axis, rule.find_group_word(hull.min));
+                if !rule.is_one_group(hull) {
+                    self.grouped_axes.push(GridAxis::new(leaf, axis, selected.clone()));
+                }
+            }
+            first_position = first_position * keys.len() as u64 + selected.start as u64;
+            last_position = last_position * keys.len() as u64 + selected.end as u64 - 1;
         }
-        self.key_box[axis] = interval;
+        find_range(&leaf.positions, Interval { min: first_position, max: last_position })
     }
 
-    /// Adds the sum of `cells` to the current group. Checked cells of one owner cannot overflow.
-    #[inline]
-    fn add_cells(&mut self, cells: Range<usize>) {
-        let get_values = |field: usize| self.leaf.columns[field][cells.clone()].iter();
-        self.contributions.push(|field| get_values(field).map(|value| value.cast_signed()).sum());
+    /// Moves those of `cells` that pass the filter to the start of `leaf`, and returns their number.
+    #[inline(never)]
+    fn filter_cells(
+        &mut self,
+        leaf: &mut Leaf,
+        cells: Range<usize>,
+        selector: &Selector,
+        has_formula: bool,
+    ) -> usize {
+        let indexes = &mut self.cell_indexes;
+        indexes.clear();
+        indexes.extend(cells);
+        for grid_axis in &self.filtered_axes {
+            let (rule, keys) =
+                (&selector.rules()[grid_axis.axis], &leaf.dictionaries[grid_axis.axis]);
+            let count_key = |&key| u64::from(rule.select_keys(Interval::point(key)).is_some());
+            self.key_table.clear();
+            self.key_table.extend(keys.iter().map(count_key));
+            // Unlike `Vec::retain`, this does not branch on the filter.
+            let (mut kept_count, candidates) = (0, &mut indexes[..]);
+            for offset in 0..candidates.len() {
+                let index = candidates[offset];
+                candidates[kept_count] = index;
+                kept_count +=
+                    self.key_table[grid_axis.find_key_index(leaf.positions[index])] as usize;
+            }
+            indexes.truncate(kept_count);
+        }
+        if has_formula {
+            let mut point = vec![Interval::point(0); leaf.dictionaries.len()];
+            indexes.retain(|&index| {
+                leaf.locate_cell(index, &mut point);
+                selector.classify_box(&point) == Overlap::Inside
+            });
+        }
+        for values in leaf.columns.iter_mut().chain([&mut leaf.positions]).map(Vec::as_mut_slice) {
+            (0..).zip(&*indexes).for_each(|(target, &source)| values[target] = values[source]);
+        }
+        indexes.len()
+    }
+}
+
+impl GridAxis {
+    #[inline(always)]
+    fn new(leaf: &Leaf, axis: usize, selected: Range<usize>) -> Self {
+        let period: u64 = leaf.dictionaries[axis..].iter().map(|keys| keys.len() as u64).product();
+        let key_count = leaf.dictionaries[axis].len() as u64;
+        Self { axis, selected, key_count, reciprocal: u64::MAX / period + 1 }
+    }
+
+    /// Returns the index in the dictionary of the key at `position`, without a division.
+    ///
+    /// The first product is the fractional part of `position / period`. It is too large by less
+    /// than `position / 2^64`, which is below `1 / period` because both fit 32 bits.
+    #[inline(always)]
+    fn find_key_index(&self, position: u64) -> usize {
+        const { assert!(MAX_GRID_SIZE <= u32::MAX as u64) };
+        let fraction = position.wrapping_mul(self.reciprocal);
+        ((u128::from(fraction) * u128::from(self.key_count)) >> u64::BITS) as usize
+    }
+}
+
+/// Returns the indexes of the strictly ascending `values` that lie in `interval`, if there are any.
+#[inline(always)]
+fn find_range(values: &[u64], interval: Interval) -> Option<Range<usize>> {
+    let (&first, &last) = values.first().zip(values.last())?;
+    let (min, max) = (interval.min.max(first), interval.max.min(last));
+    let range = if last - first == values.len() as u64 - 1 {
+        (min - first) as usize..max.checked_sub(first)? as usize + 1
+    } else {
+        values.partition_point(|&value| value < min)..values.partition_point(|&value| value <= max)
+    };
+    Some(range).filter(|range| !range.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_key_indexes_exactly_at_both_ends_of_the_largest_grids() {
+        for key_counts in
+            [&[2][..], &[3, 5, 17, 257, 256, 256], &[1_023, 1_021, 1_019, 4], &[3; 20]]
+        {
+            let dictionaries = key_counts.iter().map(|&count| Vec::from_iter(0..count)).collect();
+            let leaf = Leaf { dictionaries, positions: Vec::new(), columns: Vec::new() };
+            let grid_size = leaf.compute_grid_size().unwrap();
+            for (axis, key_count) in key_counts.iter().enumerate() {
+                let stride: u64 = key_counts[axis + 1..].iter().product();
+                let (grid_axis, runs) = (GridAxis::new(&leaf, axis, 0..0), 0..grid_size / stride);
+                for run in runs.clone().take(2_000).chain(runs.rev().take(2_000)) {
+                    let ends = [run * stride, (run + 1) * stride - 1];
+                    let indexes = ends.map(|position| grid_axis.find_key_index(position) as u64);
+                    assert_eq!(indexes, [run % key_count; 2], "axis {axis} of {key_counts:?}");
+                }
+            }
+        }
     }
 }
