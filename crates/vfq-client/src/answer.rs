@@ -35,6 +35,12 @@ pub struct AnswerStats {
     pub answer_bytes: u64,
     /// The CPU time spent verifying proofs, cross-checking them and computing the result.
     pub verify_cpu_time: Duration,
+    /// The size of the proofs and of their prefixes that the session's cache supplied.
+    pub cached_bytes: u64,
+    /// The number of proofs that came from that cache whole, without a request to their owners.
+    pub cached_proof_count: usize,
+    /// The CPU time spent searching and filling that cache.
+    pub cache_cpu_time: Duration,
     /// The time from submission to the verified answer.
     pub latency: Duration,
     /// Whether the query waited for owners to build a view.

@@ -12,6 +12,7 @@ mod coordinators;
 mod downlink;
 mod error;
 mod failover;
+mod proof_cache;
 mod query;
 pub mod report;
 mod session;

@@ -16,6 +16,7 @@ use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
+use crate::proof_cache::ProofCache;
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::view_usage::ViewUsage;
 use crate::{ClientConfig, QueryError};
@@ -38,6 +39,9 @@ pub struct SessionOptions {
     pub clock: Arc<dyn Clock>,
     /// A simulated delay and rate limit for all of the session's connections.
     pub link_shape: Option<LinkShape>,
+    /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
+    /// need not receive again. With 0, every query asks every owner for its whole proof.
+    pub proof_cache_bytes: usize,
 }
 
 impl Default for SessionOptions {
@@ -47,6 +51,7 @@ impl Default for SessionOptions {
             request_timeout: Duration::from_secs(10),
             clock: Arc::new(BootClock),
             link_shape: None,
+            proof_cache_bytes: 32 << 20,
         }
     }
 }
@@ -64,6 +69,7 @@ struct Shared {
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
     view_usage: ViewUsage,
+    proof_cache: ProofCache,
     background_slots: Arc<Semaphore>,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
@@ -98,6 +104,7 @@ impl Session {
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
             view_usage: ViewUsage::open(config.session_file.as_deref()),
+            proof_cache: ProofCache::new(options.proof_cache_bytes),
             background_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITES as usize)),
             _background_sync: background_sync,
         })))
@@ -160,6 +167,10 @@ impl Session {
 
     pub(crate) fn view_usage(&self) -> &ViewUsage {
         &self.0.view_usage
+    }
+
+    pub(crate) fn proof_cache(&self) -> &ProofCache {
+        &self.0.proof_cache
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

@@ -20,6 +20,7 @@ use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
 use crate::coordinators::{Coordinators, RoutingTable};
+use crate::proof_cache::KnownProofs;
 use crate::{AnswerStats, QueryError};
 
 /// A proof may be this many times larger than the planner's estimate,
@@ -67,6 +68,7 @@ impl FetchLimits {
 pub(super) async fn fetch_proofs(
     coordinators: &Coordinators,
     verifier: &mut AnswerVerifier,
+    known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
 ) -> Result<(), QueryError> {
@@ -86,6 +88,7 @@ pub(super) async fn fetch_proofs(
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
         table: &table,
         verifier,
+        known,
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
@@ -115,6 +118,7 @@ struct ReceivedProof {
 struct Fetch<'a> {
     table: &'a RoutingTable,
     verifier: &'a mut AnswerVerifier,
+    known: &'a KnownProofs,
     encoded_scans: Vec<Bytes>,
     limits: FetchLimits,
     start: Instant,
@@ -232,12 +236,15 @@ impl Fetch<'_> {
             if request.owners.is_empty() {
                 continue;
             }
-            let add_version =
-                |&owner| ProofTarget::new(owner, self.verifier.get_version(owner).unwrap_or(0));
+            let build_target = |&owner| ProofTarget {
+                owner,
+                version: self.verifier.get_version(owner).unwrap_or(0),
+                known_prefix_bytes: self.known.get_prefix(request.scan_index, owner).len() as u32,
+            };
             let link = &self.table.peers[usize::from(request.coordinator)].link;
             let chunks = link.prove(ProveRequest {
                 scan: self.encoded_scans[request.scan_index].clone(),
-                targets: request.owners.iter().map(add_version).collect(),
+                targets: request.owners.iter().map(build_target).collect(),
                 expected_proof_bytes,
                 max_proof_bytes: max_proof_bytes as u32,
             });
@@ -279,8 +286,9 @@ impl Fetch<'_> {
                 Outcome::Proof(_) if !self.scatter.is_awaited(request, owner) => {}
                 Outcome::Proof(proof) => {
                     let wire_bytes = proof.len();
-                    self.unverified_bytes += wire_bytes;
-                    let proof = chunk.0.slice_ref(proof);
+                    let remainder = chunk.0.slice_ref(proof);
+                    let proof = self.known.complete_proof(scan_index, owner, remainder, self.stats);
+                    self.unverified_bytes += proof.len();
                     self.unverified.push(ReceivedProof {
                         request,
                         scan_index,

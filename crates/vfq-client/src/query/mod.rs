@@ -20,6 +20,7 @@ use self::fetch::{FetchLimits, fetch_proofs};
 pub use self::options::{CrossCheckMode, Progress, QueryOptions};
 use self::planning::{PlannedQuery, plan_statements};
 use crate::clock::measure_cpu_time;
+use crate::proof_cache::KnownProofs;
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
 
 /// The greatest age of an answer's checkpoint when the answer is accepted.
@@ -67,7 +68,13 @@ impl Session {
                 stats.reused_proof_count =
                     measure_cpu_time(&mut stats.verify_cpu_time, reuse_proofs);
             }
-            self.collect_proofs(&mut verifier, estimated_bytes, options, &mut stats).await?;
+            let (cache, state) = (self.proof_cache(), &snapshot.state);
+            let known = cache.supply_proofs(&mut verifier, state, &mut stats).await;
+            self.collect_proofs(&mut verifier, &known, estimated_bytes, options, &mut stats)
+                .await?;
+            measure_cpu_time(&mut stats.cache_cpu_time, || {
+                cache.store_proofs(verifier.scans(), state)
+            });
             if !is_fresh() {
                 outdated = Some(verifier);
                 continue;
@@ -105,6 +112,7 @@ impl Session {
     async fn collect_proofs(
         &self,
         verifier: &mut AnswerVerifier,
+        known: &KnownProofs,
         estimated_bytes: u64,
         options: &QueryOptions,
         stats: &mut AnswerStats,
@@ -114,7 +122,7 @@ impl Session {
         let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
         let mut delays = REFETCH_DELAYS.into_iter();
         loop {
-            fetch_proofs(&self.synchronizer().coordinators, verifier, limits, stats).await?;
+            fetch_proofs(&self.synchronizer().coordinators, verifier, known, limits, stats).await?;
             if verifier.is_coverage_met(|_| false) {
                 return Ok(());
             }

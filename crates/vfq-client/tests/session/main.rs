@@ -4,5 +4,6 @@ mod answers;
 mod faults;
 mod history;
 mod network;
+mod proof_cache;
 mod saved_answers;
 mod views;

@@ -162,9 +162,28 @@ impl MockNetwork {
     }
 
     pub async fn connect_within(&self, request_timeout: Duration) -> Result<Session, QueryError> {
+        self.connect_with(SessionOptions {
+            request_timeout,
+            proof_cache_bytes: 0,
+            ..Default::default()
+        })
+        .await
+    }
+
+    pub async fn connect_with_cache(&self, proof_cache_bytes: usize) -> Session {
+        let request_timeout = Duration::from_secs(60);
+        self.connect_with(SessionOptions {
+            request_timeout,
+            proof_cache_bytes,
+            ..Default::default()
+        })
+        .await
+        .unwrap()
+    }
+
+    async fn connect_with(&self, options: SessionOptions) -> Result<Session, QueryError> {
         let clock = self.lock().clock.clone();
-        let options =
-            SessionOptions { sync_interval: None, request_timeout, clock, link_shape: None };
+        let options = SessionOptions { sync_interval: None, clock, ..options };
         Session::connect_with(&self.config, options).await
     }
 }

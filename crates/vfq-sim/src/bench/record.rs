@@ -52,6 +52,9 @@ pub(super) enum Outcome {
 pub(super) struct AnswerCosts {
     pub proof_bytes: u64,
     pub verify_cpu_ms: f64,
+    pub cached_bytes: u64,
+    pub cache_hit_rate: f64,
+    pub cache_cpu_ms: f64,
     pub owner_coverage: f64,
     /// The fraction of selected owners that were excluded although they had no scheduled outage.
     pub healthy_excluded: f64,

@@ -60,8 +60,14 @@ pub struct Summary {
     pub p99_ms: f64,
     /// The 99th percentile of the time that a refused or failed query took to return.
     pub error_p99_ms: f64,
-    /// The size of an answer's proofs.
+    /// The size of the proofs that an answer received.
     pub bytes_mean: f64,
+    /// The size of the proofs and of their prefixes that came from the session's cache instead.
+    pub cached_bytes_mean: f64,
+    /// The fraction of an answer's proofs that came from that cache whole.
+    pub cache_hit_rate_mean: f64,
+    /// The thread CPU time to search and fill that cache.
+    pub cache_cpu_ms_mean: f64,
     /// The run's state sync bytes divided by its number of queries.
     pub sync_bytes_mean: f64,
     /// The thread CPU time to verify an answer's proofs.
@@ -152,6 +158,9 @@ impl Summary {
             p99_ms,
             error_p99_ms,
             bytes_mean: compute_mean(|costs| costs.proof_bytes as f64).round(),
+            cached_bytes_mean: compute_mean(|costs| costs.cached_bytes as f64).round(),
+            cache_hit_rate_mean: compute_mean(|costs| costs.cache_hit_rate),
+            cache_cpu_ms_mean: compute_mean(|costs| costs.cache_cpu_ms),
             sync_bytes_mean: compute_ratio(record.sync_bytes as f64, record.samples.len() as f64)
                 .round(),
             verify_cpu_ms_mean: compute_mean(|costs| costs.verify_cpu_ms),

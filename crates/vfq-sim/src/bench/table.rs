@@ -18,6 +18,8 @@ const COLUMNS: &[Column] = &[
     ("p95 ms", 1, |summary| summary.p95_ms),
     ("p99 ms", 1, |summary| summary.p99_ms),
     ("proof MB", 2, |summary| summary.bytes_mean / 1e6),
+    ("cached MB", 2, |summary| summary.cached_bytes_mean / 1e6),
+    ("hit rate", 3, |summary| summary.cache_hit_rate_mean),
     ("verify ms", 2, |summary| summary.verify_cpu_ms_mean),
     ("coverage", 4, |summary| summary.coverage_mean),
 ];

@@ -63,7 +63,9 @@ impl Analyst {
     ) -> anyhow::Result<Self> {
         let config = directory.get_analyst_config(index);
         let clock = Arc::new(SuspendableClock::default());
-        let options = SessionOptions { clock: clock.clone(), ..Default::default() };
+        // A cached proof would hide the faults of its owner and of the coordinators.
+        let options =
+            SessionOptions { clock: clock.clone(), proof_cache_bytes: 0, ..Default::default() };
         let session = Session::connect_with(&config, options).await?;
         match session.state().find_principal(&read_secret_key(&config.key_file)?.public_key()) {
             Some(Principal::Analyst(member)) => Ok(Self { name, member, session, clock }),

@@ -119,7 +119,8 @@ impl ScanProofs {
         matches!(self.slots.get(owner.index()), Some(Slot::Filled { .. }))
     }
 
-    pub(super) fn list_proofs(&self) -> impl Iterator<Item = (OwnerId, &Bytes)> {
+    /// Iterates over the verified proofs, by ascending owner id.
+    pub fn list_proofs(&self) -> impl Iterator<Item = (OwnerId, &Bytes)> {
         self.list_owners().zip(&self.slots).filter_map(|(owner, slot)| match slot {
             Slot::Filled { proof, .. } => Some((owner, proof)),
             _ => None,

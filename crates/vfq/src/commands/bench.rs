@@ -50,6 +50,9 @@ pub struct BenchCommand {
     /// Never use or declare an on-demand view
     #[arg(long)]
     standing_only: bool,
+    /// Receive every proof whole, instead of reusing what the session has verified before
+    #[arg(long)]
+    no_proof_cache: bool,
     /// The number of answers of each class to compare with a scan of the rows
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     checks: usize,
@@ -142,6 +145,7 @@ impl BenchCommand {
             warm_up: Duration::from_secs(self.warm_up),
             checks_per_class: self.checks,
             start_at,
+            has_proof_cache: !self.no_proof_cache,
             query: QueryOptions { standing_only: self.standing_only, ..Default::default() },
         };
         let bench = Bench::connect(cluster, analysts, options).await?;

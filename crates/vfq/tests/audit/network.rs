@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use vfq_client::audit::{AuditOptions, Auditor, Baselines};
-use vfq_client::{ClientConfig, Session};
+use vfq_client::{ClientConfig, Session, SessionOptions};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::entry::{Action, Genesis, Role};
@@ -167,7 +167,8 @@ impl Network {
             session_file: None,
         };
         write_toml(&build_path("analyst.toml"), &config).unwrap();
-        let session = Session::connect(&config).await.unwrap();
+        let options = SessionOptions { proof_cache_bytes: 0, ..Default::default() };
+        let session = Session::connect_with(&config, options).await.unwrap();
         let dataset = Dataset::new(DatasetConfig {
             min_rows: ROW_COUNT,
             max_rows: ROW_COUNT,

@@ -1,0 +1,138 @@
+//! What one query takes from the cache: whole proofs, and prefixes that coordinators omit.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vfq_core::ids::OwnerId;
+use vfq_core::plan::BoundScan;
+use vfq_core::root::OwnerRoot;
+use vfq_core::state::RegistryState;
+use vfq_verify::answer::{AnswerVerifier, ScanProofs};
+
+use super::{CachedScan, list_roots};
+use crate::AnswerStats;
+use crate::clock::measure_cpu_time;
+
+/// The number of owners on which cached scans are compared.
+const SAMPLE_SIZE: usize = 32;
+/// A cached scan that saves less than this for each owner is not worth reading.
+const MIN_MEAN_SHARED_BYTES: usize = 32;
+/// The size of the cached proofs that are verified before other tasks on the thread get a turn.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// For each scan of an answer, the parts of its proofs that need not be received.
+pub(crate) struct KnownProofs(Vec<KnownScan>);
+
+#[derive(Default)]
+struct KnownScan {
+    whole_proofs: Vec<(OwnerId, Bytes)>,
+    /// Indexed by owner id. Empty if no cached scan is used.
+    prefixes: Vec<Bytes>,
+}
+
+/// Compares one cached scan with a new scan of its view.
+struct ScanMatcher<'a> {
+    cached: &'a CachedScan,
+}
+
+impl KnownProofs {
+    /// Takes from each scan's most similar candidate.
+    pub(super) fn new<'a>(
+        scans: impl Iterator<Item = (&'a ScanProofs, Vec<Arc<CachedScan>>)>,
+        state: &RegistryState,
+    ) -> Self {
+        let match_scan = |(scan, candidates): (&ScanProofs, Vec<_>)| {
+            let matcher = select_matcher(&candidates, scan.bound(), state);
+            matcher.map(|matcher| KnownScan::new(matcher, scan, state)).unwrap_or_default()
+        };
+        Self(scans.map(match_scan).collect())
+    }
+
+    /// Verifies the proofs that are known whole, so that their owners are not asked.
+    pub async fn add_whole_proofs(&self, verifier: &mut AnswerVerifier, stats: &mut AnswerStats) {
+        for (scan_index, scan) in self.0.iter().enumerate() {
+            let total_bytes: usize = scan.whole_proofs.iter().map(|(_, proof)| proof.len()).sum();
+            let batch_size = scan.whole_proofs.len() / (total_bytes / BATCH_BYTES + 1) + 1;
+            for batch in scan.whole_proofs.chunks(batch_size) {
+                let verify_batch = || verifier.add_contributions(scan_index, batch.iter().cloned());
+                for (owner, error) in measure_cpu_time(&mut stats.verify_cpu_time, verify_batch) {
+                    tracing::debug!("rejected the cached proof of owner {owner}: {error}");
+                }
+                let scan = &verifier.scans()[scan_index];
+                for (_, proof) in batch.iter().filter(|(owner, _)| scan.has_proof(*owner)) {
+                    stats.cached_proof_count += 1;
+                    stats.cached_bytes += proof.len() as u64;
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    /// Returns the first bytes of the proof of `owner`, which may be none.
+    pub fn get_prefix(&self, scan_index: usize, owner: OwnerId) -> &[u8] {
+        self.0[scan_index].prefixes.get(owner.index()).map_or(&[], |prefix| prefix)
+    }
+
+    /// Returns the proof of `owner` that continues its prefix with the untrusted `remainder`.
+    pub fn complete_proof(
+        &self,
+        scan_index: usize,
+        owner: OwnerId,
+        remainder: Bytes,
+        stats: &mut AnswerStats,
+    ) -> Bytes {
+        let prefix = self.get_prefix(scan_index, owner);
+        stats.cached_bytes += prefix.len() as u64;
+        if prefix.is_empty() { remainder } else { [prefix, &remainder].concat().into() }
+    }
+}
+
+impl KnownScan {
+    fn new(mut matcher: ScanMatcher, scan: &ScanProofs, state: &RegistryState) -> Self {
+        let roots = list_roots(state);
+        let mut known =
+            Self { whole_proofs: Vec::new(), prefixes: vec![Bytes::new(); roots.len()] };
+        for (owner, _) in scan.list_missing() {
+            let shared =
+                roots[owner.index()].and_then(|root| matcher.find_shared_bytes(owner, root));
+            let Some((bytes, is_whole)) = shared else { continue };
+            let bytes = matcher.cached.bytes.slice_ref(bytes);
+            if is_whole {
+                known.whole_proofs.push((owner, bytes));
+            } else {
+                known.prefixes[owner.index()] = bytes;
+            }
+        }
+        known
+    }
+}
+
+impl<'a> ScanMatcher<'a> {
+    fn new(cached: &'a CachedScan, bound: &BoundScan) -> Option<Self> {
+        (cached.scan == bound.scan).then_some(Self { cached })
+    }
+
+    /// Returns the start of the new scan's proof for `root`, and whether that is all of it.
+    fn find_shared_bytes(&mut self, owner: OwnerId, root: &OwnerRoot) -> Option<(&'a [u8], bool)> {
+        Some((self.cached.get_proof(owner, root)?, true))
+    }
+}
+
+/// Returns the candidate that shares the most bytes with `bound` on a sample of its targets.
+fn select_matcher<'a>(
+    candidates: &'a [Arc<CachedScan>],
+    bound: &BoundScan,
+    state: &RegistryState,
+) -> Option<ScanMatcher<'a>> {
+    let sample = bound.targets.iter().step_by(bound.targets.len().div_ceil(SAMPLE_SIZE).max(1));
+    let rate_matcher = |mut matcher: ScanMatcher<'a>| {
+        let lengths = sample.clone().filter_map(|&(owner, _)| {
+            let root = state.get_owner(owner)?.current_root()?;
+            Some(matcher.find_shared_bytes(owner, root)?.0.len())
+        });
+        (lengths.sum::<usize>(), matcher)
+    };
+    let matchers = candidates.iter().filter_map(|cached| ScanMatcher::new(cached, bound));
+    let (shared_bytes, best) = matchers.map(rate_matcher).max_by_key(|(bytes, _)| *bytes)?;
+    (shared_bytes >= MIN_MEAN_SHARED_BYTES * sample.len()).then_some(best)
+}

@@ -1,0 +1,74 @@
+//! Refreshes, drill-downs and sweeps that take proofs from the session's cache.
+
+use vfq_client::{Answer, Session};
+use vfq_core::entry::Action;
+use vfq_core::ids::ViewId;
+use vfq_core::testing::derive_key;
+
+use crate::network::*;
+
+/// Rows on consecutive days, enough for a tree of several levels in the view by day.
+const ROW_COUNT: u64 = 2_000;
+const ALL_OWNERS: usize = OWNER_COUNT as usize;
+
+async fn start_session(proof_cache_bytes: usize) -> (MockNetwork, Session) {
+    let network = MockNetwork::start();
+    (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, ROW_COUNT + u64::from(owner)));
+    let session = network.connect_with_cache(proof_cache_bytes).await;
+    (network, session)
+}
+
+/// Counts the rows of `day_count` days from `start`, and checks the result.
+async fn count_days(session: &Session, (year, month): (u32, u32), day_count: u32) -> Answer {
+    let sql = format!(
+        "{COUNT_ALL} WHERE service_date >= DATE '{year}-{month:02}-02' \
+         AND service_date < DATE '{year}-{month:02}-{:02}'",
+        2 + day_count
+    );
+    session.sync().await.unwrap();
+    let answer = session.query(&sql, &require_coverage(0.5)).await.unwrap();
+    assert_eq!(get_counts(&answer), [u64::from(day_count) * answer.included().count() as u64]);
+    answer
+}
+
+#[tokio::test]
+async fn refresh_asks_only_the_owners_whose_slot_has_changed() {
+    let (network, session) = start_session(1 << 20).await;
+    let first = count_days(&session, (2027, 3), 20).await;
+    assert_eq!((first.stats.cached_proof_count, first.stats.cached_bytes), (0, 0));
+
+    // View 0 is in another slot, so owner 4 publishes a root in which only that slot differs.
+    let retirement = Action::RetireView(ViewId(0));
+    network.lock().registry.submit_action(retirement, &derive_key("steward", 0)).unwrap();
+    network.lock().publish_root(4);
+    network.lock().set_rows(5, 2 * ROW_COUNT);
+    network.lock().owners[6].is_offline = true;
+    let refresh = count_days(&session, (2027, 3), 20).await;
+    assert_eq!(
+        (refresh.stats.cached_proof_count, refresh.included().count()),
+        (ALL_OWNERS - 1, ALL_OWNERS)
+    );
+    assert!(refresh.stats.answer_bytes * 10 < first.stats.answer_bytes);
+    assert_eq!(refresh.included().nth(4).unwrap().version, 3);
+}
+
+#[tokio::test]
+async fn excludes_an_offline_owner_whose_cached_proof_is_outdated() {
+    let (network, session) = start_session(1 << 20).await;
+    count_days(&session, (2027, 3), 20).await;
+    network.lock().set_rows(5, 2 * ROW_COUNT);
+    network.lock().owners[5].is_offline = true;
+    assert_eq!(list_exclusions(&count_days(&session, (2027, 3), 20).await), ["5 offline"]);
+}
+
+#[tokio::test]
+async fn evicts_the_scan_that_ran_longest_ago() {
+    // Each of these scans counts as 64 KiB.
+    let (_network, session) = start_session(128 << 10).await;
+    for (year, expected_count) in
+        [(2026, 0), (2028, 0), (2026, ALL_OWNERS), (2030, 0), (2026, ALL_OWNERS), (2028, 0)]
+    {
+        let answer = count_days(&session, (year, 3), 20).await;
+        assert_eq!(answer.stats.cached_proof_count, expected_count, "{year}");
+    }
+}
