@@ -41,12 +41,19 @@ pub enum Event {
     Recording { period_ms: Range<u64> },
     /// A query was sent and has returned.
     Query(Box<QueryRecord>),
-    /// An owner was asked to make a write.
-    WriteSent(OwnerWrite),
+    /// An owner in `process` was asked to make a write.
+    WriteSent { process: ProcessName, write: OwnerWrite },
     /// The owner acknowledged or refused `write`.
-    WriteReturned { time_ms: u64, write: OwnerWrite, result: Result<Box<Publication>, String> },
-    /// The process of `owners` started. Writes sent to its predecessor never return.
-    OwnersStarted { time_ms: u64, owners: Range<u32> },
+    WriteReturned {
+        time_ms: u64,
+        process: ProcessName,
+        write: OwnerWrite,
+        result: Result<Box<Publication>, String>,
+    },
+    /// An owner host started. Writes sent to its predecessor of the same name never return.
+    OwnersStarted { time_ms: u64, process: ProcessName },
+    /// The injector killed an owner host that it will not start again. Its writes never return.
+    OwnersKilled { time_ms: u64, process: ProcessName },
     /// A registry node served this signed note as its checkpoint.
     Checkpoint { time_ms: u64, node: String, note: String },
     /// A registry node reported a new role.
@@ -56,6 +63,11 @@ pub enum Event {
     /// A fault that was in force throughout `period_ms` must have had this effect.
     Expectation { period_ms: Range<u64>, expectation: Expectation },
 }
+
+/// Names an owner host by its data directory, which one process locks at a time. A duplicate has the
+/// same owners and keys, but another directory.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProcessName(pub PathBuf);
 
 /// A query and its outcome.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -215,6 +227,13 @@ impl History {
             }
         }
         Ok(())
+    }
+}
+
+impl ProcessName {
+    /// Names the process that is called `name` in `directory`.
+    pub fn new(directory: &ClusterDirectory, name: &str) -> Self {
+        Self(directory.get_data_directory(name))
     }
 }
 

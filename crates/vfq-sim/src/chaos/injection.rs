@@ -16,7 +16,7 @@ use vfq_files::FileFormat;
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerOptions, Publication};
 use vfq_registry::{RegistryOptions, WriteFault};
 
-use super::history::{Event, HistoryWriter};
+use super::history::{Event, HistoryWriter, ProcessName};
 use crate::cluster::{ClusterDirectory, ProcessSpec};
 use crate::dishonest_coordinator::{CoordinatorBehavior, DishonestCoordinator};
 use crate::dishonest_owner::{DishonestOwner, OwnerBehavior};
@@ -44,6 +44,7 @@ pub(super) struct InjectedFaults {
 
 /// The hooks of an instrumented process.
 pub(super) struct Instrumentation {
+    process: ProcessName,
     faults_file: PathBuf,
     faults: Arc<SharedFaults>,
     coordinator: Arc<DishonestCoordinator>,
@@ -67,6 +68,7 @@ impl Instrumentation {
             (owner, Arc::new(DishonestOwner::new(rows)))
         };
         let instrumentation = Self {
+            process: ProcessName::new(directory, &process.name),
             faults_file: directory.get_run_path(&process.name, FAULTS_EXTENSION),
             faults: Arc::default(),
             coordinator: Arc::default(),
@@ -76,7 +78,7 @@ impl Instrumentation {
         if process.kind.is_owner_host() {
             instrumentation.record_event(&Event::OwnersStarted {
                 time_ms: read_unix_time_ms(),
-                owners: process.owners(),
+                process: instrumentation.process.clone(),
             });
         }
         Ok(instrumentation)
@@ -123,13 +125,17 @@ impl Hooks for Instrumentation {
     }
 
     fn observe_write(&self, write: &OwnerWrite) {
-        self.record_event(&Event::WriteSent(write.clone()));
+        self.record_event(&Event::WriteSent {
+            process: self.process.clone(),
+            write: write.clone(),
+        });
     }
 
     fn observe_result(&self, write: &OwnerWrite, result: &Result<Publication, OwnerError>) {
         let result = result.clone().map(Box::new).map_err(|error| error.to_string());
         self.record_event(&Event::WriteReturned {
             time_ms: read_unix_time_ms(),
+            process: self.process.clone(),
             write: write.clone(),
             result,
         });

@@ -10,7 +10,6 @@ use vfq_registry::NodeRole;
 use super::promises::compute_coverage;
 use super::{CheckResult, Evidence, encloses, list_expectations, list_queries, list_recordings};
 use crate::chaos::history::{Event, Expectation, FaultRecord, Impact, QueryOutcome, QueryRecord};
-use crate::hooks::OwnerWrite;
 
 /// The time after the end of a fault within which service must resume.
 pub(crate) const RECOVERY_TIMEOUT_MS: u64 = 10_000;
@@ -92,38 +91,42 @@ fn needs_faulty_owners(state: &RegistryState, faults: &Faults, query: &QueryReco
     coverage.owners.min(coverage.rows) < query.request.min_coverage
 }
 
-/// A write is acknowledged in time, unless its process died or a fault excuses its refusal.
+/// A write is acknowledged in time, unless the process that received it died first, or a fault
+/// excuses its refusal. Nothing that happens to another process of the same owner counts.
 fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) {
-    let (mut writes, mut restarts) = (Vec::new(), Vec::new());
-    let mut returns: HashMap<&OwnerWrite, _> = HashMap::new();
+    let (mut writes, mut returns, mut deaths) = (Vec::new(), HashMap::new(), Vec::new());
     for event in evidence.events {
         match event {
-            Event::WriteSent(write) => writes.push(write),
-            Event::WriteReturned { time_ms, write, result } => {
-                returns.insert(write, (*time_ms, result));
+            Event::WriteSent { process, write } => writes.push((process, write)),
+            Event::WriteReturned { time_ms, process, write, result } => {
+                returns.insert((process, write), (*time_ms, result));
             }
-            Event::OwnersStarted { time_ms, owners } => restarts.push((time_ms, owners)),
+            Event::OwnersStarted { time_ms, process }
+            | Event::OwnersKilled { time_ms, process } => {
+                deaths.push((time_ms, process));
+            }
             _ => {}
         }
     }
     let recordings: Vec<_> = list_recordings(evidence.events).collect();
-    for write in writes {
+    for (process, write) in writes {
         let is_relevant = |impact: &Impact| affects_owner(impact, write.owner);
         let allowed_ms = write.sent_at_ms
             ..faults.compute_deadline(write.sent_at_ms, RECOVERY_TIMEOUT_MS, is_relevant);
         if !recordings.iter().any(|recording| encloses(recording, &allowed_ms)) {
             continue;
         }
-        let problem = match returns.get(write).filter(|(time_ms, _)| *time_ms <= allowed_ms.end) {
+        let outcome = returns.get(&(process, write));
+        let problem = match outcome.filter(|(time_ms, _)| *time_ms <= allowed_ms.end) {
             Some((_, Ok(_))) => None,
             Some((time_ms, Err(message))) => {
                 (!faults.excuses(&(write.sent_at_ms..*time_ms), is_relevant)).then_some(&**message)
             }
             None => {
-                let was_restarted = (restarts.iter()).any(|(time_ms, owners)| {
-                    owners.contains(&write.owner.0) && allowed_ms.contains(time_ms)
+                let has_died = (deaths.iter()).any(|&(time_ms, dead_process)| {
+                    dead_process == process && allowed_ms.contains(time_ms)
                 });
-                (!was_restarted).then_some("it did not return in time")
+                (!has_died).then_some("it did not return in time")
             }
         };
         result.assert(problem.is_none(), || {

@@ -263,7 +263,7 @@ fn list_acknowledgments<'a>(
     evidence: &Evidence<'a>,
 ) -> impl Iterator<Item = (u64, &'a OwnerWrite, &'a Publication)> {
     evidence.events.iter().filter_map(|event| match event {
-        Event::WriteReturned { time_ms, write, result: Ok(publication) }
+        Event::WriteReturned { time_ms, write, result: Ok(publication), .. }
             if *time_ms <= evidence.end_ms =>
         {
             Some((*time_ms, write, &**publication))

@@ -13,12 +13,14 @@ use vfq_registry::NodeRole;
 use super::promises::describe_root;
 use super::*;
 use crate::chaos::history::{
-    CheckpointRecord, CoverageRecord, ExcludedOwner, QueryOutcome, QueryRequest,
+    CheckpointRecord, CoverageRecord, ExcludedOwner, ProcessName, QueryOutcome, QueryRequest,
 };
 use crate::data::{Dataset, DatasetConfig};
 use crate::hooks::{Change, OwnerWrite};
 
 const APPEND_ROW_COUNT: u64 = 100;
+/// The process that receives every write.
+const SENDER: &str = "data/owners-0";
 
 /// Builds a history of two owners, in which each operation takes 100 ms.
 struct HistoryBuilder {
@@ -48,7 +50,7 @@ impl HistoryBuilder {
             sent_at_ms: self.advance_time(100).start,
             change: Change::AppendRows(rows),
         };
-        self.events.push(Event::WriteSent(write.clone()));
+        self.events.push(Event::WriteSent { process: name_process(SENDER), write: write.clone() });
         write
     }
 
@@ -63,7 +65,12 @@ impl HistoryBuilder {
         let Write::UpdateRoot(update) = signed else { unreachable!() };
         let write = self.send_write(owner, rows);
         let result = Ok(Box::new(Publication { update: *update, receipt }));
-        self.events.push(Event::WriteReturned { time_ms: self.time_ms, write, result });
+        self.events.push(Event::WriteReturned {
+            time_ms: self.time_ms,
+            process: name_process(SENDER),
+            write,
+            result,
+        });
     }
 
     /// Returns the right answer to a count at the latest checkpoint.
@@ -111,6 +118,10 @@ impl HistoryBuilder {
         let period_ms = self.time_ms + 1..self.time_ms + 1 + duration_ms;
         self.events.push(Event::Expectation { period_ms, expectation });
     }
+}
+
+fn name_process(name: &str) -> ProcessName {
+    ProcessName(name.into())
 }
 
 /// Correctly leaves owner 1 out of an answer over the initial rows.
@@ -351,6 +362,48 @@ fn excuses_a_faulty_coordinator_only_where_faulty_owners_prevent_an_answer() {
             history.add_fault(Impact::OneCoordinator);
             history.add_fault(Impact::Owners(faulty_owners));
             history.add_query(min_coverage, 100, QueryOutcome::Unavailable("timeout".into()));
+        });
+    }
+}
+
+#[test]
+fn excuses_an_unreturned_write_only_if_its_own_process_dies_before_the_deadline() {
+    let build_deaths: [fn(u64, ProcessName) -> Event; 2] = [
+        |time_ms, process| Event::OwnersKilled { time_ms, process },
+        |time_ms, process| Event::OwnersStarted { time_ms, process },
+    ];
+    for (process, delay_ms, expected) in [
+        (SENDER, 0, &[][..]),
+        (SENDER, 9_999, &[]),
+        (SENDER, 10_000, &[Check::Liveness]),
+        (SENDER, -1, &[Check::Liveness]),
+        ("duplicate/data/owners-0", 100, &[Check::Liveness]),
+    ] {
+        for build_death in build_deaths {
+            assert_failed_checks(expected, |history| {
+                let write = history.send_write(OwnerId(0), 100..200);
+                let time_ms = write.sent_at_ms.strict_add_signed(delay_ms);
+                history.events.push(build_death(time_ms, name_process(process)));
+            });
+        }
+    }
+}
+
+#[test]
+fn detects_a_write_that_is_late_refused_or_acknowledged_by_another_process() {
+    for (delay_ms, returning_process, refusal) in [
+        (10_000, SENDER, None),
+        (0, SENDER, Some("disk full")),
+        (0, "duplicate/data/owners-0", None),
+    ] {
+        assert_failed_checks(&[Check::Liveness], |history| {
+            history.append_rows(0);
+            if let Some(Event::WriteReturned { time_ms, process, result, .. }) =
+                history.events.last_mut()
+            {
+                (*time_ms, *process) = (*time_ms + delay_ms, name_process(returning_process));
+                *result = refusal.map_or(result.clone(), |message| Err(message.into()));
+            }
         });
     }
 }

@@ -15,12 +15,13 @@ use vfq_registry::WriteFault;
 use vfq_tree::forgery::Forgery;
 
 use super::Injector;
-use crate::chaos::history::{Expectation, Impact};
+use crate::chaos::history::{Event, Expectation, Impact, ProcessName};
 use crate::chaos::injection::InjectedFaults;
 use crate::chaos::relay::RelayMode;
 use crate::cluster::{ClusterDirectory, LoadSettings, ProcessKind};
 use crate::dishonest_owner::OwnerBehavior;
 use crate::owner_host::HostReport;
+use crate::time::read_unix_time_ms;
 
 /// Two for each disk operation of an append: rows, load record, version and confirmation, each
 /// written and then synced.
@@ -109,6 +110,8 @@ pub fn start_duplicate(injector: &mut Injector) -> Result<Impact> {
     duplicate.start_process(injector.executable, original.find_process(host)?)?;
     let outcome = injector.hold_fault();
     duplicate.kill_processes(&[host]).and(outcome)?;
+    let (time_ms, process) = (read_unix_time_ms(), ProcessName::new(&duplicate, host));
+    injector.recorder.append_event(&Event::OwnersKilled { time_ms, process })?;
     // The original has yet to load the rows that only the duplicate has committed.
     wait_for_appends(injector, &owners)?;
     Ok(Impact::Owners(owners))
