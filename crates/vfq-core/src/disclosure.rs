@@ -50,19 +50,27 @@ impl DisclosureLimit {
         if dimension_count > max_dimensions {
             return Err(DisclosureError::TooManyDimensions { dimension_count, max_dimensions });
         }
-        let grouped_flags = (definition.dimensions.iter())
-            .filter(|dimension| dimension.level == Level::Exact)
-            .fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
-        let alternatives = list_alternative_flags(&definition.filter, definition, schema);
-        if alternatives.iter().any(|flags| flags | grouped_flags == SINGLE_DAY | SINGLE_AGE) {
+        if list_narrowings(definition, schema).contains(&(SINGLE_DAY | SINGLE_AGE)) {
             return Err(DisclosureError::SingleDayAndAge);
         }
         Ok(())
     }
 }
 
-const SINGLE_DAY: u8 = 1;
-const SINGLE_AGE: u8 = 2;
+/// The flag of a narrowing to one day of a date attribute.
+pub const SINGLE_DAY: u8 = 1;
+/// The flag of a narrowing to one year of age.
+pub const SINGLE_AGE: u8 = 2;
+
+/// Returns, as combinations of [`SINGLE_DAY`] and [`SINGLE_AGE`], what each alternative of the
+/// filter determines together with the dimensions.
+pub fn list_narrowings(definition: &ViewDefinition, schema: &[Attribute]) -> BTreeSet<u8> {
+    let grouped_flags = (definition.dimensions.iter())
+        .filter(|dimension| dimension.level == Level::Exact)
+        .fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
+    let alternatives = list_alternative_flags(&definition.filter, definition, schema);
+    alternatives.into_iter().map(|flags| flags | grouped_flags).collect()
+}
 
 fn get_flag(attribute: AttributeId, schema: &[Attribute]) -> u8 {
     match schema.get(attribute.index()) {

@@ -1,7 +1,7 @@
 //! The text formats that people supply.
 
 use vfq_core::ids::AttributeId;
-use vfq_ingest::{CsvReader, IngestOptions};
+use vfq_ingest::{IngestOptions, RowReader};
 
 use crate::Target;
 use crate::answers::run_query;
@@ -41,8 +41,8 @@ fn check_sql(input: &[u8]) -> Option<()> {
 /// Every batch that the reader returns satisfies the schema.
 fn check_csv(input: &[u8]) -> Option<()> {
     let schema = FIXTURE.state.catalog().attributes();
-    let attributes = Vec::from_iter((0..).map(AttributeId).zip(schema));
-    let reader = CsvReader::new(input, &attributes, &IngestOptions::default());
+    let attributes = Vec::from_iter((0..).map(AttributeId).zip(schema.iter().cloned()));
+    let reader = RowReader::from_stream(input, &attributes, &IngestOptions::default());
     let batches: Result<Vec<_>, _> = reader.and_then(Iterator::collect);
     for batch in batches.map_err(|error| error.to_string()).ok()? {
         batch.validate(schema).unwrap();

@@ -1,50 +1,46 @@
-//! Prints the rows of a CSV file as an owner with the base schema would store them.
-//!
-//! Usage: `print_rows FILE [--count]`. With `--count` it prints only the row count and throughput.
+//! Prints the rows of a data file as an owner with the base schema would store them.
 
-use std::process::ExitCode;
+use std::fs::File;
+use std::path::PathBuf;
 use std::time::Instant;
 
+use clap::Parser;
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::AttributeId;
-use vfq_ingest::{IngestError, IngestOptions, read_file};
+use vfq_ingest::{IngestOptions, RowReader};
 
-fn main() -> ExitCode {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let outcome = match &arguments[..] {
-        [path] => print_rows(path, true).map_err(|error| error.to_string()),
-        [path, flag] if flag == "--count" => {
-            print_rows(path, false).map_err(|error| error.to_string())
-        }
-        _ => Err("usage: print_rows FILE [--count]".to_owned()),
-    };
-    outcome
-        .inspect_err(|message| eprintln!("{message}"))
-        .map_or(ExitCode::from(2), |()| ExitCode::SUCCESS)
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: IngestOptions,
+    /// Print only the row count and the time to read the file
+    #[arg(long)]
+    count: bool,
+    data_file: PathBuf,
 }
 
-fn print_rows(path: &str, should_print_values: bool) -> Result<(), IngestError> {
-    let schema = build_base_schema();
-    let attributes: Vec<_> = (0..).map(AttributeId).zip(&schema).collect();
+fn main() -> anyhow::Result<()> {
+    let Arguments { options, count: is_counting, data_file } = Arguments::parse();
+    let attributes = Vec::from_iter((0..).map(AttributeId).zip(build_base_schema()));
     let start_time = Instant::now();
-    let mut reader = read_file(path.as_ref(), &attributes, &IngestOptions::default())?;
+    let mut reader = RowReader::from_file(File::open(data_file)?, &attributes, &options)?;
     let mut row_count = 0;
     for batch in &mut reader {
         let batch = batch?;
         row_count += batch.row_count;
-        for row_index in (0..batch.row_count).filter(|_| should_print_values) {
-            let fields = batch.columns.iter().map(|(id, column)| {
-                schema[id.index()].value_type.format_value(&column.get_value(row_index))
+        for row_index in (0..batch.row_count).filter(|_| !is_counting) {
+            let fields = attributes.iter().map(|(id, attribute)| {
+                attribute.value_type.format_value(&batch.get_value(*id, row_index))
             });
             println!("{}", fields.collect::<Vec<_>>().join("\t"));
         }
     }
     reader.format_notices().iter().for_each(|notice| eprintln!("{notice}"));
-    if !should_print_values {
-        println!(
-            "{row_count} rows, {:.0} rows/s",
-            row_count as f64 / start_time.elapsed().as_secs_f64()
-        );
+    if is_counting {
+        println!("{row_count} rows in {:.6} s", start_time.elapsed().as_secs_f64());
     }
     Ok(())
 }

@@ -1,125 +1,173 @@
-//! Builds one column of a batch. Fields are interned, so each distinct text is parsed once a batch.
+//! Builds one column of a batch. Fields are interned, so each distinct one is converted once.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, NULL_INTEGER};
-use vfq_core::value::Value;
 
-use crate::error::{FieldError, ValueError};
-use crate::header::MappedField;
+use crate::error::{FieldError, Position, ValueError};
+use crate::field::{EncodedFields, Field, FieldDecoder, MAX_FIELD_SIZE_BYTES};
+use crate::mapping::MappedColumn;
 use crate::notice::{Notice, Notices};
-use crate::records::Record;
-use crate::value::ValueParser;
+use crate::value::{ParsedValue, ValueParser};
 
-/// No value of any type is this long. Longer fields are truncated to bound memory, then rejected.
-const MAX_FIELD_SIZE_BYTES: usize = 128;
-
-/// A distinct field of the current batch.
-#[derive(Default)]
-struct DistinctField {
-    bytes: Box<[u8]>,
-    first_line: u64,
-    row_count: u64,
-}
+/// The converted fields are forgotten after a batch that leaves more than this number.
+const MAX_CACHED_FIELD_COUNT: usize = 1 << 17;
+/// A shorter field is packed, with its length, into one integer.
+const PACKED_SIZE_BYTES: usize = size_of::<u128>();
+/// The least number of fields that one thread converts.
+const MIN_PARALLEL_FIELD_COUNT: usize = 1024;
 
 /// Accumulates the fields of one mapped column.
 pub(crate) struct ColumnReader {
-    mapping: MappedField,
+    column: MappedColumn,
+    decoder: FieldDecoder,
     parser: ValueParser,
-    index_by_field: FxHashMap<Box<[u8]>, u32>,
-    /// Kept out of the map: AVX-512 `memcmp` takes a microcode assist on an empty box's pointer,
-    /// which halved the throughput.
-    empty_field_index: Option<u32>,
-    /// In order of first appearance, so that the first error found is the first in the file.
-    distinct_fields: Vec<DistinctField>,
-    /// For each row, an index into `distinct_fields`.
+    interner: FieldInterner,
+    /// The value of each interned field that has been converted.
+    values: Vec<ParsedValue>,
+    /// For each row, the index of its interned field.
     indexes: Vec<u32>,
 }
 
+/// Numbers distinct fields in order of first appearance.
+#[derive(Default)]
+struct FieldInterner {
+    index_by_packed_field: FxHashMap<(u64, u64), u32>,
+    index_by_long_field: FxHashMap<Box<[u8]>, u32>,
+    /// The fields that have not been converted yet, as ranges of `new_bytes`.
+    new_fields: Vec<(Range<usize>, Position)>,
+    new_bytes: Vec<u8>,
+}
+
 impl ColumnReader {
-    pub fn new(mapping: MappedField, parser: ValueParser) -> Self {
-        let (index_by_field, distinct_fields, indexes) = Default::default();
-        Self { mapping, parser, index_by_field, empty_field_index: None, distinct_fields, indexes }
+    pub fn new(column: MappedColumn, decoder: FieldDecoder, parser: ValueParser) -> Self {
+        let (interner, values, indexes) = Default::default();
+        Self { column, decoder, parser, interner, values, indexes }
     }
 
-    /// Appends this column's field of `record`.
-    pub fn push_field(&mut self, record: Record<'_>) {
-        let field = record.get_field(self.mapping.field_index);
-        let field = &field[..field.len().min(MAX_FIELD_SIZE_BYTES + 1)];
-        let known_index = match field {
-            [] => self.empty_field_index,
-            _ => self.index_by_field.get(field).copied(),
-        };
-        let index = known_index.unwrap_or_else(|| self.add_distinct_field(field, record.line));
-        self.distinct_fields[index as usize].row_count += 1;
-        self.indexes.push(index);
+    /// Appends the `fields` of the rows at `positions`.
+    pub fn push_fields(&mut self, fields: &EncodedFields, positions: &[Position]) {
+        let bytes = &fields.bytes[..];
+        self.indexes.extend(fields.spans.iter().zip(positions).map(|(span, position)| {
+            self.interner.intern_field(&bytes[span.start as usize..], span.len(), position)
+        }));
     }
 
-    /// Converts the fields pushed since the previous call.
-    pub fn take_column(
-        &mut self,
-        notices: &mut Notices,
-    ) -> Result<(AttributeId, Column), Box<FieldError>> {
-        let mut fields = std::mem::take(&mut self.distinct_fields);
-        self.empty_field_index = None;
-        for (bytes, index) in self.index_by_field.drain() {
-            fields[index as usize].bytes = bytes;
-        }
-        self.parser
-            .infer_notation(fields.iter().filter_map(|field| decode_text(&field.bytes).ok()));
-        let dictionary: Vec<Value> = fields
-            .iter()
-            .map(|field| self.parse_field(field, notices))
-            .collect::<Result<_, _>>()?;
-        let indexes = std::mem::take(&mut self.indexes);
+    /// Converts the fields pushed since the previous call. Reports the first invalid one.
+    pub fn take_column(&mut self) -> Result<(Column, Notices), Box<FieldError>> {
+        self.convert_new_fields()?;
+        let mut indexes = std::mem::take(&mut self.indexes);
+        let notices = self.count_conversions(&indexes);
         let column = if self.parser.value_type().is_text() {
+            let (mut dictionary, mut new_indexes) = (Vec::new(), vec![None; self.values.len()]);
+            for index in &mut indexes {
+                *index = *new_indexes[*index as usize].get_or_insert_with(|| {
+                    dictionary.push(self.values[*index as usize].0.clone());
+                    dictionary.len() as u32 - 1
+                });
+            }
             Column::Texts { dictionary: dictionary.into(), indexes }
         } else {
-            let get_integer =
-                |index| dictionary[index as usize].as_integer().unwrap_or(NULL_INTEGER);
-            Column::Integers(indexes.into_iter().map(get_integer).collect())
+            let get_integer = |(value, _): &ParsedValue| value.as_integer().unwrap_or(NULL_INTEGER);
+            let integers: Vec<i64> = self.values.iter().map(get_integer).collect();
+            Column::Integers(indexes.iter().map(|&index| integers[index as usize]).collect())
         };
-        Ok((self.mapping.attribute_id, column))
+        if self.values.len() > MAX_CACHED_FIELD_COUNT {
+            self.values.clear();
+            self.interner.index_by_packed_field.clear();
+            self.interner.index_by_long_field.clear();
+        }
+        Ok((column, notices))
     }
 
-    fn add_distinct_field(&mut self, field: &[u8], first_line: u64) -> u32 {
-        let index = self.distinct_fields.len() as u32;
-        self.distinct_fields.push(DistinctField { first_line, ..Default::default() });
-        if field.is_empty() {
-            self.empty_field_index = Some(index);
-        } else {
-            self.index_by_field.insert(field.into(), index);
+    fn convert_new_fields(&mut self) -> Result<(), Box<FieldError>> {
+        let FieldInterner { new_fields, new_bytes, .. } = &mut self.interner;
+        let decode_field = |(range, _): &(Range<usize>, Position)| match range.len() {
+            0 => Ok(Field::Text("".into())),
+            1..=MAX_FIELD_SIZE_BYTES => (self.decoder)(&new_bytes[range.clone()]),
+            _ => Err(ValueError::TooLong { max_size_bytes: MAX_FIELD_SIZE_BYTES }),
+        };
+        let fields: Vec<_> = new_fields.iter().map(decode_field).collect();
+        self.parser.infer_notation(fields.iter().filter_map(|field| match field {
+            Ok(Field::Text(text)) => Some(text.trim()),
+            _ => None,
+        }));
+        let results: Vec<_> = (fields.par_iter().with_min_len(MIN_PARALLEL_FIELD_COUNT))
+            .map(|field| self.parser.parse_field(field.as_ref().map_err(Clone::clone)?))
+            .collect();
+        for ((result, field), (range, position)) in
+            results.into_iter().zip(fields).zip(&*new_fields)
+        {
+            self.values.push(result.map_err(|cause| FieldError {
+                position: *position,
+                column: self.column.name.clone(),
+                attribute: self.column.attribute.name.clone(),
+                value: match field {
+                    Ok(field) => field.to_string(),
+                    Err(_) => String::from_utf8_lossy(&new_bytes[range.clone()]).into_owned(),
+                },
+                cause,
+            })?);
         }
-        index
+        new_fields.clear();
+        new_bytes.clear();
+        Ok(())
     }
 
-    fn parse_field(
-        &self,
-        field: &DistinctField,
-        notices: &mut Notices,
-    ) -> Result<Value, Box<FieldError>> {
-        let column = &self.mapping.column_name;
-        let outcome = decode_text(&field.bytes).and_then(|text| self.parser.parse_value(text));
-        let (value, conversion) = outcome.map_err(|cause| FieldError {
-            line: field.first_line,
-            column: column.clone(),
-            attribute: self.mapping.attribute.name.clone(),
-            value: String::from_utf8_lossy(&field.bytes).into_owned(),
-            cause,
-        })?;
-        if let Some(conversion) = conversion {
-            notices.add_rows(
-                Notice::Converted { column: column.clone(), conversion },
-                field.row_count,
-            );
+    fn count_conversions(&self, indexes: &[u32]) -> Notices {
+        let (mut row_counts, mut notices) = (BTreeMap::new(), Notices::default());
+        if self.values.iter().any(|(_, conversion)| conversion.is_some()) {
+            for conversion in indexes.iter().filter_map(|&index| self.values[index as usize].1) {
+                *row_counts.entry(conversion).or_default() += 1;
+            }
         }
-        Ok(value)
+        for (conversion, row_count) in row_counts {
+            let column = self.column.name.clone();
+            notices.add_rows(Notice::Converted { column, conversion }, row_count);
+        }
+        notices
     }
 }
 
-fn decode_text(bytes: &[u8]) -> Result<&str, ValueError> {
-    if bytes.len() > MAX_FIELD_SIZE_BYTES {
-        return Err(ValueError::TooLong { max_size_bytes: MAX_FIELD_SIZE_BYTES });
+impl FieldInterner {
+    /// Returns the index of the field that is the first `size` bytes of `bytes`.
+    #[inline]
+    fn intern_field(&mut self, bytes: &[u8], size: usize, position: &Position) -> u32 {
+        let field = &bytes[..size.min(MAX_FIELD_SIZE_BYTES + 1)];
+        let known_index = match pack_field(bytes, size) {
+            Some(packed_field) => self.index_by_packed_field.get(&packed_field),
+            None => self.index_by_long_field.get(field),
+        };
+        known_index.copied().unwrap_or_else(|| self.add_field(field, *position))
     }
-    str::from_utf8(bytes).map(str::trim).map_err(|_| ValueError::InvalidUtf8)
+
+    #[cold]
+    fn add_field(&mut self, field: &[u8], position: Position) -> u32 {
+        let index = (self.index_by_packed_field.len() + self.index_by_long_field.len()) as u32;
+        match pack_field(field, field.len()) {
+            Some(packed_field) => self.index_by_packed_field.insert(packed_field, index),
+            None => self.index_by_long_field.insert(field.into(), index),
+        };
+        let start = self.new_bytes.len();
+        self.new_bytes.extend_from_slice(field);
+        self.new_fields.push((start..self.new_bytes.len(), position));
+        index
+    }
+}
+
+/// Packs the first `size` bytes of `bytes`. Loading a fixed size and masking it avoids a branch on
+/// `size`, and calls to `memcpy` and `memcmp`.
+#[inline]
+fn pack_field(bytes: &[u8], size: usize) -> Option<(u64, u64)> {
+    if size >= PACKED_SIZE_BYTES {
+        return None;
+    }
+    let padded_bytes = bytes.first_chunk().copied().unwrap_or_else(|| {
+        std::array::from_fn(|index| bytes.get(index).copied().unwrap_or_default())
+    });
+    let word = u128::from_le_bytes(padded_bytes) & ((1 << (8 * size)) - 1);
+    Some((word as u64, (word >> 64) as u64 | (size as u64) << 56))
 }

@@ -1,21 +1,28 @@
-//! Reads an owner's CSV file as a stream of typed [`RowBatch`](vfq_core::rows::RowBatch) values.
+//! Reads an owner's CSV, JSON Lines or Parquet file as a stream of typed
+//! [`RowBatch`](vfq_core::rows::RowBatch) values, and recognizes rows that were loaded before.
 //!
 //! Only mapped columns are converted, so nothing else in the file can reach storage. A value is
-//! either stored exactly, or reported in [`CsvReader::format_notices`], or rejected with its line,
+//! either stored exactly, or reported in [`RowReader::format_notices`], or rejected with its line,
 //! column and cause. Callers must discard earlier batches when a later one fails.
 
 mod column;
 mod date;
 mod error;
-mod header;
+mod field;
+mod format;
+mod mapping;
 mod notation;
 mod notice;
 mod number;
 mod options;
+pub mod overlap;
 mod reader;
-mod records;
+mod totals;
 mod value;
 
-pub use error::{FieldError, IngestError, ValueError};
-pub use options::{ColumnMapping, DecimalSeparator, Delimiter, IngestOptions, OptionError};
-pub use reader::{CsvReader, read_file};
+pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};
+pub use options::{
+    ColumnMapping, DecimalSeparator, Delimiter, IngestOptions, OptionError, RepeatedRows,
+    TotalsRows,
+};
+pub use reader::RowReader;

@@ -18,35 +18,27 @@ pub(crate) enum Notice {
     TitleRow,
     BlankRow,
     RepeatedHeader,
+    TotalsRow,
     Converted { column: String, conversion: Conversion },
 }
 
-/// All that was skipped or converted in one file.
-#[derive(Debug)]
-pub(crate) struct Notices {
-    skipped_columns: Vec<String>,
-    /// The number of rows to which each notice applies.
-    row_counts: BTreeMap<Notice, u64>,
-}
+/// The number of rows to which each notice applies.
+#[derive(Debug, Default)]
+pub(crate) struct Notices(BTreeMap<Notice, u64>);
 
 impl Notices {
-    pub fn new(skipped_columns: Vec<String>) -> Self {
-        Self { skipped_columns, row_counts: BTreeMap::new() }
-    }
-
     pub fn add_rows(&mut self, notice: Notice, row_count: u64) {
         if row_count > 0 {
-            *self.row_counts.entry(notice).or_default() += row_count;
+            *self.0.entry(notice).or_default() += row_count;
         }
     }
 
-    pub fn format_messages(&self) -> Vec<String> {
-        let Self { skipped_columns, row_counts } = self;
-        let skipped = (!skipped_columns.is_empty()).then(|| {
-            format!("columns not mapped to an attribute, and not stored: {skipped_columns:?}")
-        });
-        let counted = row_counts.iter().map(|(notice, row_count)| format!("{notice}: {row_count}"));
-        skipped.into_iter().chain(counted).collect()
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(notice, row_count)| self.add_rows(notice, row_count));
+    }
+
+    pub fn format_messages(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|(notice, row_count)| format!("{notice}: {row_count}"))
     }
 }
 
@@ -56,6 +48,7 @@ impl fmt::Display for Notice {
             Self::TitleRow => write!(formatter, "rows skipped above the header"),
             Self::BlankRow => write!(formatter, "blank rows skipped"),
             Self::RepeatedHeader => write!(formatter, "repeated header rows skipped"),
+            Self::TotalsRow => write!(formatter, "totals rows skipped"),
             Self::Converted { column, conversion } => {
                 let description = match conversion {
                     Conversion::NullMarker => "markers such as N/A stored as NULL",

@@ -1,42 +1,84 @@
-//! Options that override what the reader would detect.
+//! Options that override what the reader would detect: the command-line flags, and the content of a
+//! saved mapping.
 
+use std::collections::BTreeMap;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// How to read one data file. The default detects everything.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
 pub struct IngestOptions {
-    /// The columns to read. If empty, every column that is named like an attribute.
+    /// Read an attribute from a column. Without this, reads the columns named like attributes
+    #[arg(long = "map", value_name = "ATTRIBUTE=COLUMN")]
+    #[serde(rename = "columns", serialize_with = "serialize_mappings")]
+    #[serde(deserialize_with = "deserialize_mappings")]
     pub mappings: Vec<ColumnMapping>,
-    /// The field delimiter.
+    /// The field separator of a CSV file; by default it is detected
+    #[arg(long, value_name = "CHAR")]
     pub delimiter: Option<Delimiter>,
-    /// The strftime format of every date column.
+    /// The spelling of dates, such as %d/%m/%Y; by default any unambiguous one
+    #[arg(long, value_name = "STRFTIME")]
     pub date_format: Option<String>,
-    /// The decimal separator of every numeric column.
+    /// The decimal separator, for numbers in which it is ambiguous
+    #[arg(long, value_name = "SEPARATOR")]
     pub decimal_separator: Option<DecimalSeparator>,
+    /// The zone that decides the date of Parquet's UTC timestamps, such as America/Chicago
+    #[arg(long, value_name = "NAME")]
+    pub time_zone: Option<String>,
+    /// What to do with rows that may be totals; by default they are an error
+    #[arg(long, value_name = "ACTION")]
+    pub totals_rows: Option<TotalsRows>,
+    /// What to do if the file only partly repeats an earlier one; by default that is an error
+    #[arg(long, value_name = "ACTION")]
+    pub repeated_rows: Option<RepeatedRows>,
 }
 
 /// Reads `attribute` from the file's `column`. Parses from `ATTRIBUTE=COLUMN`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ColumnMapping {
     /// The attribute's name.
     pub attribute: String,
-    /// The column's name in the header row.
+    /// The column's name in the file. Dots separate the names of nested JSON or Parquet fields.
     pub column: String,
 }
 
 /// A field delimiter. Parses from one ASCII character, `\t` or `tab`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
 pub struct Delimiter(pub u8);
 
-/// The character between the integer and the fraction. Parses from `point` or `comma`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The character between the integer and the fraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
 pub enum DecimalSeparator {
-    /// `1,234.5`
+    /// 1,234.5
+    #[value(alias = ".")]
     Point,
-    /// `1.234,5`
+    /// 1.234,5
+    #[value(alias = ",")]
     Comma,
+}
+
+/// The treatment of rows that may be totals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum TotalsRows {
+    /// Omit every row that has a label such as Total or Subtotal
+    Skip,
+    /// Load every row as data
+    Keep,
+}
+
+/// The treatment of rows that equal those of an earlier file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum RepeatedRows {
+    /// They are the same records: add only the other rows
+    Skip,
+    /// They are other records with equal values: add every row
+    Keep,
 }
 
 /// An option's text does not have the expected form.
@@ -44,6 +86,24 @@ pub enum DecimalSeparator {
 #[error("expected {expected}")]
 pub struct OptionError {
     expected: &'static str,
+}
+
+impl IngestOptions {
+    /// Takes each option and each attribute's column that `self` does not set from `defaults`.
+    pub fn with_defaults(self, mut defaults: Self) -> Self {
+        defaults.mappings.retain(|default| {
+            !self.mappings.iter().any(|own| own.attribute.eq_ignore_ascii_case(&default.attribute))
+        });
+        Self {
+            mappings: [defaults.mappings, self.mappings].concat(),
+            delimiter: self.delimiter.or(defaults.delimiter),
+            date_format: self.date_format.or(defaults.date_format),
+            decimal_separator: self.decimal_separator.or(defaults.decimal_separator),
+            time_zone: self.time_zone.or(defaults.time_zone),
+            totals_rows: self.totals_rows.or(defaults.totals_rows),
+            repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
+        }
+    }
 }
 
 impl FromStr for ColumnMapping {
@@ -70,14 +130,30 @@ impl FromStr for Delimiter {
     }
 }
 
-impl FromStr for DecimalSeparator {
-    type Err = OptionError;
+impl TryFrom<String> for Delimiter {
+    type Error = OptionError;
 
-    fn from_str(text: &str) -> Result<Self, OptionError> {
-        match text {
-            "point" | "." => Ok(Self::Point),
-            "comma" | "," => Ok(Self::Comma),
-            _ => Err(OptionError { expected: "point or comma" }),
-        }
+    fn try_from(text: String) -> Result<Self, OptionError> {
+        text.parse()
     }
+}
+
+impl From<Delimiter> for String {
+    fn from(delimiter: Delimiter) -> Self {
+        char::from(delimiter.0).into()
+    }
+}
+
+fn serialize_mappings<S: Serializer>(
+    mappings: &[ColumnMapping],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(mappings.iter().map(|mapping| (&mapping.attribute, &mapping.column)))
+}
+
+fn deserialize_mappings<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<ColumnMapping>, D::Error> {
+    let columns = BTreeMap::<String, String>::deserialize(deserializer)?;
+    Ok(columns.into_iter().map(|(attribute, column)| ColumnMapping { attribute, column }).collect())
 }

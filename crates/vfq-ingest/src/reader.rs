@@ -1,9 +1,9 @@
-//! Turns CSV records into row batches.
+//! Turns the fields of any file format into row batches.
 
 use std::fs::File;
 use std::io::Read;
-use std::path::Path;
 
+use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
@@ -11,134 +11,158 @@ use vfq_core::schema::Attribute;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::error::IngestError;
-use crate::header::{Header, MappedField};
-use crate::notice::{Notice, Notices};
-use crate::records::{Record, RecordReader, SampledInput, detect_delimiter, sample_input};
+use crate::format::{FieldSource, open_file, open_stream};
+use crate::mapping::{MappedColumn, Mapping, is_similar_name};
+use crate::notice::Notices;
+use crate::totals::TotalsChecker;
 use crate::value::ValueParser;
 
-/// The maximum number of rows in one batch.
-const MAX_BATCH_ROW_COUNT: usize = 1 << 16;
+/// The number of rows that a batch approaches: the size of an owner's storage block.
+const TARGET_BATCH_ROW_COUNT: usize = 1 << 16;
 
-/// Opens the CSV file at `path` for an owner that holds `attributes`.
-pub fn read_file(
-    path: &Path,
-    attributes: &[(AttributeId, &Attribute)],
-    options: &IngestOptions,
-) -> Result<CsvReader<File>, IngestError> {
-    let file =
-        File::open(path).map_err(|source| IngestError::Open { path: path.into(), source })?;
-    CsvReader::new(file, attributes, options)
-}
-
-/// An iterator over the row batches of a CSV stream. It ends after the first error.
-pub struct CsvReader<R> {
-    records: RecordReader<SampledInput<R>>,
-    header: Header,
-    columns: Vec<ColumnReader>,
-    /// The field count of the first data row, which every later row must have too.
-    field_count: Option<usize>,
+/// An iterator over the row batches of a data file. It ends after the first error.
+///
+/// It works on the current `rayon` thread pool. The batches do not depend on the thread count.
+pub struct RowReader<'a> {
+    source: Box<dyn FieldSource + 'a>,
+    mapping: Mapping,
+    /// With `--map`, only unmapped columns that are named like these attributes are reported.
+    reported_names: Option<Vec<String>>,
+    columns: Vec<MappedColumn>,
+    column_readers: Vec<ColumnReader>,
+    totals: TotalsChecker,
     notices: Notices,
     has_failed: bool,
 }
 
-impl<R: Read> CsvReader<R> {
-    /// Detects the delimiter of `input`, finds its header and maps its columns to `attributes`.
-    pub fn new(
-        input: R,
-        attributes: &[(AttributeId, &Attribute)],
+impl<'a> RowReader<'a> {
+    /// Reads a regular `file`, from its start, for an owner that holds `attributes`.
+    pub fn from_file(
+        file: File,
+        attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
-        let (sample, input) = sample_input(input)?;
-        let delimiter =
-            options.delimiter.map_or_else(|| detect_delimiter(&sample), |given| given.0);
-        let header = Header::find(&sample, delimiter, attributes, &options.mappings)?;
-        let create_column = |field: &MappedField| {
-            let parser = ValueParser::new(&field.attribute.value_type, options, delimiter);
-            ColumnReader::new(field.clone(), parser)
-        };
-        let columns = header.mapped_fields.iter().map(create_column).collect();
-        let notices = Notices::new(header.list_skipped_columns(attributes, &options.mappings));
-        Ok(Self {
-            records: RecordReader::new(input, delimiter),
-            header,
-            columns,
-            field_count: None,
-            notices,
-            has_failed: false,
-        })
+        let mapping = Mapping::new(attributes, &options.mappings)?;
+        Ok(Self::new(open_file(file, &mapping, options)?, mapping, attributes, options))
+    }
+
+    /// Reads `input` sequentially. Parquet needs random access, so it is first copied to memory.
+    pub fn from_stream(
+        input: impl Read + Send + 'a,
+        attributes: &[(AttributeId, Attribute)],
+        options: &IngestOptions,
+    ) -> Result<Self, IngestError> {
+        let mapping = Mapping::new(attributes, &options.mappings)?;
+        Ok(Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options))
+    }
+
+    /// Returns whether the input so far has a column that is not stored.
+    pub fn has_unmapped_columns(&self) -> bool {
+        !self.mapping.list_unmapped_names(self.source.column_names()).is_empty()
     }
 
     /// Returns one message for each kind of input so far that was skipped or not stored literally.
     pub fn format_notices(&self) -> Vec<String> {
-        self.notices.format_messages()
+        let mut names = self.mapping.list_unmapped_names(self.source.column_names());
+        if let Some(reported_names) = &self.reported_names {
+            names.retain(|name| reported_names.iter().any(|other| is_similar_name(name, other)));
+        }
+        let skipped = (!names.is_empty())
+            .then(|| format!("columns not mapped to an attribute, and not stored: {names:?}"));
+        skipped.into_iter().chain(self.notices.format_messages()).collect()
+    }
+
+    fn new(
+        source: Box<dyn FieldSource + 'a>,
+        mapping: Mapping,
+        attributes: &[(AttributeId, Attribute)],
+        options: &IngestOptions,
+    ) -> Self {
+        let create_reader = |(column, decoder): (MappedColumn, _)| {
+            let value_type = &column.attribute.value_type;
+            let parser = ValueParser::new(value_type, options, source.is_comma_delimited());
+            (column.clone(), ColumnReader::new(column, decoder, parser))
+        };
+        let (columns, column_readers): (Vec<_>, _) =
+            source.list_columns().into_iter().map(create_reader).unzip();
+        let unmapped_names = (attributes.iter())
+            .filter(|(id, _)| columns.iter().all(|column| column.attribute_id != *id))
+            .map(|(_, attribute)| attribute.name.clone());
+        Self {
+            reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
+            totals: TotalsChecker::new(options.totals_rows, columns.len()),
+            source,
+            mapping,
+            columns,
+            column_readers,
+            notices: Notices::default(),
+            has_failed: false,
+        }
     }
 
     fn read_batch(&mut self) -> Result<Option<RowBatch>, IngestError> {
         let outcome = self.read_rows();
-        let (mut columns, mut errors) = (Vec::new(), Vec::new());
-        for column in &mut self.columns {
-            match column.take_column(&mut self.notices) {
-                Ok(values) => columns.push(values),
+        let results: Vec<_> =
+            self.column_readers.par_iter_mut().map(ColumnReader::take_column).collect();
+        let (mut batch, mut errors) = (RowBatch::default(), Vec::new());
+        for (column, result) in self.columns.iter().zip(results) {
+            match result {
+                Ok((values, notices)) => {
+                    batch.columns.insert(column.attribute_id, values);
+                    self.notices.merge(notices);
+                }
                 Err(error) => errors.push(error),
             }
         }
         // Invalid values precede the malformed row, if any, that ended the batch.
-        if let Some(error) = errors.into_iter().min_by_key(|error| error.line) {
+        if let Some(error) = errors.into_iter().min_by_key(|error| error.position) {
             return Err(IngestError::InvalidValue(error));
         }
-        let row_count = outcome?;
-        Ok((row_count > 0).then(|| RowBatch { row_count, columns: columns.into_iter().collect() }))
+        batch.row_count = outcome?;
+        if batch.row_count == 0 {
+            self.totals.check_last_row(&self.columns)?;
+            return Ok(None);
+        }
+        self.totals.add_batch(&self.columns, &batch);
+        Ok(Some(batch))
     }
 
-    /// Passes up to [`MAX_BATCH_ROW_COUNT`] data rows to the columns and returns their number.
+    /// Passes the fields of one batch to the columns, and returns the number of its rows.
     fn read_rows(&mut self) -> Result<usize, IngestError> {
-        let mut row_count = 0;
-        while row_count < MAX_BATCH_ROW_COUNT {
-            let Some(record) = self.records.read_record()? else { break };
-            if record.is_blank() {
-                self.notices.add_rows(Notice::BlankRow, 1);
-            } else if record.line <= self.header.line {
-                self.notices.add_rows(Notice::TitleRow, u64::from(record.line < self.header.line));
-            } else if self.header.is_repeated_by(record) {
-                self.notices.add_rows(Notice::RepeatedHeader, 1);
-            } else {
-                let expected = *self.field_count.get_or_insert(record.field_count());
-                check_field_count(record, &self.header, expected)?;
-                self.columns.iter_mut().for_each(|column| column.push_field(record));
-                row_count += 1;
+        let (mut row_count, mut step_row_count) = (0, 0);
+        while row_count + step_row_count <= TARGET_BATCH_ROW_COUNT {
+            let mut chunks = self.source.read_chunks()?;
+            if chunks.is_empty() {
+                break;
+            }
+            if let Some(index) = chunks.iter().position(|chunk| chunk.error.is_some()) {
+                chunks.truncate(index + 1);
+            }
+            self.column_readers.par_iter_mut().enumerate().for_each(|(index, reader)| {
+                for chunk in &chunks {
+                    reader.push_fields(&chunk.columns[index], &chunk.positions);
+                }
+            });
+            step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
+            row_count += step_row_count;
+            for chunk in chunks {
+                self.notices.merge(chunk.notices);
+                self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
+                chunk.error.map_or(Ok(()), Err)?;
             }
         }
-        self.notices.add_rows(Notice::BlankRow, self.records.take_empty_line_count());
         Ok(row_count)
     }
 }
 
-impl<R: Read> Iterator for CsvReader<R> {
+impl Iterator for RowReader<'_> {
     type Item = Result<RowBatch, IngestError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         if self.has_failed {
             return None;
         }
-        self.read_batch().inspect_err(|_| self.has_failed = true).transpose()
+        // Inside the pool, this thread takes part in each parallel step instead of sleeping.
+        rayon::scope(|_| self.read_batch()).inspect_err(|_| self.has_failed = true).transpose()
     }
-}
-
-/// Rejects a row whose fields may have shifted. Surplus fields must be empty, and present in every
-/// row: otherwise a trailing delimiter could not be told from an unquoted one inside a value.
-fn check_field_count(
-    record: Record<'_>,
-    header: &Header,
-    expected: usize,
-) -> Result<(), IngestError> {
-    let (line, actual) = (record.line, record.field_count());
-    let has_surplus_value =
-        (header.names.len()..actual).any(|index| !record.get_field(index).is_empty());
-    if has_surplus_value || actual < header.named_field_count() {
-        return Err(IngestError::FieldCount { line, expected: header.named_field_count(), actual });
-    }
-    if actual != expected {
-        return Err(IngestError::FieldCount { line, expected, actual });
-    }
-    Ok(())
 }

@@ -1,10 +1,11 @@
-//! Converts the text of one field to a value of its attribute's type.
+//! Converts one field to a value of its attribute's type. Every file format takes this path.
 
 use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
-use crate::date::{Precision, interpret_date, parse_date, parse_date_with_format};
+use crate::date::{ParsedDate, Precision, interpret_date, parse_date, parse_date_with_format};
 use crate::error::ValueError;
+use crate::field::Field;
 use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{CURRENCY_SYMBOLS, interpret_number, parse_number};
@@ -15,6 +16,9 @@ const NULL_MARKERS: [&str; 6] = ["NULL", "\\N", "NA", "N/A", "#N/A", "NaN"];
 /// The number of digits between group separators.
 const DIGIT_GROUP_SIZE: u8 = 3;
 
+/// A value, and the conversion to report if its field is not stored literally.
+pub(crate) type ParsedValue = (Value, Option<Conversion>);
+
 /// Parses the fields of one column.
 pub(crate) struct ValueParser {
     value_type: ValueType,
@@ -24,7 +28,7 @@ pub(crate) struct ValueParser {
 }
 
 impl ValueParser {
-    pub fn new(value_type: &ValueType, options: &IngestOptions, delimiter: u8) -> Self {
+    pub fn new(value_type: &ValueType, options: &IngestOptions, is_comma_delimited: bool) -> Self {
         let separator = options.decimal_separator.filter(|_| value_type.numeric_scale().is_some());
         Self {
             value_type: value_type.clone(),
@@ -33,7 +37,7 @@ impl ValueParser {
                 DecimalSeparator::Point => Notation::American,
                 DecimalSeparator::Comma => Notation::European,
             }),
-            is_comma_delimited: delimiter == b',',
+            is_comma_delimited,
         }
     }
 
@@ -59,19 +63,44 @@ impl ValueParser {
         self.notation = self.notation.or_else(infer);
     }
 
-    /// Returns the value of `text`, and the conversion to report if it is not stored literally.
-    pub fn parse_value(&self, text: &str) -> Result<(Value, Option<Conversion>), ValueError> {
+    /// Converts `field`. The column's notation and date format apply only to untyped text.
+    pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
+        match (field, self.value_type.numeric_scale()) {
+            (Field::Text(text), _) => self.parse_text(text.trim(), self.notation),
+            (Field::NotANumber, _) => Ok((Value::Null, Some(Conversion::NullMarker))),
+            (&Field::Date(parsed), _) if self.value_type == ValueType::Date => {
+                self.check_domain(convert_date(parsed), "")
+            }
+            (Field::Instant(_), _) => Err(ValueError::AmbiguousInstant),
+            (Field::Date(ParsedDate { precision: Precision::Time, .. }), _) => {
+                Err(ValueError::OutsideDomain(self.value_type.clone()))
+            }
+            (&Field::Float(number), scale) if !has_precision(number, scale.unwrap_or(0)) => {
+                Err(ValueError::ImpreciseFloat { scale: scale.unwrap_or(0) })
+            }
+            _ => self.parse_text(&field.to_string(), Some(Notation::American)),
+        }
+    }
+
+    fn parse_text(
+        &self,
+        text: &str,
+        notation: Option<Notation>,
+    ) -> Result<ParsedValue, ValueError> {
         if text.is_empty() {
             return Ok((Value::Null, None));
         }
         if self.is_null_marker(text) {
             return Ok((Value::Null, Some(Conversion::NullMarker)));
         }
-        let (value, conversion) = match &self.value_type {
-            ValueType::Date => self.parse_date_value(text)?,
+        let parsed = match &self.value_type {
+            ValueType::Date => convert_date(match &self.date_format {
+                Some(format) => parse_date_with_format(text, format)?,
+                None => parse_date(text, notation)?,
+            }),
             ValueType::Integer { .. } | ValueType::Decimal { .. } => {
                 let scale = self.value_type.numeric_scale().unwrap_or_default();
-                let number = parse_number(text, scale.into(), self.notation)?;
+                let number = parse_number(text, scale.into(), notation)?;
                 let symbol = CURRENCY_SYMBOLS.into_iter().find(|&symbol| text.contains(symbol));
                 (number.into(), symbol.map(Conversion::CurrencySymbol))
             }
@@ -79,34 +108,19 @@ impl ValueParser {
             ValueType::Code { system, .. } => (Value::Text(system.normalize_code(text)), None),
             ValueType::Category { .. } => (self.find_category(text).unwrap_or(text).into(), None),
         };
-        if !self.value_type.admits(&value) {
-            return Err(self.explain_rejection(text));
-        }
-        Ok((value, conversion))
+        self.check_domain(parsed, text)
     }
 
-    /// Returns the reason that the column's type does not admit `text`.
-    fn explain_rejection(&self, text: &str) -> ValueError {
+    /// Returns `parsed`, or the reason that the column's type does not admit its `text`.
+    fn check_domain(&self, parsed: ParsedValue, text: &str) -> Result<ParsedValue, ValueError> {
         match &self.value_type {
-            _ if text.contains(char::is_control) => ValueError::ControlCharacter,
+            value_type if value_type.admits(&parsed.0) => Ok(parsed),
+            _ if text.contains(char::is_control) => Err(ValueError::ControlCharacter),
             ValueType::Category { values: None } if text.len() > MAX_TEXT_BYTES => {
-                ValueError::TooLong { max_size_bytes: MAX_TEXT_BYTES }
+                Err(ValueError::TooLong { max_size_bytes: MAX_TEXT_BYTES })
             }
-            value_type => ValueError::OutsideDomain(value_type.clone()),
+            value_type => Err(ValueError::OutsideDomain(value_type.clone())),
         }
-    }
-
-    fn parse_date_value(&self, text: &str) -> Result<(Value, Option<Conversion>), ValueError> {
-        let parsed = match &self.date_format {
-            Some(format) => parse_date_with_format(text, format)?,
-            None => parse_date(text, self.notation)?,
-        };
-        let conversion = match parsed.precision {
-            Precision::Month => Some(Conversion::MonthToFirstDay),
-            Precision::Day => None,
-            Precision::Time => Some(Conversion::TimestampToDate),
-        };
-        Ok((encode_date(parsed.date).into(), conversion))
     }
 
     /// Whether `text` stands for NULL. In free text, `NA` can be a real value and is kept.
@@ -127,6 +141,21 @@ impl ValueParser {
         let mut matches = values.iter().filter(|value| value.eq_ignore_ascii_case(text));
         matches.next().filter(|_| matches.next().is_none()).map(|value| value.as_str())
     }
+}
+
+fn convert_date(parsed: ParsedDate) -> ParsedValue {
+    let conversion = match parsed.precision {
+        Precision::Month => Some(Conversion::MonthToFirstDay),
+        Precision::Day => None,
+        Precision::Time => Some(Conversion::TimestampToDate),
+    };
+    (encode_date(parsed.date).into(), conversion)
+}
+
+/// Whether floats near `number` distinguish all decimals with `scale` places. If they do not, the
+/// file's writer may already have rounded the value.
+fn has_precision(number: f32, scale: u8) -> bool {
+    f64::from(number.abs().next_up() - number.abs()) * 10_f64.powi(scale.into()) <= 1.0
 }
 
 fn parse_boolean(text: &str) -> Result<bool, ValueError> {

@@ -92,6 +92,8 @@ pub enum MissingReason {
     InvalidScan,
     /// The proof exceeds the size limit.
     TooLarge,
+    /// The proof would exceed the owner's bandwidth limit.
+    BandwidthLimit,
 }
 
 /// The outcomes for some of the targets of one [`ProveRequest`].

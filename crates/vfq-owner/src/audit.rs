@@ -76,7 +76,7 @@ pub async fn audit_owner(
         view_count: 0,
         findings: Vec::new(),
     };
-    let workers = WorkerPool::new(config.limits.thread_count);
+    let workers = WorkerPool::new(config.limits.cpu_cores);
     let job = workers.run_job(Queue::Foreground, move || {
         let rows = StoredRows::open(&config.data_directory, history)?;
         match report.check_root(&config, &identity, state.catalog(), &rows) {

@@ -90,11 +90,10 @@ pub fn list_declined_views(context: &Context, state: &OwnerState) -> BTreeSet<Vi
     let previously_declined = context.handler.served.read().declined_views.clone();
     let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
         previously_declined.contains(&view.id)
-            || context
+            || !context
                 .config
                 .disclosure
-                .check(&view.definition, state.catalog().attributes())
-                .is_err()
+                .allows_view(&view.definition, state.catalog().attributes())
     });
     views.map(|view| view.id).collect()
 }

@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::disclosure::DisclosureLimit;
 use vfq_core::ids::OwnerId;
 use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::view::View;
@@ -13,6 +12,8 @@ use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::{Endpoint, LinkShape, Prover};
 use vfq_tree::ViewMap;
 
+use crate::disclosure::DisclosurePolicy;
+use crate::limits::ResourceLimits;
 use crate::storage::disk::{Disk, LocalDisk};
 use crate::workers::WorkerPool;
 
@@ -33,26 +34,12 @@ pub struct OwnerConfig {
     pub data_directory: PathBuf,
     /// The coordinators to dial first. The owner then follows the list in the registry.
     pub coordinators: Vec<Endpoint>,
-    /// The owner declines views that exceed this limit.
+    /// The owner declines views that this policy does not allow.
     #[serde(default)]
-    pub disclosure: DisclosureLimit,
-    /// The limits on memory, disk and CPU.
+    pub disclosure: DisclosurePolicy,
+    /// The limits on CPU, disk, bandwidth and memory.
     #[serde(default)]
     pub limits: ResourceLimits,
-}
-
-/// The resources that an owner may use.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ResourceLimits {
-    /// The memory for on-demand views. The owner declines a new one that does not fit.
-    pub on_demand_view_bytes: usize,
-    /// The memory for superseded versions. The owner publishes less often to stay within it.
-    pub superseded_version_bytes: usize,
-    /// The disk space for the log of queries. 0 disables the log.
-    pub query_log_bytes: u64,
-    /// The number of threads that hash rows and build views. 0 means one per core.
-    pub thread_count: usize,
 }
 
 /// How a program hosts an owner. The default is a standalone owner.
@@ -134,7 +121,7 @@ impl OwnerConfig {
             trust_file,
             data_directory,
             coordinators,
-            disclosure: DisclosureLimit::default(),
+            disclosure: DisclosurePolicy::default(),
             limits: ResourceLimits::default(),
         }
     }
@@ -142,22 +129,12 @@ impl OwnerConfig {
     /// Reads the TOML file at `path`, and resolves its paths against the file's directory.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = read_toml(path)?;
+        config.limits.validate().map_err(|reason| FileError::invalid(path, reason))?;
         let paths = [&mut config.key_file, &mut config.trust_file, &mut config.data_directory];
         for relative_path in paths.into_iter().chain(&mut config.row_secret_file) {
             *relative_path = resolve_path(path, relative_path);
         }
         Ok(config)
-    }
-}
-
-impl Default for ResourceLimits {
-    fn default() -> Self {
-        Self {
-            on_demand_view_bytes: 256 << 20,
-            superseded_version_bytes: 384 << 20,
-            query_log_bytes: 1 << 30,
-            thread_count: 0,
-        }
     }
 }
 

@@ -16,6 +16,7 @@ use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
 use crate::error::{OwnerError, RowLoss};
 use crate::identity::Identity;
+use crate::limits::{limit_bandwidth, limit_disk};
 use crate::prover::RequestHandler;
 use crate::query_log::QueryBuffer;
 use crate::status::Publication;
@@ -61,10 +62,11 @@ impl Context {
     /// Locks the data directory and opens its files. This blocks while the rows are verified.
     pub fn open(
         config: OwnerConfig,
-        options: OwnerOptions,
+        mut options: OwnerOptions,
         workers: Arc<WorkerPool>,
     ) -> Result<Self, OwnerError> {
         let identity = Arc::new(Identity::read(&config)?);
+        options.disk = limit_disk(options.disk, &config);
         let (directory, disk) = (&config.data_directory, &options.disk);
         create_private_directory(directory)?;
         let directory_lock = DirectoryLock::acquire(directory, options.control_socket)?;
@@ -75,8 +77,8 @@ impl Context {
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
             interceptor: options.interceptor.clone(),
         });
-        let link_options =
-            LinkOptions { shape: options.link_shape.clone(), prover: Some(handler.clone()) };
+        let prover = limit_bandwidth(handler.clone(), config.limits.upload_bytes_per_second);
+        let link_options = LinkOptions { shape: options.link_shape.clone(), prover: Some(prover) };
         let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
         Ok(Self {
             coordinators: Coordinators::new(identity.clone(), link_options, options.availability),

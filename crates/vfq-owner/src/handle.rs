@@ -39,7 +39,7 @@ pub async fn start_owner(
     options: OwnerOptions,
 ) -> Result<OwnerHandle, OwnerError> {
     let workers =
-        options.workers.clone().unwrap_or_else(|| WorkerPool::new(config.limits.thread_count));
+        options.workers.clone().unwrap_or_else(|| WorkerPool::new(config.limits.cpu_cores));
     let context_workers = workers.clone();
     let open_context = move || Context::open(config, options, context_workers).map(Arc::new);
     let context = workers.run_job(Queue::Foreground, open_context).await?;
@@ -77,7 +77,7 @@ impl OwnerHandle {
         batch: RowBatch,
     ) -> Result<Publication, OwnerError> {
         let stored = match Load::begin(&self.context, id, String::new()).await? {
-            LoadStart::New(load) => load.append_rows(batch).await?.commit().await?,
+            LoadStart::New(load) => load.append_rows(batch).await?.commit(Vec::new()).await?,
             LoadStart::Duplicate(stored) => stored,
         };
         wait_until_published(&self.context, stored).await

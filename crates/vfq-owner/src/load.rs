@@ -16,15 +16,16 @@ use vfq_verify::VerifiedOwnerState;
 
 use crate::context::{Context, Progress};
 use crate::error::OwnerError;
+use crate::limits::check_space_for_rows;
 use crate::status::Publication;
 use crate::storage::row_store::{EncodedBlock, MAX_BLOCK_ROWS, RowStore};
 use crate::workers::Queue;
 
 /// The longest stored name of a load.
-const MAX_NAME_BYTES: usize = 255;
+const MAX_NAME_BYTES: usize = 4096;
 
 /// The idempotency key of a load. An owner stores at most one load for each key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LoadId(Hash);
 
 impl LoadId {
@@ -37,11 +38,30 @@ impl LoadId {
     pub fn from_label(label: &str) -> Self {
         Self(hash_value("vfq/load-label/v1", label))
     }
+}
 
-    /// Returns the key of a file with `content`.
-    pub fn from_content(content: impl Read) -> io::Result<Self> {
-        let mut hasher = blake3::Hasher::new_derive_key("vfq/load-content/v1");
-        Ok(Self(Hash(hasher.update_reader(content)?.finalize().into())))
+/// A reader that derives a [`LoadId`] from the bytes that pass through it.
+pub struct ContentHasher<R> {
+    content: R,
+    hasher: blake3::Hasher,
+}
+
+impl<R: Read> ContentHasher<R> {
+    /// Wraps `content`.
+    pub fn new(content: R) -> Self {
+        Self { content, hasher: blake3::Hasher::new_derive_key("vfq/load-content/v1") }
+    }
+
+    /// Reads any remaining bytes, and returns the key and the size of the whole content.
+    pub fn finish(mut self) -> io::Result<(LoadId, u64)> {
+        self.hasher.update_reader(self.content)?;
+        Ok((LoadId(Hash(self.hasher.finalize().into())), self.hasher.count()))
+    }
+}
+
+impl<R: Read> Read for ContentHasher<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.content.read(buffer).inspect(|&size| _ = self.hasher.update(&buffer[..size]))
     }
 }
 
@@ -52,6 +72,18 @@ pub struct StoredLoad {
     pub id: LoadId,
     /// The indexes of its rows.
     pub rows: Range<u64>,
+}
+
+/// A stored load and its source.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadDescription {
+    /// The key and the rows.
+    pub stored: StoredLoad,
+    /// The name with which the load began.
+    pub name: String,
+    /// The bytes with which the load was committed.
+    #[serde(with = "serde_bytes")]
+    pub summary: Vec<u8>,
 }
 
 /// The result of beginning a load.
@@ -123,14 +155,15 @@ impl Load {
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let result = rules.check_batch(&batch, first_row);
             (result.and_then(|()| write_batch(context, &batch, first_row)))
+                .and_then(|()| check_space_for_rows(&context.config))
                 .inspect_err(|_| context.access_rows(RowStore::abort_load))
         });
         job.await.map(|()| self)
     }
 
-    /// Makes the rows durable, which starts their publication.
-    pub async fn commit(self) -> Result<StoredLoad, OwnerError> {
-        self.finish(RowStore::commit_load).await
+    /// Makes the rows durable together with `summary`, which starts their publication.
+    pub async fn commit(self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+        self.finish(|store| store.commit_load(summary)).await
     }
 
     /// Frees the disk space of the rows. Dropping the load defers that to the next one.
@@ -144,7 +177,7 @@ impl Load {
 
     async fn finish<T: Send + 'static>(
         self,
-        operation: fn(&mut RowStore) -> Result<T, OwnerError>,
+        operation: impl FnOnce(&mut RowStore) -> Result<T, OwnerError> + Send + 'static,
     ) -> Result<T, OwnerError> {
         let Self { context, rules, .. } = self;
         let job = context.run_job(Queue::Disk, move |context| {

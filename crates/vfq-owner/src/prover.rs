@@ -88,16 +88,29 @@ pub struct RequestHandler {
     pub interceptor: Option<Arc<dyn Interceptor>>,
 }
 
-impl Prover for RequestHandler {
-    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+impl RequestHandler {
+    /// Answers and logs `request`. `admit_proof` receives the size of the proof, and can refuse it.
+    pub fn answer_request(
+        &self,
+        request: ProofRequest<'_>,
+        proof: &mut Vec<u8>,
+        admit_proof: impl FnOnce(usize) -> Result<(), MissingReason>,
+    ) -> Result<(), MissingReason> {
         let result = match &self.interceptor {
             Some(interceptor) => interceptor.prove(&*self.served.read(), request, proof),
             None => self.served.read().prove(request, proof),
         };
+        let result = result.and_then(|()| admit_proof(proof.len()));
         if let Some(query_buffer) = &self.query_buffer {
             query_buffer.record_request(request, result.err());
         }
         result
+    }
+}
+
+impl Prover for RequestHandler {
+    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+        self.answer_request(request, proof, |_| Ok(()))
     }
 }
 

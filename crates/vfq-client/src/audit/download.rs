@@ -220,8 +220,8 @@ impl Downloader<'_> {
 
 /// Returns whether an owner that fails for `reason` also fails every other request for the root.
 pub(super) fn is_outage(reason: MissingReason) -> bool {
-    use MissingReason::{DataLost, Offline, Stalled, UnknownVersion};
-    matches!(reason, Offline | Stalled | UnknownVersion | DataLost)
+    use MissingReason::{BandwidthLimit, DataLost, Offline, Stalled, UnknownVersion};
+    matches!(reason, Offline | Stalled | UnknownVersion | DataLost | BandwidthLimit)
 }
 
 async fn request_proof(link: &Link, request: ProveRequest) -> Result<Bytes, MissingReason> {

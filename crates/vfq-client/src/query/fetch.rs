@@ -375,6 +375,7 @@ fn convert_reason(reason: MissingReason) -> ReportedReason {
         MissingReason::Offline => ReportedReason::Offline,
         MissingReason::Stalled => ReportedReason::Stalled,
         MissingReason::Declined => ReportedReason::Declined,
+        MissingReason::BandwidthLimit => ReportedReason::BandwidthLimit,
         MissingReason::DataLost => ReportedReason::DataLost,
         MissingReason::TooLarge => ReportedReason::ProofTooLarge,
         MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {

@@ -1,6 +1,7 @@
 //! A command's side of the control socket.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use super::{Connection, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
-use crate::load::{LoadId, LoadStart, StoredLoad};
+use crate::load::{LoadDescription, LoadId, LoadStart, StoredLoad};
 use crate::status::{Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.
@@ -119,9 +120,40 @@ impl ControlClient {
         self.send_request(Request::AppendRows(batch)).await
     }
 
-    /// Makes the load durable. The owner then publishes it whether or not this client waits.
-    pub async fn commit_load(&mut self) -> Result<StoredLoad, OwnerError> {
-        self.send_request(Request::CommitLoad).await
+    /// Makes the load durable together with `summary`. The owner then publishes it whether or not
+    /// this client waits.
+    pub async fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
+        self.send_request(Request::CommitLoad { summary }).await
+    }
+
+    /// Returns the loads that precede any missing row, in order.
+    pub async fn list_loads(&mut self) -> Result<Vec<LoadDescription>, OwnerError> {
+        let mut loads = Vec::<LoadDescription>::new();
+        loop {
+            let first_row = loads.last().map_or(0, |load| load.stored.rows.end);
+            let page: Vec<LoadDescription> =
+                self.send_request(Request::ListLoads { first_row }).await?;
+            if page.is_empty() {
+                return Ok(loads);
+            }
+            loads.extend(page);
+        }
+    }
+
+    /// Passes the stored rows with indexes in `rows` to `visit`, in order.
+    pub async fn read_rows(
+        &mut self,
+        mut rows: Range<u64>,
+        mut visit: impl FnMut(&RowBatch),
+    ) -> Result<(), OwnerError> {
+        while !rows.is_empty() {
+            for batch in self.send_request::<Vec<RowBatch>>(Request::ReadRows(rows.clone())).await?
+            {
+                rows.start += batch.row_count as u64;
+                visit(&batch);
+            }
+        }
+        Ok(())
     }
 
     /// Returns once a checkpoint includes a root that covers `load`.

@@ -9,6 +9,7 @@ mod server;
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -25,7 +26,7 @@ use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 type Connection = Framed<UnixStream, LengthDelimitedCodec>;
@@ -36,8 +37,10 @@ enum Request {
     Announce(Attribute),
     BeginLoad { id: LoadId, name: String },
     AppendRows(RowBatch),
-    CommitLoad,
+    CommitLoad { summary: Vec<u8> },
     WaitUntilPublished(StoredLoad),
+    ListLoads { first_row: u64 },
+    ReadRows(Range<u64>),
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

@@ -22,12 +22,17 @@ use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
 use crate::load::{Load, LoadStart, wait_until_published};
+use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.
 const MAX_CLIENTS: usize = 256;
 /// A silent client is disconnected after this time, so that its load cannot block all others.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// The most loads in one response.
+const MAX_LISTED_LOADS: usize = 1024;
+/// The most rows in one response.
+const MAX_READ_ROWS: u64 = 1 << 18;
 
 /// The listening socket.
 pub struct ControlListener(UnixListener);
@@ -146,11 +151,28 @@ async fn handle_request(
             *load = Some(load.take().ok_or(OwnerError::LoadInterrupted)?.append_rows(batch).await?);
             encode_success(())
         }
-        Request::CommitLoad => {
-            encode_success(load.take().ok_or(OwnerError::LoadInterrupted)?.commit().await?)
+        Request::CommitLoad { summary } => {
+            encode_success(load.take().ok_or(OwnerError::LoadInterrupted)?.commit(summary).await?)
         }
         Request::WaitUntilPublished(stored) => {
             encode_success(wait_until_published(context, stored).await?)
+        }
+        Request::ListLoads { first_row } => {
+            let job = context.run_job(Queue::Disk, move |context| {
+                Ok(context
+                    .access_rows(|store| store.describe_loads(first_row, MAX_LISTED_LOADS))?)
+            });
+            encode_success(job.await?)
+        }
+        Request::ReadRows(rows) => {
+            let rows = rows.start..rows.end.min(rows.start.saturating_add(MAX_READ_ROWS));
+            let job = context.run_job(Queue::Foreground, move |context| {
+                let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
+                let mut batches = Vec::new();
+                stored_rows.read_rows(rows, None, &mut |batch| batches.push(batch.clone()))?;
+                Ok(encode_success(batches))
+            });
+            job.await?
         }
     })
 }

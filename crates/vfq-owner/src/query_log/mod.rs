@@ -25,10 +25,11 @@ use vfq_net::proofs::{MissingReason, ProofRequest, append_item, decode_items};
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::storage::disk::{Disk, LocalDisk};
-use crate::storage::record_file::{read_file_length, scan_records, write_record_at};
+use crate::storage::record_file::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
 use crate::workers::Queue;
 
-const FILE_NAME: &str = "queries";
+/// The name of the current file, and the start of the previous one's.
+pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
 /// A buffer of this size is written without delay.
@@ -182,25 +183,46 @@ impl LogWriter {
     /// A failure must not stop the owner from answering, so it is reported and counted.
     fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
         self.dropped_count += pending.dropped_count;
-        match self.append_record(context, &pending.entries) {
-            Ok(()) => self.dropped_count = 0,
-            Err(error) => {
-                context.report_error(format_args!("cannot log queries: {error}"));
-                self.dropped_count += decode_entries(&pending.entries).count() as u64;
-                self.defined_views.clear();
+        let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
+        for entries in split_entries(&pending.entries, max_file_bytes as usize / 4) {
+            match self.append_record(context, entries, max_file_bytes) {
+                Ok(()) => self.dropped_count = 0,
+                Err(error) => {
+                    context.report_error(format_args!("cannot log queries: {error}"));
+                    self.dropped_count += decode_entries(entries).count() as u64;
+                    self.defined_views.clear();
+                }
             }
         }
     }
 
-    fn append_record(&mut self, context: &Context, entries: &[u8]) -> Result<(), FileError> {
+    fn append_record(
+        &mut self,
+        context: &Context,
+        entries: &[u8],
+        max_file_bytes: u64,
+    ) -> Result<(), FileError> {
         let path = context.config.data_directory.join(FILE_NAME);
-        let mut length = read_file_length(&path)?;
-        if length > 0 && length + entries.len() as u64 > context.config.limits.query_log_bytes / 2 {
+        let fits_after =
+            |length, record: &[u8]| length + (HEADER_BYTES + record.len()) as u64 <= max_file_bytes;
+        let (mut length, mut record) =
+            (read_file_length(&path)?, self.encode_record(context, entries));
+        if !fits_after(length, &record) {
+            self.defined_views.clear();
+            (length, record) = (0, self.encode_record(context, entries));
+            if !fits_after(0, &record) {
+                let reason =
+                    format!("a record of {} bytes exceeds half of the limit", record.len());
+                return Err(FileError::invalid(&path, reason));
+            }
             let previous_path = path.with_file_name(PREVIOUS_FILE_NAME);
             LocalDisk.rename(&path, &previous_path).map_err(FileError::with_path(&path))?;
-            self.defined_views.clear();
-            length = 0;
         }
+        write_record_at(&LocalDisk, &path, length, &record).map_err(FileError::with_path(&path))?;
+        Ok(())
+    }
+
+    fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
         // An encoded scan starts with its view.
         let view_ids = decode_entries(entries)
             .filter_map(|entry| decode_items(entry.request.scan).next()?.ok());
@@ -209,11 +231,20 @@ impl LogWriter {
         let new_views: Vec<_> =
             new_ids.into_iter().filter_map(|id| Some((id, describe_view(context, id)?))).collect();
         self.defined_views.extend(new_views.iter().map(|(id, _)| id));
-        let record = LogRecord { new_views, entries, dropped_count: self.dropped_count };
-        write_record_at(&LocalDisk, &path, length, &encode(&record))
-            .map_err(FileError::with_path(&path))?;
-        Ok(())
+        encode(&LogRecord { new_views, entries, dropped_count: self.dropped_count })
     }
+}
+
+/// Splits `entries` after each entry that brings a part to `part_bytes`.
+fn split_entries(mut entries: &[u8], part_bytes: usize) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let mut ends = decode_entries(entries).scan(0, |end, entry| {
+            *end += encode(&entry).len();
+            Some(*end)
+        });
+        let end = (entries.len() > part_bytes).then(|| ends.find(|&end| end >= part_bytes));
+        entries.split_off(..end.flatten().unwrap_or(entries.len())).filter(|part| !part.is_empty())
+    })
 }
 
 fn describe_view(context: &Context, id: ViewId) -> Option<LoggedView> {

@@ -18,8 +18,9 @@ use vfq_files::FileError;
 use super::disk::Disk;
 
 const MARKER: [u8; 3] = [0xf5, b'V', b'Q'];
-const FORMAT_VERSION: u8 = 1;
-const HEADER_BYTES: usize = 12;
+const FORMAT_VERSION: u8 = 2;
+/// The size of a record without its payload.
+pub const HEADER_BYTES: usize = 12;
 /// The longest payload. It bounds the allocation that a damaged length field can cause.
 const MAX_PAYLOAD_BYTES: usize = 256 << 20;
 const SCAN_BUFFER_BYTES: usize = 256 << 10;
@@ -351,7 +352,7 @@ mod tests {
     fn unknown_format_version_is_an_error_and_not_damage() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("records");
-        fs::write(&path, build_header(FORMAT_VERSION + 1, 0, &[])).unwrap();
-        assert!(read_payloads(&path).unwrap_err().to_string().contains("format version is 2"));
+        fs::write(&path, build_header(200, 0, &[])).unwrap();
+        assert!(read_payloads(&path).unwrap_err().to_string().contains("format version is 200"));
     }
 }

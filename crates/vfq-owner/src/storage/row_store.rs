@@ -19,7 +19,7 @@ use super::disk::Disk;
 use super::record_file::{RecordReader, RecordWriter};
 use super::stored_rows::{Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows};
 use crate::error::{OwnerError, RowLoss};
-use crate::load::{LoadId, StoredLoad};
+use crate::load::{LoadDescription, LoadId, StoredLoad};
 use crate::row_log::{RowHasher, RowLogRange};
 
 /// The most rows of one block. A scan holds one decoded block in memory.
@@ -171,6 +171,20 @@ impl RowStore {
         Some(StoredLoad { id, rows: entry.rows.clone() })
     }
 
+    /// Describes the first `max_count` loads from `first_row` on that precede any missing row.
+    pub fn describe_loads(
+        &self,
+        first_row: u64,
+        max_count: usize,
+    ) -> Result<Vec<LoadDescription>, FileError> {
+        let entries = self.index.loads.range(first_row..self.row_count().max(first_row));
+        let descriptions = entries.take(max_count).map(|(&first_row, _)| {
+            let LoadRecord { id, name, summary, row_log, .. } = self.read_load(first_row)?;
+            Ok(LoadDescription { stored: StoredLoad { id, rows: row_log.rows() }, name, summary })
+        });
+        descriptions.collect()
+    }
+
     /// Starts a load, and returns the index of its first row.
     pub fn begin_load(&mut self, id: LoadId, name: String) -> Result<u64, OwnerError> {
         if let Some(loss @ RowLoss::Diverged { .. }) = &self.loss {
@@ -199,10 +213,10 @@ impl RowStore {
     }
 
     /// Makes the load in progress durable.
-    pub fn commit_load(&mut self) -> Result<StoredLoad, OwnerError> {
+    pub fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
         let load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
         let stored = StoredLoad { id: load.id, rows: load.row_log.rows() };
-        self.write_load(load)?;
+        self.write_load(LoadRecord { summary, ..load })?;
         if self.loss.is_some() {
             self.reconcile_again()?;
         }
@@ -219,6 +233,7 @@ impl RowStore {
         LoadRecord {
             id,
             name,
+            summary: Vec::new(),
             secret_fingerprint: self.hasher.fingerprint(),
             row_log: RowLogRange::empty(self.row_count()),
             moved_from: None,

@@ -20,7 +20,8 @@ use super::disk::Disk;
 use super::record_file::{RecordWriter, scan_records};
 
 const FILE_NAME_PREFIX: &str = "snapshot-";
-const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
+/// The name of a snapshot while it is being written.
+pub const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
 
 /// A view's definition. It is stored because a version keeps views that the catalog has dropped.
 #[derive(Serialize, Deserialize)]

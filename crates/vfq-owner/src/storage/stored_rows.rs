@@ -40,6 +40,9 @@ pub(super) struct LoadRecord {
     pub id: LoadId,
     /// The source of the rows, for messages.
     pub name: String,
+    /// What the loading program needs to recognize the source again. The owner does not read it.
+    #[serde(with = "serde_bytes")]
+    pub summary: Vec<u8>,
     /// Identifies the secret that salted `row_log`.
     pub secret_fingerprint: u64,
     /// The indexes and the hashes of the rows.

@@ -30,7 +30,7 @@ use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::MissingReason;
 use vfq_net::{Endpoint, Listener};
 use vfq_owner::{
-    LoadId, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, Publication, WorkerPool,
+    ContentHasher, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, Publication, WorkerPool,
     start_owner,
 };
 use vfq_verify::Trust;
@@ -239,7 +239,7 @@ pub fn generate_batch(row_count: usize) -> RowBatch {
 
 /// Loads `batch` as `vfq owner ingest` loads a file: identified by its content.
 pub async fn load_batch(owner: &OwnerHandle, batch: &RowBatch) -> Result<Publication, OwnerError> {
-    let id = LoadId::from_content(encode(batch).as_slice()).unwrap();
+    let (id, _) = ContentHasher::new(encode(batch).as_slice()).finish().unwrap();
     await_with_timeout(owner.append_rows_once(id, batch.clone())).await
 }
 

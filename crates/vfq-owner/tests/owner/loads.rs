@@ -112,7 +112,7 @@ async fn invalid_or_abandoned_load_changes_nothing() {
                 matches!(error, OwnerError::InvalidInput(_) | OwnerError::TooManyRows { .. }),
                 "{error}"
             );
-            assert_eq!(client.commit_load().await, Err(OwnerError::LoadInterrupted));
+            assert_eq!(client.commit_load(Vec::new()).await, Err(OwnerError::LoadInterrupted));
         }
         client.close().await;
         assert_eq!(fs::read(network.get_path("rows")).unwrap(), expected_bytes);
@@ -128,7 +128,7 @@ async fn command_runs_a_temporary_owner_if_none_is_running() {
     for batch in &batches {
         client.append_rows(batch.clone()).await.unwrap();
     }
-    let stored = client.commit_load().await.unwrap();
+    let stored = client.commit_load(Vec::new()).await.unwrap();
     assert_eq!(client.wait_until_published(stored).await.unwrap().root(), &network.get_root());
     client.close().await;
 

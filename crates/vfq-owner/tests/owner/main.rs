@@ -4,6 +4,7 @@ mod catalog;
 mod coordinator;
 mod disk_faults;
 mod harness;
+mod limits;
 mod loads;
 mod network_faults;
 mod oversight;

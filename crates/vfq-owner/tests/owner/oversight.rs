@@ -43,7 +43,7 @@ fn describe_query(query: &LoggedQuery) -> String {
         .map_or(String::new(), |(definition, schema)| vfq_sql::describe_view(&definition, &schema))
 }
 
-fn list_queries(network: &Network) -> Vec<LoggedQuery> {
+pub fn list_queries(network: &Network) -> Vec<LoggedQuery> {
     let mut queries = Vec::new();
     let dropped_count = read_query_log(&network.config.data_directory, |query| {
         queries.push(query);

@@ -49,6 +49,8 @@ pub enum ReportedReason {
     Stalled,
     /// The owner's policy does not allow the query.
     Declined,
+    /// The owner has reached its bandwidth limit.
+    BandwidthLimit,
     /// The owner does not hold the rows that it has committed.
     DataLost,
     /// The owner could not prove the scan at its logged root.
@@ -92,6 +94,7 @@ impl fmt::Display for ExclusionReason {
             Self::Reported(ReportedReason::Offline) => "offline",
             Self::Reported(ReportedReason::Stalled) => "stalled",
             Self::Reported(ReportedReason::Declined) => "declined",
+            Self::Reported(ReportedReason::BandwidthLimit) => "bandwidth_limit",
             Self::Reported(ReportedReason::DataLost) => "data_lost",
             Self::Reported(ReportedReason::OwnerError) => "owner_error",
             Self::Reported(ReportedReason::ProofTooLarge) => "proof_too_large",

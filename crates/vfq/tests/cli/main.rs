@@ -6,6 +6,8 @@ mod differential;
 mod harness;
 mod history;
 mod owner;
+mod owner_files;
+mod owner_limits;
 mod query;
 mod registry;
 mod views;

@@ -7,44 +7,45 @@ use vfq_owner::OwnerConfig;
 
 use crate::harness::{Output, TestCluster, run_vfq, wait_until};
 
-const TOTALS_SQL: &str = "SELECT COUNT(*), SUM(dispense_amount) FROM records WHERE owner_id = 1";
+pub const TOTALS_SQL: &str =
+    "SELECT COUNT(*), SUM(dispense_amount) FROM records WHERE owner_id = 1";
 const FIRST_FILE: &str = "patient_name,sex,dispense_amount\nAda,F,10.50\nBob,M,-0.25\n";
 const SECOND_FILE: &str = "sex,dispense_amount\nF,100\n";
 
 /// A cluster whose owner 1 is the standalone process `clinic`.
-struct Clinic(TestCluster);
+pub struct Clinic(pub TestCluster);
 
 impl Clinic {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let cluster = TestCluster::start("--owners 1 --registry-nodes 1 --no-audit");
         cluster.run_cluster_command("add-owner clinic").assert_success();
         Self(cluster)
     }
 
     /// Runs `vfq owner` with the space-separated `arguments` and `--config`.
-    fn run_command(&self, arguments: &str) -> Output {
+    pub fn run_command(&self, arguments: &str) -> Output {
         let config = self.0.get_path("clinic.toml");
         run_vfq(
             ["owner"].into_iter().chain(arguments.split_whitespace()).chain(["--config", &config]),
         )
     }
 
-    fn ingest_text(&self, flags: &str, content: &str) -> Output {
+    pub fn ingest_text(&self, flags: &str, content: &str) -> Output {
         let path = self.0.get_path("rows.csv");
         fs::write(&path, content).unwrap();
         self.run_command(&format!("ingest {flags} {path}"))
     }
 
-    fn kill_process(&self) {
+    pub fn kill_process(&self) {
         self.0.open_directory().kill_processes(&["clinic"]).unwrap();
     }
 
-    fn start_process(&self) {
+    pub fn start_process(&self) {
         self.0.run_cluster_command("start clinic").assert_success();
         wait_until("the owner answers", || self.0.run_query(&[], TOTALS_SQL).exit_code == Some(0));
     }
 
-    fn delete_data(&self) {
+    pub fn delete_data(&self) {
         let config = OwnerConfig::read(self.0.get_path("clinic.toml").as_ref()).unwrap();
         fs::remove_dir_all(config.data_directory).unwrap();
     }

@@ -15,7 +15,7 @@ const DEFAULT_CODE_LENGTH: u8 = 32;
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    publish: PublishArguments,
+    pub(super) publish: PublishArguments,
     /// The SQL column name: lowercase letters, digits and underscores
     name: String,
     /// The type of the values
@@ -62,7 +62,7 @@ enum CodeSystemName {
 }
 
 impl Arguments {
-    pub async fn run(self) -> CommandResult {
+    pub async fn run(&self) -> CommandResult {
         self.check_options().map_err(Failure::usage)?;
         let attribute = Attribute {
             name: self.name.clone(),

@@ -8,7 +8,7 @@ use vfq_owner::{AuditReport, audit_owner};
 use super::{ReportArguments, ReportFormat, classify_error};
 use crate::exit::{CommandResult, Failure, FailureKind};
 
-pub async fn run_audit(arguments: ReportArguments) -> CommandResult {
+pub async fn run_audit(arguments: &ReportArguments) -> CommandResult {
     let report = audit_owner(arguments.config.read()?, None).await.map_err(classify_error)?;
     let AuditReport { checkpoint_size, root, view_count, findings } = &report;
     let subject =

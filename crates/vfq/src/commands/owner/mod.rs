@@ -3,13 +3,16 @@
 mod announce;
 mod audit;
 mod ingest;
+mod loads;
 mod queries;
 mod reset;
 mod status;
+mod watch;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Context, anyhow};
 use vfq_core::state::Rejection;
 use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
 
@@ -20,8 +23,12 @@ use crate::process::{block_on, wait_for_shutdown_signal};
 pub enum OwnerCommand {
     /// Run the owner until SIGINT or SIGTERM
     Run(ConfigArgument),
-    /// Append the rows of a CSV file, and wait until a checkpoint includes them
+    /// Append the new rows of a CSV, JSON Lines or Parquet file, and wait for their checkpoint
     Ingest(ingest::Arguments),
+    /// Load each data file that appears or changes in a directory, until SIGINT or SIGTERM
+    Watch(watch::Arguments),
+    /// Print the loaded files and their rows, as CSV
+    Loads(ConfigArgument),
     /// Add an attribute to this owner's rows
     Announce(announce::Arguments),
     /// Show the state of the running owner
@@ -69,11 +76,19 @@ enum ReportFormat {
 impl OwnerCommand {
     pub fn run(self) -> CommandResult {
         match self {
-            Self::Run(config) => block_on(run_owner(config.read()?)),
-            Self::Ingest(arguments) => block_on(arguments.run()),
-            Self::Announce(arguments) => block_on(arguments.run()),
+            Self::Run(config) => config.block_on_with_cpu_limit(run_owner(config.read()?)),
+            Self::Ingest(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
+            Self::Watch(arguments) => block_on(arguments.run()),
+            Self::Loads(config) => block_on(loads::print_loads(config)),
+            Self::Announce(arguments) => {
+                arguments.publish.config.block_on_with_cpu_limit(arguments.run())
+            }
             Self::Status(arguments) => block_on(status::print_status(arguments)),
-            Self::Audit(arguments) => block_on(audit::run_audit(arguments)),
+            Self::Audit(arguments) => {
+                arguments.config.block_on_with_cpu_limit(audit::run_audit(&arguments))
+            }
             Self::Queries(arguments) => arguments.run(),
             Self::Reset(arguments) => block_on(arguments.run()),
         }
@@ -84,14 +99,32 @@ impl ConfigArgument {
     fn read(&self) -> CommandResult<OwnerConfig> {
         OwnerConfig::read(&self.config).map_err(Failure::usage)
     }
+
+    /// Runs `command` on the cores that the configuration allows.
+    fn block_on_with_cpu_limit(
+        &self,
+        command: impl Future<Output = CommandResult>,
+    ) -> CommandResult {
+        self.read()?.limits.restrict_cores().context("cannot apply limits.cpu_cores")?;
+        block_on(command)
+    }
+
+    /// Connects to the owner, which must be running.
+    async fn connect_to_owner(&self) -> CommandResult<ControlClient> {
+        let directory = self.read()?.data_directory;
+        ControlClient::connect(&directory, Duration::MAX).await?.ok_or_else(|| {
+            let error = anyhow!("no owner is running on {}", directory.display());
+            Failure::new(FailureKind::Unavailable, error)
+        })
+    }
 }
 
 impl PublishArguments {
     /// Runs `operation` on the running owner, or on a temporary one.
-    async fn control_owner(
+    async fn control_owner<T>(
         &self,
-        operation: impl AsyncFnOnce(&mut ControlClient) -> CommandResult,
-    ) -> CommandResult {
+        operation: impl AsyncFnOnce(&mut ControlClient) -> CommandResult<T>,
+    ) -> CommandResult<T> {
         let timeout = Duration::from_secs(self.timeout.into());
         let client = ControlClient::connect_or_start(&self.config.read()?, timeout).await;
         let mut client = client.map_err(classify_error)?;

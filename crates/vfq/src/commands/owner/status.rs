@@ -1,20 +1,14 @@
 //! `vfq owner status`.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
-use anyhow::anyhow;
-use vfq_owner::{ControlClient, Status};
+use vfq_owner::Status;
 
 use super::{ReportArguments, ReportFormat, classify_error};
-use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::exit::CommandResult;
 
 pub async fn print_status(arguments: ReportArguments) -> CommandResult {
-    let directory = arguments.config.read()?.data_directory;
-    let Some(mut client) = ControlClient::connect(&directory, Duration::MAX).await? else {
-        let error = anyhow!("no owner is running on {}", directory.display());
-        return Err(Failure::new(FailureKind::Unavailable, error));
-    };
+    let mut client = arguments.config.connect_to_owner().await?;
     let status = client.get_status().await.map_err(classify_error)?;
     match arguments.format {
         ReportFormat::Text => write_status(&mut io::stdout(), &status)?,

@@ -1,9 +1,8 @@
-//! Reads small files in many spellings and checks the stored values and the errors.
+//! Reads small CSV files in many spellings and checks the stored values and the errors.
 
-use vfq_core::base_schema::build_base_schema;
-use vfq_core::ids::AttributeId;
-use vfq_core::schema::{Attribute, CodeSystem, ValueType};
-use vfq_ingest::{CsvReader, IngestError, IngestOptions};
+use vfq_ingest::IngestOptions;
+
+use crate::support::*;
 
 const CLEAN_FILE: &str = "\
 service_date,diagnosis_code,dispense_amount,sex,patient
@@ -13,42 +12,6 @@ service_date,diagnosis_code,dispense_amount,sex,patient
 ";
 const CLEAN_ROWS: [&str; 3] =
     ["2024-01-31|E11.9|1234.50|F", "2024-02-01|I10|-0.05|M", "2024-03-02|||U"];
-
-/// Returns each stored row as text, in attribute order, and the notices.
-fn load(input: &[u8], options: &IngestOptions) -> Result<(Vec<String>, Vec<String>), IngestError> {
-    let mut schema = build_base_schema();
-    schema
-        .push(Attribute::new("ndc", ValueType::Code { system: CodeSystem::Plain, max_length: 16 }));
-    schema.push(Attribute::new("smoker", ValueType::Boolean));
-    schema.push(Attribute::new("ward", ValueType::Category { values: None }));
-    let attributes: Vec<_> = (0..).map(AttributeId).zip(&schema).collect();
-    let mut reader = CsvReader::new(input, &attributes, options)?;
-    let mut rows = Vec::new();
-    for batch in &mut reader {
-        let batch = batch?;
-        batch.validate(&schema).unwrap();
-        rows.extend((0..batch.row_count).map(|row_index| {
-            let fields = batch.columns.iter().map(|(id, column)| {
-                schema[id.index()].value_type.format_value(&column.get_value(row_index))
-            });
-            fields.collect::<Vec<_>>().join("|")
-        }));
-    }
-    Ok((rows, reader.format_notices()))
-}
-
-#[track_caller]
-fn assert_rows(input: impl AsRef<[u8]>, expected: &[&str]) {
-    let rows = load(input.as_ref(), &IngestOptions::default()).map(|(rows, _)| rows);
-    let input = String::from_utf8_lossy(input.as_ref());
-    assert_eq!(rows.unwrap_or_else(|error| panic!("{error}\n{input}")), expected, "{input}");
-}
-
-#[track_caller]
-fn assert_error(input: impl AsRef<[u8]>, expected_parts: &[&str]) {
-    let message = load(input.as_ref(), &IngestOptions::default()).unwrap_err().to_string();
-    assert!(expected_parts.iter().all(|part| message.contains(part)), "{message}");
-}
 
 #[test]
 fn reads_ordinary_variations_like_a_clean_file() {
@@ -77,6 +40,7 @@ fn reads_ordinary_variations_like_a_clean_file() {
         format!("{}\n{body}", header.to_uppercase().replace('_', " ")),
         format!("{header}\n{}", body.replace('\n', ",\n")),
         format!("{CLEAN_FILE}{header}\n"),
+        format!("sep=|\n{}  \n", CLEAN_FILE.replace(',', "|")),
     ] {
         assert_rows(variant, &CLEAN_ROWS);
     }
@@ -89,7 +53,7 @@ fn reads_only_mapped_columns() {
     let input = " age,BNF CODE ,ITEMS  ,\nunknown,0102000N0,0000007,\n";
     assert_eq!(load(input.as_bytes(), &options).unwrap().0, ["7|0102000N0"]);
     let error = load(b"age,items\n1,2\n", &options).unwrap_err();
-    assert!(matches!(error, IngestError::MissingColumn { line: 1, .. }), "{error}");
+    assert!(error.to_string().starts_with("line 1: there is no column \"BNF Code\""), "{error}");
 }
 
 #[test]
@@ -125,11 +89,7 @@ fn rejects_ambiguous_values_until_an_option_resolves_them() {
     }
     let input = "service_date;days_supply\n2024-01-02;1.000\n";
     assert_error(input, &["line 2", "days_supply", "--decimal-separator"]);
-    let options = IngestOptions {
-        date_format: Some("%Y-%d-%m".into()),
-        decimal_separator: "comma".parse().ok(),
-        ..Default::default()
-    };
+    let options = parse_options("--date-format %Y-%d-%m --decimal-separator comma");
     assert_eq!(load(input.as_bytes(), &options).unwrap().0, ["2024-02-01|1000"]);
 }
 
@@ -151,7 +111,7 @@ fn names_line_column_and_cause_of_a_bad_value() {
         ("service_date", "1899-12-31", "from 1900-01-01"),
         ("sex", "X", "F, M, U"),
         ("diagnosis_code", "E11.9 I10", "up to 8"),
-        ("ndc", &"9".repeat(500), "exceeds 128 bytes"),
+        ("ndc", &"9".repeat(500), "exceeds 400 bytes"),
         ("smoker", "2", "true, false"),
     ] {
         let input = format!("note,{column}\r\n\"a\r\nb\",\r\n\r\nc,{text}\r\n");

@@ -1,0 +1,61 @@
+//! Fields: what each file format delivers, and what the conversion to values consumes.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use chrono::NaiveDate;
+
+use crate::date::ParsedDate;
+use crate::error::ValueError;
+
+/// No value is this long, even with JSON escapes. A longer field is truncated, then rejected.
+pub(crate) const MAX_FIELD_SIZE_BYTES: usize = 400;
+
+/// The fields of one column in consecutive rows, still encoded. An empty field is NULL.
+#[derive(Clone, Default)]
+pub(crate) struct EncodedFields {
+    pub bytes: Bytes,
+    /// For each row, its field's range in `bytes`.
+    pub spans: Vec<Range<u32>>,
+}
+
+/// Decodes a non-empty field of one column. It runs once for each distinct field.
+pub(crate) type FieldDecoder = Box<dyn Fn(&[u8]) -> Result<Field<'_>, ValueError> + Send + Sync>;
+
+/// A decoded field.
+pub(crate) enum Field<'a> {
+    /// Text in any notation.
+    Text(Cow<'a, str>),
+    /// A typed number, with a decimal point and without digit groups.
+    Number(Cow<'a, str>),
+    /// A 32-bit float.
+    Float(f32),
+    /// The NaN of a float type.
+    NotANumber,
+    /// A typed date, or the local date of a typed timestamp.
+    Date(ParsedDate),
+    /// The UTC date of a timestamp whose local date is unknown.
+    Instant(NaiveDate),
+}
+
+impl<'a> Field<'a> {
+    /// Decodes UTF-8 text.
+    pub fn decode_text(bytes: &'a [u8]) -> Result<Self, ValueError> {
+        let text = str::from_utf8(bytes).map_err(|_| ValueError::InvalidUtf8)?;
+        Ok(Self::Text(text.into()))
+    }
+}
+
+/// Floats appear as the shortest decimal that converts back to the same float.
+impl fmt::Display for Field<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Text(text) | Self::Number(text) => text.fmt(formatter),
+            Self::Float(number) => number.fmt(formatter),
+            Self::NotANumber => f64::NAN.fmt(formatter),
+            Self::Date(ParsedDate { date, .. }) | Self::Instant(date) => date.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! CSV: finds the delimiter and the header, and separates records from other rows.
+
+mod records;
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+
+use self::records::{Record, RecordReader, find_last_record_end};
+use super::text::{RowLayout, TextBlock, TextReader, get_span};
+use super::{FieldChunk, FieldSource};
+use crate::IngestOptions;
+use crate::error::IngestError;
+use crate::field::{Field, FieldDecoder};
+use crate::mapping::{MappedColumn, Mapping};
+use crate::notice::Notice;
+
+/// The maximum number of non-blank title rows above the header.
+const MAX_TITLE_ROW_COUNT: usize = 20;
+const DETECTABLE_DELIMITERS: &[u8] = b",;\t|^~";
+
+pub struct CsvSource<'a> {
+    reader: TextReader<'a>,
+    columns: Vec<MappedColumn>,
+    header: Header,
+    /// The field count of the first data row, which every later row must have too.
+    field_count: Option<usize>,
+}
+
+struct Header {
+    line: u64,
+    delimiter: u8,
+    layout: RowLayout,
+    /// The number of fields, not counting the empty ones that trailing delimiters produce.
+    named_field_count: usize,
+}
+
+/// The line and the field count of a block's first data row.
+type FirstRow = Option<(u64, usize)>;
+
+impl<'a> CsvSource<'a> {
+    /// Finds the header in `sample`, the first bytes of `reader`: the first row that, with any
+    /// delimiter, names the most columns of `mapping`.
+    pub fn new(
+        reader: TextReader<'a>,
+        sample: &[u8],
+        mapping: &Mapping,
+        options: &IngestOptions,
+    ) -> Result<Self, IngestError> {
+        let delimiters =
+            options.delimiter.map_or(DETECTABLE_DELIMITERS.into(), |given| vec![given.0]);
+        let candidates = delimiters.into_iter().flat_map(|delimiter| {
+            read_first_rows(sample, delimiter)
+                .into_iter()
+                .map(move |(line, names)| (line, names, delimiter))
+        });
+        let (line, names, delimiter) = candidates
+            .min_by_key(|(line, names, _)| {
+                (mapping.list_missing_columns(names).len(), *line, Reverse(names.len()))
+            })
+            .ok_or_else(|| {
+                let mut records = RecordReader::new(sample, 1, b',');
+                records.read_record().err().unwrap_or(IngestError::EmptyFile)
+            })?;
+        let columns = (mapping.select_columns(&names))
+            .map_err(|cause| IngestError::InvalidHeader { line, cause })?;
+        let named_field_count =
+            names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
+        let indexed_columns = columns.iter().map(|(index, column)| (Some(*index), column));
+        let layout = RowLayout::new(names, indexed_columns, options.totals_rows);
+        Ok(Self {
+            reader,
+            columns: columns.into_iter().map(|(_, column)| column).collect(),
+            header: Header { line, delimiter, layout, named_field_count },
+            field_count: None,
+        })
+    }
+}
+
+impl FieldSource for CsvSource<'_> {
+    fn list_columns(&self) -> Vec<(MappedColumn, FieldDecoder)> {
+        let create_decoder = || -> FieldDecoder { Box::new(|bytes| Field::decode_text(bytes)) };
+        self.columns.iter().map(|column| (column.clone(), create_decoder())).collect()
+    }
+
+    fn column_names(&self) -> &[String] {
+        &self.header.layout.names
+    }
+
+    fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
+        let (header, column_count) = (&self.header, self.columns.len());
+        let blocks =
+            self.reader.read_blocks(|bytes| find_last_record_end(bytes, header.delimiter))?;
+        let parse_block = |TextBlock { first_line, bytes }| {
+            let (mut chunk, mut first_row) = (FieldChunk::with_column_count(column_count), None);
+            let mut records = RecordReader::new(&bytes, first_line, header.delimiter);
+            chunk.error = header.push_records(&mut records, &mut chunk, &mut first_row).err();
+            chunk.notices.add_rows(Notice::BlankRow, records.empty_line_count);
+            chunk.set_buffer(records.buffer);
+            (chunk, first_row)
+        };
+        let chunks: Vec<_> = blocks.into_par_iter().map(parse_block).collect();
+        let compare_field_count = |(chunk, first_row): (FieldChunk, FirstRow)| {
+            let Some((line, actual)) = first_row else { return chunk };
+            match *self.field_count.get_or_insert(actual) {
+                expected if expected == actual => chunk,
+                expected => FieldChunk {
+                    error: Some(IngestError::FieldCount { line, expected, actual }),
+                    ..FieldChunk::with_column_count(column_count)
+                },
+            }
+        };
+        Ok(chunks.into_iter().map(compare_field_count).collect())
+    }
+
+    fn is_comma_delimited(&self) -> bool {
+        self.header.delimiter == b','
+    }
+}
+
+impl Header {
+    fn push_records(
+        &self,
+        records: &mut RecordReader<'_>,
+        chunk: &mut FieldChunk,
+        first_row: &mut FirstRow,
+    ) -> Result<(), IngestError> {
+        while let Some(record) = records.read_record()? {
+            let Record { line, buffer, spans } = record;
+            if record.is_blank() {
+                chunk.notices.add_rows(Notice::BlankRow, 1);
+            } else if line <= self.line {
+                chunk.notices.add_rows(Notice::TitleRow, u64::from(line < self.line));
+            } else if record.fields().eq(self.layout.names.iter().map(String::as_bytes)) {
+                chunk.notices.add_rows(Notice::RepeatedHeader, 1);
+            } else {
+                self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
+                chunk.push_row(line, &self.layout, spans, |span| get_span(buffer, span));
+            }
+        }
+        Ok(())
+    }
+
+    /// Rejects a row whose fields may have shifted. Surplus fields must be empty, and present in
+    /// every row: otherwise a trailing delimiter could not be told from one inside a value.
+    fn check_field_count(&self, record: Record<'_>, expected: usize) -> Result<(), IngestError> {
+        let (line, actual) = (record.line, record.spans.len());
+        let mut surplus_spans = record.spans.iter().skip(self.layout.names.len());
+        if surplus_spans.any(|span| !span.is_empty()) || actual < self.named_field_count {
+            return Err(IngestError::FieldCount { line, expected: self.named_field_count, actual });
+        }
+        if actual != expected {
+            return Err(IngestError::FieldCount { line, expected, actual });
+        }
+        Ok(())
+    }
+}
+
+/// Returns the line and the fields of each row that can be the header.
+fn read_first_rows(sample: &[u8], delimiter: u8) -> Vec<(u64, Vec<String>)> {
+    let mut reader = RecordReader::new(sample, 1, delimiter);
+    let mut rows = Vec::new();
+    while rows.len() <= MAX_TITLE_ROW_COUNT {
+        match reader.read_record() {
+            Ok(Some(record)) if record.is_blank() => {}
+            Ok(Some(record)) => {
+                let decode_name = |field| String::from_utf8_lossy(field).trim().to_owned();
+                rows.push((record.line, record.fields().map(decode_name).collect()));
+            }
+            // The sample can end inside a quoted field. The full pass reports real errors.
+            Ok(None) | Err(_) => break,
+        }
+    }
+    rows
+}

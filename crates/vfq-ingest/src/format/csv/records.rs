@@ -1,0 +1,145 @@
+//! Splits CSV text into records with line numbers.
+
+use std::ops::Range;
+
+use csv_core::ReadRecordResult;
+
+use crate::error::IngestError;
+use crate::format::text::get_span;
+
+/// One CSV record.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    /// The 1-based line on which the record starts.
+    pub line: u64,
+    pub buffer: &'a [u8],
+    /// The range in `buffer` of each field, without quotes and ASCII padding.
+    pub spans: &'a [Range<u32>],
+}
+
+/// Reads records. Unlike `csv::Reader` it reports a quote that is never closed, instead of
+/// returning the rest of the input as one field.
+pub struct RecordReader<'a> {
+    /// The unquoted fields of all records so far.
+    pub buffer: Vec<u8>,
+    pub empty_line_count: u64,
+    input: &'a [u8],
+    parser: csv_core::Reader,
+    buffer_length: usize,
+    field_ends: Vec<usize>,
+    spans: Vec<Range<u32>>,
+    /// The line on which the previous record ended.
+    previous_end_line: u64,
+}
+
+impl<'a> Record<'a> {
+    pub fn fields(self) -> impl Iterator<Item = &'a [u8]> {
+        self.spans.iter().map(|span| get_span(self.buffer, span))
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.spans.iter().all(Range::is_empty)
+    }
+}
+
+impl<'a> RecordReader<'a> {
+    pub fn new(input: &'a [u8], first_line: u64, delimiter: u8) -> Self {
+        let mut parser = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
+        parser.set_line(first_line);
+        Self {
+            buffer: vec![0; input.len() + 1],
+            empty_line_count: 0,
+            input,
+            parser,
+            buffer_length: 0,
+            field_ends: vec![0],
+            spans: Vec::new(),
+            previous_end_line: first_line - 1,
+        }
+    }
+
+    /// Returns the next record, or `None` at the end of the input.
+    pub fn read_record(&mut self) -> Result<Option<Record<'_>>, IngestError> {
+        while let [byte @ (b'\n' | b'\r'), remainder @ ..] = self.input {
+            self.parser.set_line(self.parser.line() + u64::from(*byte == b'\n'));
+            self.input = remainder;
+        }
+        // The parser counts only `\n`, so the lower bound numbers lines that end in a bare `\r`.
+        let line = self.parser.line().max(self.previous_end_line + 1);
+        self.empty_line_count += line - self.previous_end_line - 1;
+        if self.input.is_empty() {
+            return Ok(None);
+        }
+        let record_start = self.buffer_length;
+        let field_count = self.unquote_fields(line)?;
+        let mut field_start = record_start;
+        self.spans.clear();
+        self.spans.extend(self.field_ends[..field_count].iter().map(|&end| {
+            let (start, end) = (field_start, record_start + end);
+            field_start = end;
+            let start = end - self.buffer[start..end].trim_ascii_start().len();
+            start as u32..(start + self.buffer[start..end].trim_ascii_end().len()) as u32
+        }));
+        Ok(Some(Record { line, buffer: &self.buffer, spans: &self.spans }))
+    }
+
+    /// Copies the fields of the record on `line` to the buffer, and returns their number.
+    fn unquote_fields(&mut self, line: u64) -> Result<usize, IngestError> {
+        let mut field_count = 0;
+        loop {
+            let is_at_end = self.input.is_empty();
+            // A line break terminates the last record, unless a quoted field is still open.
+            let input = if is_at_end { b"\n" } else { self.input };
+            let (result, read_count, written_count, end_count) = self.parser.read_record(
+                input,
+                &mut self.buffer[self.buffer_length..],
+                &mut self.field_ends[field_count..],
+            );
+            self.input = &input[read_count..];
+            self.buffer_length += written_count;
+            field_count += end_count;
+            match result {
+                ReadRecordResult::Record => {
+                    let has_read_newline = input[..read_count].ends_with(b"\n");
+                    self.previous_end_line =
+                        line.max(self.parser.line() - u64::from(has_read_newline));
+                    return Ok(field_count);
+                }
+                ReadRecordResult::OutputEndsFull => self.field_ends.resize(2 * field_count, 0),
+                ReadRecordResult::InputEmpty if !is_at_end => {}
+                _ => {
+                    let column_number = field_count + 1;
+                    return Err(IngestError::UnterminatedQuote { line, column_number });
+                }
+            }
+        }
+    }
+}
+
+/// Returns the length of the complete records at the start of `bytes`, if there are any.
+///
+/// It follows only the quotes, which is much faster than parsing. A wrong result could not cause a
+/// misread: [`RecordReader`] rejects input that ends inside a quoted field.
+pub fn find_last_record_end(bytes: &[u8], delimiter: u8) -> Option<usize> {
+    // A final `\r` is not taken as an end, since its `\n` may follow.
+    let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
+    let (mut unquoted_ranges, mut unquoted_start) = (Vec::new(), Some(0));
+    for index in memchr::memchr_iter(b'"', bytes) {
+        match unquoted_start {
+            None => unquoted_start = Some(index + 1),
+            Some(start)
+                if index == start || [delimiter, b'\n', b'\r'].contains(&bytes[index - 1]) =>
+            {
+                unquoted_ranges.push(start..index);
+                unquoted_start = None;
+            }
+            // A quote inside an unquoted field is an ordinary character.
+            Some(_) => {}
+        }
+    }
+    unquoted_ranges.extend(unquoted_start.map(|start| start..bytes.len()));
+    unquoted_ranges
+        .into_iter()
+        .rev()
+        .find_map(|range| Some(range.start + memchr::memrchr2(b'\n', b'\r', &bytes[range])? + 1))
+}

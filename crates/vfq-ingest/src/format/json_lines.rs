@@ -1,0 +1,222 @@
+//! JSON Lines: one object on each line. Objects may differ in their keys; a missing key is NULL.
+//!
+//! A field is the unparsed text of a JSON value, so a number never passes through a float.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use rayon::prelude::*;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use super::text::{RowLayout, TextBlock, TextReader, get_span};
+use super::{FieldChunk, FieldSource};
+use crate::error::{ColumnError, IngestError, ValueError};
+use crate::field::{Field, FieldDecoder};
+use crate::mapping::{MappedColumn, Mapping, is_similar_name};
+use crate::notice::Notice;
+use crate::options::{IngestOptions, TotalsRows};
+
+/// The number of key sequences whose assignment to columns a block's parser remembers.
+const MAX_CACHED_LAYOUT_COUNT: usize = 64;
+/// Beyond this number of distinct keys, messages omit further unmapped ones.
+const MAX_LISTED_KEY_COUNT: usize = 256;
+
+pub struct JsonLinesSource<'a> {
+    reader: TextReader<'a>,
+    parser: ObjectParser,
+    keys: Vec<String>,
+}
+
+struct ObjectParser {
+    mapping: Mapping,
+    /// The paths of the objects that contain a mapped field, such as `patient` for `patient.age`.
+    parent_paths: Vec<String>,
+    totals_rows: Option<TotalsRows>,
+}
+
+#[derive(Deserialize)]
+struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Appends the members of an object to a list, keeping duplicate keys.
+struct MemberCollector<'a, 'b>(&'b mut Vec<(Key<'a>, &'a RawValue)>);
+
+impl<'a> JsonLinesSource<'a> {
+    pub fn new(reader: TextReader<'a>, mapping: &Mapping, options: &IngestOptions) -> Self {
+        let parent_paths = mapping.columns.iter().flat_map(|MappedColumn { name, .. }| {
+            name.match_indices('.').map(|(index, _)| name[..index].to_owned())
+        });
+        let parser = ObjectParser {
+            mapping: mapping.clone(),
+            parent_paths: parent_paths.collect(),
+            totals_rows: options.totals_rows,
+        };
+        Self { reader, parser, keys: Vec::new() }
+    }
+}
+
+impl FieldSource for JsonLinesSource<'_> {
+    fn list_columns(&self) -> Vec<(MappedColumn, FieldDecoder)> {
+        let columns = self.parser.mapping.columns.iter();
+        columns.map(|column| (column.clone(), Box::new(decode_field) as FieldDecoder)).collect()
+    }
+
+    fn column_names(&self) -> &[String] {
+        &self.keys
+    }
+
+    fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
+        let Self { reader, parser, keys } = self;
+        let blocks = reader.read_blocks(|bytes| Some(memchr::memrchr(b'\n', bytes)? + 1))?;
+        if blocks.is_empty() {
+            parser.mapping.check_presence(keys)?;
+        }
+        let columns = &parser.mapping.columns;
+        let parse_block = |block: TextBlock| {
+            let (mut chunk, mut keys) =
+                (FieldChunk::with_column_count(columns.len()), BTreeSet::new());
+            chunk.error = parser.push_objects(&block, &mut chunk, &mut keys).err();
+            chunk.set_buffer(block.bytes);
+            (chunk, keys)
+        };
+        let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
+        for key in new_keys.into_iter().flatten() {
+            let is_mapped = || columns.iter().any(|column| column.name == key);
+            if !keys.contains(&key) && (keys.len() < MAX_LISTED_KEY_COUNT || is_mapped()) {
+                keys.push(key);
+            }
+        }
+        Ok(chunks)
+    }
+}
+
+impl ObjectParser {
+    /// Adds the objects of `block` to `chunk`, and their keys to `keys`.
+    fn push_objects(
+        &self,
+        block: &TextBlock,
+        chunk: &mut FieldChunk,
+        keys: &mut BTreeSet<String>,
+    ) -> Result<(), IngestError> {
+        let (mut layouts, mut members, mut spans) =
+            (Vec::<RowLayout>::new(), Vec::new(), Vec::new());
+        let text = decode_block(block)?;
+        for (line, object) in (block.first_line..).zip(text.lines()) {
+            members.clear();
+            if !object.trim_ascii().is_empty() {
+                self.parse_members(object, &mut members)
+                    .map_err(|error| report_error(line, &error))?;
+            }
+            if members.is_empty() {
+                chunk.notices.add_rows(Notice::BlankRow, 1);
+                continue;
+            }
+            let names = members.iter().map(|(Key(name), _)| name.as_ref());
+            let layout = match layouts.iter().find(|layout| names.clone().eq(&layout.names)) {
+                Some(layout) => layout,
+                None => {
+                    let layout = (self.create_layout(names.map(str::to_owned).collect(), keys))
+                        .map_err(|cause| IngestError::InvalidHeader { line, cause })?;
+                    layouts.truncate(MAX_CACHED_LAYOUT_COUNT - 1);
+                    &*layouts.push_mut(layout)
+                }
+            };
+            spans.clear();
+            spans.extend(members.iter().map(|(_, value)| locate_value(text, value.get())));
+            chunk.push_row(line, layout, &spans, |span| match get_span(&block.bytes, span) {
+                [b'"', text @ .., b'"'] | text => text,
+            });
+        }
+        Ok(())
+    }
+
+    /// Lists the members of `object`, replacing each object that holds mapped fields by its members.
+    fn parse_members<'a>(
+        &self,
+        object: &'a str,
+        members: &mut Vec<(Key<'a>, &'a RawValue)>,
+    ) -> serde_json::Result<()> {
+        let mut deserializer = serde_json::Deserializer::from_str(object);
+        deserializer.deserialize_map(MemberCollector(members))?;
+        deserializer.end()?;
+        let is_parent = |(Key(name), value): &(Key, &RawValue)| {
+            value.get().starts_with('{')
+                && self.parent_paths.iter().any(|path| is_similar_name(path, name))
+        };
+        while let Some(index) = members.iter().position(is_parent) {
+            let (Key(parent_name), value) = members.swap_remove(index);
+            let first_child_index = members.len();
+            value.deserialize_map(MemberCollector(members))?;
+            for (Key(name), _) in &mut members[first_child_index..] {
+                *name = format!("{parent_name}.{name}").into();
+            }
+        }
+        Ok(())
+    }
+
+    /// Assigns `names` to columns and adds them to `keys`, the mapped ones in the spelling of the mapping.
+    fn create_layout(
+        &self,
+        names: Vec<String>,
+        keys: &mut BTreeSet<String>,
+    ) -> Result<RowLayout, ColumnError> {
+        let columns =
+            self.mapping.columns.iter().map(|column| Ok((column.find_index(&names)?, column)));
+        let columns = columns.collect::<Result<Vec<_>, _>>()?;
+        keys.extend(
+            columns.iter().filter_map(|(index, column)| index.map(|_| column.name.clone())),
+        );
+        keys.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
+        Ok(RowLayout::new(names, columns, self.totals_rows))
+    }
+}
+
+impl<'a> Visitor<'a> for MemberCollector<'a, '_> {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> Result<(), M::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(())
+    }
+}
+
+fn decode_block(block: &TextBlock) -> Result<&str, IngestError> {
+    str::from_utf8(&block.bytes).map_err(|error| {
+        let mut lines = block.bytes[..error.valid_up_to()].split(|&byte| byte == b'\n');
+        let offset = lines.next_back().unwrap_or_default().len() + 1;
+        let line = block.first_line + lines.count() as u64;
+        IngestError::InvalidJson { line, offset, reason: ValueError::InvalidUtf8.to_string() }
+    })
+}
+
+/// Returns the range of `value`, which is a part of `text`, or an empty range for `null`.
+fn locate_value(text: &str, value: &str) -> Range<u32> {
+    let start = value.as_ptr().addr() - text.as_ptr().addr();
+    let size = if value == "null" { 0 } else { value.len() };
+    start as u32..(start + size) as u32
+}
+
+fn decode_field(value: &[u8]) -> Result<Field<'_>, ValueError> {
+    match value {
+        [b'"' | b'[' | b'{', ..] => {
+            serde_json::from_slice(value).map(Field::Text).map_err(|_| ValueError::NotScalar)
+        }
+        b"true" | b"false" => Field::decode_text(value),
+        _ => Ok(Field::Number(String::from_utf8_lossy(value))),
+    }
+}
+
+fn report_error(line: u64, error: &serde_json::Error) -> IngestError {
+    let message = error.to_string();
+    let reason = message.rsplit_once(" at line ").map_or(&*message, |(reason, _)| reason);
+    IngestError::InvalidJson { line, offset: error.column(), reason: reason.to_owned() }
+}

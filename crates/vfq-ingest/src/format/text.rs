@@ -1,0 +1,153 @@
+//! What the text formats share: cutting a stream into blocks of whole rows, which threads parse
+//! independently, and collecting the rows of one block.
+
+use std::io::Read;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::FieldChunk;
+use crate::error::{IngestError, Position};
+use crate::field::EncodedFields;
+use crate::mapping::MappedColumn;
+use crate::notice::Notice;
+use crate::options::TotalsRows;
+use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
+
+const BLOCK_SIZE_BYTES: usize = 64 << 10;
+/// The number of blocks that are parsed in parallel.
+const BLOCKS_PER_STEP: usize = 24;
+const MAX_ROW_SIZE_BYTES: usize = 1 << 20;
+
+/// Whole rows.
+pub struct TextBlock {
+    pub first_line: u64,
+    pub bytes: Vec<u8>,
+}
+
+/// Reads [`TextBlock`] values in bounded memory.
+pub struct TextReader<'a> {
+    input: Box<dyn Read + Send + 'a>,
+    /// The start of a row that the previous block did not complete.
+    remainder: Vec<u8>,
+    next_line: u64,
+    is_at_end: bool,
+}
+
+/// The fields of a row, and the columns that they supply.
+pub struct RowLayout {
+    pub names: Vec<String>,
+    /// One entry for each name, or none if rows are not searched for totals labels.
+    roles: Vec<FieldRole>,
+    /// For each mapped column, its index in `names`.
+    field_indexes: Vec<Option<usize>>,
+}
+
+impl<'a> TextReader<'a> {
+    pub fn new(input: impl Read + Send + 'a) -> Self {
+        Self { input: Box::new(input), remainder: Vec::new(), next_line: 1, is_at_end: false }
+    }
+
+    /// Returns the next blocks, or none at the end. `find_last_row_end` receives bytes that start
+    /// with a row, and returns the length of the complete rows among them, if there are any.
+    pub fn read_blocks(
+        &mut self,
+        find_last_row_end: impl Fn(&[u8]) -> Option<usize>,
+    ) -> Result<Vec<TextBlock>, IngestError> {
+        let mut blocks = Vec::new();
+        while blocks.len() < BLOCKS_PER_STEP && !self.is_at_end {
+            blocks.push(self.read_block(&find_last_row_end)?);
+        }
+        Ok(blocks)
+    }
+
+    fn read_block(
+        &mut self,
+        find_last_row_end: impl Fn(&[u8]) -> Option<usize>,
+    ) -> Result<TextBlock, IngestError> {
+        let (mut bytes, first_line) = (std::mem::take(&mut self.remainder), self.next_line);
+        loop {
+            bytes.reserve(BLOCK_SIZE_BYTES);
+            let mut input = self.input.by_ref().take(BLOCK_SIZE_BYTES as u64);
+            self.is_at_end = input.read_to_end(&mut bytes)? < BLOCK_SIZE_BYTES;
+            let end = if self.is_at_end { Some(bytes.len()) } else { find_last_row_end(&bytes) };
+            if let Some(end) = end {
+                self.remainder = bytes.split_off(end);
+                break;
+            }
+            if bytes.len() > MAX_ROW_SIZE_BYTES {
+                let max_size_bytes = MAX_ROW_SIZE_BYTES;
+                return Err(IngestError::RowTooLarge { line: first_line, max_size_bytes });
+            }
+        }
+        self.next_line += match memchr::memchr_iter(b'\n', &bytes).count() {
+            0 => memchr::memchr_iter(b'\r', &bytes).count(),
+            line_count => line_count,
+        } as u64;
+        Ok(TextBlock { first_line, bytes })
+    }
+}
+
+impl RowLayout {
+    /// Describes rows with `names`. Each of `columns` comes with its index in `names`, if any.
+    pub fn new<'a>(
+        names: Vec<String>,
+        columns: impl IntoIterator<Item = (Option<usize>, &'a MappedColumn)>,
+        totals_rows: Option<TotalsRows>,
+    ) -> Self {
+        let (mut roles, mut field_indexes) = (vec![FieldRole::Unmapped; names.len()], Vec::new());
+        for (field_index, column) in columns {
+            field_indexes.push(field_index);
+            if let Some(index) = field_index {
+                roles[index] = FieldRole::of_column(column);
+            }
+        }
+        if totals_rows == Some(TotalsRows::Keep) {
+            roles.clear();
+        }
+        Self { names, roles, field_indexes }
+    }
+}
+
+impl FieldChunk {
+    pub(super) fn with_column_count(column_count: usize) -> Self {
+        Self { columns: vec![EncodedFields::default(); column_count], ..Self::default() }
+    }
+
+    /// Adds the row on `line` as a record, unless it has a totals label. `spans` locates its fields
+    /// in the buffer of [`Self::set_buffer`], and `get_text` returns the text of a span.
+    #[inline]
+    pub(super) fn push_row<'a>(
+        &mut self,
+        line: u64,
+        layout: &RowLayout,
+        spans: &[Range<u32>],
+        get_text: impl Fn(&Range<u32>) -> &'a [u8],
+    ) {
+        let position = Position::Line(line);
+        let roles = &layout.roles[..layout.roles.len().min(spans.len())];
+        if let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index])) {
+            let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
+            let column = layout.names[index].clone();
+            self.labeled_rows.push(LabeledRow { position, column, label, kind });
+            if kind != LabelKind::PossibleFooter {
+                return self.notices.add_rows(Notice::TotalsRow, 1);
+            }
+        }
+        self.positions.push(position);
+        for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
+            column.spans.push(field_index.map_or(0..0, |index| spans[index].clone()));
+        }
+    }
+
+    pub(super) fn set_buffer(&mut self, buffer: Vec<u8>) {
+        let bytes = Bytes::from(buffer);
+        self.columns.iter_mut().for_each(|column| column.bytes = bytes.clone());
+    }
+}
+
+/// Returns the bytes of `span`.
+#[inline]
+pub fn get_span<'a>(bytes: &'a [u8], span: &Range<u32>) -> &'a [u8] {
+    &bytes[span.start as usize..span.end as usize]
+}

@@ -1,0 +1,66 @@
+//! 64-bit hashes of rows. Sketches store them, so they must never change. They are not
+//! cryptographic: an owner compares only its own files.
+
+use std::collections::BTreeSet;
+
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
+
+/// The number of consecutive rows that a [`RunHasher`] covers.
+pub const RUN_ROW_COUNT: usize = 16;
+const RUN_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// A rolling hash of the latest [`RUN_ROW_COUNT`] rows, or of all rows while there are fewer.
+#[derive(Default)]
+pub struct RunHasher {
+    pub hash: u64,
+    row_hashes: [u64; RUN_ROW_COUNT],
+    row_count: usize,
+}
+
+impl RunHasher {
+    #[inline]
+    pub fn push_row(&mut self, row_hash: u64) {
+        const OLDEST_WEIGHT: u64 = RUN_MULTIPLIER.wrapping_pow(RUN_ROW_COUNT as u32);
+        let oldest =
+            std::mem::replace(&mut self.row_hashes[self.row_count % RUN_ROW_COUNT], row_hash);
+        let change = row_hash.wrapping_sub(oldest.wrapping_mul(OLDEST_WEIGHT));
+        self.hash = self.hash.wrapping_mul(RUN_MULTIPLIER).wrapping_add(change);
+        self.row_count += 1;
+    }
+}
+
+/// Hashes the values of `attributes` in each row. NULL and a missing column hash alike.
+pub fn hash_rows(batch: &RowBatch, attributes: &BTreeSet<AttributeId>) -> Vec<u64> {
+    let mut sums = vec![1_u64; batch.row_count];
+    for (id, column) in batch.columns.iter().filter(|(id, _)| attributes.contains(id)) {
+        let seed = mix_bits(u64::from(id.0) + 1);
+        match column {
+            Column::Integers(values) => {
+                for (sum, &value) in sums.iter_mut().zip(values) {
+                    let hash = mix_bits(seed ^ value.cast_unsigned());
+                    *sum = sum.wrapping_add(hash * u64::from(value != NULL_INTEGER));
+                }
+            }
+            Column::Texts { dictionary, indexes } => {
+                let hash_text = |text: &str| {
+                    text.bytes().fold(seed, |hash, byte| mix_bits(hash ^ u64::from(byte)))
+                };
+                let hashes: Vec<u64> =
+                    dictionary.iter().map(|value| value.as_text().map_or(0, hash_text)).collect();
+                for (sum, &index) in sums.iter_mut().zip(indexes) {
+                    *sum = sum.wrapping_add(hashes[index as usize]);
+                }
+            }
+        }
+    }
+    sums.into_iter().map(mix_bits).collect()
+}
+
+/// The finalizer of SplitMix64, a bijection.
+#[inline]
+fn mix_bits(mut word: u64) -> u64 {
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}

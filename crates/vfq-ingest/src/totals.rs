@@ -1,0 +1,221 @@
+//! Recognizes totals rows and footers, which would otherwise be counted and summed as records.
+//!
+//! A label can be in any column, mapped or not. Data has such words too ("Total knee replacement"),
+//! so only an unmistakable totals row is skipped, and every doubtful one is an error.
+
+use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
+
+use crate::error::{IngestError, Position};
+use crate::mapping::MappedColumn;
+use crate::options::TotalsRows;
+
+/// A field that is one of these, apart from case, spaces and punctuation, is a label in any row.
+const TOTALS_LABELS: [&str; 12] = [
+    "total",
+    "totals",
+    "subtotal",
+    "subtotals",
+    "grandtotal",
+    "grandtotals",
+    "totaal",
+    "totale",
+    "summe",
+    "gesamt",
+    "gesamtsumme",
+    "soustotal",
+];
+/// These words, like [`TOTALS_LABELS`], mark a row whose only text contains them.
+const SUMMARY_WORDS: [&str; 8] =
+    ["sum", "all", "overall", "average", "mean", "count", "rows", "records"];
+/// A value that is the sum of this many others is not accepted as a coincidence.
+const MIN_CONCLUSIVE_TERM_COUNT: u64 = 8;
+
+/// How a field of a row is used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FieldRole {
+    Unmapped,
+    /// Mapped to an integer or a decimal.
+    Measure,
+    /// Mapped to any other type.
+    Dimension,
+}
+
+/// The reason that a row may not be a record.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LabelKind {
+    /// Its only text is a totals label.
+    Totals,
+    /// It has a totals label beside other text, or its only text contains a totals word.
+    PossibleTotals,
+    /// Its only field is an unmapped phrase, which matters only in the last row.
+    PossibleFooter,
+}
+
+/// A row that may not be a record.
+pub(crate) struct LabeledRow {
+    pub position: Position,
+    pub column: String,
+    pub label: String,
+    pub kind: LabelKind,
+}
+
+/// Decides about the labeled rows of one file, and about its last row.
+pub(crate) struct TotalsChecker {
+    action: Option<TotalsRows>,
+    /// The latest labeled row, whose meaning depends on whether another row follows.
+    undecided_row: Option<LabeledRow>,
+    last_record_position: Option<Position>,
+    /// One entry for each mapped column.
+    sums: Vec<ColumnSum>,
+}
+
+/// The values of one column: the last one, and a summary of those before it.
+#[derive(Clone, Default)]
+struct ColumnSum {
+    is_last_value_null: bool,
+    last_value: i64,
+    sum: i64,
+    max_magnitude: i64,
+    term_count: u64,
+}
+
+impl FieldRole {
+    pub fn of_column(column: &MappedColumn) -> Self {
+        column.attribute.value_type.numeric_scale().map_or(Self::Dimension, |_| Self::Measure)
+    }
+}
+
+/// Returns the index and the kind of a row's label. `get_field` takes an index into `roles`.
+#[inline]
+pub(crate) fn find_label<'a>(
+    roles: &[FieldRole],
+    get_field: impl Fn(usize) -> &'a [u8],
+) -> Option<(usize, LabelKind)> {
+    let mut text_indexes = (0..roles.len()).filter(|&index| match get_field(index) {
+        [] => false,
+        field => roles[index] == FieldRole::Dimension || is_text_or_date(field),
+    });
+    let index = text_indexes.next()?;
+    if text_indexes.next().is_some() {
+        let index = (index..roles.len()).find(|&index| is_totals_label(get_field(index)))?;
+        return Some((index, LabelKind::PossibleTotals));
+    }
+    let (text, is_mapped) = (get_field(index), roles[index] != FieldRole::Unmapped);
+    let contains_any = |words: &[&str]| {
+        (text.split(|byte| !byte.is_ascii_alphanumeric()))
+            .any(|part| words.iter().any(|word| part.eq_ignore_ascii_case(word.as_bytes())))
+    };
+    let is_only_phrase = || {
+        text.contains(&b' ')
+            && roles.len() > 2
+            && (0..roles.len()).all(|other| other == index || get_field(other).is_empty())
+    };
+    if is_totals_label(text) {
+        Some((index, LabelKind::Totals))
+    } else if contains_any(&TOTALS_LABELS) || !is_mapped && contains_any(&SUMMARY_WORDS) {
+        Some((index, LabelKind::PossibleTotals))
+    } else {
+        (!is_mapped && is_only_phrase()).then_some((index, LabelKind::PossibleFooter))
+    }
+}
+
+impl TotalsChecker {
+    pub fn new(action: Option<TotalsRows>, column_count: usize) -> Self {
+        let sums = vec![ColumnSum::default(); column_count];
+        Self { action, undecided_row: None, last_record_position: None, sums }
+    }
+
+    /// Takes the next `labeled_rows`, and the position of the last record among and after them.
+    pub fn check_labels(
+        &mut self,
+        labeled_rows: Vec<LabeledRow>,
+        last_record_position: Option<Position>,
+    ) -> Result<(), IngestError> {
+        self.last_record_position = last_record_position.or(self.last_record_position);
+        let last_position =
+            self.last_record_position.max(labeled_rows.last().map(|row| row.position));
+        for row in self.undecided_row.take().into_iter().chain(labeled_rows) {
+            let is_last = Some(row.position) >= last_position;
+            match row.kind {
+                LabelKind::Totals | LabelKind::PossibleFooter if is_last => {
+                    self.undecided_row = Some(row);
+                }
+                LabelKind::Totals | LabelKind::PossibleTotals if self.action.is_none() => {
+                    let LabeledRow { position, column, label, .. } = row;
+                    return Err(IngestError::AmbiguousTotalsRow { position, column, label });
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the values of a non-empty `batch`, which holds `columns`.
+    pub fn add_batch(&mut self, columns: &[MappedColumn], batch: &RowBatch) {
+        for (column, sum) in columns.iter().zip(&mut self.sums) {
+            let values = &batch.columns[&column.attribute_id];
+            sum.is_last_value_null = values.get_value(batch.row_count - 1).is_null();
+            if let (Column::Integers(values), FieldRole::Measure) =
+                (values, FieldRole::of_column(column))
+            {
+                values.iter().for_each(|&value| sum.add_value(value));
+            }
+        }
+    }
+
+    /// Rejects a last row that is a footer, or that holds a column's sum under any label.
+    pub fn check_last_row(&mut self, columns: &[MappedColumn]) -> Result<(), IngestError> {
+        if let Some(LabeledRow { position, column, label, kind: LabelKind::PossibleFooter }) =
+            self.undecided_row.take()
+        {
+            let reason = "its only value";
+            return Err(IngestError::AmbiguousLastRow { position, column, value: label, reason });
+        }
+        let mut sums = columns.iter().zip(&self.sums);
+        let mut dimensions =
+            sums.clone().filter(|(column, _)| FieldRole::of_column(column) == FieldRole::Dimension);
+        let lacks_dimensions =
+            dimensions.clone().count() > 0 && dimensions.all(|(_, sum)| sum.is_last_value_null);
+        let total = sums.find(|(_, sum)| {
+            sum.last_value == sum.sum
+                && sum.last_value.abs() > sum.max_magnitude
+                && (lacks_dimensions || sum.term_count >= MIN_CONCLUSIVE_TERM_COUNT)
+        });
+        match total.zip(self.last_record_position) {
+            Some(((column, sum), position)) if self.action != Some(TotalsRows::Keep) => {
+                Err(IngestError::AmbiguousLastRow {
+                    position,
+                    column: column.name.clone(),
+                    value: column.attribute.value_type.format_value(&sum.sum.into()),
+                    reason: "the sum of the rows above",
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl ColumnSum {
+    fn add_value(&mut self, value: i64) {
+        let value = if value == NULL_INTEGER { 0 } else { value };
+        let term = std::mem::replace(&mut self.last_value, value);
+        self.sum = self.sum.wrapping_add(term);
+        self.max_magnitude = self.max_magnitude.max(term.abs());
+        self.term_count += u64::from(term != 0);
+    }
+}
+
+fn is_text_or_date(field: &[u8]) -> bool {
+    field.iter().any(u8::is_ascii_alphabetic)
+        || field.iter().filter(|byte| b"-/:".contains(byte)).count() >= 2
+}
+
+#[inline]
+fn is_totals_label(field: &[u8]) -> bool {
+    let characters =
+        field.iter().filter(|byte| byte.is_ascii_alphanumeric()).map(u8::to_ascii_lowercase);
+    // This runs for every field of a file, and two bytes rule out nearly all of them.
+    let prefix = field.first_chunk().map(|prefix: &[u8; 2]| prefix.map(|byte| byte | 0x20));
+    matches!(prefix.as_ref(), Some(b"to" | b"su" | b"gr" | b"ge" | b"so" | b"**" | b"--" | b"=="))
+        && TOTALS_LABELS.iter().any(|label| characters.clone().eq(label.bytes()))
+}

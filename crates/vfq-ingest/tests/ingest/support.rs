@@ -1,0 +1,61 @@
+//! Reads a file to its end and formats the stored rows.
+
+use clap::{Args, Command, FromArgMatches};
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::{Attribute, CodeSystem, ValueType};
+use vfq_ingest::{IngestError, IngestOptions, RowReader};
+
+/// Parses space-separated command-line `flags`.
+pub fn parse_options(flags: &str) -> IngestOptions {
+    let command = IngestOptions::augment_args(Command::new("ingest").no_binary_name(true));
+    IngestOptions::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap()
+}
+
+/// Returns the values other than NULL of each row, or the error message.
+pub fn load_values(input: impl AsRef<[u8]>, flags: &str) -> Result<Vec<String>, String> {
+    let (rows, _) =
+        load(input.as_ref(), &parse_options(flags)).map_err(|error| error.to_string())?;
+    let remove_nulls =
+        |row: &String| Vec::from_iter(row.split('|').filter(|value| !value.is_empty())).join("|");
+    Ok(rows.iter().map(remove_nulls).collect())
+}
+
+/// Returns each stored row as text, in attribute order, and the notices.
+pub fn load(
+    input: &[u8],
+    options: &IngestOptions,
+) -> Result<(Vec<String>, Vec<String>), IngestError> {
+    let mut schema = build_base_schema();
+    schema
+        .push(Attribute::new("ndc", ValueType::Code { system: CodeSystem::Plain, max_length: 16 }));
+    schema.push(Attribute::new("smoker", ValueType::Boolean));
+    schema.push(Attribute::new("ward", ValueType::Category { values: None }));
+    let attributes: Vec<_> = (0..).map(AttributeId).zip(schema.clone()).collect();
+    let mut reader = RowReader::from_stream(input, &attributes, options)?;
+    let mut rows = Vec::new();
+    for batch in &mut reader {
+        let batch = batch?;
+        batch.validate(&schema).unwrap();
+        rows.extend((0..batch.row_count).map(|row_index| {
+            let fields = batch.columns.iter().map(|(id, column)| {
+                schema[id.index()].value_type.format_value(&column.get_value(row_index))
+            });
+            fields.collect::<Vec<_>>().join("|")
+        }));
+    }
+    Ok((rows, reader.format_notices()))
+}
+
+#[track_caller]
+pub fn assert_rows(input: impl AsRef<[u8]>, expected: &[&str]) {
+    let rows = load(input.as_ref(), &IngestOptions::default()).map(|(rows, _)| rows);
+    let input = String::from_utf8_lossy(input.as_ref());
+    assert_eq!(rows.unwrap_or_else(|error| panic!("{error}\n{input}")), expected, "{input}");
+}
+
+#[track_caller]
+pub fn assert_error(input: impl AsRef<[u8]>, expected_parts: &[&str]) {
+    let message = load(input.as_ref(), &IngestOptions::default()).unwrap_err().to_string();
+    assert!(expected_parts.iter().all(|part| message.contains(part)), "{message}");
+}

@@ -1,0 +1,87 @@
+//! An owner's own limits on how finely views describe its rows. They add to the network's limit.
+
+use serde::{Deserialize, Serialize};
+use vfq_core::disclosure::{DisclosureLimit, SINGLE_AGE, SINGLE_DAY, list_narrowings};
+use vfq_core::schema::Attribute;
+use vfq_core::view::ViewDefinition;
+
+/// Which views an owner builds and proves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DisclosurePolicy {
+    /// The most attributes that a view groups by.
+    pub max_dimensions: usize,
+    /// The most attributes that a view groups by or filters on.
+    pub max_attributes: Option<usize>,
+    /// Whether a view may narrow to a single day.
+    pub allow_single_day: bool,
+    /// Whether a view may narrow to a single year of age.
+    pub allow_single_age: bool,
+}
+
+impl DisclosurePolicy {
+    pub(crate) fn allows_view(&self, definition: &ViewDefinition, schema: &[Attribute]) -> bool {
+        let count_attributes = || {
+            let without_measures = ViewDefinition { measures: Vec::new(), ..definition.clone() };
+            without_measures.attributes().len()
+        };
+        let narrows_to =
+            |flag: u8| list_narrowings(definition, schema).iter().any(|flags| flags & flag != 0);
+        DisclosureLimit { max_dimensions: self.max_dimensions }.check(definition, schema).is_ok()
+            && self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
+            && (self.allow_single_day || !narrows_to(SINGLE_DAY))
+            && (self.allow_single_age || !narrows_to(SINGLE_AGE))
+    }
+}
+
+impl Default for DisclosurePolicy {
+    fn default() -> Self {
+        let DisclosureLimit { max_dimensions } = DisclosureLimit::default();
+        Self {
+            max_dimensions,
+            max_attributes: None,
+            allow_single_day: true,
+            allow_single_age: true,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE, SEX, build_base_schema};
+    use vfq_core::ids::AttributeId;
+    use vfq_core::level::Level;
+    use vfq_core::predicate::Predicate;
+    use vfq_core::value_set::ValueSet;
+    use vfq_core::view::Dimension;
+
+    use super::*;
+
+    #[test]
+    fn each_setting_applies_to_groupings_and_to_filters() {
+        let select_range = |id: AttributeId, end: i64| {
+            Predicate::In(id, ValueSet::range(40.into(), Some(end.into())))
+        };
+        let default = DisclosurePolicy::default();
+        let policies = [
+            default,
+            DisclosurePolicy { max_attributes: Some(1), ..default },
+            DisclosurePolicy { allow_single_day: false, ..default },
+            DisclosurePolicy { allow_single_age: false, ..default },
+        ];
+        for (attribute, level, filter, expected) in [
+            (SERVICE_DATE, Level::Month, Predicate::TRUE, [true, true, true, true]),
+            (SERVICE_DATE, Level::Exact, Predicate::TRUE, [true, true, false, true]),
+            (AGE, Level::Exact, Predicate::TRUE, [true, true, true, false]),
+            (SEX, Level::Exact, select_range(SERVICE_DATE, 41), [true, false, false, true]),
+            (SEX, Level::Exact, select_range(AGE, 41), [true, false, true, false]),
+            (SEX, Level::Exact, select_range(AGE, 50), [true, false, true, true]),
+        ] {
+            let dimensions = vec![Dimension::new(attribute, level)];
+            let definition = ViewDefinition { dimensions, measures: vec![DISPENSE_AMOUNT], filter };
+            let actual =
+                policies.map(|policy| policy.allows_view(&definition, &build_base_schema()));
+            assert_eq!(actual, expected, "{definition:?}");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The limits on an owner's CPU, disk, bandwidth and memory.
+
+mod bandwidth;
+mod disk;
+
+use std::io;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::bandwidth::limit_bandwidth;
+pub(crate) use self::disk::{check_space_for_rows, limit_disk};
+
+/// A lower `disk_bytes` would leave too little for the version journal.
+const MIN_DISK_BYTES: u64 = 1 << 20;
+
+/// The resources that an owner may use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ResourceLimits {
+    /// The number of cores that the owner and its commands share. 0 means all.
+    pub cpu_cores: usize,
+    /// The total size of the files in the data directory.
+    pub disk_bytes: Option<u64>,
+    /// The mean rate at which the owner sends proofs, over all its connections.
+    pub upload_bytes_per_second: Option<u64>,
+    /// The memory for on-demand views. The owner declines a new one that does not fit.
+    pub on_demand_view_bytes: usize,
+    /// The memory for superseded versions. The owner publishes less often to stay within it.
+    pub superseded_version_bytes: usize,
+    /// The disk space for the log of queries. 0 disables the log.
+    pub query_log_bytes: u64,
+}
+
+impl ResourceLimits {
+    /// Confines the calling thread, and each thread that it starts later, to `cpu_cores` cores.
+    ///
+    /// Every process takes the last of its permitted cores, so the limit applies to their sum.
+    pub fn restrict_cores(&self) -> io::Result<()> {
+        if self.cpu_cores == 0 {
+            return Ok(());
+        }
+        let (permitted_cores, mut selected_cores) = (sched_getaffinity(None)?, CpuSet::new());
+        let indexes = (0..CpuSet::MAX_CPU).rev().filter(|&index| permitted_cores.is_set(index));
+        indexes.take(self.cpu_cores).for_each(|index| selected_cores.set(index));
+        Ok(sched_setaffinity(None, &selected_cores)?)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        match self.disk_bytes {
+            Some(disk_bytes @ ..MIN_DISK_BYTES) => {
+                Err(format!("limits.disk_bytes {disk_bytes} is below the minimum {MIN_DISK_BYTES}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns `query_log_bytes`, reduced to the query log's share of `disk_bytes`.
+    pub(crate) fn get_query_log_bytes(&self) -> u64 {
+        self.query_log_bytes.min(self.disk_bytes.map_or(u64::MAX, disk::compute_share))
+    }
+}
+
+impl Default for ResourceLimits {
+    fn default() -> Self {
+        Self {
+            cpu_cores: 0,
+            disk_bytes: None,
+            upload_bytes_per_second: None,
+            on_demand_view_bytes: 256 << 20,
+            superseded_version_bytes: 384 << 20,
+            query_log_bytes: 1 << 30,
+        }
+    }
+}

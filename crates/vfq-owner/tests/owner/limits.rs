@@ -1,0 +1,85 @@
+//! The limits on disk and bandwidth hold, and reaching one damages nothing.
+
+use std::fs;
+
+use vfq_core::base_schema::AGE;
+use vfq_net::proofs::MissingReason;
+use vfq_owner::{OwnerOptions, audit_owner};
+
+use crate::harness::*;
+use crate::oversight::list_queries;
+
+const DISK_BYTES: u64 = 1 << 20;
+
+fn measure_directory(network: &Network) -> u64 {
+    let entries = fs::read_dir(&network.config.data_directory).unwrap();
+    entries.map(|entry| read_file_length(&entry.unwrap().path())).sum()
+}
+
+#[tokio::test]
+async fn owner_at_its_disk_limit_refuses_loads_and_keeps_publishing_and_answering() {
+    let mut network = Network::start();
+    network.config.limits.disk_bytes = Some(DISK_BYTES);
+    let owner =
+        network.start_owner_with(OwnerOptions { max_replay_cost: 0, ..build_options() }).await;
+    let (mut accepted, mut refused) = (Vec::new(), Vec::new());
+    for row_count in [300_000, 50_000, 50_001, 50_002, 50_003, 10_000, 10_001, 10_002, 10_003] {
+        let batch = generate_batch(row_count);
+        match load_batch(&owner, &batch).await {
+            Ok(_) => accepted.push(batch),
+            Err(error) => {
+                assert!(error.to_string().contains("limits.disk_bytes 1048576"), "{error}");
+                refused.push(batch);
+            }
+        }
+        assert!(measure_directory(&network) <= DISK_BYTES);
+    }
+    assert!(accepted.len() >= 2 && refused.len() >= 2, "{} accepted", accepted.len());
+    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    network.assert_committed_rows(&accepted).await;
+    owner.shutdown().await;
+
+    network.config.limits.disk_bytes = None;
+    let _owner = network.start_loaded_owner(&refused).await;
+    network.assert_committed_rows(&[accepted, refused].concat()).await;
+    assert_eq!(audit_owner(network.config.clone(), None).await.unwrap().findings, []);
+}
+
+#[tokio::test]
+async fn query_log_stays_within_its_limit_and_keeps_the_latest_requests() {
+    let mut network = Network::start();
+    network.config.limits.query_log_bytes = 2_000;
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    for version in 100..400 {
+        network.request_cells(&network.get_view(SEX_VIEW), version).await.unwrap_err();
+    }
+    owner.shutdown().await;
+    let sizes = ["queries", "queries.old"].map(|name| read_file_length(&network.get_path(name)));
+    assert!(sizes.iter().sum::<u64>() <= 2_000, "{sizes:?}");
+    let versions = Vec::from_iter(list_queries(&network).iter().map(|query| query.version));
+    assert!(versions.ends_with(&Vec::from_iter(380..400)), "{versions:?}");
+}
+
+#[tokio::test]
+async fn owner_above_its_bandwidth_limit_refuses_proofs_and_still_publishes() {
+    let mut network = Network::start();
+    network.config.limits.upload_bytes_per_second = Some(100);
+    let (start_time, batches) = (std::time::Instant::now(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let (view, version, mut sent_bytes) =
+        (network.get_view(SEX_VIEW), network.get_root().version, 0);
+    let reason = loop {
+        match network.request_cells(&view, version).await {
+            Ok(proof) => sent_bytes += proof.len() as u64,
+            Err(reason) => break reason,
+        }
+        assert!(sent_bytes <= 100 * (11 + start_time.elapsed().as_secs()));
+    };
+    assert_eq!((reason, sent_bytes > 500), (MissingReason::BandwidthLimit, true));
+    assert_eq!(
+        load_batch(&owner, &batches[1]).await.unwrap().root().row_count,
+        count_rows(&batches)
+    );
+    owner.shutdown().await;
+    assert_eq!(list_queries(&network).last().unwrap().refusal, Some(reason));
+}

@@ -1,0 +1,272 @@
+//! A data file or a pipe, whose rows can be read more than once.
+
+use std::fs::{File, Metadata};
+use std::io::{self, IsTerminal, Read, Seek, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::Attribute;
+use vfq_ingest::{IngestOptions, RowReader};
+use vfq_owner::{ContentHasher, LoadId, OwnerError};
+
+use crate::commands::owner::get_failure_kind;
+use crate::exit::{CommandResult, Failure, FailureKind};
+
+/// The number of parsed batches that may wait for the owner.
+const MAX_QUEUED_BATCHES: usize = 2;
+
+/// What to read from an input, and how.
+#[derive(Clone)]
+pub struct Schema {
+    pub attributes: Vec<(AttributeId, Attribute)>,
+    pub options: IngestOptions,
+}
+
+/// A text that changes whenever a file is written or replaced.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileVersion(String);
+
+/// A file, or a pipe that has not been read yet.
+pub struct OpenFile {
+    file: File,
+    name: String,
+    /// The absolute path and the version of a regular file.
+    identity: Option<(String, FileVersion)>,
+}
+
+pub struct Input {
+    /// The name for messages.
+    pub name: String,
+    /// The name that the owner stores, which does not depend on the working directory.
+    pub absolute_name: String,
+    pub content: Content,
+    source: Arc<Source>,
+}
+
+/// Identifies the bytes of an input.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Content {
+    pub id: LoadId,
+    size_bytes: u64,
+}
+
+/// What a reader has found besides rows.
+#[derive(Clone)]
+pub struct ReadReport {
+    pub notices: Vec<String>,
+    pub has_unmapped_columns: bool,
+}
+
+enum Source {
+    File {
+        file: File,
+        version: FileVersion,
+    },
+    /// The converted batches of a pipe, in an unnamed temporary file. No unmapped column is written.
+    Spool {
+        file: File,
+        batch_sizes: Vec<usize>,
+        report: ReadReport,
+    },
+}
+
+impl FileVersion {
+    pub fn new(metadata: &Metadata) -> Self {
+        let (seconds, nanoseconds) = (metadata.ctime(), metadata.ctime_nsec());
+        Self(format!("{}:{}:{seconds}:{nanoseconds}", metadata.ino(), metadata.len()))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<String> for FileVersion {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+impl OpenFile {
+    /// Opens `path`, or standard input for `-`.
+    pub fn open(path: &Path) -> CommandResult<Self> {
+        if path == "-" {
+            let file = io::stdin().as_fd().try_clone_to_owned()?.into();
+            return Ok(Self { file, name: "standard input".to_owned(), identity: None });
+        }
+        let name = path.display().to_string();
+        let open_file = || -> io::Result<Self> {
+            let (file, absolute_name) =
+                (File::open(path)?, std::path::absolute(path)?.display().to_string());
+            let metadata = file.metadata()?;
+            let identity = metadata.is_file().then(|| (absolute_name, FileVersion::new(&metadata)));
+            Ok(Self { file, name: name.clone(), identity })
+        };
+        open_file().map_err(|error| report_failure(&name, FailureKind::Usage, error))
+    }
+
+    pub fn is_regular(&self) -> bool {
+        self.identity.is_some()
+    }
+}
+
+impl Input {
+    /// Hashes a regular file. Reading it fails if it differs from `expected_version`, or changes.
+    pub fn from_regular_file(
+        OpenFile { file, name, identity }: OpenFile,
+        expected_version: Option<FileVersion>,
+    ) -> CommandResult<Self> {
+        let (absolute_name, version) = identity.expect("the file is regular");
+        let content = Content::read(&file)
+            .map_err(|error| report_failure(&name, FailureKind::Other, error))?;
+        let source = Source::File { file, version: expected_version.unwrap_or(version) };
+        Ok(Self { name, absolute_name, content, source: source.into() })
+    }
+
+    /// Reads and converts a pipe to its end.
+    pub fn from_pipe(
+        OpenFile { file: pipe, name, .. }: OpenFile,
+        schema: &Schema,
+    ) -> CommandResult<Self> {
+        let report_error = |error| report_failure(&name, FailureKind::Usage, error);
+        let mut hasher = ContentHasher::new(pipe);
+        let mut reader = RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options)
+            .map_err(report_error)?;
+        let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
+        let mut batch_sizes = Vec::new();
+        for batch in &mut reader {
+            let bytes = encode(&batch.map_err(report_error)?);
+            file.write_all(&bytes).context("cannot write the rows to a temporary file")?;
+            batch_sizes.push(bytes.len());
+        }
+        let source = Source::Spool { file, batch_sizes, report: ReadReport::new(reader) };
+        let (id, size_bytes) = hasher.finish()?;
+        Ok(Self {
+            absolute_name: name.clone(),
+            name,
+            content: Content { id, size_bytes },
+            source: source.into(),
+        })
+    }
+
+    /// Passes every batch to `visit`, while another thread parses the next.
+    pub async fn read_batches(
+        &self,
+        schema: &Schema,
+        mut visit: impl AsyncFnMut(RowBatch) -> CommandResult,
+    ) -> CommandResult<ReadReport> {
+        let (source, schema) = (self.source.clone(), schema.clone());
+        let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCHES);
+        let parser = tokio::task::spawn_blocking(move || {
+            source.read_batches(&schema, |batch| Ok(sender.blocking_send(batch)?))
+        });
+        let mut progress = ProgressLine::default();
+        while let Some(batch) = batches.recv().await {
+            progress.add_rows(batch.row_count);
+            visit(batch).await?;
+        }
+        parser.await?.map_err(|error| self.report_error(error))
+    }
+
+    /// Whether the input is the regular file that an earlier load read as `absolute_name`.
+    pub fn has_path(&self, absolute_name: &str) -> bool {
+        matches!(*self.source, Source::File { .. }) && self.absolute_name == absolute_name
+    }
+
+    /// Whether the input is a regular file that starts with the bytes of `earlier`.
+    pub fn starts_with(&self, earlier: &Content) -> io::Result<bool> {
+        let Source::File { file, .. } = &*self.source else { return Ok(false) };
+        (&*file).rewind()?;
+        Ok(Content::read(file.take(earlier.size_bytes))?.id == earlier.id)
+    }
+
+    /// Reports that the input is invalid or ambiguous.
+    pub fn report_error(&self, error: anyhow::Error) -> Failure {
+        report_failure(&self.name, FailureKind::Usage, error)
+    }
+
+    /// Reports that the owner did not accept a batch.
+    pub fn report_refusal(&self, error: OwnerError) -> Failure {
+        report_failure(&self.name, get_failure_kind(&error), error)
+    }
+}
+
+impl Source {
+    fn read_batches(
+        &self,
+        Schema { attributes, options }: &Schema,
+        send_batch: impl Fn(RowBatch) -> anyhow::Result<()>,
+    ) -> anyhow::Result<ReadReport> {
+        match self {
+            Self::File { file, version } => {
+                let mut reader = RowReader::from_file(file.try_clone()?, attributes, options)?;
+                let result = reader.try_for_each(|batch| send_batch(batch?));
+                let is_unchanged = FileVersion::new(&file.metadata()?) == *version;
+                ensure!(is_unchanged, "the file changed while it was being read");
+                result.map(|()| ReadReport::new(reader))
+            }
+            Self::Spool { file, batch_sizes, report } => {
+                let mut file = file;
+                file.rewind()?;
+                for &size_bytes in batch_sizes {
+                    let mut bytes = vec![0; size_bytes];
+                    file.read_exact(&mut bytes)?;
+                    send_batch(decode(&bytes)?)?;
+                }
+                Ok(report.clone())
+            }
+        }
+    }
+}
+
+impl Content {
+    fn read(input: impl Read) -> io::Result<Self> {
+        ContentHasher::new(input).finish().map(|(id, size_bytes)| Self { id, size_bytes })
+    }
+}
+
+impl ReadReport {
+    fn new(reader: RowReader<'_>) -> Self {
+        Self {
+            notices: reader.format_notices(),
+            has_unmapped_columns: reader.has_unmapped_columns(),
+        }
+    }
+}
+
+fn report_failure(name: &str, kind: FailureKind, error: impl Into<anyhow::Error>) -> Failure {
+    Failure::new(kind, error.into().context(format!("nothing was loaded from {name}")))
+}
+
+/// A row counter on the terminal, erased when dropped.
+#[derive(Default)]
+struct ProgressLine {
+    row_count: usize,
+}
+
+impl ProgressLine {
+    fn add_rows(&mut self, row_count: usize) {
+        self.row_count += row_count;
+        Self::replace_text(&format!("{} rows read", self.row_count));
+    }
+
+    fn replace_text(text: &str) {
+        if io::stderr().is_terminal() {
+            eprint!("\r\x1b[K{text}");
+        }
+    }
+}
+
+impl Drop for ProgressLine {
+    fn drop(&mut self) {
+        Self::replace_text("");
+    }
+}

@@ -1,0 +1,177 @@
+//! `vfq owner ingest`. The command parses the file and streams batches to the owner, which therefore
+//! needs no access to the file and never sees its unmapped columns.
+
+mod history;
+mod input;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use vfq_files::{read_toml, write_toml};
+use vfq_ingest::overlap::SketchBuilder;
+use vfq_ingest::{IngestOptions, RepeatedRows};
+use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad};
+
+use self::history::{FileHistory, Repetition};
+pub use self::input::FileVersion;
+use self::input::{Input, OpenFile, Schema};
+use super::{PublishArguments, classify_error, describe_publication};
+use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::escape_for_terminal;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub(super) publish: PublishArguments,
+    #[command(flatten)]
+    options: IngestOptions,
+    /// Take the columns and options that are not given from a saved mapping
+    #[arg(long, value_name = "FILE")]
+    mapping: Option<PathBuf>,
+    /// Save the columns and options once the data file is stored
+    #[arg(long, value_name = "FILE")]
+    save_mapping: Option<PathBuf>,
+    /// Identify the load by this text alone, and do not compare its rows with earlier files
+    #[arg(long, value_name = "TEXT")]
+    load_id: Option<String>,
+    /// For `vfq owner watch`: fail unless the file is still as it was found complete
+    #[arg(long, hide = true)]
+    expected_version: Option<FileVersion>,
+    /// The CSV, JSON Lines or Parquet file, or - for standard input
+    data_file: PathBuf,
+}
+
+/// The load whose publication the command waits for, and what it reports then.
+type Outcome = (StoredLoad, String);
+
+impl Arguments {
+    pub async fn run(&self) -> CommandResult {
+        let saved_options =
+            self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
+        let options = self.options.clone().with_defaults(saved_options.unwrap_or_default());
+        let file = OpenFile::open(&self.data_file)?;
+        let input = if file.is_regular() {
+            Input::from_regular_file(file, self.expected_version.clone())?
+        } else {
+            // No connection stays open while the pipe is read, since its writer can take hours.
+            let attributes = self.publish.control_owner(async |client| {
+                match client
+                    .begin_load(LoadId::generate(), String::new())
+                    .await
+                    .map_err(classify_error)?
+                {
+                    LoadStart::New(attributes) => Ok(attributes),
+                    LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
+                }
+            });
+            Input::from_pipe(
+                file,
+                &Schema { attributes: attributes.await?, options: options.clone() },
+            )?
+        };
+        let operation = self.publish.control_owner(async |client| {
+            let outcome = self.load_input(client, &input, &options).await?;
+            if let Some(path) = &self.save_mapping {
+                write_toml(path, &options)?;
+            }
+            report_publication(client, outcome).await
+        });
+        operation.await
+    }
+
+    async fn load_input(
+        &self,
+        client: &mut ControlClient,
+        input: &Input,
+        options: &IngestOptions,
+    ) -> CommandResult<Outcome> {
+        let load_id = self.load_id.as_deref().map_or(input.content.id, LoadId::from_label);
+        // From here on the owner admits no other load, so the earlier files cannot change.
+        let start = client.begin_load(load_id, input.absolute_name.clone()).await;
+        let schema = match start.map_err(classify_error)? {
+            LoadStart::New(attributes) => Schema { attributes, options: options.clone() },
+            LoadStart::Duplicate(stored) => return Ok(self.report_duplicate(input, stored)),
+        };
+        let repetition =
+            if self.load_id.is_some() || options.repeated_rows == Some(RepeatedRows::Keep) {
+                None
+            } else {
+                FileHistory::fetch(client).await?.find_repetition(client, input, &schema).await?
+            };
+        store_new_rows(client, input, &schema, repetition).await
+    }
+
+    fn report_duplicate(&self, input: &Input, stored: StoredLoad) -> Outcome {
+        eprintln!(
+            "note: the file was not read, and the stored rows keep the columns and options of their \
+             first load; to append its rows anyway, pass an unused --load-id"
+        );
+        let identity = self
+            .load_id
+            .as_ref()
+            .map_or(input.name.clone(), |label| format!("--load-id {label:?}"));
+        let row_count = stored.rows.end - stored.rows.start;
+        (stored, format!("{identity} was already loaded ({row_count} rows), so nothing was added"))
+    }
+}
+
+/// Completes the begun load with the rows of `input` that `repetition` does not account for.
+async fn store_new_rows(
+    client: &mut ControlClient,
+    input: &Input,
+    schema: &Schema,
+    mut repetition: Option<Repetition>,
+) -> CommandResult<Outcome> {
+    let mut sketch = SketchBuilder::default();
+    let reading = input.read_batches(schema, async |mut batch| {
+        sketch.add_batch(&batch);
+        if let Some(repetition) = &mut repetition {
+            batch = repetition.known_rows.select_new_rows(batch);
+        }
+        client.append_rows(batch).await.map_err(|error| input.report_refusal(error))
+    });
+    let report = reading.await?;
+    let sketch = sketch.finish();
+    if let (Some(repetition), None) = (&repetition, schema.options.repeated_rows) {
+        repetition
+            .check_containment(sketch.row_count)
+            .map_err(|error| input.report_error(error))?;
+    }
+    report.notices.iter().for_each(|notice| eprintln!("note: {notice}"));
+    let summary = history::encode_summary(input, sketch, repetition.as_ref());
+    let stored = client.commit_load(summary).await.map_err(classify_error)?;
+    let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
+    let Some(Repetition { known_rows, latest_load, .. }) = repetition else {
+        return Ok((stored, format!("loaded {row_count} rows from {name}")));
+    };
+    let repeated =
+        format!("{} rows that repeat {}", known_rows.matched_row_count, latest_load.name);
+    Ok(match row_count {
+        0 => (
+            latest_load.stored,
+            format!("{name} was already loaded ({repeated}), so nothing was added"),
+        ),
+        _ => (stored, format!("loaded {row_count} rows from {name}, and skipped {repeated}")),
+    })
+}
+
+async fn report_publication(
+    client: &mut ControlClient,
+    (stored, summary): Outcome,
+) -> CommandResult {
+    let summary = escape_for_terminal(&summary);
+    let error = match client.wait_until_published(stored).await {
+        Ok(publication) => {
+            writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication))?;
+            return Ok(());
+        }
+        Err(OwnerError::RowsLost(loss)) => anyhow!("{summary}, but {loss}"),
+        Err(error @ (OwnerError::Timeout { .. } | OwnerError::Stopped)) => anyhow!(
+            "{summary}, but {error}. The owner publishes the rows as soon as it can; repeating this \
+             command waits for that and adds nothing"
+        ),
+        Err(error) => return Err(classify_error(error)),
+    };
+    Err(Failure::new(FailureKind::Unavailable, error))
+}
