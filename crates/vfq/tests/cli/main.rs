@@ -3,6 +3,7 @@
 mod bench;
 mod cluster;
 mod differential;
+mod examples;
 mod harness;
 mod history;
 mod owner;
