@@ -108,7 +108,7 @@ The sequential run on one VM was not repeated. No run slowed the network, the co
 | 4 | After an old backup, a new file that arrives before the reload makes that reload fail once | Documented: 6d0247b. The recorder now repeats the reload, as the error message asks |
 | 5 | Local clusters chose ports inside some machines' ephemeral range, so a node could fail to listen | Fixed: a5dbfb1 |
 | 6 | If a process is paused while its `vfq cluster start` still waits, the kernel kills it with SIGHUP when that command exits, because its process group becomes orphaned. The other nodes correctly reported `needs_operator` | Fixed: 9b9d10e starts each process in its own session. Seed 8303 now passes without `nohup` |
-| 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Open, in the checker. The authors' reading of the history agrees: a process sends one write at a time for an owner, and the surviving process kept writing for this one, so the unreturned write was the killed duplicate's. Its rows had already been acknowledged. The checker was not changed |
+| 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Fixed, in the checker. The authors' reading of the history agrees: a process sends one write at a time for an owner, and the surviving process kept writing for this one, so the unreturned write was the killed duplicate's. Its rows had already been acknowledged. Events now name their process and the injector records the kill, so only the death of a write's own process excuses it. Before, the start of a duplicate also excused a write of the original |
 | 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of the full-disk fault. That machine's injector ran 0.30 s ahead of the recorder's, and the Python checker allows 0.2 s | Open, in the throwaway scripts. The tolerance was not changed |
 
 ## Changes to fault tests
