@@ -16,10 +16,10 @@ use vfq_core::rows::RowSource;
 use vfq_core::state::{ON_DEMAND_SLOTS, RegistryState};
 use vfq_core::testing::TestRegistry;
 use vfq_core::view::View;
-use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
+use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
-use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_tree::ViewMap;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -78,22 +78,13 @@ fn main() -> Result<()> {
     ] {
         if is_selected(name) {
             let maps =
-                print_mean_time(name, &owners, |data| Ok((data, build_views(views, data)?)))?;
+                print_mean_time(name, &owners, |data| Ok((data, ViewMap::build(views, data)?)))?;
             print_mean_time("  append", &maps, |(data, map)| {
                 Ok(map.append_rows(&data.generate_appended_rows(rows, APPENDED_ROW_COUNT)))
             })?;
         }
     }
     Ok(())
-}
-
-fn build_views(views: &[Arc<View>], data: &OwnerData) -> Result<ViewMap> {
-    let mut builders: Vec<_> = views.iter().cloned().map(ViewBuilder::new).collect();
-    let attributes = views.iter().flat_map(|view| view.definition.attributes()).collect();
-    data.scan_rows(0..data.row_count(), Some(&attributes), &mut |rows| {
-        builders.iter_mut().for_each(|builder| builder.add_rows(rows));
-    })?;
-    Ok(builders.into_iter().map(ViewBuilder::finish).collect())
 }
 
 /// Returns the first distinct views that statements of `class` request, one for each of `ids`.

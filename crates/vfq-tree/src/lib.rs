@@ -1,6 +1,6 @@
 //! Builds, updates and proves aggregate trees.
 //!
-//! A [`ViewBuilder`] aggregates rows into the cells of one view. A [`ViewTree`] holds those cells
+//! A [`BuildPass`] aggregates rows into the cells of views. A [`ViewTree`] holds the cells of one
 //! as an immutable Merkle k-d tree, and a [`ViewMap`] holds all trees of one version of an owner.
 //! Appends copy only the nodes that they change, so old versions stay cheap to keep.
 //!
@@ -22,7 +22,7 @@ mod snapshot;
 mod view_map;
 mod view_tree;
 
-pub use builder::ViewBuilder;
+pub use builder::{BuildError, BuildPass, BuildTask, ViewBuilder};
 pub use partial_tree::{Gap, PartialTree, PartialTreeError};
 pub use prover::ProveError;
 pub use snapshot::SnapshotError;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use vfq_core::hash::Hash;
 use vfq_core::ids::ViewId;
 use vfq_core::root::VIEW_SLOT_COUNT;
-use vfq_core::rows::RowBatch;
 use vfq_core::scan::Scan;
 use vfq_core::tree_format::{BitWriter, HashInput, MAX_PROOF_BYTES, MapRecord, NodeKind};
 
@@ -62,11 +61,6 @@ impl ViewMap {
         if let Some(tree) = self.trees.remove(&id) {
             self.rebuild_slot(tree.view().slot.into());
         }
-    }
-
-    /// Returns the map whose trees also cover `rows`, which must match the schema.
-    pub fn append_rows(&self, rows: &RowBatch) -> Self {
-        self.iter().map(|tree| tree.append_rows(rows)).collect()
     }
 
     /// Returns the value of `OwnerRoot::view_slots`.

@@ -38,6 +38,11 @@ impl ViewTree {
         Self(Arc::new(ViewNode { space, record, root, totals, hash, size_bytes: OnceLock::new() }))
     }
 
+    /// Creates the tree of `view` without rows.
+    pub fn empty(view: Arc<View>) -> Self {
+        Self::new(KeySpace::new(view), HashedNode::empty(), Totals::default())
+    }
+
     /// Returns the view.
     pub fn view(&self) -> &Arc<View> {
         self.0.space.view()
@@ -66,7 +71,7 @@ impl ViewTree {
 
     /// Returns the tree that also covers `rows`, which must match the schema.
     pub fn append_rows(&self, rows: &RowBatch) -> Self {
-        let mut builder = ViewBuilder::with_key_space(self.0.space.clone());
+        let mut builder = ViewBuilder::new(self.view().clone());
         builder.add_rows(rows);
         self.merge(builder)
     }
@@ -78,16 +83,20 @@ impl ViewTree {
     /// # Panics
     /// If `builder` is for another view.
     pub fn merge(&self, builder: ViewBuilder) -> Self {
+        assert_eq!(builder.view().digest, self.view().digest, "the views must be equal");
+        builder.into_cells().map_or_else(|| self.clone(), |added| self.add_cells(&added))
+    }
+
+    /// Returns the tree that also holds the `added` cells.
+    pub(crate) fn add_cells(&self, added: &Cells) -> Self {
         let ViewNode { space, root, totals: old_totals, .. } = &*self.0;
-        let (builder_space, added) = builder.into_cells();
-        assert_eq!(builder_space.view().digest, space.view().digest, "the views must be equal");
-        if added.indexes().is_empty() {
-            return self.clone();
-        }
         let totals = *old_totals + added.sum_totals(added.indexes());
         let key_box = &mut space.build_root_box();
         let mut nodes = NodeBuilder::new(space, totals.count() as u64);
-        let root = nodes.add_cells(root.as_ref(), old_totals, key_box, &added, added.indexes());
+        let root = match old_totals.count() {
+            0 => nodes.build_subtree(added, key_box),
+            _ => nodes.add_cells(root.as_ref(), old_totals, key_box, added, added.indexes()),
+        };
         Self::new(space.clone(), root, totals)
     }
 

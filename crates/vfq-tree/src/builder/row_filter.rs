@@ -1,120 +1,274 @@
-//! Applies the filter of a view to batches of rows.
+//! Evaluates the filters of many views together.
+//!
+//! A *term* is a conjunction of conditions on single attributes, and nearly every filter is one
+//! term. For a group of 64 terms, each value of an attribute has a mask of the terms that it does
+//! not falsify. The AND of a row's masks decides all 64, with one lookup for each attribute.
 
-use std::collections::BTreeSet;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::{BitAnd, BitOr, Range};
 
+use multiversion::multiversion;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
+use vfq_core::rows::RowBatch;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
-use vfq_core::view::ViewDefinition;
 
-use super::key_dictionary::DictionaryCache;
+use super::selection::{Selection, WORD_BITS, mark_nonzero_values};
+use super::value_cache::ValueCache;
 
-/// A compiled filter.
-pub(super) struct RowFilter {
-    condition: Condition,
-    /// The attributes that the view aggregates.
-    output_attributes: BTreeSet<AttributeId>,
+/// The terms of all filters, and their truth in each row of a segment.
+pub(super) struct TermTable {
+    groups: Vec<TermGroup>,
 }
 
-enum Condition {
-    In(Membership),
-    And(Vec<Condition>),
-    Or(Vec<Condition>),
+/// A filter as a formula over the terms of a [`TermTable`].
+#[derive(Clone)]
+pub(super) enum Filter {
+    Term(usize),
+    And(Vec<Filter>),
+    Or(Vec<Filter>),
 }
 
-struct Membership {
+/// For each attribute that a term tests, the values that it admits.
+type Term<'a> = BTreeMap<AttributeId, &'a ValueSet>;
+
+struct TermGroup {
+    conditions: Vec<AttributeCondition>,
+    /// The masks of the last rows, which do not fill a word of `bitmaps`.
+    pending_masks: Vec<u64>,
+    /// For each term, one bit for each row.
+    bitmaps: Vec<Vec<u64>>,
+}
+
+/// The conditions of a group's terms on one attribute.
+struct AttributeCondition {
     attribute: AttributeId,
-    set: ValueSet,
-    /// The boundaries of `set` among the values of an integer column.
-    integer_boundaries: Vec<i64>,
-    text_cache: DictionaryCache,
+    /// The boundaries of all their sets in ascending order, each after its abbreviation.
+    boundaries: Vec<(i128, Value)>,
+    /// The mask of the values that have this many boundaries at or below them.
+    masks: Vec<u64>,
+    cache: ValueCache<u64>,
 }
 
-impl RowFilter {
-    pub fn new(ViewDefinition { dimensions, measures, filter }: &ViewDefinition) -> Self {
-        let attributes = dimensions.iter().map(|dimension| &dimension.attribute).chain(measures);
-        Self { condition: Condition::new(filter), output_attributes: attributes.copied().collect() }
+impl TermTable {
+    /// Compiles `predicates`. The filter of a predicate that is constantly TRUE is `None`.
+    pub fn new<'a>(
+        predicates: impl Iterator<Item = &'a Predicate<AttributeId>>,
+    ) -> (Self, Vec<Option<Filter>>) {
+        let mut indexes = BTreeMap::new();
+        let filters = predicates
+            .map(|predicate| (!predicate.is_true()).then(|| Filter::new(predicate, &mut indexes)))
+            .collect();
+        let mut terms = vec![Term::new(); indexes.len()];
+        indexes.into_iter().for_each(|(term, index)| terms[index] = term);
+        (Self { groups: terms.chunks(WORD_BITS).map(TermGroup::new).collect() }, filters)
     }
 
-    /// Returns the rows that pass, with only the columns that the view aggregates.
-    pub fn filter_rows(&mut self, rows: &RowBatch) -> RowBatch {
-        let mut selected: Vec<_> = (0..rows.row_count).collect();
-        self.condition.retain_rows(rows, &mut selected, true);
-        let columns = self.output_attributes.iter().filter_map(|&attribute| {
-            let column = match rows.columns.get(&attribute)? {
-                Column::Integers(values) => Column::Integers(gather(values, &selected).collect()),
-                Column::Texts { dictionary, indexes } => Column::Texts {
-                    dictionary: dictionary.clone(),
-                    indexes: gather(indexes, &selected).collect(),
-                },
+    pub fn term_count(&self) -> usize {
+        self.groups.iter().map(|group| group.bitmaps.len()).sum()
+    }
+
+    pub fn list_attributes(&self) -> impl Iterator<Item = AttributeId> {
+        self.groups.iter().flat_map(|group| &group.conditions).map(|condition| condition.attribute)
+    }
+
+    /// Evaluates the terms on the `rows` of `batch`, and returns the rows that it appends. With
+    /// `may_omit_rows`, those can be only the rows in which some term holds.
+    pub fn add_rows(
+        &mut self,
+        batch: &RowBatch,
+        rows: Range<usize>,
+        may_omit_rows: bool,
+    ) -> Selection {
+        let all_rows = Selection::Range(rows.clone());
+        let masks: Vec<_> =
+            self.groups.iter_mut().map(|group| group.compute_masks(batch, &all_rows)).collect();
+        let mut selection = match may_omit_rows {
+            true => select_matching_rows(&masks, rows.len()),
+            false => Selection::Range(0..rows.len()),
+        };
+        for (group, masks) in self.groups.iter_mut().zip(&masks) {
+            group.append_masks(&selection.select_values(masks));
+        }
+        let Selection::Indexes(indexes) = &mut selection else { return all_rows };
+        indexes.iter_mut().for_each(|index| *index += rows.start as u32);
+        selection
+    }
+
+    /// Ends a segment.
+    pub fn complete_bitmaps(&mut self) {
+        for group in self.groups.iter_mut().filter(|group| !group.pending_masks.is_empty()) {
+            group.append_masks(&[0; WORD_BITS][group.pending_masks.len()..]);
+        }
+    }
+
+    /// Returns those of a complete segment's `rows` that pass `filter`.
+    pub fn select_rows(&self, filter: &Filter, rows: Range<usize>) -> Selection {
+        Selection::from_bitmap(&self.compute_bitmap(filter, rows.end.div_ceil(WORD_BITS)), rows)
+    }
+
+    pub fn clear(&mut self) {
+        self.groups.iter_mut().flat_map(|group| &mut group.bitmaps).for_each(Vec::clear);
+    }
+
+    fn compute_bitmap(&self, filter: &Filter, word_count: usize) -> Cow<'_, [u64]> {
+        let (operands, identity, combine): (_, _, fn(u64, u64) -> u64) = match filter {
+            Filter::Term(index) => {
+                return self.groups[index / WORD_BITS].bitmaps[index % WORD_BITS][..word_count]
+                    .into();
+            }
+            Filter::And(operands) => (operands, u64::MAX, u64::bitand),
+            Filter::Or(operands) => (operands, 0, u64::bitor),
+        };
+        let mut bitmap = vec![identity; word_count];
+        for operand in operands {
+            for (word, &other) in bitmap.iter_mut().zip(&*self.compute_bitmap(operand, word_count))
+            {
+                *word = combine(*word, other);
+            }
+        }
+        bitmap.into()
+    }
+}
+
+impl Filter {
+    /// Compiles `predicate`, and numbers its new terms in `term_indexes`.
+    fn new<'a>(
+        predicate: &'a Predicate<AttributeId>,
+        term_indexes: &mut BTreeMap<Term<'a>, usize>,
+    ) -> Self {
+        if let Predicate::Or(operands) = predicate {
+            return Self::Or(
+                operands.iter().map(|operand| Self::new(operand, term_indexes)).collect(),
+            );
+        }
+        let (mut term, mut operands) = (Term::new(), Vec::new());
+        for conjunct in predicate.conjuncts() {
+            match conjunct {
+                Predicate::In(attribute, set) if !term.contains_key(attribute) => {
+                    term.insert(*attribute, set);
+                }
+                _ => operands.push(Self::new(conjunct, term_indexes)),
+            }
+        }
+        let next_index = term_indexes.len();
+        let term = Self::Term(*term_indexes.entry(term).or_insert(next_index));
+        if operands.is_empty() {
+            return term;
+        }
+        operands.push(term);
+        Self::And(operands)
+    }
+}
+
+impl TermGroup {
+    fn new(terms: &[Term]) -> Self {
+        let mut sets_by_attribute = BTreeMap::<_, Vec<_>>::new();
+        for (index, term) in terms.iter().enumerate() {
+            for (&attribute, &set) in term {
+                sets_by_attribute.entry(attribute).or_default().push((1 << index, set));
+            }
+        }
+        let conditions = (sets_by_attribute.into_iter())
+            .map(|(attribute, sets)| AttributeCondition::new(attribute, &sets));
+        let bitmaps = vec![Vec::new(); terms.len()];
+        Self { conditions: conditions.collect(), pending_masks: Vec::new(), bitmaps }
+    }
+
+    /// Returns the mask of the terms that hold in each of `rows`.
+    fn compute_masks(&mut self, batch: &RowBatch, rows: &Selection) -> Vec<u64> {
+        let mut row_masks = vec![u64::MAX >> (WORD_BITS - self.bitmaps.len()); rows.row_count()];
+        for AttributeCondition { attribute, boundaries, masks, cache } in &mut self.conditions {
+            let find_mask = |value: &Value| {
+                let key = (abbreviate_value(value), value);
+                masks[boundaries.partition_point(|(short, boundary)| (*short, boundary) <= key)]
             };
-            Some((attribute, column))
-        });
-        RowBatch { row_count: selected.len(), columns: columns.collect() }
+            let column = batch.columns.get(attribute);
+            cache.map_column(column, rows, &mut row_masks, find_mask, |row, mask| *row &= mask);
+        }
+        row_masks
+    }
+
+    fn append_masks(&mut self, masks: &[u64]) {
+        self.pending_masks.extend_from_slice(masks);
+        let (blocks, _) = self.pending_masks.as_chunks_mut();
+        transpose_blocks(blocks);
+        for (term_index, bitmap) in self.bitmaps.iter_mut().enumerate() {
+            bitmap.extend(blocks.iter().map(|block| block[term_index]));
+        }
+        let row_count = blocks.len() * WORD_BITS;
+        self.pending_masks.drain(..row_count);
     }
 }
 
-impl Condition {
-    fn new(predicate: &Predicate<AttributeId>) -> Self {
-        match predicate {
-            Predicate::In(attribute, set) => Self::In(Membership::new(*attribute, set)),
-            Predicate::And(operands) => Self::And(operands.iter().map(Self::new).collect()),
-            Predicate::Or(operands) => Self::Or(operands.iter().map(Self::new).collect()),
+impl AttributeCondition {
+    /// Combines `sets`, each given with the bit of its term.
+    fn new(attribute: AttributeId, sets: &[(u64, &ValueSet)]) -> Self {
+        let (mut toggles, mut mask) = (Vec::new(), u64::MAX);
+        for &(bit, set) in sets {
+            toggles
+                .extend(set.boundaries().iter().map(|value| (abbreviate_value(value), value, bit)));
+            mask ^= bit;
         }
+        toggles.sort();
+        let mut masks = vec![mask];
+        for (.., bit) in &toggles {
+            mask ^= bit;
+            masks.push(mask);
+        }
+        let boundaries = toggles.into_iter().map(|(short, value, _)| (short, value.clone()));
+        Self { attribute, boundaries: boundaries.collect(), masks, cache: ValueCache::default() }
     }
+}
 
-    /// Keeps the ascending row indexes in `selected` for which the condition equals `expected`.
-    fn retain_rows(&mut self, rows: &RowBatch, selected: &mut Vec<usize>, expected: bool) {
-        let (operands, identity) = match self {
-            Self::In(membership) => return membership.retain_rows(rows, selected, expected),
-            Self::And(operands) => (operands, true),
-            Self::Or(operands) => (operands, false),
-        };
-        // Each operand sees only the rows that the earlier ones left undecided.
-        let candidates = (expected != identity).then(|| selected.clone());
-        operands.iter_mut().for_each(|operand| operand.retain_rows(rows, selected, identity));
-        if let Some(candidates) = candidates {
-            let mut rejected = std::mem::replace(selected, candidates).into_iter().peekable();
-            selected.retain(|index| rejected.next_if_eq(index).is_none());
+/// Returns a number that never decreases with `value`, and settles most comparisons of texts.
+fn abbreviate_value(value: &Value) -> i128 {
+    match value {
+        Value::Null => i128::MIN,
+        Value::Integer(integer) => i128::from(*integer),
+        Value::Text(text) => {
+            let bytes = text.bytes().zip((0..u64::BITS).step_by(8).rev());
+            1 << 64 | i128::from(bytes.map(|(byte, shift)| u64::from(byte) << shift).sum::<u64>())
         }
     }
 }
 
-impl Membership {
-    fn new(attribute: AttributeId, set: &ValueSet) -> Self {
-        let convert_boundary = |boundary: &Value| match boundary {
-            Value::Null => Some(NULL_INTEGER),
-            _ => boundary.as_integer().map(|integer| integer.max(NULL_INTEGER + 1)),
-        };
-        let integer_boundaries = set.boundaries().iter().filter_map(convert_boundary).collect();
-        Self { attribute, set: set.clone(), integer_boundaries, text_cache: Default::default() }
-    }
-
-    fn retain_rows(&mut self, rows: &RowBatch, selected: &mut Vec<usize>, expected: bool) {
-        let test_value = |value: &Value| u32::from(self.set.contains(value));
-        let truths = match rows.columns.get(&self.attribute) {
-            None => vec![test_value(&Value::Null); selected.len()],
-            Some(Column::Texts { dictionary, indexes }) => {
-                self.text_cache.map_indexes(dictionary, gather(indexes, selected), test_value)
-            }
-            Some(Column::Integers(values)) => {
-                let count_boundaries =
-                    |value| self.integer_boundaries.partition_point(|&boundary| boundary <= value);
-                gather(values, selected).map(|value| count_boundaries(value) as u32 % 2).collect()
-            }
-        };
-        // Unlike `Vec::retain`, this loop has no branch that depends on the data.
-        let mut retained_count = 0;
-        for (index, truth) in truths.into_iter().enumerate() {
-            selected[retained_count] = selected[index];
-            retained_count += usize::from(truth == u32::from(expected));
-        }
-        selected.truncate(retained_count);
+/// Selects the rows with a bit in the masks of any group, or all rows if that is most of them.
+fn select_matching_rows(masks_by_group: &[Vec<u64>], row_count: usize) -> Selection {
+    let mut bitmap = vec![0; row_count.div_ceil(WORD_BITS)];
+    masks_by_group.iter().for_each(|masks| mark_nonzero_values(masks, &mut bitmap));
+    let match_count: u32 = bitmap.iter().map(|word| word.count_ones()).sum();
+    match match_count as usize > row_count / 2 {
+        true => Selection::Range(0..row_count),
+        false => Selection::from_bitmap(&bitmap, 0..row_count),
     }
 }
 
-fn gather<T: Copy>(values: &[T], indexes: &[usize]) -> impl Iterator<Item = T> {
-    indexes.iter().map(|&index| values[index])
+/// Transposes each block as a matrix of bits.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn transpose_blocks(blocks: &mut [[u64; WORD_BITS]]) {
+    for block in blocks {
+        swap_quadrants::<32>(block);
+        swap_quadrants::<16>(block);
+        swap_quadrants::<8>(block);
+        swap_quadrants::<4>(block);
+        swap_quadrants::<2>(block);
+        swap_quadrants::<1>(block);
+    }
+}
+
+/// Swaps the off-diagonal quadrants of every aligned square of `2 * SIZE` bits on a side.
+#[inline(always)]
+fn swap_quadrants<const SIZE: usize>(block: &mut [u64; WORD_BITS]) {
+    let low_halves = u64::MAX / ((1 << SIZE) + 1);
+    for square in block.chunks_exact_mut(2 * SIZE) {
+        let (upper_rows, lower_rows) = square.split_at_mut(SIZE);
+        for (upper, lower) in upper_rows.iter_mut().zip(lower_rows) {
+            let difference = (*upper >> SIZE ^ *lower) & low_halves;
+            *upper ^= difference << SIZE;
+            *lower ^= difference;
+        }
+    }
 }

@@ -4,6 +4,7 @@ mod audits;
 mod dishonest;
 mod generator;
 mod honest;
+mod passes;
 mod prefixes;
 mod shape;
 mod support;

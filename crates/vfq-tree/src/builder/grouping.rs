@@ -1,0 +1,219 @@
+//! Groups the rows of one view in one segment by key.
+//!
+//! While the grid of all possible keys is not much larger than the rows, each row increments its
+//! slot. Otherwise the rows are sorted. Either way the cells come out in ascending order.
+
+use std::borrow::Cow;
+use std::hint::select_unpredictable;
+use std::ops::{BitOrAssign, Shl};
+
+use vfq_core::rows::NULL_INTEGER;
+
+use super::cell_run::{CellRun, KeyFormat, ROW_INDEX_BITS};
+use super::key_column::{CHUNK_ROWS, insert_plane};
+use super::selection::list_nonzero_indexes;
+
+/// Clearing and scanning this much of a grid takes about as long as sorting one row.
+const MAX_GRID_BYTES_PER_ROW: usize = 32;
+const MAX_GRID_BYTES: usize = 32 << 20;
+/// The counters of a radix sort's digit fit the first-level cache.
+const MAX_DIGIT_BITS: u32 = 11;
+/// For fewer rows, a comparison sort is faster than a radix sort.
+const MIN_RADIX_SORT_ROWS: usize = 512;
+
+/// The columns of the rows that a view aggregates. There is at least one row.
+pub(super) struct ViewRows<'a> {
+    pub row_count: usize,
+    pub planes: Vec<KeyPlane<'a>>,
+    pub measures: Vec<Cow<'a, [i64]>>,
+}
+
+/// One byte of each row's key, and its position in the key.
+pub(super) struct KeyPlane<'a> {
+    pub bytes: Cow<'a, [u8]>,
+    pub word_index: usize,
+    pub shift: u32,
+}
+
+/// The non-null count and the sum of a measure.
+#[derive(Clone, Copy, Default)]
+struct MeasureTotals([i64; 2]);
+
+/// The words of each cell's key, and the fields of each cell.
+type Groups = (Vec<u64>, Vec<i64>);
+
+impl ViewRows<'_> {
+    /// Returns the cells. `format` must be the one that positioned the planes.
+    pub fn group_by_key(&self, format: KeyFormat) -> CellRun {
+        let KeyFormat { bit_count, word_count, .. } = format;
+        let slot_bytes = size_of::<u32>() + self.measures.len().min(1) * size_of::<MeasureTotals>();
+        let max_grid_bytes = MAX_GRID_BYTES.min(self.row_count * MAX_GRID_BYTES_PER_ROW);
+        let (keys, fields) = if word_count > 1 {
+            self.group_long_keys(word_count)
+        } else if bit_count <= (max_grid_bytes / slot_bytes).ilog2() {
+            self.group_in_grid(1 << bit_count)
+        } else if bit_count <= u32::BITS && self.measures.is_empty() {
+            self.group_by_sorting(vec![0u32; self.row_count], 0, bit_count)
+        } else {
+            self.group_by_sorting((0..self.row_count as u64).collect(), ROW_INDEX_BITS, bit_count)
+        };
+        CellRun { format, field_count: self.field_count(), keys, fields }
+    }
+
+    fn field_count(&self) -> usize {
+        1 + 2 * self.measures.len()
+    }
+
+    fn group_in_grid(&self, slot_count: usize) -> Groups {
+        let mut counts = vec![0u32; slot_count];
+        self.visit_key_chunks(|keys, _| keys.iter().for_each(|&key| counts[key as usize] += 1));
+        let used_slots = list_nonzero_indexes(&counts);
+        let mut fields = vec![0; used_slots.len() * self.field_count()];
+        for (cell, &slot) in fields.chunks_exact_mut(self.field_count()).zip(&used_slots) {
+            cell[0] = counts[slot as usize].into();
+        }
+        for (index, values) in self.measures.iter().enumerate() {
+            let mut totals = vec![MeasureTotals::default(); slot_count];
+            self.visit_key_chunks(|keys, start| {
+                for (&key, &value) in keys.iter().zip(&values[start..]) {
+                    totals[key as usize].add_value(value);
+                }
+            });
+            for (cell, &slot) in fields.chunks_exact_mut(self.field_count()).zip(&used_slots) {
+                cell[1 + 2 * index..][..2].copy_from_slice(&totals[slot as usize].0);
+            }
+        }
+        (used_slots.into_iter().map(u64::from).collect(), fields)
+    }
+
+    /// Calls `visit` with the keys of each chunk of rows, and the index of its first row.
+    #[inline(never)]
+    fn visit_key_chunks(&self, mut visit: impl FnMut(&[u32], usize)) {
+        for start in (0..self.row_count).step_by(CHUNK_ROWS) {
+            let mut keys = vec![0; CHUNK_ROWS.min(self.row_count - start)];
+            self.insert_keys(&mut keys, start, 0);
+            visit(&keys, start);
+        }
+    }
+
+    /// Adds to `words` the keys of the rows from `start` on, moved left by `shift`.
+    fn insert_keys<W: Word>(&self, words: &mut [W], start: usize, shift: u32) {
+        for plane in &self.planes {
+            insert_plane(words, &plane.bytes[start..], shift + plane.shift);
+        }
+    }
+
+    /// Groups the rows, given one word for each. If there are measures, the `index_bits` low bits
+    /// of a word hold the index of its row.
+    fn group_by_sorting<W: Word>(
+        &self,
+        mut words: Vec<W>,
+        index_bits: u32,
+        key_bits: u32,
+    ) -> Groups {
+        for (index, chunk) in words.chunks_mut(CHUNK_ROWS).enumerate() {
+            self.insert_keys(chunk, index * CHUNK_ROWS, index_bits);
+        }
+        sort_words(&mut words, index_bits, key_bits);
+        let get_key = |word: W| word.into() >> index_bits;
+        let changes = words.windows(2).map(|pair| get_key(pair[0]) != get_key(pair[1]));
+        let last_positions = find_last_positions(changes);
+        let keys = last_positions.iter().map(|&position| get_key(words[position as usize]));
+        let row_indexes = words.iter().map(|&word| (word.into() % (1 << index_bits)) as usize);
+        (keys.collect(), self.sum_sorted_rows(row_indexes, &last_positions))
+    }
+
+    fn group_long_keys(&self, word_count: usize) -> Groups {
+        let mut words = vec![0u32; self.row_count * word_count];
+        for KeyPlane { bytes, word_index, shift } in &self.planes {
+            for (key, &byte) in words.chunks_exact_mut(word_count).zip(bytes.iter()) {
+                key[*word_index] |= u32::from(byte) << shift;
+            }
+        }
+        let get_key = |row_index: usize| &words[row_index * word_count..][..word_count];
+        let mut order: Vec<_> = (0..self.row_count).collect();
+        order.sort_unstable_by_key(|&row_index| get_key(row_index));
+        let last_positions =
+            find_last_positions(order.windows(2).map(|pair| get_key(pair[0]) != get_key(pair[1])));
+        let keys = last_positions.iter().flat_map(|&position| get_key(order[position as usize]));
+        let fields = self.sum_sorted_rows(order.iter().copied(), &last_positions);
+        (keys.map(|&rank| rank.into()).collect(), fields)
+    }
+
+    /// Returns the fields of the cells that end at `last_positions` among the sorted `row_indexes`.
+    fn sum_sorted_rows(
+        &self,
+        row_indexes: impl Iterator<Item = usize> + Clone,
+        last_positions: &[u32],
+    ) -> Vec<i64> {
+        let field_count = self.field_count();
+        // Each cell first gets the running totals at its last row, which needs no branch.
+        let mut fields = vec![0; last_positions.len() * field_count];
+        for (cell, &position) in fields.chunks_exact_mut(field_count).zip(last_positions) {
+            cell[0] = i64::from(position) + 1;
+        }
+        for (index, values) in self.measures.iter().enumerate() {
+            let values: Vec<_> = row_indexes.clone().map(|row_index| values[row_index]).collect();
+            let mut cells = fields.chunks_exact_mut(field_count).zip(last_positions).peekable();
+            let mut totals = MeasureTotals::default();
+            for (chunk_index, chunk) in values.chunks(CHUNK_ROWS).enumerate() {
+                let running: Vec<_> = chunk.iter().map(|&value| totals.add_value(value)).collect();
+                while let Some((cell, &position)) =
+                    cells.next_if(|(_, position)| **position as usize / CHUNK_ROWS == chunk_index)
+                {
+                    cell[1 + 2 * index..][..2]
+                        .copy_from_slice(&running[position as usize % CHUNK_ROWS].0);
+                }
+            }
+        }
+        (field_count..fields.len())
+            .rev()
+            .for_each(|index| fields[index] -= fields[index - field_count]);
+        fields
+    }
+}
+
+impl MeasureTotals {
+    /// Adds `value`, and returns the new totals.
+    #[inline]
+    fn add_value(&mut self, value: i64) -> Self {
+        self.0[0] += i64::from(value != NULL_INTEGER);
+        self.0[1] += select_unpredictable(value != NULL_INTEGER, value, 0);
+        *self
+    }
+}
+
+/// An unsigned integer that holds a key.
+trait Word: Copy + Ord + From<u8> + Into<u64> + Shl<u32, Output = Self> + BitOrAssign {}
+impl Word for u32 {}
+impl Word for u64 {}
+
+/// Returns the position of each cell's last row, given whether each row differs from the next.
+fn find_last_positions(changes: impl Iterator<Item = bool>) -> Vec<u32> {
+    list_nonzero_indexes(&changes.chain([true]).collect::<Vec<_>>())
+}
+
+/// Sorts `words` by their `key_bits` bits above the lowest `shift`. Higher bits must be 0.
+fn sort_words<W: Word>(words: &mut Vec<W>, shift: u32, key_bits: u32) {
+    if words.len() < MIN_RADIX_SORT_ROWS {
+        return words.sort_unstable();
+    }
+    let mut sorted = vec![W::from(0); words.len()];
+    let pass_count = key_bits.div_ceil(MAX_DIGIT_BITS);
+    for pass in 0..pass_count {
+        let digit_bits = key_bits.div_ceil(pass_count);
+        let mask = ((1 << digit_bits) - 1) % (1 << MAX_DIGIT_BITS);
+        let get_digit = |word: W| (word.into() >> (shift + pass * digit_bits)) as usize & mask;
+        let mut positions = [0u32; 1 << MAX_DIGIT_BITS];
+        words.iter().for_each(|&word| positions[get_digit(word)] += 1);
+        positions[..=mask]
+            .iter_mut()
+            .fold(0, |start, count| start + std::mem::replace(count, start));
+        for &word in words.iter() {
+            let position = &mut positions[get_digit(word)];
+            sorted[*position as usize] = word;
+            *position += 1;
+        }
+        std::mem::swap(words, &mut sorted);
+    }
+}

@@ -1,0 +1,266 @@
+//! One pass over rows that builds or extends many trees, in bounded memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::RowBatch;
+use vfq_core::view::View;
+
+use super::cell_run::{CellRun, ROW_INDEX_BITS};
+use super::key_column::CHUNK_ROWS;
+use super::row_filter::Filter;
+use super::segment::Segment;
+use crate::cells::Cells;
+use crate::view_tree::ViewTree;
+
+/// Small views get short segments, whose columns stay in the processor's caches.
+const MIN_SEGMENT_ROWS: usize = 1 << 16;
+/// Each segment costs one merge of every view's cells, so it has this many rows for each cell.
+const SEGMENT_ROWS_PER_CELL: usize = 8;
+const MAX_SEGMENT_ROWS: usize = 5 << 20;
+/// The greatest growth of a view that is extrapolated from its first rows.
+const MAX_PROJECTED_GROWTH: f64 = 8.0;
+/// Building a tree takes several times the memory of its run, so larger ones are built one by one.
+const MAX_PARALLEL_RUN_BYTES: usize = 32 << 20;
+/// Below this product of rows and views, waking other threads costs more than it saves.
+const MIN_PARALLEL_WORK: usize = 4_096;
+
+const _: () = assert!(MAX_SEGMENT_ROWS + CHUNK_ROWS <= 1 << ROW_INDEX_BITS);
+
+/// The aggregation of a range of rows for one view.
+#[derive(Debug, Clone)]
+pub struct BuildTask {
+    /// The tree to which the rows are added.
+    pub base: ViewTree,
+    /// The indexes of the rows.
+    pub rows: Range<u64>,
+    /// Whether the task may fail with [`BuildError::TooLarge`].
+    pub is_optional: bool,
+}
+
+/// The reason that a pass has no tree for a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BuildError {
+    /// The task needs another pass. No pass defers all of its tasks.
+    #[error("the view does not fit in memory together with the others of its pass")]
+    Deferred,
+    /// The task is optional, and exceeds the memory limit by itself.
+    #[error("the cells of the view exceed the memory limit")]
+    TooLarge,
+}
+
+/// Runs [`BuildTask`]s on the current Rayon pool. The trees do not depend on which tasks share a
+/// pass, on the sizes of the batches, or on the memory limit.
+pub struct BuildPass {
+    tasks: Vec<TaskState>,
+    input: Input,
+    max_bytes: usize,
+    /// The length of the segment at which its planned length is computed again.
+    planned_row_count: usize,
+}
+
+/// The latest rows.
+struct Input {
+    segment: Segment,
+    /// The index of the next row.
+    next_row: u64,
+    /// For the start and the end of each task, the number of the segment's rows before it. This
+    /// is valid up to `next_row`.
+    positions: BTreeMap<u64, usize>,
+}
+
+struct TaskState {
+    task: BuildTask,
+    filter: Option<Filter>,
+    /// The cells of the earlier segments, if they had any.
+    run: Option<CellRun>,
+    error: Option<BuildError>,
+}
+
+/// The memory of the tasks that have been admitted so far. The first is always admitted.
+struct Reservations {
+    max_bytes: usize,
+    reserved_bytes: Mutex<usize>,
+}
+
+impl BuildTask {
+    /// Creates a task that is not optional.
+    pub fn new(base: ViewTree, rows: Range<u64>) -> Self {
+        Self { base, rows, is_optional: false }
+    }
+}
+
+impl BuildPass {
+    /// Starts a pass that holds about `max_bytes` at most of each of encoded rows, cells and
+    /// optional trees. Earlier `tasks` take precedence.
+    pub fn new(tasks: Vec<BuildTask>, max_bytes: usize) -> Self {
+        let views: Vec<&View> = tasks.iter().map(|task| &**task.base.view()).collect();
+        let (segment, filters) = Segment::new(&views);
+        let boundaries = tasks.iter().flat_map(|task| [task.rows.start, task.rows.end]);
+        let next_row = boundaries.clone().min().unwrap_or(0);
+        let input =
+            Input { segment, next_row, positions: boundaries.map(|row| (row, 0)).collect() };
+        let tasks = tasks.into_iter().zip(filters);
+        let tasks = tasks.map(|(task, filter)| TaskState { task, filter, run: None, error: None });
+        Self { tasks: tasks.collect(), input, max_bytes, planned_row_count: 0 }
+    }
+
+    /// Returns the index of the next row to add.
+    pub fn next_row(&self) -> u64 {
+        self.input.next_row
+    }
+
+    /// Returns the indexes of the rows that have yet to be added.
+    pub fn remaining_rows(&self) -> Range<u64> {
+        let ends = self.list_active_tasks().map(|state| state.task.rows.end);
+        self.input.next_row..ends.fold(self.input.next_row, u64::max)
+    }
+
+    /// Returns the attributes whose columns the remaining rows need.
+    pub fn list_attributes(&self) -> BTreeSet<AttributeId> {
+        self.input.segment.list_attributes()
+    }
+
+    /// Adds the next rows, which must have passed `RowBatch::validate`.
+    pub fn add_rows(&mut self, batch: &RowBatch) {
+        let mut start = 0;
+        while start < batch.row_count {
+            start += self.input.add_rows(batch, start..batch.row_count.min(start + CHUNK_ROWS));
+            if self.input.segment.row_count() >= self.planned_row_count {
+                self.planned_row_count = self.plan_segment();
+            }
+            if self.input.segment.row_count() >= self.planned_row_count {
+                self.end_segment();
+            }
+        }
+    }
+
+    /// Returns the result of each task.
+    pub fn finish(mut self) -> Vec<Result<ViewTree, BuildError>> {
+        let large_build_lock = Mutex::new(());
+        self.advance_tasks(|TaskState { task, run, .. }| {
+            let Some(run) = run.take() else { return Ok(0) };
+            let _guard =
+                (run.size_bytes() > MAX_PARALLEL_RUN_BYTES).then(|| large_build_lock.lock());
+            task.base = task.base.add_cells(&run.into_cells(&task.base.0.space));
+            // The caller keeps every required tree, so deferring one would save no memory.
+            Ok(if task.is_optional { task.base.size_bytes() } else { 0 })
+        });
+        self.tasks.into_iter().map(|state| state.error.map_or(Ok(state.task.base), Err)).collect()
+    }
+
+    pub(super) fn into_first_cells(mut self) -> Option<Cells> {
+        self.advance_tasks(|_| Ok(0));
+        let TaskState { task, run, .. } = self.tasks.swap_remove(0);
+        Some(run?.into_cells(&task.base.0.space))
+    }
+
+    fn list_active_tasks(&self) -> impl Iterator<Item = &TaskState> {
+        self.tasks.iter().filter(|state| state.error.is_none())
+    }
+
+    /// Returns the number of rows that the segment should have.
+    fn plan_segment(&self) -> usize {
+        let segment = &self.input.segment;
+        let estimate_cell_count = |state: &TaskState| {
+            let key_counts = segment.list_key_counts(state.task.base.view());
+            match (&state.run, &state.filter) {
+                (None, None) => key_counts.fold(1, usize::saturating_mul).min(MAX_SEGMENT_ROWS),
+                (run, _) => key_counts.sum::<usize>() + run.as_ref().map_or(0, CellRun::cell_count),
+            }
+        };
+        let cell_count: usize = self.list_active_tasks().map(estimate_cell_count).sum();
+        (cell_count * SEGMENT_ROWS_PER_CELL)
+            .clamp(MIN_SEGMENT_ROWS, MAX_SEGMENT_ROWS)
+            .min(self.max_bytes / segment.get_row_size_bytes().max(1))
+    }
+
+    /// Moves the segment into the runs, and defers the tasks that are not expected to fit.
+    fn end_segment(&mut self) {
+        let (max_bytes, next_row) = (self.max_bytes, self.input.next_row);
+        self.advance_tasks(|TaskState { task, run, .. }| match run {
+            None => Ok(0),
+            Some(run) if task.is_optional && run.size_bytes() > max_bytes => {
+                Err(BuildError::TooLarge)
+            }
+            Some(run) => Ok(project_size_bytes(run, &task.rows, next_row)),
+        });
+        let active_tasks = self.tasks.iter().filter(|state| state.error.is_none());
+        let views: Vec<&View> = active_tasks.map(|state| &**state.task.base.view()).collect();
+        self.input.segment.restart(&views);
+        self.input.positions.values_mut().for_each(|position| *position = 0);
+        self.planned_row_count = self.plan_segment();
+    }
+
+    /// Adds the segment to each active task's run. Then calls `process`, which returns the memory
+    /// that the task needs.
+    fn advance_tasks(
+        &mut self,
+        process: impl Fn(&mut TaskState) -> Result<usize, BuildError> + Sync,
+    ) {
+        self.input.segment.complete();
+        let (input, task_count) = (&self.input, self.tasks.len());
+        let memory = Reservations { max_bytes: self.max_bytes, reserved_bytes: Mutex::new(0) };
+        let advance_task = |state: &mut TaskState| {
+            let result = memory.reserve(0).and_then(|()| {
+                let runs = [state.run.take(), input.group_rows(state)];
+                state.run = runs.into_iter().flatten().reduce(CellRun::merge);
+                memory.reserve(process(state)?)
+            });
+            if let Err(error) = result {
+                (state.run, state.error) = (None, Some(error));
+            }
+        };
+        let tasks = self.tasks.iter_mut().filter(|state| state.error.is_none());
+        match task_count > 1 && task_count * input.segment.row_count() >= MIN_PARALLEL_WORK {
+            true => tasks.par_bridge().for_each(advance_task),
+            false => tasks.for_each(advance_task),
+        }
+    }
+}
+
+impl Input {
+    /// Adds the `rows` of `batch` up to the next start or end of a task, and returns their number.
+    fn add_rows(&mut self, batch: &RowBatch, rows: Range<usize>) -> usize {
+        let end_row = self.next_row + rows.len() as u64;
+        let boundary = self.positions.range_mut(self.next_row + 1..=end_row).next();
+        let row_count =
+            (boundary.as_ref().map_or(end_row, |(row, _)| **row) - self.next_row) as usize;
+        self.segment.add_rows(batch, rows.start..rows.start + row_count);
+        if let Some((_, position)) = boundary {
+            *position = self.segment.row_count();
+        }
+        self.next_row += row_count as u64;
+        row_count
+    }
+
+    fn group_rows(&self, TaskState { task, filter, .. }: &TaskState) -> Option<CellRun> {
+        let [start, end] = [task.rows.start, task.rows.end].map(|row| match row > self.next_row {
+            true => self.segment.row_count(),
+            false => self.positions[&row],
+        });
+        self.segment.group_rows(task.base.view(), filter.as_ref(), start..end)
+    }
+}
+
+impl Reservations {
+    /// Once one reservation has failed, every later one fails too.
+    fn reserve(&self, size_bytes: usize) -> Result<(), BuildError> {
+        let mut reserved_bytes = self.reserved_bytes.lock();
+        let is_first = *reserved_bytes == 0;
+        *reserved_bytes = reserved_bytes.saturating_add(size_bytes);
+        (is_first || *reserved_bytes <= self.max_bytes).then_some(()).ok_or(BuildError::Deferred)
+    }
+}
+
+/// Estimates the size of `run`, which covers `rows` up to `next_row`, once it covers all of them.
+///
+/// By the Good-Turing estimate, cells grow as the rows to the power of the share of singletons.
+fn project_size_bytes(run: &CellRun, rows: &Range<u64>, next_row: u64) -> usize {
+    let row_growth = (rows.end - rows.start) as f64 / (next_row - rows.start) as f64;
+    let growth = row_growth.powf(run.compute_singleton_share()).clamp(1.0, MAX_PROJECTED_GROWTH);
+    (run.size_bytes() as f64 * growth) as usize
+}
