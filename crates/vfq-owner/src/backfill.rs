@@ -98,32 +98,40 @@ pub fn list_declined_views(context: &Context, state: &OwnerState) -> BTreeSet<Vi
     views.map(|view| view.id).collect()
 }
 
-/// Returns whether the owner needs a new root to add, drop or decline a view.
+/// Returns the time since the declaration of the oldest view that the owner has yet to add, drop or
+/// decline in a new root.
 ///
-/// Neither an expired view nor a view of another owner's attribute needs one.
-pub fn has_outdated_views(context: &Context, state: &OwnerState, version: &Version) -> bool {
+/// Neither an expired view nor a view of another owner's attribute needs a root.
+pub fn find_pending_age(
+    context: &Context,
+    state: &OwnerState,
+    version: &Version,
+) -> Option<Duration> {
     let declined_views = &context.handler.served.read().declined_views;
-    state.catalog().views().iter().any(|ViewRecord { view, .. }| {
+    let oldest = state.catalog().views().iter().find(|ViewRecord { view, .. }| {
         let is_processed = view.id.0 < version.root().view_count
             && version.views.get(view.id).is_some() != declined_views.contains(&view.id);
         !is_processed && holds_attributes(state, view)
-    })
+    })?;
+    Some(Duration::from_millis(state.catalog().clock_ms().saturating_sub(oldest.declared_at_ms)))
 }
 
-/// Returns the time at which to build the views that are pending at `now`.
+/// Returns the time at which to build the pending views, the oldest of which has `pending_age`.
 ///
-/// An idle owner waits for a random part of the interval, which spreads the network's builds and
-/// roots over it. A busy owner keeps that phase, and builds all views of one interval together.
+/// An idle owner starts at a random time within one interval of that declaration, which spreads the
+/// network's builds and roots. A busy owner keeps its phase, and builds the views of one interval
+/// together.
 pub fn schedule_backfill(
     now: Instant,
-    last_backfill: Option<Instant>,
+    last_start_time: Option<Instant>,
+    pending_age: Duration,
     owner_count: u32,
 ) -> Instant {
     let interval = (Duration::from_secs(owner_count.into()) / NETWORK_ROOTS_PER_SECOND)
         .min(MAX_BACKFILL_INTERVAL);
-    match last_backfill {
-        Some(last_backfill) if now < last_backfill + interval => last_backfill + interval,
-        _ => now + interval.mul_f64(rand::random()),
+    match last_start_time {
+        Some(last_start_time) if now < last_start_time + interval => last_start_time + interval,
+        _ => now + interval.saturating_sub(pending_age).mul_f64(rand::random()),
     }
 }
 
@@ -144,7 +152,9 @@ mod tests {
         for (owner_count, interval_ms) in [(20, 50), (4_000, 10_000), (10_000, 10_000)] {
             let deciles: BTreeSet<_> = (0..4_000)
                 .map(|_| {
-                    (schedule_backfill(now, None, owner_count) - now).as_millis() * 10 / interval_ms
+                    (schedule_backfill(now, None, Duration::ZERO, owner_count) - now).as_millis()
+                        * 10
+                        / interval_ms
                 })
                 .collect();
             assert_eq!(deciles, (0..10).collect(), "owner_count {owner_count}");
@@ -156,6 +166,12 @@ mod tests {
         let last_backfill = Instant::now();
         let now = last_backfill + Duration::from_secs(3);
         let expected = last_backfill + MAX_BACKFILL_INTERVAL;
-        assert_eq!(schedule_backfill(now, Some(last_backfill), 4_000), expected);
+        assert_eq!(schedule_backfill(now, Some(last_backfill), Duration::ZERO, 4_000), expected);
+    }
+
+    #[test]
+    fn owner_builds_an_overdue_view_at_once() {
+        let now = Instant::now();
+        assert_eq!(schedule_backfill(now, None, MAX_BACKFILL_INTERVAL, 4_000), now);
     }
 }

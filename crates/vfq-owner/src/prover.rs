@@ -40,12 +40,21 @@ impl ServedVersions {
         self.versions.retain(|(version, _)| version.root().version < first_version);
     }
 
-    /// Starts the retention period of the versions before `logged_version`, drops those whose
-    /// period has ended, and returns the time at which the next one ends.
-    pub fn expire_versions(&mut self, logged_version: u64, now: Instant) -> Option<Instant> {
-        self.versions.retain_mut(|(version, expiry)| {
-            version.root().version >= logged_version || *expiry.get_or_insert(now + RETENTION) > now
-        });
+    /// Starts the retention period of the versions before `logged_version`. Removes and returns
+    /// those whose period has ended.
+    pub fn expire_versions(&mut self, logged_version: u64, now: Instant) -> Vec<Arc<Version>> {
+        for (version, expiry) in &mut self.versions {
+            if version.root().version < logged_version {
+                expiry.get_or_insert(now + RETENTION);
+            }
+        }
+        let count =
+            self.versions.partition_point(|(_, expiry)| expiry.is_some_and(|time| time <= now));
+        self.versions.drain(..count).map(|(version, _)| version).collect()
+    }
+
+    /// Returns the time at which the next retention period ends.
+    pub fn get_next_expiry(&self) -> Option<Instant> {
         self.versions.front()?.1
     }
 

@@ -23,7 +23,7 @@ use vfq_verify::VerifiedOwnerState;
 use self::next_version::create_version;
 use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
-use crate::backfill::{Backfill, has_outdated_views, list_declined_views, schedule_backfill};
+use crate::backfill::{Backfill, find_pending_age, list_declined_views, schedule_backfill};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
@@ -52,6 +52,7 @@ pub struct Publisher {
     is_restored: bool,
     /// No version is created before this time.
     earliest_version_time: Instant,
+    /// The time at which a worker started the last backfill.
     last_backfill_time: Option<Instant>,
     last_challenge_index: Option<u64>,
     snapshots: SnapshotSchedule,
@@ -65,7 +66,8 @@ struct Head {
     /// The result of `submission`.
     publication: Option<Publication>,
     backfill_start_time: Option<Instant>,
-    backfill_job: Fuse<BoxFuture<'static, Result<Backfill, OwnerError>>>,
+    /// Yields a backfill with its start time.
+    backfill_job: Fuse<BoxFuture<'static, Result<(Instant, Backfill), OwnerError>>>,
     /// The result of `backfill_job`.
     backfill: Option<Backfill>,
 }
@@ -145,7 +147,7 @@ impl Publisher {
 
     async fn wait_for_event(&mut self, wake_time: Option<Instant>) -> Result<(), OwnerError> {
         let wake_time = wake_time.into_iter().chain(self.expire_versions()).min();
-        let Self { context, head, next_root, .. } = self;
+        let Self { context, head, next_root, last_backfill_time, .. } = self;
         let other_event = async {
             tokio::select! {
                 () = context.rows_changed.notified() => {}
@@ -158,7 +160,10 @@ impl Publisher {
         };
         tokio::select! {
             () = other_event => {}
-            backfill = &mut head.backfill_job => head.backfill = Some(backfill?),
+            result = &mut head.backfill_job => {
+                let (start_time, backfill) = result?;
+                (*last_backfill_time, head.backfill) = (Some(start_time), Some(backfill));
+            }
             publication = &mut head.submission => {
                 let root = head.publication.insert(publication).root();
                 *next_root = NextRoot {
@@ -291,19 +296,26 @@ impl Publisher {
         }
         let (now, scheduled_time) = (Instant::now(), head.backfill_start_time.take());
         if head.version.root().attribute_count as usize == state.record().attributes.len() {
-            if !has_outdated_views(&self.context, state, &head.version) {
-                return None;
-            }
-            let start_time = scheduled_time.unwrap_or_else(|| {
-                schedule_backfill(now, self.last_backfill_time, state.owner_count())
-            });
+            let start_time = scheduled_time.filter(|&time| now < time).or_else(|| {
+                let age = find_pending_age(&self.context, state, &head.version)?;
+                let schedule =
+                    || schedule_backfill(now, self.last_backfill_time, age, state.owner_count());
+                Some(scheduled_time.unwrap_or_else(schedule))
+            })?;
             if now < start_time {
                 return Some(*head.backfill_start_time.insert(start_time));
             }
         }
-        let (state, version) = (state.clone(), head.version.clone());
+        let version = head.version.clone();
         let job = self.context.run_job(Queue::Background, move |context| {
-            Backfill::build(context, &state, &version.views, version.root().row_count)
+            // The latest state includes the views that were declared while the job was queued.
+            let (start_time, state) =
+                (Instant::now(), context.coordinators.watch_state().borrow().clone());
+            let state = state.expect("a state is never withdrawn");
+            Ok((
+                start_time,
+                Backfill::build(context, &state, &version.views, version.root().row_count)?,
+            ))
         });
         head.backfill_job = job.boxed().fuse();
         None
@@ -316,9 +328,6 @@ impl Publisher {
     ) -> Result<(), OwnerError> {
         let previous = self.head.as_ref().map(|head| head.version.clone());
         let backfill = self.head.as_mut().and_then(|head| head.backfill.take());
-        if backfill.is_some() {
-            self.last_backfill_time = Some(Instant::now());
-        }
         if previous.is_none() {
             self.snapshots.restart().await;
         }
@@ -369,9 +378,14 @@ impl Publisher {
     /// Drops the versions whose retention has ended, and returns when the next one's does.
     fn expire_versions(&mut self) -> Option<Instant> {
         let mut served = self.context.handler.served.write();
-        let next_expiry = served.expire_versions(self.next_root.version - 1, Instant::now());
-        let oldest_version = served.iter().next()?.root().version;
+        let expired_versions = served.expire_versions(self.next_root.version - 1, Instant::now());
+        let (oldest_version, next_expiry) =
+            (served.iter().next()?.root().version, served.get_next_expiry());
         drop(served);
+        if !expired_versions.is_empty() {
+            // Freeing their nodes takes milliseconds, and this thread also serves proofs.
+            tokio::task::spawn_blocking(move || drop(expired_versions));
+        }
         self.snapshots.compact_journal_if_due(&self.context, oldest_version);
         next_expiry
     }
