@@ -18,6 +18,8 @@ pub struct OwnerEnrollment {
     pub sequence: u32,
     /// The key that signs the owner's writes and authenticates its connections.
     pub public_key: PublicKey,
+    /// A name for people to read.
+    pub name: CompactString,
     /// The value of the `owner_kind` column.
     pub kind: CompactString,
     /// The value of the `owner_region` column.
@@ -58,7 +60,7 @@ pub enum Role {
 }
 
 impl OwnerEnrollment {
-    /// Creates the first enrollment of `owner`.
+    /// Creates the first enrollment of `owner`, named after its identifier.
     pub fn new(
         owner: OwnerId,
         public_key: PublicKey,
@@ -66,8 +68,8 @@ impl OwnerEnrollment {
         region: &str,
         max_rows: u64,
     ) -> Self {
-        let (kind, region) = (kind.into(), region.into());
-        Self { owner, sequence: 0, public_key, kind, region, max_rows, is_revoked: false }
+        let (name, kind, region) = (format!("owner-{owner}").into(), kind.into(), region.into());
+        Self { owner, sequence: 0, public_key, name, kind, region, max_rows, is_revoked: false }
     }
 }
 

@@ -27,6 +27,7 @@ impl RegistryState {
         }
         let previous_sequence = existing.map(|record| record.enrollment.body.sequence);
         check_order(body.owner.0, self.owners.len(), body.sequence, previous_sequence)?;
+        check_text("name", &body.name, MAX_TEXT_BYTES)?;
         check_text("kind", &body.kind, MAX_TEXT_BYTES)?;
         check_text("region", &body.region, MAX_TEXT_BYTES)?;
         check_limit("max_rows", body.max_rows, MAX_ROW_COUNT)?;
