@@ -77,10 +77,12 @@ impl StateMachine {
     }
 
     pub fn build_snapshot(&self) -> Snapshot {
-        Snapshot {
-            last_id: self.applied_id,
-            data: encode(&(&self.state, &self.archive.head)).into(),
-        }
+        Snapshot { last_id: self.applied_id, data: encode(&self.get_snapshot_content()).into() }
+    }
+
+    /// Returns the value whose encoding is the `data` of a snapshot.
+    pub fn get_snapshot_content(&self) -> impl Serialize {
+        (&self.state, &self.archive.head)
     }
 
     /// Applies the next committed entry. Returns `None` for the empty entry that starts a term.

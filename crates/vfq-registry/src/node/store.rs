@@ -14,9 +14,9 @@ use crate::archive::tile_reader::TileReader;
 use crate::state_machine::StateMachine;
 use crate::storage::mark::Mark;
 use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog};
-use crate::storage::wal::{WAL_FILE_NAME, append_to_wal, load_wal, replace_wal};
+use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 
-/// The longest time for which the write-ahead log is neither rewritten nor read back.
+/// The pause before the write-ahead log is read back, after it was rewritten or read back.
 const SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
 
 /// What a node knows about its disk when it starts.
@@ -38,11 +38,9 @@ pub(crate) struct AppliedPosition {
 pub(super) struct Store {
     pub settings: Arc<NodeSettings>,
     pub machine: StateMachine,
-    /// The applied index and the size of the snapshot at the start of the write-ahead log.
+    /// The applied index of the snapshot at the start of the write-ahead log.
     snapshot_index: u64,
-    snapshot_size_bytes: usize,
-    /// The size of the records after that snapshot.
-    appended_size_bytes: usize,
+    wal: WalWriter,
     ticks_until_scrub: u64,
 }
 
@@ -74,8 +72,7 @@ impl Store {
             settings,
             machine,
             snapshot_index: 0,
-            snapshot_size_bytes: 0,
-            appended_size_bytes: 0,
+            wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,
         };
         Ok((store, log, condition))
@@ -83,7 +80,7 @@ impl Store {
 
     /// Makes durable the hard state of `log` and `entries`, which are its last entries.
     pub fn append_entries(&mut self, log: &RaftLog, entries: &[RaftEntry]) -> io::Result<()> {
-        self.appended_size_bytes += append_to_wal(&*self.settings.disk, log.hard_state, entries)?;
+        self.wal.append_update(&*self.settings.disk, log.hard_state, entries)?;
         self.write_mark(log)
     }
 
@@ -91,11 +88,9 @@ impl Store {
     pub fn rewrite_wal(&mut self, log: &RaftLog) -> io::Result<()> {
         // The entries that could recreate the blocks are about to be deleted.
         self.machine.archive.store.sync()?;
-        let image = self.build_image(log);
-        replace_wal(&*self.settings.disk, &image)?;
-        self.snapshot_index = image.snapshot.last_id.index;
-        self.snapshot_size_bytes = image.snapshot.data.len();
-        self.appended_size_bytes = 0;
+        let (state, applied_id) = (self.machine.get_snapshot_content(), self.machine.applied_id);
+        self.wal.replace_file(&*self.settings.disk, &state, applied_id, log)?;
+        self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
     }
@@ -103,9 +98,7 @@ impl Store {
     /// Compacts the write-ahead log if it has outgrown its limit. `log` keeps the entries since
     /// the previous snapshot, so that a follower that lags a little needs no snapshot.
     pub fn compact_if_due(&mut self, log: &mut RaftLog) -> io::Result<()> {
-        if self.appended_size_bytes
-            < self.settings.compaction_size_bytes.max(self.snapshot_size_bytes)
-        {
+        if !self.wal.has_grown_by(self.settings.compaction_size_bytes) {
             return Ok(());
         }
         log.compact(self.snapshot_index);
@@ -114,17 +107,19 @@ impl Store {
 
     /// Reads the write-ahead log back at intervals, and rewrites it from memory if it is damaged.
     pub fn tick(&mut self, log: &RaftLog) -> io::Result<()> {
-        self.ticks_until_scrub -= 1;
-        if self.ticks_until_scrub > 0 {
+        if self.ticks_until_scrub > 1 {
+            self.ticks_until_scrub -= 1;
             return Ok(());
         }
-        self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
-        let contents = load_wal(&*self.settings.disk)?;
-        if !contents.is_damaged && Mark::from(&contents.log) == Mark::from(log) {
-            return Ok(());
+        match self.wal.scrub_next_part(&*self.settings.disk) {
+            ScrubResult::Unfinished => {}
+            ScrubResult::Intact => self.ticks_until_scrub = SCRUB_INTERVAL_TICKS,
+            ScrubResult::Damaged => {
+                tracing::warn!("{WAL_FILE_NAME} is damaged; rewriting it from memory");
+                self.rewrite_wal(log)?;
+            }
         }
-        tracing::warn!("{WAL_FILE_NAME} is damaged; rewriting it from memory");
-        self.rewrite_wal(log)
+        Ok(())
     }
 
     pub fn build_image(&self, log: &RaftLog) -> LogImage {
