@@ -27,7 +27,7 @@ pub(crate) struct Coordinators {
     pub downlink: Downlink,
     key: SecretKey,
     link_options: LinkOptions,
-    bootstrap_endpoints: Vec<Endpoint>,
+    bootstrap_endpoints: Mutex<Vec<Endpoint>>,
     table: Mutex<Arc<RoutingTable>>,
 }
 
@@ -59,7 +59,7 @@ impl Coordinators {
             downlink: Downlink::default(),
             key,
             link_options,
-            bootstrap_endpoints,
+            bootstrap_endpoints: Mutex::new(bootstrap_endpoints),
             table: Mutex::default(),
         };
         let peers = coordinators.connect_peers(Vec::new(), &[]);
@@ -69,6 +69,15 @@ impl Coordinators {
 
     pub fn get_table(&self) -> Arc<RoutingTable> {
         self.table.lock().clone()
+    }
+
+    /// Forgets the configured coordinators whose keys `fresh_state` does not list.
+    pub fn forget_removed(&self, fresh_state: &RegistryState) {
+        let enrolled = fresh_state.catalog().coordinators();
+        let is_enrolled = |endpoint: &Endpoint| {
+            enrolled.clone().any(|member| member.public_key == endpoint.public_key)
+        };
+        self.bootstrap_endpoints.lock().retain(is_enrolled);
     }
 
     /// Adopts the coordinators and owners of `state`. Links to unchanged coordinators stay open.
@@ -81,7 +90,12 @@ impl Coordinators {
             .collect();
         let mut table = self.table.lock();
         let known = table.peers[..table.enrolled_count].iter().map(|peer| peer.link.endpoint());
-        if known.eq(&enrolled) && table.routes.len() == state.owners().len() {
+        let mut others =
+            table.peers[table.enrolled_count..].iter().map(|peer| peer.link.endpoint());
+        if known.eq(&enrolled)
+            && others.all(|other| self.bootstrap_endpoints.lock().contains(other))
+            && table.routes.len() == state.owners().len()
+        {
             return;
         }
         let keys = enrolled.iter().map(|endpoint| &endpoint.public_key);
@@ -96,7 +110,7 @@ impl Coordinators {
     }
 
     fn connect_peers(&self, mut endpoints: Vec<Endpoint>, open: &[Arc<Peer>]) -> Vec<Arc<Peer>> {
-        for endpoint in &self.bootstrap_endpoints {
+        for endpoint in self.bootstrap_endpoints.lock().iter() {
             if !endpoints.contains(endpoint) {
                 endpoints.push(endpoint.clone());
             }

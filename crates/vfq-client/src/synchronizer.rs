@@ -114,6 +114,7 @@ impl Synchronizer {
             Some(file) => self.sync_through_file(file, known).await?,
             None => self.fetch_snapshot(known.as_ref()).await?,
         };
+        self.coordinators.forget_removed(&snapshot.state);
         self.coordinators.update_table(&snapshot.state);
         *self.latest.lock() = Some(snapshot.clone());
         Ok(snapshot)

@@ -171,6 +171,33 @@ impl Coordinators {
         tokio::join!(widen_bootstrap, follow_links);
     }
 
+    /// Returns the links to the assigned coordinators.
+    pub fn get_links(&self) -> Vec<Link> {
+        self.links.borrow().clone()
+    }
+
+    /// Returns whether no outage is being simulated.
+    pub fn is_online(&self) -> bool {
+        self.settings.lock().availability == Availability::Online
+    }
+
+    /// Opens a link that answers no proof requests yet.
+    pub fn dial(&self, endpoint: &Endpoint) -> Link {
+        Link::new(endpoint.clone(), self.identity.key.clone(), self.link_options.clone())
+    }
+
+    /// Fetches a fresh state through `link`, and adopts it if it lists other coordinators.
+    pub async fn refresh_list(&self, link: &Link) -> Result<(), CallError> {
+        let previous = self.state.borrow().clone();
+        let state = self.fetch_state(link, &previous, true).await?;
+        let is_changed = previous.as_ref().map(list_endpoints) != Some(list_endpoints(&state));
+        if is_changed && get_checkpoint_size(&self.state.borrow()) == get_checkpoint_size(&previous)
+        {
+            self.install_state(state);
+        }
+        Ok(())
+    }
+
     /// Sends `write` through one coordinator after the other until one returns a valid receipt. The
     /// error is a rejection only if every coordinator reports one.
     pub async fn submit_write(&self, write: &Write) -> Result<Receipt, CallError> {
@@ -247,38 +274,44 @@ impl Coordinators {
 
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
     async fn sync_through(&self, link: &Link) -> Result<(), CallError> {
-        let Identity { owner_id, trust, .. } = &*self.identity;
         loop {
             let previous = self.state.borrow().clone();
-            let nonce = previous.is_none().then(|| Nonce(rand::random()));
-            let request = SyncRequest {
-                scope: SyncScope::Owner(*owner_id),
-                known_size: get_checkpoint_size(&previous),
-                nonce,
-            };
-            let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
-            let state = VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)?;
-            if let Some(nonce) = &nonce {
-                state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
-            }
+            let state = self.fetch_state(link, &previous, previous.is_none()).await?;
             // The other link may have advanced the state meanwhile.
             let current_size = get_checkpoint_size(&self.state.borrow());
             if state.checkpoint().size() <= current_size {
                 return Ok(());
             }
-            if current_size == request.known_size {
+            if current_size == get_checkpoint_size(&previous) {
                 self.install_state(state);
                 return Ok(());
             }
         }
     }
 
+    async fn fetch_state(
+        &self,
+        link: &Link,
+        previous: &Option<VerifiedOwnerState>,
+        must_be_fresh: bool,
+    ) -> Result<VerifiedOwnerState, CallError> {
+        let Identity { owner_id, trust, .. } = &*self.identity;
+        let nonce = must_be_fresh.then(|| Nonce(rand::random()));
+        let request = SyncRequest {
+            scope: SyncScope::Owner(*owner_id),
+            known_size: get_checkpoint_size(previous),
+            nonce,
+        };
+        let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
+        let state = VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)?;
+        if let Some(nonce) = &nonce {
+            state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
+        }
+        Ok(state)
+    }
+
     fn install_state(&self, state: VerifiedOwnerState) {
-        let endpoints = state.catalog().coordinators().map(|coordinator| Endpoint {
-            address: coordinator.address.to_owned(),
-            public_key: coordinator.public_key,
-        });
-        self.dial_assigned(&endpoints.collect::<Vec<_>>());
+        self.dial_assigned(&list_endpoints(&state));
         self.state.send_replace(Some(state));
     }
 
@@ -300,13 +333,7 @@ impl Coordinators {
             let is_modified = !links.iter().map(Link::endpoint).eq(endpoints);
             let get_or_dial = |endpoint: &Endpoint| {
                 let existing = links.iter().find(|link| link.endpoint() == endpoint).cloned();
-                existing.unwrap_or_else(|| {
-                    Link::new(
-                        endpoint.clone(),
-                        self.identity.key.clone(),
-                        self.link_options.clone(),
-                    )
-                })
+                existing.unwrap_or_else(|| self.dial(endpoint))
             };
             *links = endpoints.iter().map(get_or_dial).collect();
             for link in links {
@@ -336,6 +363,15 @@ impl Coordinators {
 /// Sleeps for a random time, so that owners that failed together do not retry together.
 pub async fn sleep_before_retry() {
     sleep(RETRY_DELAY.mul_f64(rand::random_range(0.2..1.8))).await;
+}
+
+/// Returns the coordinators that `state` lists.
+pub fn list_endpoints(state: &VerifiedOwnerState) -> Vec<Endpoint> {
+    let endpoints = state.catalog().coordinators().map(|coordinator| Endpoint {
+        address: coordinator.address.to_owned(),
+        public_key: coordinator.public_key,
+    });
+    endpoints.collect()
 }
 
 fn get_checkpoint_size(state: &Option<VerifiedOwnerState>) -> u64 {

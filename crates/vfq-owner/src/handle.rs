@@ -16,6 +16,7 @@ use crate::challenge::answer_challenges;
 use crate::config::{Availability, OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
+use crate::coordinator_list::follow_coordinators;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::load::{Load, LoadId, LoadStart, wait_until_published};
@@ -48,10 +49,7 @@ pub async fn start_owner(
         let listener = ControlListener::bind(&context.config.data_directory)?;
         context.spawn_task(listener.accept_clients(context.clone()));
     }
-    let follower = context.clone();
-    context.spawn_task(async move {
-        follower.coordinators.follow_state(&follower.config.coordinators).await
-    });
+    context.spawn_task(follow_coordinators(context.clone()));
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     context.spawn_to_completion(write_query_log(context.clone()));

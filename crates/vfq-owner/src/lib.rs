@@ -20,6 +20,7 @@ mod clock;
 mod config;
 mod context;
 mod control;
+mod coordinator_list;
 mod coordinators;
 mod disclosure;
 mod error;

@@ -1,0 +1,78 @@
+//! Keeps the owner's list of coordinators current without relying on its own two, which may both
+//! be dead, or revoked and hiding that.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::time::{sleep, timeout};
+use vfq_files::FileFormat;
+use vfq_net::{Endpoint, Link};
+
+use crate::context::Context;
+use crate::coordinators::{Coordinators, list_endpoints};
+use crate::workers::Queue;
+
+const LIST_FILE: &str = "coordinators";
+const LIST_FORMAT: FileFormat = FileFormat { magic: b"vfq-coordinators\n", version: 1 };
+
+/// The mean time between two checks. With its jitter and two timeouts, it stays below the 10 s
+/// within which a revocation must take effect.
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The number of unassigned coordinators that are asked after a failed check.
+const FALLBACK_COUNT: usize = 2;
+
+/// Dials the coordinators and follows the registry's state through them. Never returns.
+pub async fn follow_coordinators(context: Arc<Context>) {
+    let (coordinators, path) =
+        (&context.coordinators, context.config.data_directory.join(LIST_FILE));
+    // The configuration alone suffices until all coordinators in it have been replaced.
+    let mut known: Vec<Endpoint> = LIST_FORMAT.read(&path).unwrap_or_default();
+    known.retain(|endpoint| !context.config.coordinators.contains(endpoint));
+    known.extend_from_slice(&context.config.coordinators);
+    let bootstrap_endpoints = known.clone();
+    let check_periodically = async {
+        loop {
+            sleep(CHECK_INTERVAL.mul_f64(rand::random_range(0.75..1.25))).await;
+            let enrolled = list_endpoints(&coordinators.wait_for_state(|_| true).await);
+            if enrolled.iter().any(|endpoint| !known.contains(endpoint)) {
+                known.clone_from(&enrolled);
+                store_list(&context, &path, enrolled.clone());
+            }
+            check_list(coordinators, &enrolled).await;
+        }
+    };
+    tokio::join!(coordinators.follow_state(&bootstrap_endpoints), check_periodically);
+}
+
+/// Asks an assigned coordinator for a fresh state. If that fails, asks other ones as well.
+async fn check_list(coordinators: &Coordinators, enrolled: &[Endpoint]) {
+    let ask = async |link: Link| timeout(CHECK_TIMEOUT, coordinators.refresh_list(&link)).await?;
+    let mut links = coordinators.get_links();
+    let Some(first) = links.choose(&mut rand::rng()).cloned() else { return };
+    if !coordinators.is_online() || ask(first).await.is_ok() {
+        return;
+    }
+    let is_unassigned =
+        |endpoint: &&Endpoint| links.iter().all(|link| link.endpoint() != *endpoint);
+    let others =
+        enrolled.iter().filter(is_unassigned).choose_multiple(&mut rand::rng(), FALLBACK_COUNT);
+    links.extend(others.into_iter().map(|endpoint| coordinators.dial(endpoint)));
+    if let Err(error) = select_ok(links.into_iter().map(|link| ask(link).boxed())).await {
+        tracing::debug!(%error, "no coordinator has a fresh checkpoint");
+    }
+}
+
+fn store_list(context: &Arc<Context>, path: &Path, endpoints: Vec<Endpoint>) {
+    let path = path.to_owned();
+    let job = context.run_job(Queue::Disk, move |_| Ok(LIST_FORMAT.write(&path, &endpoints)?));
+    context.spawn_task(job.map(|result| {
+        result.unwrap_or_else(
+            |error| tracing::warn!(%error, "cannot store the list of coordinators"),
+        );
+    }));
+}
