@@ -17,6 +17,9 @@ pub struct CoordinatorConfig {
     pub trust_file: PathBuf,
     /// Where owners and analysts connect, as `host:port`.
     pub listen_address: String,
+    /// Where `vfq coordinator run` serves `/metrics`, `/healthz` and `/readyz`, as `host:port`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_listen_address: Option<String>,
     /// The number of threads for owners' connections. The default is half the cores, from 1 to 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shard_count: Option<NonZeroU8>,
@@ -40,6 +43,7 @@ impl CoordinatorConfig {
             secret_key_file,
             trust_file,
             listen_address,
+            metrics_listen_address: None,
             shard_count: None,
             batch_interval_ms: None,
             registry_nodes,

@@ -10,14 +10,17 @@ mod fan_out;
 pub mod limits;
 mod mirror;
 mod nonces;
+mod request_metrics;
 mod requests;
 mod server;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::task::JoinSet;
+use tokio_util::task::TaskTracker;
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Listener, RegistryClient};
@@ -123,6 +126,7 @@ impl Coordinator {
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
+            open_requests: TaskTracker::new(),
             fault_hook: options.fault_hook,
         });
         tasks.spawn(server::accept_connections(listener, backend.clone()));
@@ -147,6 +151,20 @@ impl Coordinator {
             serving_owner_count: fan_out.count_serving_owners(),
             pending_target_count: fan_out.count_pending_targets(),
         }
+    }
+
+    /// Returns the time since the latest checkpoint arrived, or since the coordinator started.
+    pub fn get_checkpoint_age(&self) -> Duration {
+        self.backend.mirror.get_age()
+    }
+
+    /// Refuses new requests, which sends their callers to other coordinators, and gives the open
+    /// ones up to [`limits::DRAIN_TIMEOUT`] to finish.
+    pub async fn drain_requests(&self) {
+        self.backend.open_requests.close();
+        let _ =
+            tokio::time::timeout(limits::DRAIN_TIMEOUT, self.backend.open_requests.wait()).await;
+        tokio::time::sleep(limits::DRAIN_FLUSH_DELAY).await;
     }
 
     /// Stops the coordinator and releases its listen address.

@@ -67,3 +67,8 @@ pub const MAX_MIRROR_AGE: Duration = Duration::from_secs(10);
 pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
 /// The memory for recent answers to audit challenges.
 pub const MAX_CHALLENGE_ANSWER_BYTES: usize = 16 << 20;
+
+/// The longest time that a shutdown waits for open requests.
+pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that their last responses then get to leave the sockets.
+pub const DRAIN_FLUSH_DELAY: Duration = Duration::from_millis(250);

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::timeout;
+use tokio_util::task::TaskTracker;
 use vfq_core::entry::Write;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{PrefixProof, SyncScope};
@@ -17,6 +19,7 @@ use crate::fan_out::{ChunkSink, FanOut};
 use crate::limits::{MAX_MIRROR_AGE, MAX_OPEN_MEMBER_REQUESTS, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
+use crate::request_metrics::RequestTimer;
 use crate::{FaultHook, Interception};
 
 /// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
@@ -31,6 +34,8 @@ pub struct Backend {
     pub registry: RegistryClient,
     pub nonces: NonceBatcher,
     pub fan_out: FanOut,
+    /// Closed once the coordinator shuts down.
+    pub open_requests: TaskTracker,
     pub fault_hook: Option<Arc<dyn FaultHook>>,
 }
 
@@ -86,6 +91,10 @@ impl RequestHandler {
         let Self { backend, peer } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
+        }
+        let _open_request = backend.open_requests.token();
+        if backend.open_requests.is_closed() {
+            return Err(RequestError::Unavailable("the coordinator is shutting down".into()));
         }
         peer.account.admit_request(Instant::now())?;
         match backend.fault_hook.as_ref().map(|hook| hook.intercept_request(&mut request)) {
@@ -157,7 +166,9 @@ impl Service for RequestHandler {
     type Future = BoxFuture<'static, RequestResult>;
 
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
-        Box::pin(self.clone().execute_request(request, responder))
+        let timer = RequestTimer::start(&request);
+        let result = self.clone().execute_request(request, responder);
+        Box::pin(result.inspect(|result| timer.finish(result)))
     }
 }
 

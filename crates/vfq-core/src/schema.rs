@@ -322,7 +322,8 @@ impl fmt::Display for ValueType {
     }
 }
 
-pub(crate) fn is_valid_text(text: &str, max_bytes: usize) -> bool {
+/// Returns whether `text` has 1 to `max_bytes` bytes and no control characters.
+pub fn is_valid_text(text: &str, max_bytes: usize) -> bool {
     (1..=max_bytes).contains(&text.len()) && !text.contains(char::is_control)
 }
 

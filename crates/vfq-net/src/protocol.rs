@@ -156,3 +156,17 @@ pub enum RequestError {
         leader: Option<PublicKey>,
     },
 }
+
+impl RequestError {
+    /// Returns the name of the variant, as a label of metrics.
+    pub fn get_label(&self) -> &'static str {
+        match self {
+            Self::Rejected(_) => "rejected",
+            Self::Unavailable(_) => "unavailable",
+            Self::Overloaded(_) => "overloaded",
+            Self::Forbidden => "forbidden",
+            Self::Invalid(_) => "invalid",
+            Self::NotLeader { .. } => "not_leader",
+        }
+    }
+}

@@ -32,6 +32,9 @@ pub struct OwnerConfig {
     pub trust_file: PathBuf,
     /// The private directory for rows and versions. It is created if needed.
     pub data_directory: PathBuf,
+    /// Where `vfq owner run` serves `/metrics`, `/healthz` and `/readyz`, as `host:port`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_listen_address: Option<String>,
     /// The coordinators to dial first. The owner then follows the list in the registry.
     pub coordinators: Vec<Endpoint>,
     /// The owner declines views that this policy does not allow.
@@ -120,6 +123,7 @@ impl OwnerConfig {
             row_secret_file: None,
             trust_file,
             data_directory,
+            metrics_listen_address: None,
             coordinators,
             disclosure: DisclosurePolicy::default(),
             limits: ResourceLimits::default(),

@@ -13,7 +13,7 @@ use crate::RegistryError;
 const GENESIS_FORMAT: FileFormat = FileFormat { magic: b"vfq-genesis", version: 1 };
 
 /// The configuration of one registry node. In a file, paths are relative to that file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RegistryConfig {
     /// The index of this node's key in the registry key set.
@@ -36,7 +36,16 @@ pub struct RegistryConfig {
     /// Where the other registry nodes connect, as `host:port`.
     pub peer_listen_address: String,
     /// Where the C2SP log and `/status` are served, without authentication, as `host:port`.
-    pub http_listen_address: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http_listen_address: Option<String>,
+    /// Whether `http_listen_address` may be other than a loopback address, which lets monitors run
+    /// on other machines without a tunnel. It is off because audits put owners' cells into the log.
+    /// Turn it on only for synthetic data. See `journal/deployment.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_log_public: bool,
+    /// Where `vfq registry run` serves `/metrics`, `/healthz` and `/readyz`, as `host:port`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_listen_address: Option<String>,
     /// The address at which this node reaches each node's `peer_listen_address`, in key set
     /// order, this node included.
     pub peer_addresses: Vec<String>,

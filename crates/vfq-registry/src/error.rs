@@ -34,6 +34,11 @@ pub enum RegistryError {
     DirectoryLocked(PathBuf),
     #[error("cannot listen on {address}: {error}")]
     Bind { address: String, error: io::Error },
+    #[error(
+        "http_listen_address {0} must be a loopback address: the log holds owners' cells, and its \
+         port has no authentication"
+    )]
+    ExposedLog(std::net::SocketAddr),
     #[error("cannot reach the node at {address}: {reason}")]
     Unreachable { address: String, reason: String },
     #[error("recovery refused: {0}")]

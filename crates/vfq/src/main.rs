@@ -7,6 +7,7 @@ mod commands;
 mod exit;
 mod output;
 mod process;
+mod server;
 
 use std::process::ExitCode;
 

@@ -7,16 +7,24 @@ use tracing_subscriber::EnvFilter;
 
 use crate::exit::CommandResult;
 
-/// Sends logs to standard error, filtered by `VFQ_LOG`, and raises the open file limit.
+/// Sends logs to standard error, filtered by `VFQ_LOG` and as JSON lines if `VFQ_LOG_FORMAT` is
+/// `json`, and raises the open file limit.
 pub fn initialize_process(default_log_filter: &str) {
     let filter = EnvFilter::try_from_env("VFQ_LOG").unwrap_or_else(|_| default_log_filter.into());
-    tracing_subscriber::fmt()
+    let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         // Reporting a failed log write would panic when the log's disk is full.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match std::env::var("VFQ_LOG_FORMAT").as_deref() {
+        Ok("json") => subscriber.json().flatten_event(true).with_span_list(false).init(),
+        Ok("text") | Err(_) => subscriber.init(),
+        Ok(format) => {
+            subscriber.init();
+            tracing::warn!("VFQ_LOG_FORMAT is {format:?}, expected text or json");
+        }
+    }
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the open file limit");
     }

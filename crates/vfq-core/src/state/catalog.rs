@@ -323,7 +323,8 @@ impl Catalog {
 
 /// Changes, made by the entry at log index `counters.tree_size`. The caller checks the rules.
 impl Catalog {
-    pub(super) fn key_set_index(&self) -> u64 {
+    /// Returns the log index of the entry that installed the key set.
+    pub fn key_set_index(&self) -> u64 {
         self.settings.changed_at()
     }
 

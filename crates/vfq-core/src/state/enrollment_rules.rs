@@ -13,7 +13,8 @@ use crate::value::MAX_TEXT_BYTES;
 /// The most owners of a network, and the most members.
 pub const MAX_ENROLLMENTS: u64 = 65_536;
 
-const MAX_ADDRESS_BYTES: usize = 260;
+/// The longest address of a coordinator.
+pub const MAX_ADDRESS_BYTES: usize = 260;
 
 impl RegistryState {
     pub(super) fn enroll_owner(

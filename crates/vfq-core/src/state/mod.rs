@@ -30,7 +30,7 @@ pub use catalog_rules::{
     ATTRIBUTE_VIEW_SLOT, MAX_ATTRIBUTES, MAX_DEFINITION_BYTES, MAX_VIEWS, ON_DEMAND_SLOTS,
 };
 pub use delta::{OwnerState, RecordProof, RecordsDelta, StateDelta};
-pub use enrollment_rules::MAX_ENROLLMENTS;
+pub use enrollment_rules::{MAX_ADDRESS_BYTES, MAX_ENROLLMENTS};
 pub use error::{DeltaError, Rejection, ReplayError};
 pub use owner_rules::MAX_CHALLENGE_KEYS;
 pub use records::{

@@ -54,16 +54,17 @@ fn write_config(topology: &Topology, arguments: &Arguments) -> anyhow::Result<Pa
         node_index,
         secret_key_file: "registry.key".into(),
         genesis_file: "genesis".into(),
-        key_set_file: None,
         data_directory: "data".into(),
-        mark_directory: None,
         listen_address: format!("{ip}:{}", topology.get_port(node_index, Port::Client)),
         peer_listen_address: format!("{ip}:{}", topology.get_port(node_index, Port::Peer)),
-        http_listen_address: format!("127.0.0.1:{}", topology.get_port(node_index, Port::Http)),
+        http_listen_address: Some(format!(
+            "127.0.0.1:{}",
+            topology.get_port(node_index, Port::Http)
+        )),
         peer_addresses: (0..NODE_COUNT)
             .map(|peer| topology.get_address(peer, Port::Peer))
             .collect(),
-        min_signature_count: None,
+        ..RegistryConfig::default()
     };
     create_private_directory(directory)?;
     let genesis = build_genesis(topology.owners).sign(&derive_key("steward", 0));

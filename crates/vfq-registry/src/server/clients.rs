@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
+use metrics::{counter, histogram};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -86,12 +88,18 @@ fn submit_write<'a>(
     let (reply, outcome) = oneshot::channel();
     let queue_result =
         check_leadership(driver).and_then(|()| authenticator.queue_write(write, reply));
-    Box::pin(async move {
+    let start_time = Instant::now();
+    let result = async move {
         queue_result?;
         let receipt =
             outcome.await.map_err(|_| RequestError::Unavailable("the leader changed".into()))??;
+        histogram!("vfq_registry_write_duration_seconds").record(start_time.elapsed());
         Ok(Response::Receipt(Box::new(receipt)))
-    })
+    };
+    Box::pin(result.inspect(|result: &RequestResult| {
+        let outcome = result.as_ref().map_or_else(RequestError::get_label, |_| "ok");
+        counter!("vfq_registry_writes_total", "outcome" => outcome).increment(1);
+    }))
 }
 
 /// Spares a follower the signature check of a write that it would redirect.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -41,6 +41,7 @@ pub(super) struct DriverHandle {
     pub status: watch::Receiver<NodeStatus>,
     pub key_set: watch::Receiver<Signed<RegistryKeySet>>,
     pub latest_log: watch::Receiver<Option<Arc<SealedLog>>>,
+    pub checkpoint_time: watch::Receiver<Instant>,
     /// Every checkpoint, because a coordinator needs the one that seals its nonces.
     pub checkpoints: broadcast::Sender<Arc<SealedLog>>,
 }
@@ -68,6 +69,7 @@ struct ServerEnvironment {
     status: watch::Sender<NodeStatus>,
     key_set: watch::Sender<Signed<RegistryKeySet>>,
     latest_log: watch::Sender<Option<Arc<SealedLog>>>,
+    checkpoint_time: watch::Sender<Instant>,
     checkpoints: broadcast::Sender<Arc<SealedLog>>,
 }
 
@@ -86,6 +88,7 @@ pub(super) fn start_driver(
         status: watch::Sender::new(NodeStatus { node_index, ..NodeStatus::default() }),
         key_set: watch::Sender::new(settings.key_set.clone()),
         latest_log: watch::Sender::new(None),
+        checkpoint_time: watch::Sender::new(Instant::now()),
         checkpoints: broadcast::Sender::new(MAX_QUEUED_CHECKPOINTS),
     };
     let handle = DriverHandle {
@@ -93,6 +96,7 @@ pub(super) fn start_driver(
         status: environment.status.subscribe(),
         key_set: environment.key_set.subscribe(),
         latest_log: environment.latest_log.subscribe(),
+        checkpoint_time: environment.checkpoint_time.subscribe(),
         checkpoints: environment.checkpoints.clone(),
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
@@ -165,6 +169,7 @@ impl Environment for ServerEnvironment {
     fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {
         self.latest_log.send_replace(log.clone());
         if let Some(log) = log {
+            self.checkpoint_time.send_replace(Instant::now());
             let _ = self.checkpoints.send(log);
         }
     }

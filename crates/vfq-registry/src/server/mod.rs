@@ -10,6 +10,7 @@ mod settings;
 
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -25,7 +26,7 @@ pub struct RegistryListeners {
     /// Replaces `peer_listen_address`.
     pub peer: TcpListener,
     /// Replaces `http_listen_address`.
-    pub http: TcpListener,
+    pub http: Option<TcpListener>,
 }
 
 /// Settings that a configuration file cannot hold.
@@ -41,6 +42,7 @@ pub struct RegistryOptions {
 pub struct Registry {
     tasks: JoinSet<()>,
     status: watch::Receiver<NodeStatus>,
+    checkpoint_time: watch::Receiver<Instant>,
 }
 
 impl Registry {
@@ -73,14 +75,21 @@ impl Registry {
             &key,
             listeners.client,
         )?);
-        listeners.http.set_nonblocking(true)?;
-        tasks.spawn(http::accept_http_connections(driver.clone(), listeners.http.try_into()?));
-        Ok(Self { tasks, status: driver.status })
+        if let Some(listener) = listeners.http {
+            listener.set_nonblocking(true)?;
+            tasks.spawn(http::serve_log(driver.clone(), listener.try_into()?));
+        }
+        Ok(Self { tasks, status: driver.status, checkpoint_time: driver.checkpoint_time })
     }
 
     /// Returns what `GET /status` reports.
     pub fn get_status(&self) -> NodeStatus {
         self.status.borrow().clone()
+    }
+
+    /// Returns the time since the node received its latest checkpoint, or since it started.
+    pub fn get_checkpoint_age(&self) -> Duration {
+        self.checkpoint_time.borrow().elapsed()
     }
 
     /// Waits until the node holds a signed checkpoint.
@@ -102,9 +111,15 @@ fn bind_listeners(config: &RegistryConfig) -> Result<RegistryListeners, Registry
         TcpListener::bind(address)
             .map_err(|error| RegistryError::Bind { address: address.clone(), error })
     };
+    let http = config.http_listen_address.as_ref().map(bind_address).transpose()?;
+    if let Some(address) = http.as_ref().map(TcpListener::local_addr).transpose()?
+        && !(address.ip().is_loopback() || config.is_log_public)
+    {
+        return Err(RegistryError::ExposedLog(address));
+    }
     Ok(RegistryListeners {
         client: bind_address(&config.listen_address)?,
         peer: bind_address(&config.peer_listen_address)?,
-        http: bind_address(&config.http_listen_address)?,
+        http,
     })
 }

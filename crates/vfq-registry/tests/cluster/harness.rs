@@ -85,14 +85,13 @@ impl Cluster {
                 node_index,
                 secret_key_file: build_path("key"),
                 genesis_file: genesis_file.clone(),
-                key_set_file: None,
                 data_directory: build_path("data"),
                 mark_directory: Some(build_path("mark")),
                 listen_address,
                 peer_listen_address,
-                http_listen_address,
+                http_listen_address: Some(http_listen_address),
                 peer_addresses: peer_addresses.clone(),
-                min_signature_count: None,
+                ..RegistryConfig::default()
             };
             write_secret_key(&config.secret_key_file, &derive_key("registry", node_index as u32))
                 .unwrap();
@@ -162,7 +161,7 @@ impl TestNode {
         let [client, peer, http] =
             self.sockets.each_ref().map(|socket| socket.try_clone().unwrap());
         let options = RegistryOptions {
-            listeners: Some(RegistryListeners { client, peer, http }),
+            listeners: Some(RegistryListeners { client, peer, http: Some(http) }),
             fault_hook: Some(self.write_fault.clone()),
         };
         self.registry = Some(Registry::start(self.config.clone(), options).await.unwrap());
@@ -194,7 +193,8 @@ impl TestNode {
 
     /// Returns the status code and the body.
     pub async fn fetch_path(&self, path: &str) -> (u16, Vec<u8>) {
-        let mut stream = TcpStream::connect(&self.config.http_listen_address).await.unwrap();
+        let mut stream =
+            TcpStream::connect(self.config.http_listen_address.as_ref().unwrap()).await.unwrap();
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
         let mut response = Vec::new();
         stream.read_to_end(&mut response).await.unwrap();

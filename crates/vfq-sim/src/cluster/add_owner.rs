@@ -1,18 +1,14 @@
 //! Enrolls a standalone owner in a running cluster.
 
-use anyhow::ensure;
-use vfq_client::Session;
-use vfq_core::entry::{OwnerEnrollment, Write};
+use anyhow::{Context, ensure};
+use vfq_admin::{Party, PartyRole, Steward};
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::Signed;
-use vfq_core::state::Principal;
 use vfq_files::{read_secret_key, write_toml};
 use vfq_owner::OwnerConfig;
 
-use super::create::MAX_OWNER_ROWS;
+use super::create::METRICS_ADDRESS;
 use super::directory::{
-    ClusterDirectory, ProcessKind, ProcessSpec, TRUST_FILE, get_relative_data_directory,
-    get_relative_key_file,
+    ClusterDirectory, ProcessKind, ProcessSpec, get_relative_data_directory, get_relative_key_file,
 };
 
 const MAX_NAME_BYTES: usize = 64;
@@ -39,29 +35,27 @@ impl ClusterDirectory {
         region: &str,
     ) -> anyhow::Result<OwnerId> {
         self.check_new_name(name)?;
-        let steward = self.get_steward_config();
-        let session = Session::connect(&steward).await?;
-        let state = session.state();
+        let mut steward = Steward::open(&self.get_config_file("steward"))?;
+        steward.connect().await?;
         // An interrupted call may already have stored the key and enrolled it.
         let key_file = get_relative_key_file(name);
         let public_key = match read_secret_key(&self.path.join(&key_file)) {
             Err(error) if error.is_not_found() => self.generate_key(name)?.public_key(),
             result => result?.public_key(),
         };
-        let owner = if let Some(Principal::Owner(owner)) = state.find_principal(&public_key) {
-            owner
-        } else {
-            let owner = OwnerId(state.owners().len() as u32);
-            let enrollment = OwnerEnrollment::new(owner, public_key, kind, region, MAX_OWNER_ROWS);
-            let signed =
-                Signed::sign(enrollment, state.network(), &read_secret_key(&steward.key_file)?);
-            session.submit(Write::EnrollOwner(signed)).await?;
-            owner
+        let role = PartyRole::Owner { kind: kind.into(), region: region.into(), max_rows: None };
+        let row = Party { name: name.into(), public_key, role }.into();
+        let changes = steward.network().membership.plan_enrollments(&[row])?;
+        let network = steward.apply_changes(&changes).await?;
+        let owner =
+            OwnerId(network.membership.find_key(&public_key).context("the key was replaced")?.id);
+        let config = OwnerConfig {
+            key_file,
+            row_secret_file: None,
+            data_directory: get_relative_data_directory(name),
+            metrics_listen_address: Some(METRICS_ADDRESS.into()),
+            ..network.build_owner_config(owner)
         };
-        let (data_directory, coordinators) =
-            (get_relative_data_directory(name), steward.coordinators);
-        let config =
-            OwnerConfig::new(owner, key_file, TRUST_FILE.into(), data_directory, coordinators);
         write_toml(&self.get_config_file(name), &config)?;
         let process = ProcessSpec {
             name: name.into(),

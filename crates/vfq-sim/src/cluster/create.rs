@@ -1,23 +1,23 @@
 //! Generates the keys, the genesis and the configuration files of a new cluster.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
+use vfq_admin::{
+    DEFAULT_MAX_ROWS, GENESIS_FILE, NETWORK_FILE, Network, Party, PartyRole, RosterRow,
+    get_listen_address,
+};
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
-use vfq_core::checkpoint::VerifierKey;
 use vfq_core::default_catalog::build_default_views;
-use vfq_core::entry::{Genesis, MemberEnrollment, OwnerEnrollment, Role};
-use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{SecretKey, Signed};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::SecretKey;
 use vfq_files::{create_private_directory, generate_secret_key, write_secret_key, write_toml};
-use vfq_net::Endpoint;
 use vfq_registry::{RegistryConfig, write_genesis_file};
-use vfq_verify::Trust;
 
 use super::directory::{
     ClusterDirectory, MANIFEST_VERSION, Manifest, ProcessKind, ProcessSpec, TRUST_FILE,
@@ -28,12 +28,11 @@ use super::settings::{ClusterSettings, LoadSettings, OWNER_REGIONS, Placement};
 use crate::data::Dataset;
 use crate::time::read_unix_time_ms;
 
-/// The `max_rows` in every owner's enrollment, unless its history needs more.
-pub(super) const MAX_OWNER_ROWS: u64 = 100_000_000;
+/// Each server takes a free port, and logs it.
+pub(super) const METRICS_ADDRESS: &str = "127.0.0.1:0";
 /// Names the directory of a registry node's restart mark.
 pub(crate) const MARK_EXTENSION: &str = "mark";
 const AUDITOR_NAME: &str = "auditor";
-const GENESIS_FILE: &str = "genesis.bin";
 
 impl ClusterDirectory {
     /// Writes a new cluster to `path`, and starts nothing.
@@ -71,18 +70,39 @@ impl ClusterDirectory {
                 [&hosts.registry_hosts[..], &hosts.coordinator_hosts, &hosts.owner_hosts]
             }
         };
-        let registry_nodes = directory.add_registry_nodes(registry_hosts, &mut addresses)?;
-        let (registry_keys, registry_endpoints): (_, Vec<_>) = registry_nodes.into_iter().unzip();
-        directory.add_coordinators(coordinator_hosts, &mut addresses, &registry_endpoints)?;
+        let (mut roles, mut log_addresses) = (Vec::new(), Vec::new());
+        let is_log_public = matches!(placement, Placement::Remote(hosts) if hosts.is_log_public);
+        for index in 0..directory.settings().registry_node_count {
+            let host = select_host(registry_hosts, index);
+            let (address, peer_address) =
+                (addresses.allocate_address(host)?, addresses.allocate_address(host)?);
+            roles
+                .push((format!("registry-{index}"), PartyRole::Registry { address, peer_address }));
+            log_addresses.push(addresses.allocate_address(host.filter(|_| is_log_public))?);
+        }
+        for index in 0..directory.settings().coordinator_count {
+            let address = addresses.allocate_address(select_host(coordinator_hosts, index))?;
+            roles.push((format!("coordinator-{index}"), PartyRole::Coordinator { address }));
+        }
+        let network = directory.create_network(roles)?;
+        for (index, log_address) in log_addresses.iter().enumerate() {
+            let config = RegistryConfig { is_log_public, ..network.build_registry_config(index) };
+            directory.add_registry_node(
+                &network,
+                config,
+                select_host(registry_hosts, index),
+                log_address,
+            )?;
+        }
+        directory.add_coordinators(&network, coordinator_hosts)?;
         directory.add_owner_hosts(owner_hosts);
         directory.add_process(
             AUDITOR_NAME.into(),
             select_host(coordinator_hosts, 0),
             ProcessKind::Auditor,
         );
-        directory.write_genesis(registry_keys)?;
         for name in ["analyst", AUDITOR_NAME, "steward"] {
-            directory.write_client_config(name)?;
+            directory.write_client_config(&network, name)?;
         }
         directory.write_manifest()?;
         Ok(Self { _ports: Arc::new(addresses.ports), ..directory })
@@ -94,68 +114,39 @@ impl ClusterDirectory {
         Ok(key)
     }
 
-    fn add_registry_nodes(
+    fn add_registry_node(
         &mut self,
-        hosts: &[String],
-        addresses: &mut AddressAllocator<'_>,
-    ) -> anyhow::Result<Vec<(VerifierKey, Endpoint)>> {
-        let peers: Vec<Address> = (0..self.settings().registry_node_count)
-            .map(|index| addresses.allocate_address(select_host(hosts, index)))
-            .collect::<anyhow::Result<_>>()?;
-        let is_log_public =
-            matches!(addresses.placement, Placement::Remote(hosts) if hosts.is_log_public);
-        let mut nodes = Vec::new();
-        for (node_index, peer) in peers.iter().enumerate() {
-            let (name, host) = (format!("registry-{node_index}"), select_host(hosts, node_index));
-            let client = addresses.allocate_address(host)?;
-            let http = addresses.allocate_address(host.filter(|_| is_log_public))?;
-            let config = RegistryConfig {
-                node_index,
-                secret_key_file: get_relative_key_file(&name),
-                genesis_file: GENESIS_FILE.into(),
-                key_set_file: None,
-                data_directory: get_relative_data_directory(&name),
-                mark_directory: Some(get_relative_run_path(&name, MARK_EXTENSION)),
-                listen_address: client.listen,
-                peer_listen_address: peer.listen.clone(),
-                http_listen_address: http.listen,
-                peer_addresses: peers.iter().map(|peer| peer.advertised.clone()).collect(),
-                min_signature_count: None,
-            };
-            write_toml(&self.get_config_file(&name), &config)?;
-            let public_key = self.generate_key(&name)?.public_key();
-            let key = VerifierKey { name: name.clone(), public_key };
-            let log_url = format!("http://{}", http.advertised);
-            self.add_process(
-                name,
-                host,
-                ProcessKind::Registry { log_url, verifier_key: key.to_string() },
-            );
-            nodes.push((key, Endpoint { address: client.advertised, public_key }));
-        }
-        Ok(nodes)
+        network: &Network,
+        config: RegistryConfig,
+        host: Option<&str>,
+        log_address: &str,
+    ) -> anyhow::Result<()> {
+        let key = &network.genesis.body.key_set.body.keys[config.node_index];
+        let config = RegistryConfig {
+            secret_key_file: get_relative_key_file(&key.name),
+            data_directory: get_relative_data_directory(&key.name),
+            mark_directory: Some(get_relative_run_path(&key.name, MARK_EXTENSION)),
+            http_listen_address: Some(get_listen_address(log_address)),
+            metrics_listen_address: Some(METRICS_ADDRESS.into()),
+            ..config
+        };
+        write_toml(&self.get_config_file(&key.name), &config)?;
+        let (log_url, verifier_key) = (format!("http://{log_address}"), key.to_string());
+        self.add_process(key.name.clone(), host, ProcessKind::Registry { log_url, verifier_key });
+        Ok(())
     }
 
-    fn add_coordinators(
-        &mut self,
-        hosts: &[String],
-        addresses: &mut AddressAllocator<'_>,
-        registry_nodes: &[Endpoint],
-    ) -> anyhow::Result<()> {
-        for index in 0..self.settings().coordinator_count {
-            let (name, host) = (format!("coordinator-{index}"), select_host(hosts, index));
-            let Address { listen, advertised: address } = addresses.allocate_address(host)?;
-            let key_file = get_relative_key_file(&name);
-            let config = CoordinatorConfig::new(
-                key_file,
-                TRUST_FILE.into(),
-                listen,
-                registry_nodes.to_vec(),
-            );
+    fn add_coordinators(&mut self, network: &Network, hosts: &[String]) -> anyhow::Result<()> {
+        for (index, endpoint) in network.membership.list_coordinators().into_iter().enumerate() {
+            let (name, address) = (format!("coordinator-{index}"), endpoint.address.clone());
+            let config = CoordinatorConfig {
+                secret_key_file: get_relative_key_file(&name),
+                metrics_listen_address: Some(METRICS_ADDRESS.into()),
+                ..network.build_coordinator_config(&address)
+            };
             write_toml(&self.get_config_file(&name), &config)?;
-            let public_key = self.generate_key(&name)?.public_key();
-            self.manifest.coordinators.push(Endpoint { address: address.clone(), public_key });
-            self.add_process(name, host, ProcessKind::Coordinator { address });
+            self.manifest.coordinators.push(endpoint);
+            self.add_process(name, select_host(hosts, index), ProcessKind::Coordinator { address });
         }
         Ok(())
     }
@@ -179,77 +170,51 @@ impl ClusterDirectory {
         self.manifest.processes.push(ProcessSpec { name, host: host.map(str::to_owned), kind });
     }
 
-    /// Writes the trust file, and a genesis that enrolls every coordinator, analyst and owner.
-    fn write_genesis(&self, registry_keys: Vec<VerifierKey>) -> anyhow::Result<()> {
-        let steward_key = self.generate_key("steward")?;
-        let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
-        let mut genesis = Genesis::new(&origin, &steward_key, registry_keys);
-        let network = genesis.network();
-        genesis.views = build_default_views(self.settings().get_catalog_size());
-        genesis.limits = self.settings().limits;
-        genesis.members = (self.enroll_members()?.into_par_iter())
-            .map(|enrollment| Signed::sign(enrollment, network, &steward_key))
-            .collect();
-        genesis.owners = (0..self.settings().owner_count)
+    /// Generates the keys of `servers`, the analysts and the owners, and enrolls them in a genesis.
+    fn create_network(&self, servers: Vec<(String, PartyRole)>) -> anyhow::Result<Network> {
+        let settings = self.settings();
+        let analyst_names = (0..settings.analyst_count).map(|index| format!("analysts/{index}"));
+        let analyst_names =
+            ["analyst".into(), AUDITOR_NAME.into()].into_iter().chain(analyst_names);
+        let analysts = analyst_names.map(|name| (name, PartyRole::Analyst));
+        let owners = (0..settings.owner_count).into_par_iter().map(OwnerId);
+        let rows: Vec<RosterRow> = (servers.into_iter().chain(analysts).collect::<Vec<_>>())
             .into_par_iter()
-            .map(|owner| {
-                Ok(Signed::sign(self.enroll_owner(OwnerId(owner))?, network, &steward_key))
+            .chain(owners.map(|owner| (format!("owners/{owner}"), self.describe_owner(owner))))
+            .map(|(name, role)| {
+                let public_key = self.generate_key(&name)?.public_key();
+                Ok(Party { name, public_key, role }.into())
             })
             .collect::<anyhow::Result<_>>()?;
-        write_genesis_file(&self.path.join(GENESIS_FILE), &genesis.sign(&steward_key))?;
-        Ok(write_toml(&self.path.join(TRUST_FILE), &Trust::new(&origin, steward_key.public_key()))?)
+        let steward_key = self.generate_key("steward")?;
+        let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
+        let network = Network::create(&origin, &steward_key, &rows, |genesis| {
+            genesis.views = build_default_views(settings.get_catalog_size());
+            genesis.limits = settings.limits;
+        })?;
+        network.write(&self.path.join(NETWORK_FILE), &steward_key)?;
+        write_genesis_file(&self.path.join(GENESIS_FILE), &network.genesis)?;
+        write_toml(&self.path.join(TRUST_FILE), &network.build_trust())?;
+        Ok(network)
     }
 
-    fn write_client_config(&self, name: &str) -> anyhow::Result<()> {
+    fn write_client_config(&self, network: &Network, name: &str) -> anyhow::Result<()> {
         let config = ClientConfig {
             key_file: get_relative_key_file(name),
-            trust_file: TRUST_FILE.into(),
             session_file: (name != AUDITOR_NAME).then(|| format!("{name}.session").into()),
-            coordinators: self.manifest.coordinators.clone(),
+            ..network.build_client_config()
         };
         Ok(write_toml(&self.get_config_file(name), &config)?)
     }
 
-    fn enroll_members(&self) -> anyhow::Result<Vec<MemberEnrollment>> {
-        let coordinators =
-            self.manifest.coordinators.iter().enumerate().map(|(index, endpoint)| {
-                let role = Role::Coordinator { address: endpoint.address.clone() };
-                (endpoint.public_key, format!("coordinator-{index}"), role)
-            });
-        let analysts: Vec<_> = ["analyst".to_owned(), AUDITOR_NAME.to_owned()]
-            .into_par_iter()
-            .chain(
-                (0..self.settings().analyst_count)
-                    .into_par_iter()
-                    .map(|index| format!("analysts/{index}")),
-            )
-            .map(|name| Ok((self.generate_key(&name)?.public_key(), name, Role::Analyst)))
-            .collect::<anyhow::Result<_>>()?;
-        let members = (0..).map(MemberId).zip(coordinators.chain(analysts));
-        Ok(members
-            .map(|(id, (key, name, role))| MemberEnrollment::new(id, key, &name, role))
-            .collect())
-    }
-
-    fn enroll_owner(&self, owner: OwnerId) -> anyhow::Result<OwnerEnrollment> {
-        let public_key = self.generate_key(&format!("owners/{owner}"))?.public_key();
+    fn describe_owner(&self, owner: OwnerId) -> PartyRole {
         let data = self.dataset.owner(owner);
-        let kind = if data.is_pharmacy() { "pharmacy" } else { "clinic" };
-        let max_rows = MAX_OWNER_ROWS.max(self.settings().dataset.max_rows);
-        Ok(OwnerEnrollment::new(
-            owner,
-            public_key,
-            kind,
-            OWNER_REGIONS[data.region_index()],
-            max_rows,
-        ))
+        PartyRole::Owner {
+            kind: if data.is_pharmacy() { "pharmacy" } else { "clinic" }.into(),
+            region: OWNER_REGIONS[data.region_index()].into(),
+            max_rows: Some(DEFAULT_MAX_ROWS.max(self.settings().dataset.max_rows)),
+        }
     }
-}
-
-/// Where a server binds its socket, and where others reach it.
-struct Address {
-    listen: String,
-    advertised: String,
 }
 
 struct AddressAllocator<'a> {
@@ -260,7 +225,7 @@ struct AddressAllocator<'a> {
 
 impl AddressAllocator<'_> {
     /// Allocates an address on `host`, or on the loopback interface.
-    fn allocate_address(&mut self, host: Option<&str>) -> anyhow::Result<Address> {
+    fn allocate_address(&mut self, host: Option<&str>) -> anyhow::Result<String> {
         let port = match self.placement {
             Placement::Local => self.ports.allocate_port()?,
             Placement::Remote(hosts) => {
@@ -270,16 +235,10 @@ impl AddressAllocator<'_> {
             }
         };
         self.count += 1;
-        let format_address = |ip: IpAddr| SocketAddr::new(ip, port).to_string();
         let host = host.unwrap_or("127.0.0.1");
-        Ok(match host.parse() {
-            Ok(ip) => Address { listen: format_address(ip), advertised: format_address(ip) },
-            // A machine often resolves its own name to a loopback address.
-            Err(_) => Address {
-                listen: format_address(Ipv4Addr::UNSPECIFIED.into()),
-                advertised: format!("{host}:{port}"),
-            },
-        })
+        Ok(host
+            .parse()
+            .map_or_else(|_| format!("{host}:{port}"), |ip| SocketAddr::new(ip, port).to_string()))
     }
 }
 

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorOptions};
 
 use crate::exit::{CommandResult, Failure};
-use crate::process::{block_on, wait_for_shutdown_signal};
+use crate::process::block_on;
+use crate::server::Monitoring;
 
 #[derive(clap::Subcommand)]
 pub enum CoordinatorCommand {
@@ -30,12 +31,14 @@ pub async fn run_coordinator(
     config: CoordinatorConfig,
     options: CoordinatorOptions,
 ) -> CommandResult {
+    let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
     let coordinator = Coordinator::start(config, options).await.map_err(|error| match error {
         CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");
-    wait_for_shutdown_signal().await?;
+    monitoring.serve_until_signal(&coordinator).await?;
+    coordinator.drain_requests().await;
     coordinator.shutdown().await;
     Ok(())
 }

@@ -12,8 +12,11 @@ mod explain;
 mod listing;
 mod monitor;
 mod owner;
+mod party;
 mod query;
+mod ready;
 mod registry;
+mod steward;
 mod verify;
 mod view;
 
@@ -43,6 +46,14 @@ pub enum Command {
     Cluster(Box<cluster::ClusterCommand>),
     /// Measure a cluster under a query load
     Bench(Box<bench::BenchCommand>),
+    /// Create a network, and enroll, rotate and revoke its parties
+    #[command(subcommand)]
+    Steward(steward::StewardCommand),
+    /// Generate a party's key, and configure it for a network
+    #[command(subcommand)]
+    Party(party::PartyCommand),
+    /// Wait until a server on this machine can do its job
+    Ready(ready::ReadyCommand),
     /// Run a coordinator
     #[command(subcommand)]
     Coordinator(coordinator::CoordinatorCommand),
@@ -75,6 +86,9 @@ impl Command {
             Self::Chaos(command) => command.run(),
             Self::Cluster(command) => command.run(),
             Self::Bench(command) => command.run(),
+            Self::Steward(command) => command.run(),
+            Self::Party(command) => command.run(),
+            Self::Ready(command) => command.run(),
             Self::Coordinator(command) => command.run(),
             Self::Registry(command) => command.run(),
             Self::Owner(command) => command.run(),

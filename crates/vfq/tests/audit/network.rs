@@ -127,21 +127,20 @@ impl Network {
             node_index: 0,
             secret_key_file: write_key(&directory, "registry", 0),
             genesis_file: build_path("genesis"),
-            key_set_file: None,
             data_directory: build_path("registry"),
             mark_directory: Some(build_path("mark")),
             listen_address: get_address(&client),
             peer_listen_address: get_address(&peer),
-            http_listen_address: get_address(&http),
+            http_listen_address: Some(get_address(&http)),
             peer_addresses: vec![get_address(&peer)],
-            min_signature_count: None,
+            ..RegistryConfig::default()
         };
         let (log_url, nodes) = (
             format!("http://{}", get_address(&http)),
             vec![build_endpoint("registry", 0, &client)],
         );
         let options = RegistryOptions {
-            listeners: Some(RegistryListeners { client, peer, http }),
+            listeners: Some(RegistryListeners { client, peer, http: Some(http) }),
             fault_hook: None,
         };
         let registry = Registry::start(config, options).await.unwrap();

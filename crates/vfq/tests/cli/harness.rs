@@ -94,6 +94,11 @@ impl TestCluster {
         run_vfq(["cluster"].into_iter().chain(arguments.split_whitespace()).chain(["--dir", &path]))
     }
 
+    /// Runs `vfq` with the space-separated `arguments`, in which `DIR/` is the cluster.
+    pub fn run_command(&self, arguments: &str) -> Output {
+        run_vfq(arguments.split_whitespace().map(|word| word.replace("DIR/", &self.get_path(""))))
+    }
+
     pub fn get_status(&self) -> ClusterStatus {
         let status = self.run_cluster_command("status --format json").assert_success().parse_json();
         serde_json::from_value(status).unwrap()

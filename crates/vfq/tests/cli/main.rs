@@ -11,4 +11,6 @@ mod owner_files;
 mod owner_limits;
 mod query;
 mod registry;
+mod servers;
+mod steward;
 mod views;

@@ -1,17 +1,11 @@
-//! The `vfq registry` commands, following the procedures in `docs/registry.md`.
+//! The commands that replace registry nodes and recover from their loss.
 
 use vfq_files::write_toml;
-use vfq_registry::RegistryConfig;
+use vfq_registry::{RegistryConfig, read_genesis_file};
 
-use crate::harness::{Output, TestCluster, run_vfq, wait_until};
+use crate::harness::{TestCluster, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
-
-/// Runs `vfq registry` with the space-separated `arguments`, in which `DIR/` is the cluster.
-fn run_registry_command(cluster: &TestCluster, arguments: &str) -> Output {
-    let arguments = ["registry"].into_iter().chain(arguments.split_whitespace());
-    run_vfq(arguments.map(|argument| argument.replace("DIR/", &cluster.get_path(""))))
-}
 
 #[test]
 fn answers_queries_while_a_replacement_node_leads() {
@@ -22,21 +16,20 @@ fn answers_queries_while_a_replacement_node_leads() {
     let mut config = RegistryConfig::load(&config_file).unwrap();
     std::fs::remove_dir_all(&config.data_directory).unwrap();
 
-    let generate_key = || run_registry_command(&cluster, "generate-key --output DIR/new.key");
-    let public_key = generate_key().assert_success().stdout.clone();
-    generate_key().assert_failure(2, "already exists");
-    let genesis_name = config.genesis_file.file_name().unwrap().display();
-    let replace_node = |index: usize| {
-        let files = format!("--genesis DIR/{genesis_name} --steward-key DIR/keys/steward.key");
-        run_registry_command(
-            &cluster,
-            &format!("replace-node {files} --output DIR/set.toml --node {index}={public_key}"),
-        )
-    };
-    replace_node(3).assert_failure(2, "node index 3");
-    replace_node(0).assert_success();
-    config.secret_key_file = cluster.get_path("new.key").into();
-    config.key_set_file = Some(cluster.get_path("set.toml").into());
+    let peer_address = &config.peer_listen_address;
+    let init =
+        format!("party init registry registry-0 --dir DIR/new --address {}", config.listen_address);
+    let roster = cluster.run_command(&format!("{init} --peer-address {peer_address}"));
+    std::fs::write(cluster.get_path("new.csv"), &roster.assert_success().stdout).unwrap();
+    // The new node presents the key set, which the others then log.
+    cluster
+        .run_command("steward rotate --config DIR/steward.toml --offline DIR/new.csv")
+        .assert_success();
+    let network_id = read_genesis_file(&config.genesis_file).unwrap().body.network().0;
+    let join = format!("party join --dir DIR/new --network-id {network_id} DIR/network.vfq");
+    cluster.run_command(&join).assert_success();
+    config.secret_key_file = cluster.get_path("new/secret.key").into();
+    config.key_set_file = Some(cluster.get_path("new/key-set.toml").into());
     write_toml(&config_file, &config).unwrap();
     cluster.run_cluster_command("start registry-0").assert_success();
 
@@ -58,7 +51,7 @@ fn recovers_on_command_without_a_node_that_is_missing_after_power_loss() {
     let cluster = TestCluster::start("--owners 4 --registry-nodes 3");
     let (directory, expected) = (cluster.open_directory(), cluster.query_rows(SQL));
     let run_recover =
-        || run_registry_command(&cluster, "recover --config DIR/registry-0.toml --missing 2");
+        || cluster.run_command("registry recover --config DIR/registry-0.toml --missing 2");
     run_recover().assert_failure(1, "not waiting for an operator");
 
     let names = ["registry-0", "registry-1", "registry-2"];

@@ -17,7 +17,8 @@ use vfq_core::state::Rejection;
 use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
 
 use crate::exit::{CommandResult, Failure, FailureKind};
-use crate::process::{block_on, wait_for_shutdown_signal};
+use crate::process::block_on;
+use crate::server::Monitoring;
 
 #[derive(clap::Subcommand)]
 pub enum OwnerCommand {
@@ -135,6 +136,7 @@ impl PublishArguments {
 }
 
 async fn run_owner(config: OwnerConfig) -> CommandResult {
+    let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
     let owner = start_owner(config, OwnerOptions::default()).await.map_err(classify_error)?;
     let starting_owner = owner.clone();
     tokio::spawn(async move {
@@ -142,7 +144,7 @@ async fn run_owner(config: OwnerConfig) -> CommandResult {
             tracing::info!("ready: {}", describe_publication(&publication));
         }
     });
-    wait_for_shutdown_signal().await?;
+    monitoring.serve_until_signal(&owner).await?;
     owner.shutdown().await;
     Ok(())
 }

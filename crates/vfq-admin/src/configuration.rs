@@ -1,0 +1,131 @@
+//! Derives each role's configuration from the network file, and keeps such files up to date.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use serde::Serialize;
+use toml_edit::DocumentMut;
+use vfq_client::ClientConfig;
+use vfq_coordinator::CoordinatorConfig;
+use vfq_core::ids::OwnerId;
+use vfq_files::{FileError, write_atomically, write_toml};
+use vfq_owner::OwnerConfig;
+use vfq_registry::RegistryConfig;
+
+use crate::Network;
+use crate::party::{METRICS_PORT_OFFSET, split_address};
+
+pub(crate) const KEY_FILE: &str = "secret.key";
+/// Salts an owner's row log. It is apart from [`KEY_FILE`], which a rotation replaces.
+pub(crate) const ROW_SECRET_FILE: &str = "row-secret.key";
+pub(crate) const TRUST_FILE: &str = "trust.toml";
+/// The `genesis_file` of a registry node.
+pub const GENESIS_FILE: &str = "genesis.bin";
+pub(crate) const KEY_SET_FILE: &str = "key-set.toml";
+
+const DATA_DIRECTORY: &str = "data";
+const OWNER_METRICS_ADDRESS: &str = "127.0.0.1:7202";
+
+/// The paths in these configurations are those of a [`PartyDirectory`](crate::PartyDirectory).
+impl Network {
+    /// Returns the configuration of a registry node. It does not serve the log over HTTP.
+    ///
+    /// # Panics
+    /// Panics if no node has `node_index`.
+    pub fn build_registry_config(&self, node_index: usize) -> RegistryConfig {
+        let address = &self.membership.list_registry_nodes()[node_index].address;
+        let peer_addresses: Vec<_> = (self.membership.iter())
+            .filter_map(|enrollment| Some(enrollment.party.role.get_addresses()[1]?.to_owned()))
+            .collect();
+        RegistryConfig {
+            node_index,
+            secret_key_file: KEY_FILE.into(),
+            genesis_file: GENESIS_FILE.into(),
+            key_set_file: (self.key_set.body.sequence > 0).then(|| KEY_SET_FILE.into()),
+            data_directory: DATA_DIRECTORY.into(),
+            listen_address: get_listen_address(address),
+            peer_listen_address: get_listen_address(&peer_addresses[node_index]),
+            metrics_listen_address: get_metrics_address(address),
+            peer_addresses,
+            ..RegistryConfig::default()
+        }
+    }
+
+    /// Returns the configuration of the coordinator that others reach at `address`.
+    pub fn build_coordinator_config(&self, address: &str) -> CoordinatorConfig {
+        let (listen_address, nodes) =
+            (get_listen_address(address), self.membership.list_registry_nodes());
+        CoordinatorConfig {
+            metrics_listen_address: get_metrics_address(address),
+            ..CoordinatorConfig::new(KEY_FILE.into(), TRUST_FILE.into(), listen_address, nodes)
+        }
+    }
+
+    /// Returns the configuration of `owner`.
+    pub fn build_owner_config(&self, owner: OwnerId) -> OwnerConfig {
+        let [key_file, trust_file, data] = [KEY_FILE, TRUST_FILE, DATA_DIRECTORY].map(Into::into);
+        OwnerConfig {
+            row_secret_file: Some(ROW_SECRET_FILE.into()),
+            metrics_listen_address: Some(OWNER_METRICS_ADDRESS.into()),
+            ..OwnerConfig::new(
+                owner,
+                key_file,
+                trust_file,
+                data,
+                self.membership.list_coordinators(),
+            )
+        }
+    }
+
+    /// Returns the configuration of an analyst or of the steward.
+    pub fn build_client_config(&self) -> ClientConfig {
+        ClientConfig {
+            key_file: KEY_FILE.into(),
+            trust_file: TRUST_FILE.into(),
+            session_file: Some("session".into()),
+            coordinators: self.membership.list_coordinators(),
+        }
+    }
+}
+
+/// Returns what a server binds if others dial `address`: an IP address itself, or all interfaces
+/// for a name, which a machine often resolves to its loopback interface.
+pub fn get_listen_address(address: &str) -> String {
+    match split_address("address", address) {
+        Ok((_, port)) if address.parse::<SocketAddr>().is_err() => format!("0.0.0.0:{port}"),
+        _ => address.to_owned(),
+    }
+}
+
+/// Writes what `build` derives from `next` to the TOML file at `path`.
+///
+/// In an existing file, it replaces only the top-level keys whose derived values differ between
+/// `previous` and `next`. So an operator's settings and comments stay.
+pub(crate) fn update_config_file<T: Serialize>(
+    path: &Path,
+    previous: Option<&Network>,
+    next: &Network,
+    build: impl Fn(&Network) -> T,
+) -> Result<(), FileError> {
+    let Some(previous) = previous.filter(|_| path.exists()) else {
+        return write_toml(path, &build(next));
+    };
+    let parse =
+        |text: String| text.parse::<DocumentMut>().map_err(|error| FileError::invalid(path, error));
+    let derive = |network| {
+        parse(toml::to_string(&build(network)).map_err(|error| FileError::invalid(path, error))?)
+    };
+    let mut document = parse(std::fs::read_to_string(path).map_err(FileError::with_path(path))?)?;
+    let previous = derive(previous)?;
+    for (key, item) in derive(next)?.iter() {
+        if previous.get(key).is_none_or(|previous| previous.to_string() != item.to_string()) {
+            document[key] = item.clone();
+        }
+    }
+    write_atomically(path, document.to_string().as_bytes())
+}
+
+fn get_metrics_address(address: &str) -> Option<String> {
+    let (_, port) = split_address("address", address).ok()?;
+    Some(format!("127.0.0.1:{}", port + METRICS_PORT_OFFSET))
+}

@@ -1,0 +1,141 @@
+//! The errors of set-up and administration.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
+use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
+use vfq_core::state::Rejection;
+use vfq_files::FileError;
+use vfq_registry::{KeySetError, RegistryError};
+
+const MAX_SHOWN_PROBLEMS: usize = 20;
+
+/// Why an operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum AdminError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    InvalidParties(#[from] Problems),
+    #[error(transparent)]
+    InvalidParty(#[from] Problem),
+    #[error("a network needs 1 to {MAX_REGISTRY_KEYS} registry nodes, but the roster has {0}")]
+    RegistryNodeCount(usize),
+    #[error("a network needs a coordinator, but the roster has none")]
+    NoCoordinator,
+    #[error("{} already exists", .0.display())]
+    AlreadyExists(PathBuf),
+    #[error("the first join needs --network-id; get it from the steward, apart from the file")]
+    MissingNetworkId,
+    #[error("the file does not belong to network {0}")]
+    WrongNetwork(Hash),
+    #[error("the file is older than the one that this directory last joined with")]
+    OutdatedNetworkFile,
+    #[error(
+        "the file does not list public key {0}; ask the steward for one written after the enrollment"
+    )]
+    NotEnrolled(PublicKey),
+    #[error("the steward has revoked {0:?}")]
+    Revoked(String),
+    #[error("only a registry node can change without the registry, and {0:?} is not one")]
+    NeedsRegistry(String),
+    #[error(
+        "replacing {0} nodes at once would leave the registry without a majority; replace them one \
+         at a time, or pass --offline if they are already lost"
+    )]
+    MajorityReplaced(usize),
+    #[error("the previous replacement is not logged yet; repeat its command without --offline")]
+    KeySetNotLogged,
+    #[error(
+        "the registry's checkpoint has size {size}, but the steward has seen size {known_size}"
+    )]
+    RolledBack { size: u64, known_size: u64 },
+    #[error(transparent)]
+    KeySet(#[from] KeySetError),
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+    #[error("the registry's rules reject the change: {0}")]
+    Rejected(Box<Rejection>),
+    #[error("the registry is unavailable, and it is safe to repeat the command: {0}")]
+    Unavailable(String),
+}
+
+/// What is wrong with one party or roster row.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum Problem {
+    #[error("expected a CSV header with the columns role, name and public_key")]
+    MissingHeader,
+    #[error("the header has the column {0} twice")]
+    DuplicateColumn(&'static str),
+    #[error("a quoted field is never closed")]
+    UnterminatedQuote,
+    #[error("the row has {actual} fields, but the header has {expected}")]
+    FieldCount { expected: usize, actual: usize },
+    #[error("role {0:?} must be registry, coordinator, owner or analyst")]
+    UnknownRole(String),
+    #[error("{0} is missing")]
+    MissingValue(&'static str),
+    #[error("{column} must have at most {max_bytes} bytes and no control characters")]
+    InvalidText { column: &'static str, max_bytes: usize },
+    // The value is not shown, because it may be a secret key.
+    #[error("public_key must be 64 hexadecimal digits, but has {0} characters or other symbols")]
+    InvalidPublicKey(usize),
+    #[error("{column} {value:?} must be HOST:PORT, with a port from 1 to {max_port}")]
+    InvalidAddress { column: &'static str, value: String, max_port: u16 },
+    #[error("max_rows {value:?} must be a whole number from 1 to {max}")]
+    InvalidMaxRows { value: String, max: u64 },
+    #[error(transparent)]
+    Rejected(Box<Rejection>),
+    #[error("{value:?} differs only in case from {existing:?}, and queries would separate them")]
+    InconsistentCase { value: String, existing: String },
+    #[error("the same name has other values at {0}")]
+    ConflictingRow(String),
+    #[error("the public key belongs or belonged to {0:?}")]
+    KeyInUse(String),
+    #[error("address {address} belongs to {name:?}")]
+    AddressInUse { address: String, name: String },
+    #[error("{0:?} is enrolled with another key; use `vfq steward rotate` to replace it")]
+    OtherKeyEnrolled(String),
+    #[error("{name:?} is enrolled with the role {role}, which cannot change")]
+    RoleChanged { name: String, role: &'static str },
+    #[error("no party is named {0:?}")]
+    UnknownName(String),
+    #[error("{0:?} is revoked; pass --reinstate to admit it again")]
+    StillRevoked(String),
+    #[error("the number of registry nodes is fixed; use `vfq steward rotate` to replace a node")]
+    FixedNodeCount,
+    #[error("change one coordinator at a time, so that each owner keeps one of its two")]
+    SeveralCoordinators,
+}
+
+/// Problems with their locations, such as `members.csv line 7`. Nothing was changed.
+#[derive(Debug, Default, PartialEq, Eq, thiserror::Error)]
+pub struct Problems(pub Vec<(String, Problem)>);
+
+impl Problems {
+    /// Returns the value of `result`, or records its problem.
+    pub(crate) fn record<T>(&mut self, location: &str, result: Result<T, Problem>) -> Option<T> {
+        result.map_err(|problem| self.0.push((location.to_owned(), problem))).ok()
+    }
+
+    pub(crate) fn into_result<T>(self, value: T) -> Result<T, Self> {
+        if self.0.is_empty() { Ok(value) } else { Err(self) }
+    }
+}
+
+impl fmt::Display for Problems {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "nothing was changed, because the input is invalid")?;
+        for (location, problem) in self.0.iter().take(MAX_SHOWN_PROBLEMS) {
+            write!(formatter, "\n  {location}: {problem}")?;
+        }
+        match self.0.len().saturating_sub(MAX_SHOWN_PROBLEMS) {
+            0 => Ok(()),
+            hidden_count => write!(formatter, "\n  and {hidden_count} more"),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Who belongs to a network, and the correspondence of that list with the registry's records.
+
+mod planner;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, Write};
+use vfq_core::ids::{MemberId, NetworkId, OwnerId};
+use vfq_core::keys::{PublicKey, SecretKey, Signed};
+use vfq_net::Endpoint;
+
+use crate::{DEFAULT_MAX_ROWS, Party, PartyRole};
+
+/// Every party that the steward has enrolled.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    enrollments: BTreeMap<(Table, u32), Enrollment>,
+    /// The name of each replaced key's holder. It keeps an old roster from restoring such a key.
+    retired_keys: BTreeMap<PublicKey, String>,
+}
+
+/// The steward's latest statement about one party.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    /// The party.
+    pub party: Party,
+    /// Its node index, member identifier or `owner_id`.
+    pub id: u32,
+    /// The number of earlier statements.
+    pub sequence: u32,
+    /// Whether the party has left the network.
+    pub is_revoked: bool,
+}
+
+/// A statement that the steward has yet to make.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Change {
+    /// How it differs from the current one.
+    pub kind: ChangeKind,
+    /// The statement.
+    pub enrollment: Enrollment,
+}
+
+/// The effect of a [`Change`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    /// Admits a new party.
+    Enroll,
+    /// Changes an address, or an owner's kind, region or row limit.
+    Update,
+    /// Replaces a key.
+    Rotate,
+    /// Removes a party.
+    Revoke,
+    /// Admits a revoked party again.
+    Reinstate,
+}
+
+/// A range of identifiers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Table {
+    RegistryNodes,
+    Members,
+    Owners,
+}
+
+impl Membership {
+    /// Iterates over registry nodes, members and owners, each by identifier.
+    pub fn iter(&self) -> impl Iterator<Item = &Enrollment> {
+        self.enrollments.values()
+    }
+
+    /// Returns the enrollment whose current key is `public_key`.
+    pub fn find_key(&self, public_key: &PublicKey) -> Option<&Enrollment> {
+        self.iter().find(|enrollment| enrollment.party.public_key == *public_key)
+    }
+
+    /// Returns the keys that were revoked or replaced.
+    pub fn list_invalid_keys(&self) -> BTreeSet<PublicKey> {
+        let revoked = self.iter().filter(|enrollment| enrollment.is_revoked);
+        let revoked_keys = revoked.map(|enrollment| &enrollment.party.public_key);
+        revoked_keys.chain(self.retired_keys.keys()).copied().collect()
+    }
+
+    /// Returns where each coordinator that is not revoked listens.
+    pub fn list_coordinators(&self) -> Vec<Endpoint> {
+        self.iter().filter(|party| !party.is_registry_node()).filter_map(get_endpoint).collect()
+    }
+
+    /// Returns where each registry node listens for clients, by node index.
+    pub(crate) fn list_registry_nodes(&self) -> Vec<Endpoint> {
+        self.iter().filter(|party| party.is_registry_node()).filter_map(get_endpoint).collect()
+    }
+
+    /// Adds `enrollment`, or replaces the one with its identifier.
+    pub(crate) fn insert(&mut self, enrollment: Enrollment) {
+        let Enrollment { id, party: Party { public_key, ref role, .. }, .. } = enrollment;
+        if let Some(previous) = self.enrollments.insert((role.into(), id), enrollment)
+            && previous.party.public_key != public_key
+        {
+            self.retired_keys.insert(previous.party.public_key, previous.party.name);
+        }
+    }
+
+    fn get_next_id(&self, role: &PartyRole) -> u32 {
+        let last = self.enrollments.range((role.into(), 0)..(role.into(), u32::MAX)).next_back();
+        last.map_or(0, |(_, enrollment)| enrollment.id + 1)
+    }
+}
+
+impl Enrollment {
+    /// Returns whether the party is a registry node.
+    pub fn is_registry_node(&self) -> bool {
+        matches!(self.party.role, PartyRole::Registry { .. })
+    }
+
+    /// Returns the write that logs this statement, or `None` for a registry node.
+    pub(crate) fn sign_write(&self, network: NetworkId, steward_key: &SecretKey) -> Option<Write> {
+        let Self { party: Party { name, public_key, role }, id, sequence, is_revoked } =
+            self.clone();
+        let role = match role {
+            PartyRole::Registry { .. } => return None,
+            PartyRole::Coordinator { address } => Role::Coordinator { address },
+            PartyRole::Analyst => Role::Analyst,
+            PartyRole::Owner { kind, region, max_rows } => {
+                let max_rows = max_rows.unwrap_or(DEFAULT_MAX_ROWS);
+                let first = OwnerEnrollment::new(OwnerId(id), public_key, &kind, &region, max_rows);
+                let body = OwnerEnrollment { name: name.into(), sequence, is_revoked, ..first };
+                return Some(Write::EnrollOwner(Signed::sign(body, network, steward_key)));
+            }
+        };
+        let body =
+            MemberEnrollment { member: MemberId(id), sequence, public_key, name, role, is_revoked };
+        Some(Write::EnrollMember(Signed::sign(body, network, steward_key)))
+    }
+}
+
+impl From<MemberEnrollment> for Enrollment {
+    fn from(logged: MemberEnrollment) -> Self {
+        let MemberEnrollment { member, sequence, public_key, name, role, is_revoked } = logged;
+        let role = match role {
+            Role::Analyst => PartyRole::Analyst,
+            Role::Coordinator { address } => PartyRole::Coordinator { address },
+        };
+        Self { party: Party { name, public_key, role }, id: member.0, sequence, is_revoked }
+    }
+}
+
+impl From<OwnerEnrollment> for Enrollment {
+    fn from(logged: OwnerEnrollment) -> Self {
+        let OwnerEnrollment { owner, sequence, public_key, max_rows, is_revoked, .. } = logged;
+        let [name, kind, region] = [logged.name, logged.kind, logged.region].map(String::from);
+        let role = PartyRole::Owner { kind, region, max_rows: Some(max_rows) };
+        Self { party: Party { name, public_key, role }, id: owner.0, sequence, is_revoked }
+    }
+}
+
+impl From<&PartyRole> for Table {
+    fn from(role: &PartyRole) -> Self {
+        match role {
+            PartyRole::Registry { .. } => Self::RegistryNodes,
+            PartyRole::Coordinator { .. } | PartyRole::Analyst => Self::Members,
+            PartyRole::Owner { .. } => Self::Owners,
+        }
+    }
+}
+
+fn get_endpoint(Enrollment { party, is_revoked, .. }: &Enrollment) -> Option<Endpoint> {
+    let address = party.role.get_addresses()[0].filter(|_| !is_revoked)?;
+    Some(Endpoint { address: address.to_owned(), public_key: party.public_key })
+}

@@ -1,0 +1,136 @@
+use super::*;
+use crate::{Problem, Problems, RosterRow};
+
+fn build_row(name: &str, key_byte: u8, role: PartyRole) -> RosterRow {
+    Party { name: name.into(), public_key: PublicKey([key_byte; 32]), role }.into()
+}
+
+fn build_owner(name: &str, key_byte: u8, kind: &str, max_rows: Option<u64>) -> RosterRow {
+    build_row(
+        name,
+        key_byte,
+        PartyRole::Owner { kind: kind.into(), region: "west".into(), max_rows },
+    )
+}
+
+fn build_coordinator(name: &str, key_byte: u8, address: &str) -> RosterRow {
+    build_row(name, key_byte, PartyRole::Coordinator { address: address.into() })
+}
+
+fn build_roster() -> Vec<RosterRow> {
+    vec![
+        build_row("r0", 1, PartyRole::new_registry("r0:7000", None).unwrap()),
+        build_coordinator("c0", 2, "c0:7100"),
+        build_row("alice", 3, PartyRole::Analyst),
+        build_owner("north", 4, "clinic", Some(500)),
+    ]
+}
+
+/// Applies `changes`, and returns the kind, identifier and sequence of each.
+fn apply_changes(
+    membership: &mut Membership,
+    changes: Result<Vec<Change>, Problems>,
+) -> Vec<(ChangeKind, u32, u32)> {
+    let apply_change = |Change { kind, enrollment }| {
+        membership.insert(Enrollment::clone(&enrollment));
+        (kind, enrollment.id, enrollment.sequence)
+    };
+    changes.unwrap().into_iter().map(apply_change).collect()
+}
+
+fn build_membership() -> Membership {
+    let mut membership = Membership::default();
+    let changes = membership.plan_enrollments(&build_roster());
+    apply_changes(&mut membership, changes);
+    membership
+}
+
+fn get_problem(result: Result<Vec<Change>, Problems>) -> Problem {
+    let Problems(mut problems) = result.unwrap_err();
+    assert_eq!(problems.len(), 1, "{problems:?}");
+    problems.remove(0).1
+}
+
+#[test]
+fn enrolls_each_new_party_once_and_keeps_an_unstated_row_limit() {
+    let mut membership = build_membership();
+    let south = build_owner("south", 5, "clinic", None);
+    let rows = [
+        build_owner("NORTH", 4, "clinic", None),
+        south.clone(),
+        south,
+        build_coordinator("c0", 2, "moved:7100"),
+    ];
+    let changes = membership.plan_enrollments(&rows);
+    assert_eq!(
+        apply_changes(&mut membership, changes),
+        [(ChangeKind::Enroll, 1, 0), (ChangeKind::Update, 0, 1)]
+    );
+    assert_eq!(membership.plan_enrollments(&rows), Ok(Vec::new()));
+}
+
+#[test]
+fn old_roster_undoes_no_rotation_and_no_revocation() {
+    let mut membership = build_membership();
+    let changes = membership.plan_rotations(&[build_coordinator("c0", 9, "new:7100")], false);
+    assert_eq!(apply_changes(&mut membership, changes), [(ChangeKind::Rotate, 0, 1)]);
+    let changes = membership.plan_revocations(&["Alice".into(), "alice".into()]);
+    assert_eq!(apply_changes(&mut membership, changes), [(ChangeKind::Revoke, 1, 1)]);
+
+    let roster = build_roster();
+    assert_eq!(membership.plan_enrollments(&roster), Ok(Vec::new()));
+    assert_eq!(
+        get_problem(membership.plan_rotations(&roster[1..2], false)),
+        Problem::KeyInUse("c0".into())
+    );
+    assert_eq!(
+        get_problem(membership.plan_rotations(&roster[2..3], false)),
+        Problem::StillRevoked("alice".into())
+    );
+    let changes = membership.plan_rotations(&roster[2..3], true);
+    assert_eq!(apply_changes(&mut membership, changes), [(ChangeKind::Reinstate, 1, 2)]);
+}
+
+#[test]
+fn rotation_changes_only_the_key_of_an_owner() {
+    let rows = [build_owner("north", 9, "pharmacy", Some(1_000_000))];
+    let changes = build_membership().plan_rotations(&rows, false).unwrap();
+    assert_eq!(changes[0].enrollment.party, build_owner("north", 9, "clinic", Some(500)).party);
+}
+
+#[test]
+fn rejects_rows_that_conflict_with_the_membership_or_each_other() {
+    let analyst = |name, key_byte| build_row(name, key_byte, PartyRole::Analyst);
+    let cases = [
+        (vec![analyst("alice", 9)], Problem::OtherKeyEnrolled("alice".into())),
+        (vec![analyst("bob", 4)], Problem::KeyInUse("north".into())),
+        (vec![analyst("bob", 9), analyst("carol", 9)], Problem::KeyInUse("bob".into())),
+        (vec![analyst("bob", 8), analyst("bob", 9)], Problem::ConflictingRow("bob".into())),
+        (vec![analyst("north", 4)], Problem::RoleChanged { name: "north".into(), role: "owner" }),
+        (
+            vec![build_coordinator("c1", 9, "r0:7001")],
+            Problem::AddressInUse { address: "r0:7001".into(), name: "r0".into() },
+        ),
+        (
+            vec![build_owner("south", 9, "Clinic", None)],
+            Problem::InconsistentCase { value: "Clinic".into(), existing: "clinic".into() },
+        ),
+        (
+            vec![build_coordinator("c1", 8, "c1:1"), build_coordinator("c2", 9, "c2:1")],
+            Problem::SeveralCoordinators,
+        ),
+        (
+            vec![build_row("r1", 9, PartyRole::new_registry("r1:1", None).unwrap())],
+            Problem::FixedNodeCount,
+        ),
+    ];
+    let membership = build_membership();
+    for (rows, expected) in cases {
+        assert_eq!(get_problem(membership.plan_enrollments(&rows)), expected);
+    }
+    assert_eq!(get_problem(membership.plan_revocations(&["r0".into()])), Problem::FixedNodeCount);
+    assert_eq!(
+        get_problem(membership.plan_revocations(&["x".into()])),
+        Problem::UnknownName("x".into())
+    );
+}

@@ -1,0 +1,143 @@
+//! The network file: everything public that a party needs to configure itself, signed by the
+//! steward.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, VerifierKey};
+use vfq_core::entry::{Genesis, Write};
+use vfq_core::ids::NetworkId;
+use vfq_core::keys::{SecretKey, Signable, Signed};
+use vfq_core::state::RegistryState;
+use vfq_files::{FileError, FileFormat};
+use vfq_verify::Trust;
+
+use crate::{AdminError, Change, Enrollment, Membership, RosterRow};
+
+/// The name of the network file in the steward's directory, and of each party's copy.
+pub const NETWORK_FILE: &str = "network.vfq";
+
+pub(crate) const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 1 };
+
+/// The content of a network file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// Orders the files of one network. It follows the clock, so it also rises after the steward
+    /// has restored a backup.
+    pub(crate) revision: u64,
+    /// The first entry of the log.
+    pub genesis: Signed<Genesis>,
+    /// The latest key set that the steward has signed, which may not be logged yet.
+    pub(crate) key_set: Signed<RegistryKeySet>,
+    /// See [`Trust::key_set_end_indexes`].
+    key_set_end_indexes: Vec<u64>,
+    /// The size of the latest checkpoint that the steward has seen.
+    pub(crate) checkpoint_size: u64,
+    /// The parties at that checkpoint.
+    pub membership: Membership,
+}
+
+impl Signable for Network {
+    const DOMAIN: &'static str = "vfq/network-file/v1";
+}
+
+impl Network {
+    /// Creates a network whose genesis enrolls `rows`. `configure` sets its limits and views.
+    pub fn create(
+        origin: &str,
+        steward_key: &SecretKey,
+        rows: &[RosterRow],
+        configure: impl FnOnce(&mut Genesis),
+    ) -> Result<Self, AdminError> {
+        let mut membership = Membership::default();
+        for Change { enrollment, .. } in membership.plan_enrollments(rows)? {
+            membership.insert(enrollment);
+        }
+        let nodes = membership.list_registry_nodes();
+        if !(1..=MAX_REGISTRY_KEYS).contains(&nodes.len()) {
+            return Err(AdminError::RegistryNodeCount(nodes.len()));
+        }
+        if membership.list_coordinators().is_empty() {
+            return Err(AdminError::NoCoordinator);
+        }
+        let keys = nodes.iter().enumerate().map(|(index, node)| VerifierKey {
+            name: format!("registry-{index}"),
+            public_key: node.public_key,
+        });
+        let mut genesis = Genesis::new(origin, steward_key, keys.collect());
+        configure(&mut genesis);
+        for enrollment in membership.iter() {
+            match enrollment.sign_write(genesis.network(), steward_key) {
+                Some(Write::EnrollMember(signed)) => genesis.members.push(signed),
+                Some(Write::EnrollOwner(signed)) => genesis.owners.push(signed),
+                _ => {}
+            }
+        }
+        let (key_set, genesis) = (genesis.key_set.clone(), genesis.sign(steward_key));
+        RegistryState::from_genesis(&genesis)
+            .map_err(|error| AdminError::Rejected(error.into()))?;
+        let (revision, key_set_end_indexes) = (read_unix_time_ms(), Vec::new());
+        Ok(Self { revision, genesis, key_set, key_set_end_indexes, checkpoint_size: 0, membership })
+    }
+
+    /// Reads `path` and checks its signature. The caller must still check [`Self::id`].
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        Ok(Self::read_signed(path)?.body)
+    }
+
+    /// Signs the content and writes it to `path`.
+    pub fn write(&self, path: &Path, steward_key: &SecretKey) -> Result<(), FileError> {
+        NETWORK_FORMAT.write(path, &Signed::sign(self.clone(), self.id(), steward_key))
+    }
+
+    /// Returns the hash of the origin and the steward's key.
+    pub fn id(&self) -> NetworkId {
+        self.genesis.body.network()
+    }
+
+    /// Returns the content of the trust file.
+    pub fn build_trust(&self) -> Trust {
+        let Genesis { origin, steward_key, .. } = &self.genesis.body;
+        let key_set_end_indexes = self.key_set_end_indexes.clone();
+        Trust { key_set_end_indexes, ..Trust::new(origin, *steward_key) }
+    }
+
+    pub(crate) fn read_signed(path: &Path) -> Result<Signed<Self>, FileError> {
+        let signed: Signed<Self> = NETWORK_FORMAT.read(path)?;
+        match signed.verify(signed.body.id(), &signed.body.genesis.body.steward_key) {
+            Ok(_) => Ok(signed),
+            Err(_) => Err(FileError::invalid(path, "the steward's signature is invalid")),
+        }
+    }
+
+    pub(crate) fn advance_revision(&mut self) {
+        self.revision = read_unix_time_ms().max(self.revision + 1);
+    }
+
+    /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
+    pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
+        self.checkpoint_size = state.tree_size();
+        let logged_set = state.catalog().key_set();
+        // A set whose end the steward has missed ended no later than the current one began.
+        self.key_set_end_indexes
+            .resize(logged_set.body.sequence as usize, state.catalog().key_set_index());
+        if logged_set.body.sequence >= self.key_set.body.sequence {
+            self.key_set = logged_set.clone();
+        }
+        // The membership starts with the registry nodes.
+        let nodes =
+            self.membership.iter().cloned().zip(&self.key_set.body.keys).map(|(mut node, key)| {
+                node.party.public_key = key.public_key;
+                node
+            });
+        let members = state.members().map(|record| record.enrollment.body.clone().into());
+        let owners = state.owners().map(|record| record.enrollment.body.clone().into());
+        let enrollments: Vec<Enrollment> = nodes.chain(members).chain(owners).collect();
+        enrollments.into_iter().for_each(|enrollment| self.membership.insert(enrollment));
+    }
+}
+
+fn read_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

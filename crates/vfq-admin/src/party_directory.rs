@@ -1,0 +1,289 @@
+//! The private directory of one party: its secret key, configuration and data.
+//!
+//! Every operation can be repeated after a crash.
+
+use std::path::{Path, PathBuf};
+
+use vfq_core::entry::Genesis;
+use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_files::{
+    FileError, create_private_directory, generate_secret_key, read_secret_key, sync_directory,
+    write_secret_key, write_toml,
+};
+use vfq_registry::write_genesis_file;
+
+use crate::configuration::{
+    GENESIS_FILE, KEY_FILE, KEY_SET_FILE, ROW_SECRET_FILE, TRUST_FILE, update_config_file,
+};
+use crate::network::NETWORK_FORMAT;
+use crate::{AdminError, Enrollment, NETWORK_FILE, Network, Party, PartyRole, RosterRow};
+
+/// Holds the next key from the start of a rotation until the steward has enrolled it.
+const NEXT_KEY_FILE: &str = "next-secret.key";
+const STEWARD_CONFIG_FILE: &str = "steward.toml";
+
+/// The directory of one party, which need not exist yet.
+#[derive(Debug, Clone, Copy)]
+pub struct PartyDirectory<'a>(pub &'a Path);
+
+/// The result of [`PartyDirectory::join_network`].
+#[derive(Debug)]
+pub struct Joined {
+    /// What the steward has enrolled.
+    pub enrollment: Enrollment,
+    /// The party's configuration file.
+    pub config_file: PathBuf,
+    /// Whether the key of a rotation has replaced the previous one.
+    pub has_new_key: bool,
+}
+
+impl PartyDirectory<'_> {
+    /// Generates the party's key unless it exists, and returns what the steward needs to know.
+    pub fn initialize_party(self, name: String, role: PartyRole) -> Result<Party, AdminError> {
+        let party = Party { name, public_key: PublicKey([0; 32]), role };
+        party.validate()?;
+        Ok(Party { public_key: self.read_or_generate_key(KEY_FILE)?.public_key(), ..party })
+    }
+
+    /// Makes this the directory of the steward of a new network. See [`Network::create`].
+    pub fn create_network(
+        self,
+        origin: &str,
+        rows: &[RosterRow],
+        configure: impl FnOnce(&mut Genesis),
+    ) -> Result<Network, AdminError> {
+        let network_file = self.0.join(NETWORK_FILE);
+        if network_file.exists() {
+            return Err(AdminError::AlreadyExists(network_file));
+        }
+        let key = self.read_or_generate_key(KEY_FILE)?;
+        let network = Network::create(origin, &key, rows, configure)?;
+        write_toml(&self.0.join(TRUST_FILE), &network.build_trust())?;
+        write_toml(&self.0.join(STEWARD_CONFIG_FILE), &network.build_client_config())?;
+        network.write(&network_file, &key)?;
+        Ok(network)
+    }
+
+    /// Generates the next key unless it exists, and returns the party as it will be with that key.
+    pub fn start_key_rotation(self) -> Result<Party, AdminError> {
+        let network = Network::read(&self.0.join(NETWORK_FILE))?;
+        let party = self.find_enrollment(&network, KEY_FILE)?.party.clone();
+        Ok(Party { public_key: self.read_or_generate_key(NEXT_KEY_FILE)?.public_key(), ..party })
+    }
+
+    /// Writes or updates the party's configuration from `network_file`, and completes a rotation
+    /// whose key that file enrolls.
+    ///
+    /// The first call needs `network_id`. Later files must be of the same network, and not older.
+    pub fn join_network(
+        self,
+        network_file: &Path,
+        network_id: Option<NetworkId>,
+    ) -> Result<Joined, AdminError> {
+        let signed = Network::read_signed(network_file)?;
+        let previous = match Network::read(&self.0.join(NETWORK_FILE)) {
+            Err(error) if error.is_not_found() => None,
+            result => Some(result?),
+        };
+        let (network, previous) = (&signed.body, previous.as_ref());
+        check_succession(previous, network, network_id)?;
+
+        let next_enrollment = match self.find_enrollment(network, NEXT_KEY_FILE) {
+            Err(AdminError::File(error)) if !error.is_not_found() => return Err(error.into()),
+            result => result.ok(),
+        };
+        let enrollment =
+            next_enrollment.map_or_else(|| self.find_enrollment(network, KEY_FILE), Ok)?;
+        if enrollment.is_revoked {
+            return Err(AdminError::Revoked(enrollment.party.name.clone()));
+        }
+        let config_file = self.write_configuration(previous, network, enrollment)?;
+        NETWORK_FORMAT.write(&self.0.join(NETWORK_FILE), &signed)?;
+        if next_enrollment.is_some() {
+            let key_file = self.0.join(KEY_FILE);
+            std::fs::rename(self.0.join(NEXT_KEY_FILE), &key_file)
+                .map_err(FileError::with_path(&key_file))?;
+            sync_directory(self.0)?;
+        }
+        Ok(Joined {
+            enrollment: enrollment.clone(),
+            config_file,
+            has_new_key: next_enrollment.is_some(),
+        })
+    }
+
+    fn write_configuration(
+        self,
+        previous: Option<&Network>,
+        next: &Network,
+        &Enrollment { id, party: Party { ref role, .. }, .. }: &Enrollment,
+    ) -> Result<PathBuf, AdminError> {
+        let path = self.0.join(role.name()).with_extension("toml");
+        update_config_file(&self.0.join(TRUST_FILE), previous, next, Network::build_trust)?;
+        match role {
+            PartyRole::Registry { .. } => {
+                write_genesis_file(&self.0.join(GENESIS_FILE), &next.genesis)?;
+                write_toml(&self.0.join(KEY_SET_FILE), &next.key_set)?;
+                let build = |network: &Network| network.build_registry_config(id as usize);
+                update_config_file(&path, previous, next, build)
+            }
+            PartyRole::Coordinator { address } => {
+                let build = |network: &Network| network.build_coordinator_config(address);
+                update_config_file(&path, previous, next, build)
+            }
+            PartyRole::Owner { .. } => {
+                // A new secret would invalidate the committed rows, so a lost one must be noticed.
+                if previous.is_none() {
+                    self.read_or_generate_key(ROW_SECRET_FILE)?;
+                }
+                let build = |network: &Network| network.build_owner_config(OwnerId(id));
+                update_config_file(&path, previous, next, build)
+            }
+            PartyRole::Analyst => {
+                update_config_file(&path, previous, next, Network::build_client_config)
+            }
+        }?;
+        Ok(path)
+    }
+
+    fn find_enrollment<'a>(
+        self,
+        network: &'a Network,
+        key_file: &str,
+    ) -> Result<&'a Enrollment, AdminError> {
+        let public_key = read_secret_key(&self.0.join(key_file))?.public_key();
+        network.membership.find_key(&public_key).ok_or(AdminError::NotEnrolled(public_key))
+    }
+
+    fn read_or_generate_key(self, key_file: &str) -> Result<SecretKey, FileError> {
+        let path = self.0.join(key_file);
+        match read_secret_key(&path) {
+            Err(error) if error.is_not_found() => {
+                create_private_directory(self.0)?;
+                let key = generate_secret_key();
+                write_secret_key(&path, &key).map(|()| key)
+            }
+            result => result,
+        }
+    }
+}
+
+fn check_succession(
+    previous: Option<&Network>,
+    next: &Network,
+    network_id: Option<NetworkId>,
+) -> Result<(), AdminError> {
+    let expected_ids = [network_id, previous.map(Network::id)];
+    if expected_ids == [None, None] {
+        return Err(AdminError::MissingNetworkId);
+    }
+    if let Some(expected) = expected_ids.into_iter().flatten().find(|&id| id != next.id()) {
+        return Err(AdminError::WrongNetwork(expected.0));
+    }
+    if previous.is_some_and(|previous| next.revision < previous.revision) {
+        return Err(AdminError::OutdatedNetworkFile);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tempfile::TempDir;
+    use vfq_client::ClientConfig;
+
+    use super::*;
+
+    /// An analyst that is enrolled and has not joined yet.
+    struct Fixture {
+        directory: TempDir,
+        steward_key: SecretKey,
+        rows: Vec<RosterRow>,
+        network: Network,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let (directory, steward_key) = (TempDir::new().unwrap(), generate_secret_key());
+            let roles = [
+                PartyRole::new_registry("r0:7000", None).unwrap(),
+                PartyRole::Coordinator { address: "c0:7100".into() },
+                PartyRole::Analyst,
+            ];
+            let initialize = |role: PartyRole| {
+                let path = directory.path().join(role.name());
+                PartyDirectory(&path).initialize_party(role.name().into(), role).unwrap().into()
+            };
+            let rows = Vec::from(roles.map(initialize));
+            let network = Network::create("origin", &steward_key, &rows, |_| {}).unwrap();
+            Self { directory, steward_key, rows, network }
+        }
+
+        fn get_path(&self, name: &str) -> PathBuf {
+            self.directory.path().join("analyst").join(name)
+        }
+
+        fn join_network(
+            &self,
+            network: &Network,
+            id: Option<NetworkId>,
+        ) -> Result<Joined, AdminError> {
+            let path = self.directory.path().join("received");
+            network.write(&path, &self.steward_key).unwrap();
+            PartyDirectory(&self.get_path("")).join_network(&path, id)
+        }
+
+        fn rotate_party(&mut self, party: Party) {
+            let mut changes =
+                self.network.membership.plan_rotations(&[party.into()], false).unwrap();
+            self.network.membership.insert(changes.remove(0).enrollment);
+            self.network.advance_revision();
+        }
+    }
+
+    #[test]
+    fn refuses_a_foreign_forged_or_older_network_file() {
+        let mut fixture = Fixture::new();
+        let (older, id) = (fixture.network.clone(), Some(fixture.network.id()));
+        fixture.network.advance_revision();
+        let foreign =
+            Network::create("other", &fixture.steward_key, &fixture.rows, |_| {}).unwrap();
+        assert!(matches!(fixture.join_network(&older, None), Err(AdminError::MissingNetworkId)));
+        assert!(matches!(fixture.join_network(&foreign, id), Err(AdminError::WrongNetwork(_))));
+        assert!(!fixture.get_path(TRUST_FILE).exists());
+
+        fixture.join_network(&fixture.network, id).unwrap();
+        let result = fixture.join_network(&foreign, Some(foreign.id()));
+        assert!(matches!(result, Err(AdminError::WrongNetwork(_))));
+        assert!(matches!(fixture.join_network(&older, None), Err(AdminError::OutdatedNetworkFile)));
+        fixture.steward_key = generate_secret_key();
+        let error = fixture.join_network(&fixture.network, id).unwrap_err();
+        assert!(error.to_string().contains("signature is invalid"), "{error}");
+    }
+
+    #[test]
+    fn keeps_the_old_key_until_the_new_one_is_enrolled_and_keeps_local_edits() {
+        let mut fixture = Fixture::new();
+        let joined = fixture.join_network(&fixture.network, Some(fixture.network.id())).unwrap();
+        let text = fs::read_to_string(&joined.config_file).unwrap();
+        fs::write(&joined.config_file, text.replace("\"session\"", "\"mine\" # note")).unwrap();
+
+        let path = fixture.get_path("");
+        let next = PartyDirectory(&path).start_key_rotation().unwrap();
+        assert_eq!(PartyDirectory(&path).start_key_rotation().unwrap(), next);
+        let read_key = || read_secret_key(&path.join(KEY_FILE)).unwrap().public_key();
+        fixture.join_network(&fixture.network, None).unwrap();
+        assert_eq!(read_key(), joined.enrollment.party.public_key);
+
+        let role = PartyRole::Coordinator { address: "moved:7100".into() };
+        fixture.rotate_party(Party { role, ..fixture.rows[1].party.clone() });
+        fixture.rotate_party(next.clone());
+        assert!(fixture.join_network(&fixture.network, None).unwrap().has_new_key);
+        assert_eq!(read_key(), next.public_key);
+        assert!(fs::read_to_string(&joined.config_file).unwrap().contains("\"mine\" # note"));
+        let config = ClientConfig::read(&joined.config_file).unwrap();
+        assert_eq!(config.coordinators, fixture.network.membership.list_coordinators());
+    }
+}

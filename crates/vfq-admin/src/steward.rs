@@ -1,0 +1,144 @@
+//! Applies the steward's changes to the log and to the network file.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use vfq_client::ClientConfig;
+use vfq_core::entry::Write;
+use vfq_core::keys::SecretKey;
+use vfq_core::state::RegistryState;
+use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
+use vfq_registry::sign_next_key_set;
+
+use crate::configuration::update_config_file;
+use crate::registry_session::RegistrySession;
+use crate::{AdminError, Change, ChangeKind, NETWORK_FILE, Network, Problem, Problems};
+
+/// The steward's key and network file. Only one exists at a time for each key file.
+pub struct Steward {
+    config_file: PathBuf,
+    trust_file: PathBuf,
+    key: SecretKey,
+    network: Network,
+    /// What the network file holds.
+    stored_network: Network,
+    /// The connection and the state from [`Self::connect`].
+    registry: Option<(RegistrySession, RegistryState)>,
+    _lock: File,
+}
+
+impl Steward {
+    /// Reads `config_file` and the network file beside it. Waits for any other user of the key.
+    pub fn open(config_file: &Path) -> Result<Self, AdminError> {
+        let config: ClientConfig = read_toml(config_file)?;
+        let key_file = resolve_path(config_file, &config.key_file);
+        let lock = File::open(&key_file).and_then(|file| file.lock().map(|()| file));
+        let lock = lock.map_err(FileError::with_path(&key_file))?;
+        let key = read_secret_key(&key_file)?;
+        let network = Network::read(&resolve_path(config_file, NETWORK_FILE.as_ref()))?;
+        if key.public_key() != network.genesis.body.steward_key {
+            return Err(FileError::invalid(config_file, "key_file is not the steward's key").into());
+        }
+        Ok(Self {
+            config_file: config_file.to_owned(),
+            trust_file: resolve_path(config_file, &config.trust_file),
+            key,
+            stored_network: network.clone(),
+            network,
+            registry: None,
+            _lock: lock,
+        })
+    }
+
+    /// Connects to the registry, and brings [`Self::network`] up to date with the log.
+    pub async fn connect(&mut self) -> Result<(), AdminError> {
+        let session = RegistrySession::new(&self.network, &self.key);
+        let state = session.fetch_state().await?;
+        self.network.adopt_state(&state);
+        self.registry = Some((session, state));
+        Ok(())
+    }
+
+    /// Returns the network, from whose membership changes are planned.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Returns the path of the network file.
+    pub fn get_network_file(&self) -> PathBuf {
+        resolve_path(&self.config_file, NETWORK_FILE.as_ref())
+    }
+
+    /// Logs `changes` and rewrites the network file.
+    ///
+    /// Without [`Self::connect`], only registry nodes can change. The nodes then log their new key
+    /// set themselves.
+    pub async fn apply_changes(mut self, changes: &[Change]) -> Result<Network, AdminError> {
+        let writes = self.sign_writes(changes)?;
+        self.change_registry_nodes(changes)?;
+        // A key set is stored before it is sent, so that no other is signed with its sequence.
+        self.store_network()?;
+        if let Some((mut session, state)) = self.registry.take() {
+            if self.network.key_set != *state.catalog().key_set() {
+                session
+                    .submit_writes(&[Write::InstallKeySet(self.network.key_set.clone())])
+                    .await?;
+            }
+            session.submit_writes(&writes).await?;
+            self.network.adopt_state(&session.fetch_state().await?);
+            self.store_network()?;
+        }
+        Ok(self.network)
+    }
+
+    /// Signs the changes of members and owners, and checks them against the registry's rules.
+    fn sign_writes(&self, changes: &[Change]) -> Result<Vec<Write>, AdminError> {
+        let mut state = self.registry.as_ref().map(|(_, state)| state.clone());
+        let (mut writes, mut problems) = (Vec::new(), Problems::default());
+        for Change { enrollment, .. } in changes {
+            let Some(write) = enrollment.sign_write(self.network.id(), &self.key) else { continue };
+            let name = &enrollment.party.name;
+            let state = state.as_mut().ok_or_else(|| AdminError::NeedsRegistry(name.clone()))?;
+            let result = state.apply_write(&write);
+            problems.record(name, result.map_err(|rejection| Problem::Rejected(rejection.into())));
+            writes.push(write);
+        }
+        Ok(problems.into_result(writes)?)
+    }
+
+    fn change_registry_nodes(&mut self, changes: &[Change]) -> Result<(), AdminError> {
+        let Network { genesis, key_set, checkpoint_size, membership, .. } = &mut self.network;
+        let mut new_keys = Vec::new();
+        for Change { kind, enrollment } in changes {
+            if enrollment.is_registry_node() {
+                membership.insert(enrollment.clone());
+                let new_key = (enrollment.id as usize, enrollment.party.public_key);
+                new_keys.extend((*kind == ChangeKind::Rotate).then_some(new_key));
+            }
+        }
+        if new_keys.is_empty() {
+            return Ok(());
+        }
+        if let Some((_, state)) = &self.registry {
+            if key_set != state.catalog().key_set() {
+                return Err(AdminError::KeySetNotLogged);
+            }
+            if new_keys.len() >= key_set.body.quorum_size() {
+                return Err(AdminError::MajorityReplaced(new_keys.len()));
+            }
+        }
+        *key_set =
+            sign_next_key_set(&genesis.body, key_set, &new_keys, *checkpoint_size, &self.key)?;
+        Ok(())
+    }
+
+    fn store_network(&mut self) -> Result<(), FileError> {
+        self.network.advance_revision();
+        let (previous, next) = (Some(&self.stored_network), &self.network);
+        update_config_file(&self.trust_file, previous, next, Network::build_trust)?;
+        update_config_file(&self.config_file, previous, next, Network::build_client_config)?;
+        next.write(&self.get_network_file(), &self.key)?;
+        self.stored_network = next.clone();
+        Ok(())
+    }
+}

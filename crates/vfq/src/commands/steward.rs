@@ -1,0 +1,243 @@
+//! `vfq steward`: creates a network, and manages its members and their keys.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+use vfq_admin::{
+    AdminError, Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole,
+    Problems, Roster, RosterRow, Steward,
+};
+use vfq_core::default_catalog::{CatalogSize, build_default_views};
+use vfq_core::entry::Genesis;
+use vfq_files::{FileError, read_toml};
+
+use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::{Format, escape_for_terminal, print_listing};
+use crate::process::block_on;
+
+#[derive(clap::Subcommand)]
+pub enum StewardCommand {
+    /// Generate the steward's key, and create a network with the parties of some rosters
+    Create(CreateArguments),
+    /// Admit the new parties of some rosters, and update the details of the others
+    Enroll {
+        #[command(flatten)]
+        change: ChangeArguments,
+        #[command(flatten)]
+        rosters: RosterArguments,
+    },
+    /// Replace the keys of the parties of some rosters, and the addresses of servers
+    Rotate {
+        #[command(flatten)]
+        change: ChangeArguments,
+        #[command(flatten)]
+        rosters: RosterArguments,
+        /// Also admit revoked parties again
+        #[arg(long)]
+        reinstate: bool,
+        /// Replace registry nodes without the registry, because it has lost its majority
+        #[arg(long)]
+        offline: bool,
+    },
+    /// Remove analysts, owners or coordinators, and close their connections
+    Revoke {
+        #[command(flatten)]
+        change: ChangeArguments,
+        /// The parties, as `vfq steward list` names them
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+    },
+    /// List all parties. As CSV, the list is a roster
+    List {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The output format
+        #[arg(long, value_enum, default_value_t)]
+        format: Format,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    /// The steward's private directory
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The name of the log, such as vfq.example.org/2027. Never use one for two networks
+    #[arg(long)]
+    origin: String,
+    /// The first standing views, by what owners can store: basic, compact or full
+    #[arg(long, value_name = "SIZE", default_value_t)]
+    catalog: CatalogSize,
+    /// A TOML file with quotas that replace the defaults. They cannot change later
+    #[arg(long, value_name = "FILE")]
+    limits: Option<PathBuf>,
+    #[command(flatten)]
+    rosters: RosterArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    /// The steward's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Show the changes without making them
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RosterArguments {
+    /// CSV files with the rows that `vfq party` prints
+    #[arg(required = true, value_name = "ROSTER")]
+    paths: Vec<PathBuf>,
+}
+
+impl StewardCommand {
+    pub fn run(self) -> CommandResult {
+        match self {
+            Self::Create(arguments) => arguments.create_network(),
+            Self::Enroll { change, rosters } => {
+                let rows = rosters.read_rows()?;
+                change.apply_plan(false, |membership| {
+                    report_outdated_rows(membership, &rows);
+                    membership.plan_enrollments(&rows)
+                })
+            }
+            Self::Rotate { change, rosters, reinstate, offline } => {
+                let rows = rosters.read_rows()?;
+                change.apply_plan(offline, |membership| membership.plan_rotations(&rows, reinstate))
+            }
+            Self::Revoke { change, names } => {
+                change.apply_plan(false, |membership| membership.plan_revocations(&names))
+            }
+            Self::List { config, format } => block_on(async {
+                let mut steward = Steward::open(&config).map_err(classify_error)?;
+                steward.connect().await.map_err(classify_error)?;
+                print_membership(&steward.network().membership, format)
+            }),
+        }
+    }
+}
+
+impl CreateArguments {
+    fn create_network(self) -> CommandResult {
+        let rows = self.rosters.read_rows()?;
+        let limits = self.limits.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
+        let configure = |genesis: &mut Genesis| {
+            genesis.views = build_default_views(self.catalog);
+            genesis.limits = limits.unwrap_or_default();
+        };
+        let network =
+            PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure);
+        let network = network.map_err(classify_error)?;
+        print_membership(&network.membership, Format::Table)?;
+        writeln!(stdout(), "\nNetwork file  {}", self.directory.join(NETWORK_FILE).display())?;
+        Ok(writeln!(stdout(), "Network ID    {}", network.id().0)?)
+    }
+}
+
+impl ChangeArguments {
+    fn apply_plan(
+        &self,
+        is_offline: bool,
+        plan: impl FnOnce(&Membership) -> Result<Vec<Change>, Problems>,
+    ) -> CommandResult {
+        let mut steward = Steward::open(&self.config).map_err(classify_error)?;
+        let network_file = steward.get_network_file();
+        let changes = block_on(async {
+            if !is_offline {
+                steward.connect().await.map_err(classify_error)?;
+            }
+            let changes = plan(&steward.network().membership).map_err(Failure::usage)?;
+            if !self.dry_run {
+                steward.apply_changes(&changes).await.map_err(classify_error)?;
+            }
+            Ok(changes)
+        })?;
+        let describe_change = |change: &Change| {
+            let mut item = describe_enrollment(&change.enrollment);
+            item["change"] = json!(change.kind);
+            item
+        };
+        if !changes.is_empty() {
+            let items: Vec<_> = changes.iter().map(describe_change).collect();
+            print_listing(
+                &["change", "role", "id", "name", "key", "details"],
+                &items,
+                Format::Table,
+            )?;
+            writeln!(stdout())?;
+        }
+        let count =
+            format!("{} change{}", changes.len(), if changes.len() == 1 { "" } else { "s" });
+        if self.dry_run {
+            return Ok(writeln!(stdout(), "Would make {count}.")?);
+        }
+        Ok(writeln!(stdout(), "Made {count}, and wrote {}.", network_file.display())?)
+    }
+}
+
+impl RosterArguments {
+    fn read_rows(&self) -> CommandResult<Vec<RosterRow>> {
+        let Roster { rows, notices } = Roster::read(&self.paths).map_err(Failure::usage)?;
+        notices.iter().for_each(|notice| print_notice(notice));
+        Ok(rows)
+    }
+}
+
+/// Assigns `error` its exit code.
+pub fn classify_error(error: AdminError) -> Failure {
+    let kind = match &error {
+        AdminError::File(error @ FileError::Io { .. }) if !error.is_not_found() => {
+            FailureKind::Other
+        }
+        AdminError::Registry(_) => FailureKind::Other,
+        AdminError::WrongNetwork(_) | AdminError::RolledBack { .. } => FailureKind::Verification,
+        AdminError::Unavailable(_) => FailureKind::Unavailable,
+        _ => FailureKind::Usage,
+    };
+    Failure::new(kind, error)
+}
+
+fn report_outdated_rows(membership: &Membership, rows: &[RosterRow]) {
+    let invalid_keys = membership.list_invalid_keys();
+    for row in rows.iter().filter(|row| invalid_keys.contains(&row.party.public_key)) {
+        print_notice(&format!("{}: the key was revoked or replaced, and stays so", row.location));
+    }
+}
+
+fn print_notice(notice: &str) {
+    eprintln!("note: {}", escape_for_terminal(notice));
+}
+
+fn print_membership(membership: &Membership, format: Format) -> CommandResult {
+    let items: Vec<_> = membership.iter().map(describe_enrollment).collect();
+    let column_names = match format {
+        Format::Table => vec!["role", "id", "name", "status", "key", "details"],
+        _ => [&Party::COLUMNS[..], &["id", "status"]].concat(),
+    };
+    Ok(print_listing(&column_names, &items, format)?)
+}
+
+/// Returns the columns of a roster, and the shorter ones of a table.
+fn describe_enrollment(Enrollment { party, id, is_revoked, .. }: &Enrollment) -> Value {
+    let details = match &party.role {
+        PartyRole::Registry { address, .. } | PartyRole::Coordinator { address } => address.clone(),
+        PartyRole::Owner { kind, region, max_rows } => {
+            format!("{kind}, {region}, at most {} rows", max_rows.unwrap_or_default())
+        }
+        PartyRole::Analyst => String::new(),
+    };
+    let status = if *is_revoked { "revoked" } else { "enrolled" };
+    let key = format!("{:.16}", party.public_key.to_string());
+    let mut item = json!({ "id": id, "status": status, "key": key, "details": details });
+    for (column, field) in Party::COLUMNS.into_iter().zip(party.to_fields()) {
+        item[column] = json!((!field.is_empty()).then_some(field));
+    }
+    if let PartyRole::Owner { max_rows, .. } = party.role {
+        item["max_rows"] = json!(max_rows);
+    }
+    item
+}

@@ -1,0 +1,157 @@
+//! The readiness and gauges of each server. They are read from its status at each request, so
+//! they cost nothing between scrapes.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use metrics::{describe_counter, describe_histogram};
+use vfq_coordinator::Coordinator;
+use vfq_core::state::OwnerStatus;
+use vfq_owner::{OwnerError, OwnerHandle};
+use vfq_registry::{NodeRole, Registry};
+
+/// A registry with a majority signs a checkpoint every second.
+const MAX_READY_CHECKPOINT_AGE: Duration = Duration::from_secs(5);
+
+const SIZE_DESCRIPTION: &str = "The number of log entries in the latest checkpoint.";
+const AGE_DESCRIPTION: &str = "The time since the latest checkpoint arrived, or since the start.";
+
+/// A name, a description and a value.
+type Gauge = (&'static str, &'static str, f64);
+
+/// A server that can be monitored.
+pub trait Probe {
+    /// Returns why the server cannot do its job now.
+    fn check_readiness(&self) -> anyhow::Result<()>;
+
+    /// Returns the current values of its gauges.
+    fn read_gauges(&self) -> Vec<Gauge>;
+
+    /// Describes the counters and histograms that the server records itself.
+    fn describe_metrics(&self) {}
+}
+
+impl Probe for Registry {
+    fn check_readiness(&self) -> anyhow::Result<()> {
+        let status = self.get_status();
+        if let Some(problem) = status.problem {
+            bail!(problem);
+        }
+        ensure!(status.role != NodeRole::Recovering, "the node is recovering");
+        check_checkpoint(status.checkpoint_size.unwrap_or(0), self.get_checkpoint_age())
+    }
+
+    fn read_gauges(&self) -> Vec<Gauge> {
+        let status = self.get_status();
+        let has_role = |role| f64::from(status.role == role);
+        let (size, age) = (status.checkpoint_size.unwrap_or(0), self.get_checkpoint_age());
+        vec![
+            ("vfq_checkpoint_size", SIZE_DESCRIPTION, size as f64),
+            ("vfq_checkpoint_age_seconds", AGE_DESCRIPTION, age.as_secs_f64()),
+            ("vfq_registry_leader", "Whether the node leads.", has_role(NodeRole::Leader)),
+            ("vfq_registry_term", "The Raft term.", status.term as f64),
+            (
+                "vfq_registry_needs_operator",
+                "Whether the node cannot continue by itself.",
+                has_role(NodeRole::NeedsOperator),
+            ),
+            (
+                "vfq_registry_damaged_blocks",
+                "The archive blocks that await repair.",
+                status.damaged_block_count as f64,
+            ),
+        ]
+    }
+
+    fn describe_metrics(&self) {
+        describe_counter!("vfq_registry_writes_total", "The answered writes, by outcome.");
+        describe_histogram!(
+            "vfq_registry_write_duration_seconds",
+            "The time from a write's arrival to its receipt."
+        );
+    }
+}
+
+impl Probe for Coordinator {
+    fn check_readiness(&self) -> anyhow::Result<()> {
+        check_checkpoint(self.get_status().checkpoint_size, self.get_checkpoint_age())
+    }
+
+    fn read_gauges(&self) -> Vec<Gauge> {
+        let (status, age) = (self.get_status(), self.get_checkpoint_age());
+        vec![
+            ("vfq_checkpoint_size", SIZE_DESCRIPTION, status.checkpoint_size as f64),
+            ("vfq_checkpoint_age_seconds", AGE_DESCRIPTION, age.as_secs_f64()),
+            (
+                "vfq_coordinator_serving_owners",
+                "The owners that are connected, serving and not stalled.",
+                status.serving_owner_count as f64,
+            ),
+            (
+                "vfq_coordinator_pending_proofs",
+                "The admitted requests to owners that have no outcome yet.",
+                status.pending_target_count as f64,
+            ),
+        ]
+    }
+
+    fn describe_metrics(&self) {
+        describe_counter!(
+            "vfq_coordinator_requests_total",
+            "The ended requests, by kind and outcome."
+        );
+        describe_histogram!(
+            "vfq_coordinator_request_duration_seconds",
+            "The time from a request's arrival to its end."
+        );
+    }
+}
+
+impl Probe for OwnerHandle {
+    fn check_readiness(&self) -> anyhow::Result<()> {
+        let status = self.get_status();
+        if let Some(loss) = status.row_loss {
+            bail!(OwnerError::RowsLost(loss));
+        }
+        if !status.coordinators.iter().any(|coordinator| coordinator.is_connected) {
+            let error = status.coordinators.into_iter().find_map(|coordinator| coordinator.error);
+            bail!(error.unwrap_or_else(|| "no coordinator is connected".into()));
+        }
+        ensure!(status.is_ready, "the owner cannot answer at its logged root yet");
+        match status.registry_status {
+            Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),
+            Some(OwnerStatus::ChallengeOverdue) => bail!("an audit challenge is overdue"),
+            Some(OwnerStatus::Revoked) => bail!("the steward has revoked the owner"),
+            Some(OwnerStatus::Active | OwnerStatus::NoRoot) | None => Ok(()),
+        }
+    }
+
+    fn read_gauges(&self) -> Vec<Gauge> {
+        let status = self.get_status();
+        let connected = status.coordinators.iter().filter(|coordinator| coordinator.is_connected);
+        let unpublished_count = status.stored_row_count.saturating_sub(status.committed_row_count);
+        vec![
+            ("vfq_owner_version", "The latest logged version.", status.version as f64),
+            ("vfq_owner_rows", "The rows in that version.", status.committed_row_count as f64),
+            (
+                "vfq_owner_unpublished_rows",
+                "The stored rows that no logged version has.",
+                unpublished_count as f64,
+            ),
+            ("vfq_owner_views", "The views in the newest version.", status.view_count as f64),
+            ("vfq_owner_view_bytes", "The memory of the views.", status.view_bytes as f64),
+            (
+                "vfq_owner_declined_views",
+                "The views that exceed a limit.",
+                status.declined_views.len() as f64,
+            ),
+            ("vfq_owner_coordinators", "The connected coordinators.", connected.count() as f64),
+        ]
+    }
+}
+
+fn check_checkpoint(size: u64, age: Duration) -> anyhow::Result<()> {
+    ensure!(size > 0, "there is no checkpoint yet");
+    ensure!(age <= MAX_READY_CHECKPOINT_AGE, "the latest checkpoint arrived {age:.0?} ago");
+    Ok(())
+}

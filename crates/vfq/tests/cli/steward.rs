@@ -1,0 +1,83 @@
+//! `vfq steward` on a running network. `docs/runbook.md`, which also runs, has the other cases.
+
+use std::fs;
+
+use vfq_client::{ClientConfig, QueryError, QueryOptions, Session};
+use vfq_core::testing::derive_key;
+
+use crate::harness::{TestCluster, wait_until};
+
+const SQL: &str = "SELECT COUNT(*) FROM records";
+
+#[test]
+fn enrolls_a_large_roster_once_and_nothing_of_an_invalid_one() {
+    let cluster = TestCluster::start("--owners 2 --registry-nodes 3");
+    let enroll = |roster: &str, flags: &str| {
+        fs::write(cluster.get_path("roster.csv"), roster).unwrap();
+        cluster.run_command(&format!(
+            "steward enroll --config DIR/steward.toml {flags} DIR/roster.csv"
+        ))
+    };
+    let list = || {
+        let output = cluster.run_command("steward list --config DIR/steward.toml --format csv");
+        output.assert_success().stdout.clone()
+    };
+    let mut roster = "role,name,public_key,kind,region\n".to_owned();
+    for index in 0..1500 {
+        let (role, key) = (["owner", "analyst"][index % 2], derive_key("new", index as u32));
+        roster += &format!("{role},party {index},{},clinic,west\n", key.public_key());
+    }
+    let initial = list();
+    enroll(&format!("{roster}analyst,bob,12\n"), "").assert_failure(2, "line 1502: public_key");
+    let too_few_rows = initial.replace(",100000000,", ",5,");
+    enroll(&format!("{roster}{too_few_rows}"), "").assert_failure(2, "owners/1: ");
+    assert!(enroll(&roster, "--dry-run").assert_success().stdout.contains("Would make 1500"));
+    assert_eq!(list(), initial);
+
+    assert!(enroll(&roster, "").assert_success().stdout.contains("Made 1500 changes"));
+    assert_eq!(list().lines().count(), initial.lines().count() + 1500);
+    for roster in [roster, list()] {
+        assert!(enroll(&roster, "").assert_success().stdout.contains("Made 0 changes"));
+    }
+    let as_analyst = cluster.run_command("steward revoke --config DIR/analyst.toml auditor");
+    as_analyst.assert_failure(2, "not the steward's key");
+}
+
+#[test]
+fn owners_and_a_session_follow_the_removal_of_dead_coordinators_until_it_is_revoked() {
+    let cluster = TestCluster::start("--owners 24 --registry-nodes 1 --coordinators 3");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig::read(cluster.get_path("analyst.toml").as_ref()).unwrap();
+    let session = runtime.block_on(Session::connect(&config)).unwrap();
+
+    // A third of the owners have only these two, so nobody notifies them.
+    cluster.open_directory().kill_processes(&["coordinator-0", "coordinator-1"]).unwrap();
+    let revoke =
+        |names| cluster.run_command(&format!("steward revoke --config DIR/steward.toml {names}"));
+    revoke("coordinator-0 coordinator-1").assert_success();
+    let options = QueryOptions { min_coverage: 1.0, ..QueryOptions::default() };
+    wait_until("every owner answers", || runtime.block_on(session.query(SQL, &options)).is_ok());
+
+    revoke("analyst").assert_success();
+    wait_until("the session is denied", || {
+        matches!(runtime.block_on(session.sync()), Err(QueryError::Denied(_)))
+    });
+}
+
+#[test]
+fn owner_restarts_after_every_configured_coordinator_is_gone() {
+    let cluster = TestCluster::start("--owners 1 --registry-nodes 1");
+    cluster.run_cluster_command("add-owner clinic").assert_success();
+    let directory = cluster.open_directory();
+    let config_file = directory.get_config_file("clinic");
+    let mut config = vfq_owner::OwnerConfig::read(&config_file).unwrap();
+    config.coordinators.truncate(1);
+    vfq_files::write_toml(&config_file, &config).unwrap();
+    for stopped in [&["clinic"][..], &["clinic", "coordinator-0"]] {
+        directory.kill_processes(stopped).unwrap();
+        cluster.run_cluster_command("start clinic").assert_success();
+        wait_until("the list is stored", || config.data_directory.join("coordinators").exists());
+    }
+    let run_query = || cluster.run_query(&["--min-coverage", "1"], SQL);
+    wait_until("the owner answers", || run_query().exit_code == Some(0));
+}
