@@ -7,6 +7,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundScan;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::RegistryState;
+use vfq_core::tree_format::PrefixFinder;
 use vfq_verify::answer::{AnswerVerifier, ScanProofs};
 
 use super::{CachedScan, list_roots};
@@ -33,6 +34,8 @@ struct KnownScan {
 /// Compares one cached scan with a new scan of its view.
 struct ScanMatcher<'a> {
     cached: &'a CachedScan,
+    /// `None` if the scans are equal.
+    finder: Option<PrefixFinder>,
 }
 
 impl KnownProofs {
@@ -109,12 +112,18 @@ impl KnownScan {
 
 impl<'a> ScanMatcher<'a> {
     fn new(cached: &'a CachedScan, bound: &BoundScan) -> Option<Self> {
-        (cached.scan == bound.scan).then_some(Self { cached })
+        let build_finder = || PrefixFinder::new(&bound.view, &cached.scan, &bound.scan);
+        let finder = (cached.scan != bound.scan).then(build_finder).transpose().ok()?;
+        Some(Self { cached, finder })
     }
 
     /// Returns the start of the new scan's proof for `root`, and whether that is all of it.
     fn find_shared_bytes(&mut self, owner: OwnerId, root: &OwnerRoot) -> Option<(&'a [u8], bool)> {
-        Some((self.cached.get_proof(owner, root)?, true))
+        let proof = self.cached.get_proof(owner, root)?;
+        let finder = self.finder.as_mut();
+        let length =
+            finder.map_or(proof.len(), |finder| finder.find_shared_length(proof, root.row_count));
+        Some((&proof[..length], length == proof.len()))
     }
 }
 

@@ -49,6 +49,9 @@ pub enum Behavior {
     DuplicatesProofs,
     SwapsProofs,
     SendsOldVersions,
+    SendsKnownPrefixes,
+    /// Sends nothing after the known prefix, as if that were the whole proof.
+    ClaimsNothingNew,
     /// Has not reached the session's checkpoint, and sends the first one.
     Lagging,
     /// Sends the latest checkpoint without sealing the nonce.
@@ -269,6 +272,8 @@ impl Backend {
                 behavior == Behavior::ClaimsOffline || self.owners[owner.index()].is_offline;
             let outcome = match proof {
                 _ if behavior == Behavior::ClaimsLate => Outcome::Late,
+                _ if behavior == Behavior::ClaimsNothingNew => Outcome::Proof(&[]),
+                Some(proof) if behavior == Behavior::SendsKnownPrefixes => Outcome::Proof(proof),
                 Some(proof) if !is_offline || behavior == Behavior::AltersProofs => {
                     Outcome::Proof(proof).omit_prefix(target.known_prefix_bytes)
                 }

@@ -62,6 +62,59 @@ async fn excludes_an_offline_owner_whose_cached_proof_is_outdated() {
 }
 
 #[tokio::test]
+async fn sweep_yields_the_proofs_of_a_session_without_a_cache() {
+    let (network, session) = start_session(1 << 20).await;
+    let uncached_session = network.connect_with_cache(0).await;
+    let (mut received_bytes, mut uncached_bytes) = (0, 0);
+    for step in 0..24 {
+        network.lock().set_rows(step % OWNER_COUNT, ROW_COUNT + 100 + u64::from(step));
+        let month = (2027 + step / 12, 1 + step % 12);
+        let answer = count_days(&session, month, 1 + step).await;
+        let uncached = count_days(&uncached_session, month, 1 + step).await;
+        assert_eq!(answer.contributions(), uncached.contributions());
+        assert_eq!(uncached.stats.cached_bytes, 0);
+        answer.to_saved().verify(session.trust()).unwrap();
+        received_bytes += answer.stats.answer_bytes;
+        uncached_bytes += uncached.stats.answer_bytes;
+    }
+    assert!(received_bytes * 2 < uncached_bytes, "{received_bytes} of {uncached_bytes} bytes");
+}
+
+#[tokio::test]
+async fn coordinator_that_misuses_a_prefix_neither_censors_nor_frames_an_owner() {
+    use Behavior::*;
+    let (network, _) = start_session(0).await;
+    for behavior in
+        [SendsKnownPrefixes, ClaimsNothingNew, AltersProofs, SwapsProofs, SendsOldVersions]
+    {
+        network.lock().behaviors = [Honest; 2];
+        let session = network.connect_with_cache(1 << 20).await;
+        count_days(&session, (2026, 3), 20).await;
+        network.lock().behaviors = [behavior, Honest];
+        let answer = count_days(&session, (2030, 3), 7).await;
+        assert_eq!(answer.included().count(), ALL_OWNERS, "{behavior:?}");
+        assert!(answer.stats.cached_proof_count == 0 && answer.stats.cached_bytes > 0);
+    }
+}
+
+#[tokio::test]
+async fn excludes_an_owner_that_alters_what_follows_a_prefix_and_does_not_cache_that() {
+    let (network, session) = start_session(1 << 20).await;
+    count_days(&session, (2026, 3), 20).await;
+    network.lock().owners[3].alters_proofs = true;
+    let answer = count_days(&session, (2030, 3), 7).await;
+    assert!(answer.stats.cached_bytes > 0);
+    assert_eq!(list_exclusions(&answer), ["3 invalid_proof"]);
+
+    network.lock().owners[3].alters_proofs = false;
+    let refresh = count_days(&session, (2030, 3), 7).await;
+    assert_eq!(
+        (refresh.stats.cached_proof_count, refresh.included().count()),
+        (ALL_OWNERS - 1, ALL_OWNERS)
+    );
+}
+
+#[tokio::test]
 async fn evicts_the_scan_that_ran_longest_ago() {
     // Each of these scans counts as 64 KiB.
     let (_network, session) = start_session(128 << 10).await;
