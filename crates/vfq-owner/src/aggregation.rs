@@ -18,7 +18,7 @@ use crate::storage::stored_rows::StoredRows;
 const SCAN_ROWS: u64 = 1 << 20;
 
 /// The memory for the cells of one pass. The views beyond it wait for a later pass.
-const MAX_PASS_BYTES: usize = 256 << 20;
+const MAX_PASS_BYTES: usize = 288 << 20;
 
 /// Builds and extends trees from stored rows.
 pub struct Aggregator<'a> {

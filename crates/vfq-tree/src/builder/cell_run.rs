@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use vfq_core::tree_format::KeySpace;
 
-use super::key_column::{KeyDictionary, count_rank_bits};
+use super::key_column::KeyDictionary;
+use super::planes::count_bits_below;
 use crate::cells::Cells;
 
 /// The bits of a row's index in its segment.
@@ -42,7 +43,7 @@ pub(super) struct RankField {
 
 impl KeyFormat {
     pub fn new(dictionaries: Vec<Arc<KeyDictionary>>) -> Self {
-        let count_bits = |dictionary: &Arc<KeyDictionary>| count_rank_bits(dictionary.key_count());
+        let count_bits = |dictionary: &Arc<KeyDictionary>| count_bits_below(dictionary.key_count());
         let bit_count = dictionaries.iter().map(count_bits).sum();
         let word_count = if bit_count <= MAX_PACKED_KEY_BITS { 1 } else { dictionaries.len() };
         let mut lower_bit_count = bit_count;

@@ -5,13 +5,13 @@
 
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
-use std::ops::{BitOrAssign, Shl};
 
 use vfq_core::rows::NULL_INTEGER;
 
+use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, KeyFormat, ROW_INDEX_BITS};
-use super::key_column::{CHUNK_ROWS, insert_plane};
-use super::selection::list_nonzero_indexes;
+use super::planes::{Planes, Word};
+use super::selection::{Selection, list_nonzero_indexes};
 
 /// Clearing and scanning this much of a grid takes about as long as sorting one row.
 const MAX_GRID_BYTES_PER_ROW: usize = 32;
@@ -24,15 +24,10 @@ const MIN_RADIX_SORT_ROWS: usize = 512;
 /// The columns of the rows that a view aggregates. There is at least one row.
 pub(super) struct ViewRows<'a> {
     pub row_count: usize,
-    pub planes: Vec<KeyPlane<'a>>,
+    pub format: KeyFormat,
+    /// For each dimension, the rank of each row's key.
+    pub ranks: Vec<Cow<'a, Planes>>,
     pub measures: Vec<Cow<'a, [i64]>>,
-}
-
-/// One byte of each row's key, and its position in the key.
-pub(super) struct KeyPlane<'a> {
-    pub bytes: Cow<'a, [u8]>,
-    pub word_index: usize,
-    pub shift: u32,
 }
 
 /// The non-null count and the sum of a measure.
@@ -43,9 +38,9 @@ struct MeasureTotals([i64; 2]);
 type Groups = (Vec<u64>, Vec<i64>);
 
 impl ViewRows<'_> {
-    /// Returns the cells. `format` must be the one that positioned the planes.
-    pub fn group_by_key(&self, format: KeyFormat) -> CellRun {
-        let KeyFormat { bit_count, word_count, .. } = format;
+    /// Returns the cells.
+    pub fn group_by_key(self) -> CellRun {
+        let KeyFormat { bit_count, word_count, .. } = self.format;
         let slot_bytes = size_of::<u32>() + self.measures.len().min(1) * size_of::<MeasureTotals>();
         let max_grid_bytes = MAX_GRID_BYTES.min(self.row_count * MAX_GRID_BYTES_PER_ROW);
         let (keys, fields) = if word_count > 1 {
@@ -57,7 +52,7 @@ impl ViewRows<'_> {
         } else {
             self.group_by_sorting((0..self.row_count as u64).collect(), ROW_INDEX_BITS, bit_count)
         };
-        CellRun { format, field_count: self.field_count(), keys, fields }
+        CellRun { field_count: self.field_count(), format: self.format, keys, fields }
     }
 
     fn field_count(&self) -> usize {
@@ -98,8 +93,8 @@ impl ViewRows<'_> {
 
     /// Adds to `words` the keys of the rows from `start` on, moved left by `shift`.
     fn insert_keys<W: Word>(&self, words: &mut [W], start: usize, shift: u32) {
-        for plane in &self.planes {
-            insert_plane(words, &plane.bytes[start..], shift + plane.shift);
+        for (ranks, field) in self.ranks.iter().zip(&self.format.fields) {
+            ranks.insert_numbers(words, start, shift + field.shift);
         }
     }
 
@@ -125,10 +120,12 @@ impl ViewRows<'_> {
 
     fn group_long_keys(&self, word_count: usize) -> Groups {
         let mut words = vec![0u32; self.row_count * word_count];
-        for KeyPlane { bytes, word_index, shift } in &self.planes {
-            for (key, &byte) in words.chunks_exact_mut(word_count).zip(bytes.iter()) {
-                key[*word_index] |= u32::from(byte) << shift;
-            }
+        for (word_index, ranks) in self.ranks.iter().enumerate() {
+            let ranks = ranks.select_numbers(&Selection::Range(0..self.row_count));
+            words
+                .chunks_exact_mut(word_count)
+                .zip(ranks)
+                .for_each(|(key, rank)| key[word_index] = rank);
         }
         let get_key = |row_index: usize| &words[row_index * word_count..][..word_count];
         let mut order: Vec<_> = (0..self.row_count).collect();
@@ -182,11 +179,6 @@ impl MeasureTotals {
         *self
     }
 }
-
-/// An unsigned integer that holds a key.
-trait Word: Copy + Ord + From<u8> + Into<u64> + Shl<u32, Output = Self> + BitOrAssign {}
-impl Word for u32 {}
-impl Word for u64 {}
 
 /// Returns the position of each cell's last row, given whether each row differs from the next.
 fn find_last_positions(changes: impl Iterator<Item = bool>) -> Vec<u32> {

@@ -1,18 +1,18 @@
 //! Aggregates rows into the cells of many views at once.
 //!
 //! A [`BuildPass`] encodes the rows once, into a *segment*: a bitmap for each distinct filter, and a
-//! column of small order-preserving codes for each distinct attribute and level. Each view then
-//! groups only its own rows of the segment into a sorted *run* of cells. `journal/aggregation.md`
-//! has the measurements behind this design.
+//! column of small codes for each attribute. Each view then groups only its own rows of the segment
+//! into a sorted *run* of cells. `journal/aggregation.md` has the measurements behind this design.
 
 mod cell_run;
 mod grouping;
 mod key_column;
 mod pass;
+mod planes;
 mod row_filter;
 mod segment;
 mod selection;
-mod value_cache;
+mod value_codes;
 
 use std::io;
 use std::sync::Arc;
@@ -24,6 +24,9 @@ pub use self::pass::{BuildError, BuildPass, BuildTask};
 use crate::cells::Cells;
 use crate::view_map::ViewMap;
 use crate::view_tree::ViewTree;
+
+/// The number of rows whose intermediate values stay in the first-level cache.
+const CHUNK_ROWS: usize = 4_096;
 
 /// Collects rows for one new tree, or for [`ViewTree::merge`].
 ///

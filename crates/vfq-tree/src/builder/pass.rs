@@ -9,8 +9,8 @@ use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
 
+use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, ROW_INDEX_BITS};
-use super::key_column::CHUNK_ROWS;
 use super::row_filter::Filter;
 use super::segment::Segment;
 use crate::cells::Cells;
@@ -19,8 +19,11 @@ use crate::view_tree::ViewTree;
 /// Small views get short segments, whose columns stay in the processor's caches.
 const MIN_SEGMENT_ROWS: usize = 1 << 16;
 /// Each segment costs one merge of every view's cells, so it has this many rows for each cell.
-const SEGMENT_ROWS_PER_CELL: usize = 8;
+const SEGMENT_ROWS_PER_CELL: usize = 4;
+/// A pass of up to this many rows can be a single segment, and then holds no runs.
 const MAX_SEGMENT_ROWS: usize = 5 << 20;
+/// A longer pass holds runs as well, so its segments are shorter.
+const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 /// The greatest growth of a view that is extrapolated from its first rows.
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// Building a tree takes several times the memory of its run, so larger ones are built one by one.
@@ -132,7 +135,9 @@ impl BuildPass {
             if self.input.segment.row_count() >= self.planned_row_count {
                 self.planned_row_count = self.plan_segment();
             }
-            if self.input.segment.row_count() >= self.planned_row_count {
+            if self.input.segment.row_count() >= self.planned_row_count
+                || self.input.segment.has_too_many_codes()
+            {
                 self.end_segment();
             }
         }
@@ -163,7 +168,8 @@ impl BuildPass {
     }
 
     /// Returns the number of rows that the segment should have.
-    fn plan_segment(&self) -> usize {
+    fn plan_segment(&mut self) -> usize {
+        self.input.segment.update_dictionaries();
         let segment = &self.input.segment;
         let estimate_cell_count = |state: &TaskState| {
             let key_counts = segment.list_key_counts(state.task.base.view());
@@ -173,9 +179,15 @@ impl BuildPass {
             }
         };
         let cell_count: usize = self.list_active_tasks().map(estimate_cell_count).sum();
+        let rows = self.remaining_rows();
+        let can_be_last =
+            rows.end - rows.start <= MAX_SEGMENT_ROWS.saturating_sub(segment.row_count()) as u64;
+        let is_first = self.tasks.iter().all(|state| state.run.is_none());
+        let max_row_count =
+            if is_first && can_be_last { MAX_SEGMENT_ROWS } else { MAX_PARTIAL_SEGMENT_ROWS };
         (cell_count * SEGMENT_ROWS_PER_CELL)
-            .clamp(MIN_SEGMENT_ROWS, MAX_SEGMENT_ROWS)
-            .min(self.max_bytes / segment.get_row_size_bytes().max(1))
+            .clamp(MIN_SEGMENT_ROWS, max_row_count)
+            .min(self.max_bytes / segment.estimate_row_size_bytes().max(1))
     }
 
     /// Moves the segment into the runs, and defers the tasks that are not expected to fit.

@@ -11,12 +11,10 @@ use std::ops::{BitAnd, BitOr, Range};
 use multiversion::multiversion;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::RowBatch;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
 use super::selection::{Selection, WORD_BITS, mark_nonzero_values};
-use super::value_cache::ValueCache;
 
 /// The terms of all filters, and their truth in each row of a segment.
 pub(super) struct TermTable {
@@ -30,6 +28,9 @@ pub(super) enum Filter {
     And(Vec<Filter>),
     Or(Vec<Filter>),
 }
+
+/// For each attribute that the terms test, the value of each code and the code of each row.
+pub(super) type CodedColumns<'a> = BTreeMap<AttributeId, (&'a [Value], &'a [u32])>;
 
 /// For each attribute that a term tests, the values that it admits.
 type Term<'a> = BTreeMap<AttributeId, &'a ValueSet>;
@@ -49,7 +50,8 @@ struct AttributeCondition {
     boundaries: Vec<(i128, Value)>,
     /// The mask of the values that have this many boundaries at or below them.
     masks: Vec<u64>,
-    cache: ValueCache<u64>,
+    /// The mask of each of the attribute's value codes.
+    masks_by_code: Vec<u64>,
 }
 
 impl TermTable {
@@ -74,26 +76,23 @@ impl TermTable {
         self.groups.iter().flat_map(|group| &group.conditions).map(|condition| condition.attribute)
     }
 
-    /// Evaluates the terms on the `rows` of `batch`, and returns the rows that it appends. With
+    /// Evaluates the terms on `row_count` rows, and returns the rows that it appends. With
     /// `may_omit_rows`, those can be only the rows in which some term holds.
     pub fn add_rows(
         &mut self,
-        batch: &RowBatch,
-        rows: Range<usize>,
+        columns: &CodedColumns,
+        row_count: usize,
         may_omit_rows: bool,
     ) -> Selection {
-        let all_rows = Selection::Range(rows.clone());
         let masks: Vec<_> =
-            self.groups.iter_mut().map(|group| group.compute_masks(batch, &all_rows)).collect();
-        let mut selection = match may_omit_rows {
-            true => select_matching_rows(&masks, rows.len()),
-            false => Selection::Range(0..rows.len()),
+            self.groups.iter_mut().map(|group| group.compute_masks(columns, row_count)).collect();
+        let selection = match may_omit_rows {
+            true => select_matching_rows(&masks, row_count),
+            false => Selection::Range(0..row_count),
         };
         for (group, masks) in self.groups.iter_mut().zip(&masks) {
             group.append_masks(&selection.select_values(masks));
         }
-        let Selection::Indexes(indexes) = &mut selection else { return all_rows };
-        indexes.iter_mut().for_each(|index| *index += rows.start as u32);
         selection
     }
 
@@ -109,8 +108,14 @@ impl TermTable {
         Selection::from_bitmap(&self.compute_bitmap(filter, rows.end.div_ceil(WORD_BITS)), rows)
     }
 
-    pub fn clear(&mut self) {
-        self.groups.iter_mut().flat_map(|group| &mut group.bitmaps).for_each(Vec::clear);
+    /// Prepares for the next segment. Unless it `keeps_codes`, values are numbered anew.
+    pub fn restart(&mut self, keeps_codes: bool) {
+        for group in &mut self.groups {
+            group.bitmaps.iter_mut().for_each(Vec::clear);
+            if !keeps_codes {
+                group.conditions.iter_mut().for_each(|condition| condition.masks_by_code.clear());
+            }
+        }
     }
 
     fn compute_bitmap(&self, filter: &Filter, word_count: usize) -> Cow<'_, [u64]> {
@@ -177,16 +182,19 @@ impl TermGroup {
         Self { conditions: conditions.collect(), pending_masks: Vec::new(), bitmaps }
     }
 
-    /// Returns the mask of the terms that hold in each of `rows`.
-    fn compute_masks(&mut self, batch: &RowBatch, rows: &Selection) -> Vec<u64> {
-        let mut row_masks = vec![u64::MAX >> (WORD_BITS - self.bitmaps.len()); rows.row_count()];
-        for AttributeCondition { attribute, boundaries, masks, cache } in &mut self.conditions {
-            let find_mask = |value: &Value| {
-                let key = (abbreviate_value(value), value);
-                masks[boundaries.partition_point(|(short, boundary)| (*short, boundary) <= key)]
-            };
-            let column = batch.columns.get(attribute);
-            cache.map_column(column, rows, &mut row_masks, find_mask, |row, mask| *row &= mask);
+    /// Returns the mask of the terms that hold in each row.
+    fn compute_masks(&mut self, columns: &CodedColumns, row_count: usize) -> Vec<u64> {
+        let mut row_masks = vec![u64::MAX >> (WORD_BITS - self.bitmaps.len()); row_count];
+        let lookups = self.conditions.iter_mut().map(|condition| {
+            let (values, codes) = columns[&condition.attribute];
+            (condition.tabulate_masks(values), codes)
+        });
+        // Two lookups in each loop halve the loads and stores of `row_masks`.
+        for pair in lookups.collect::<Vec<_>>().chunks(2) {
+            let [(masks, codes), (other_masks, other_codes)] = [pair[0], pair[pair.len() - 1]];
+            for ((mask, &code), &other_code) in row_masks.iter_mut().zip(codes).zip(other_codes) {
+                *mask &= masks[code as usize] & other_masks[other_code as usize];
+            }
         }
         row_masks
     }
@@ -219,7 +227,18 @@ impl AttributeCondition {
             masks.push(mask);
         }
         let boundaries = toggles.into_iter().map(|(short, value, _)| (short, value.clone()));
-        Self { attribute, boundaries: boundaries.collect(), masks, cache: ValueCache::default() }
+        Self { attribute, boundaries: boundaries.collect(), masks, masks_by_code: Vec::new() }
+    }
+
+    /// Returns the mask of each code, given the `values` of the codes.
+    fn tabulate_masks(&mut self, values: &[Value]) -> &[u64] {
+        for value in &values[self.masks_by_code.len()..] {
+            let key = (abbreviate_value(value), value);
+            let count =
+                self.boundaries.partition_point(|(short, boundary)| (*short, boundary) <= key);
+            self.masks_by_code.push(self.masks[count]);
+        }
+        &self.masks_by_code
     }
 }
 

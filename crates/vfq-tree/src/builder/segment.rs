@@ -8,13 +8,20 @@ use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::view::{Dimension, View};
 
 use super::cell_run::{CellRun, KeyFormat};
-use super::grouping::{KeyPlane, ViewRows};
+use super::grouping::ViewRows;
 use super::key_column::KeyColumn;
+use super::planes::Planes;
 use super::row_filter::{Filter, TermTable};
 use super::selection::Selection;
+use super::value_codes::ValueCodes;
+
+/// An attribute with more codes ends the segment, and all values are numbered anew.
+const MAX_CODE_COUNT: usize = 1 << 19;
 
 pub(super) struct Segment {
     terms: TermTable,
+    /// The attributes of the filters and the dimensions.
+    attributes: BTreeMap<AttributeId, AttributeColumn>,
     key_columns: BTreeMap<Dimension, KeyColumn>,
     measure_columns: BTreeMap<AttributeId, Vec<i64>>,
     /// Without such a view, the segment omits most rows that pass no filter.
@@ -22,36 +29,71 @@ pub(super) struct Segment {
     row_count: usize,
 }
 
+#[derive(Default)]
+struct AttributeColumn {
+    value_codes: ValueCodes,
+    /// If a filter tests the attribute, the codes of the rows that are being added.
+    new_codes: Option<Vec<u32>>,
+    /// If the attribute is a dimension, the codes of the segment's rows.
+    stored_codes: Option<Planes>,
+}
+
 impl Segment {
     /// Creates a segment for `views`, and returns it with the filter of each.
     pub fn new(views: &[&View]) -> (Self, Vec<Option<Filter>>) {
         let (terms, filters) = TermTable::new(views.iter().map(|view| &view.definition.filter));
-        let (key_columns, measure_columns) = Default::default();
-        let mut segment =
-            Self { terms, key_columns, measure_columns, has_unfiltered_view: false, row_count: 0 };
-        segment.restart(views);
-        (segment, filters)
+        let mut attributes = BTreeMap::<_, AttributeColumn>::new();
+        for attribute in terms.list_attributes() {
+            attributes.entry(attribute).or_default().new_codes.get_or_insert_default();
+        }
+        let (mut key_columns, mut measure_columns) = (BTreeMap::new(), BTreeMap::new());
+        for View { definition, domains, .. } in views {
+            for (&dimension, domain) in definition.dimensions.iter().zip(domains) {
+                attributes
+                    .entry(dimension.attribute)
+                    .or_default()
+                    .stored_codes
+                    .get_or_insert_default();
+                let create_column = || KeyColumn::new(dimension.level, domain.clone());
+                key_columns.entry(dimension).or_insert_with(create_column);
+            }
+            measure_columns.extend(definition.measures.iter().map(|&id| (id, Vec::new())));
+        }
+        let has_unfiltered_view = filters.iter().any(Option::is_none);
+        (
+            Self {
+                terms,
+                attributes,
+                key_columns,
+                measure_columns,
+                has_unfiltered_view,
+                row_count: 0,
+            },
+            filters,
+        )
     }
 
     /// Removes the rows, and keeps only the columns of `views`, which are among the original ones.
     pub fn restart(&mut self, views: &[&View]) {
-        let mut old_keys = std::mem::take(&mut self.key_columns);
-        let mut old_measures = std::mem::take(&mut self.measure_columns);
-        for view in views {
-            for (&dimension, domain) in view.definition.dimensions.iter().zip(&view.domains) {
-                let create_column = || KeyColumn::new(dimension.level, domain.clone());
-                let entry = self.key_columns.entry(dimension);
-                entry.or_insert_with(|| old_keys.remove(&dimension).unwrap_or_else(create_column));
+        let definitions = views.iter().map(|view| &view.definition);
+        let dimensions: BTreeSet<_> =
+            definitions.clone().flat_map(|view| &view.dimensions).collect();
+        let measures: BTreeSet<_> = definitions.flat_map(|view| &view.measures).collect();
+        let keeps_codes = !self.has_too_many_codes();
+        self.terms.restart(keeps_codes);
+        self.attributes.retain(|&id, column| {
+            let is_dimension = dimensions.iter().any(|dimension| dimension.attribute == id);
+            column.stored_codes.take_if(|_| !is_dimension);
+            column.stored_codes.iter_mut().for_each(Planes::clear);
+            if !keeps_codes {
+                column.value_codes = ValueCodes::default();
             }
-            for &attribute in &view.definition.measures {
-                let entry = self.measure_columns.entry(attribute);
-                entry.or_insert_with(|| old_measures.remove(&attribute).unwrap_or_default());
-            }
-        }
-        self.terms.clear();
-        self.key_columns.values_mut().for_each(KeyColumn::clear);
+            is_dimension || column.new_codes.is_some()
+        });
+        self.key_columns.retain(|dimension, _| dimensions.contains(dimension));
+        self.key_columns.values_mut().for_each(|column| column.restart(keeps_codes));
+        self.measure_columns.retain(|attribute, _| measures.contains(attribute));
         self.measure_columns.values_mut().for_each(Vec::clear);
-        self.has_unfiltered_view = views.iter().any(|view| view.definition.filter.is_true());
         self.row_count = 0;
     }
 
@@ -59,45 +101,74 @@ impl Segment {
         self.row_count
     }
 
-    /// Returns the memory that one more row takes.
-    pub fn get_row_size_bytes(&self) -> usize {
-        self.key_columns.values().map(|column| column.planes().len()).sum::<usize>()
+    /// Returns whether the segment must end, whatever its length.
+    pub fn has_too_many_codes(&self) -> bool {
+        self.attributes.values().any(|column| column.value_codes.values().len() > MAX_CODE_COUNT)
+    }
+
+    /// Estimates the memory that one more row takes.
+    pub fn estimate_row_size_bytes(&self) -> usize {
+        let stored_codes = self.attributes.values().flat_map(|column| &column.stored_codes);
+        stored_codes.map(Planes::plane_count).sum::<usize>()
+            + self.key_columns.len()
             + self.measure_columns.len() * size_of::<i64>()
             + self.terms.term_count().div_ceil(8)
     }
 
     /// Returns the attributes that [`Self::add_rows`] reads.
     pub fn list_attributes(&self) -> BTreeSet<AttributeId> {
-        let keys = self.key_columns.keys().map(|dimension| dimension.attribute);
-        keys.chain(self.measure_columns.keys().copied())
-            .chain(self.terms.list_attributes())
-            .collect()
+        self.attributes.keys().chain(self.measure_columns.keys()).copied().collect()
     }
 
-    /// Iterates over the number of distinct keys that each dimension of `view` has had.
+    /// Iterates over the sizes of the dictionaries of the dimensions of `view`.
     pub fn list_key_counts(&self, view: &View) -> impl Iterator<Item = usize> {
-        view.definition.dimensions.iter().map(|dimension| self.key_columns[dimension].key_count())
+        let columns =
+            view.definition.dimensions.iter().map(|dimension| &self.key_columns[dimension]);
+        columns.map(|column| column.dictionary().key_count())
     }
 
     /// Appends the `rows` of `batch`.
     pub fn add_rows(&mut self, batch: &RowBatch, rows: Range<usize>) {
-        let rows = self.terms.add_rows(batch, rows, !self.has_unfiltered_view);
-        self.row_count += rows.row_count();
-        for (dimension, column) in &mut self.key_columns {
-            column.add_rows(batch.columns.get(&dimension.attribute), &rows);
+        let encode_rows = |id, value_codes: &mut ValueCodes, selection: &Selection| {
+            value_codes.encode_rows(batch.columns.get(&id), rows.start, selection)
+        };
+        let tested_columns = self.attributes.iter_mut().filter_map(|(&id, column)| {
+            let codes = column.new_codes.as_mut()?;
+            *codes = encode_rows(id, &mut column.value_codes, &Selection::Range(0..rows.len()));
+            Some((id, (column.value_codes.values(), codes.as_slice())))
+        });
+        let selection =
+            self.terms.add_rows(&tested_columns.collect(), rows.len(), !self.has_unfiltered_view);
+
+        self.row_count += selection.row_count();
+        for (&id, AttributeColumn { value_codes, new_codes, stored_codes }) in &mut self.attributes
+        {
+            let Some(stored_codes) = stored_codes else { continue };
+            let codes = match new_codes {
+                Some(codes) => selection.select_values(codes),
+                None => encode_rows(id, value_codes, &selection).into(),
+            };
+            stored_codes.append_numbers(&codes, value_codes.values().len());
         }
         for (attribute, column) in &mut self.measure_columns {
-            match batch.columns.get(attribute) {
-                Some(Column::Integers(values)) => column.extend(&*rows.select_values(values)),
-                _ => column.resize(self.row_count, NULL_INTEGER),
+            if let Some(Column::Integers(values)) = batch.columns.get(attribute) {
+                column.extend_from_slice(&selection.select_values(&values[rows.start..]));
             }
+            column.resize(self.row_count, NULL_INTEGER);
+        }
+    }
+
+    /// Adds the keys of the latest rows to the dictionaries.
+    pub fn update_dictionaries(&mut self) {
+        for (dimension, column) in &mut self.key_columns {
+            column.add_values(self.attributes[&dimension.attribute].value_codes.values());
         }
     }
 
     /// Ends the segment. No row may be added until [`Self::restart`].
     pub fn complete(&mut self) {
         self.terms.complete_bitmaps();
-        self.key_columns.values_mut().for_each(KeyColumn::rank_keys);
+        self.update_dictionaries();
     }
 
     /// Returns the cells of `view` over those `rows` of a complete segment that pass `filter`, if any.
@@ -111,23 +182,19 @@ impl Segment {
             Some(filter) => self.terms.select_rows(filter, rows),
             None => Selection::Range(rows),
         };
-        if rows.row_count() == 0 {
-            return None;
-        }
-        let columns =
-            view.definition.dimensions.iter().map(|dimension| &self.key_columns[dimension]);
-        let format =
-            KeyFormat::new(columns.clone().map(|column| column.dictionary().clone()).collect());
-        let mut planes = Vec::new();
-        for (column, field) in columns.zip(&format.fields) {
-            planes.extend(column.planes().iter().zip(0..).map(|(plane, index)| KeyPlane {
-                bytes: rows.select_values(plane),
-                word_index: field.word_index,
-                shift: field.shift + index * u8::BITS,
-            }));
-        }
+        let row_count = Some(rows.row_count()).filter(|&count| count > 0)?;
+        let select_keys = |dimension: &Dimension| {
+            let (column, attribute) =
+                (&self.key_columns[dimension], &self.attributes[&dimension.attribute]);
+            let codes = attribute.stored_codes.as_ref().expect("the attribute is a dimension");
+            (column.dictionary().clone(), column.select_ranks(codes, &rows))
+        };
+        let (dictionaries, ranks) = view.definition.dimensions.iter().map(select_keys).unzip();
         let measures = view.definition.measures.iter();
         let measures = measures.map(|id| rows.select_values(&self.measure_columns[id])).collect();
-        Some(ViewRows { row_count: rows.row_count(), planes, measures }.group_by_key(format))
+        Some(
+            ViewRows { row_count, format: KeyFormat::new(dictionaries), ranks, measures }
+                .group_by_key(),
+        )
     }
 }

@@ -61,15 +61,21 @@ pub(super) fn mark_nonzero_values<T: Copy + Default + PartialEq>(values: &[T], b
 #[multiversion(targets("x86_64+bmi1+popcnt"))]
 fn list_set_bits(bitmap: &[u64]) -> Vec<u32> {
     /// Writing a few indexes too many costs less than mispredicting the number of bits in a word.
-    const STEP: usize = 8;
+    const STEP: usize = 4;
     let bit_count = bitmap.iter().map(|word| word.count_ones() as usize).sum();
     let (mut indexes, mut start) = (vec![0; bit_count + STEP], 0);
-    for (word_index, mut word) in bitmap.iter().copied().enumerate() {
-        let mut position = start;
+    // Sparse bitmaps are the most common, so empty words are skipped first, without branches.
+    let (mut word_indexes, mut word_count) = (vec![0; bitmap.len()], 0);
+    for (word_index, &word) in bitmap.iter().enumerate() {
+        word_indexes[word_count] = word_index as u32;
+        word_count += usize::from(word != 0);
+    }
+    for &word_index in &word_indexes[..word_count] {
+        let (mut word, mut position) = (bitmap[word_index as usize], start);
         start += word.count_ones() as usize;
         loop {
             for index in &mut indexes[position..][..STEP] {
-                *index = (word_index * WORD_BITS) as u32 + word.trailing_zeros();
+                *index = word_index * u64::BITS + word.trailing_zeros();
                 word &= word.wrapping_sub(1);
             }
             position += STEP;
