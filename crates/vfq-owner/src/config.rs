@@ -152,7 +152,7 @@ impl Default for OwnerOptions {
             availability: Availability::Online,
             interceptor: None,
             disk: Arc::new(LocalDisk),
-            max_replay_cost: 400_000_000,
+            max_replay_cost: 2_000_000_000,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The cost of a replay is estimated in rows aggregated, counting each row once for each view. It
 //! is not measured, because a busy machine would then make all of its owners write at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -18,7 +19,13 @@ use crate::workers::Queue;
 /// The fixed cost of one tree in one version. It also bounds the length of the journal.
 const TREE_COST: u64 = 1_000;
 /// Testing this many rows against a view's filter takes as long as aggregating one.
-const FILTERED_ROWS_PER_COST: u64 = 8;
+const FILTERED_ROWS_PER_COST: u64 = 16;
+/// The cost of each byte of a new tree.
+const BUILT_BYTE_COST: u64 = 20;
+/// The cost of each byte that an append replaces.
+const REPLACED_BYTE_COST: u64 = 2;
+/// The first snapshot is due at this fraction of the usual cost, because it is written only once.
+const FIRST_SNAPSHOT_DIVISOR: u64 = 16;
 
 /// The state of one owner's snapshots.
 #[derive(Default)]
@@ -27,6 +34,7 @@ pub struct SnapshotSchedule {
     replay_cost: u64,
     /// The `row_count` of the last record.
     row_count: u64,
+    has_snapshot: bool,
     /// Yields the version of the snapshot that is being written, or `None` if it fails.
     write_job: Option<JoinHandle<Option<u64>>>,
     /// The version of a snapshot that makes earlier records obsolete once no retained version
@@ -42,7 +50,8 @@ impl SnapshotSchedule {
         records: &[VersionRecord],
         head: &Version,
     ) {
-        self.uncompacted_version = snapshot_version;
+        (self.uncompacted_version, self.has_snapshot) =
+            (snapshot_version, snapshot_version.is_some());
         for record in records {
             self.add_record(record, head);
             if Some(record.root().version) == snapshot_version {
@@ -58,16 +67,19 @@ impl SnapshotSchedule {
         }
     }
 
-    /// Adds the cost of `record`, given the views of `version`. A replaced byte counts as one row.
+    /// Adds the cost of `record`, given the views of `version`.
     pub fn add_record(&mut self, record: &VersionRecord, version: &Version) {
         let row_count = record.root().row_count;
         let appended_rows = row_count.saturating_sub(self.row_count);
+        let added_views: BTreeSet<_> = record.added_views.iter().map(|(view, _)| view.id).collect();
         for tree in version.views.iter() {
-            let is_added = record.added_views.iter().any(|(view, _)| view.id == tree.view().id);
-            let build_cost = tree.row_count().clamp(row_count / FILTERED_ROWS_PER_COST, row_count);
-            self.replay_cost += if is_added { build_cost } else { TREE_COST + appended_rows };
+            let scan_cost = tree.row_count().max(row_count / FILTERED_ROWS_PER_COST);
+            self.replay_cost += match added_views.contains(&tree.view().id) {
+                true => scan_cost + tree.size_bytes() as u64 * BUILT_BYTE_COST,
+                false => TREE_COST + appended_rows,
+            };
         }
-        self.replay_cost += version.estimate_replaced_bytes(appended_rows);
+        self.replay_cost += version.estimate_replaced_bytes(appended_rows) * REPLACED_BYTE_COST;
         self.row_count = row_count;
     }
 
@@ -75,10 +87,12 @@ impl SnapshotSchedule {
     /// much. A shutdown waits for it.
     pub fn write_snapshot_if_due(&mut self, context: &Arc<Context>, version: &Arc<Version>) {
         self.collect_write_job(context);
-        if self.write_job.is_some() || self.replay_cost < context.options.max_replay_cost {
+        let divisor = if self.has_snapshot { 1 } else { FIRST_SNAPSHOT_DIVISOR };
+        if self.write_job.is_some() || self.replay_cost < context.options.max_replay_cost / divisor
+        {
             return;
         }
-        self.replay_cost = 0;
+        (self.replay_cost, self.has_snapshot) = (0, true);
         let version = version.clone();
         self.write_job = Some(spawn_job(context, Queue::Background, move |context| {
             let (disk, number) = (context.options.disk.clone(), version.root().version);
