@@ -62,9 +62,10 @@ fn scan_owners<'a>(
     owners: &[OwnerRows],
 ) -> anyhow::Result<GroupScan<'a>> {
     let mut scan = GroupScan::new(select, schema)?;
+    let attributes = scan.list_attributes();
     for owner in owners {
         let mut result = Ok(());
-        owner.source.scan_rows(0..owner.row_count, None, &mut |batch| {
+        owner.source.scan_rows(0..owner.row_count, Some(&attributes), &mut |batch| {
             if result.is_ok() {
                 result = scan.add_rows(owner, batch);
             }

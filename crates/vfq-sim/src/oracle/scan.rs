@@ -3,7 +3,7 @@
 //! A subexpression that reads one column is interpreted once for each distinct value, which makes
 //! a scan of billions of rows affordable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -23,6 +23,8 @@ use super::select::Select;
 const FALSE: u32 = 0;
 const NULL: u32 = 1;
 const TRUE: u32 = 2;
+/// Marks an entry of a lookup table that has not been computed.
+const UNKNOWN: u32 = u32::MAX;
 
 /// For each group key, the total of each aggregate argument.
 pub(super) type Groups = BTreeMap<Vec<Datum>, Vec<Total>>;
@@ -35,10 +37,23 @@ pub(super) struct Total {
 }
 
 pub(super) struct GroupScan<'a> {
-    filter: Condition<'a>,
+    /// The operands of the filter's outermost ANDs.
+    conjuncts: Vec<Condition<'a>>,
     keys: Vec<ColumnFunction<'a>>,
     arguments: Vec<ColumnFunction<'a>>,
-    totals: FxHashMap<Vec<u32>, Vec<Total>>,
+    attributes: BTreeSet<AttributeId>,
+    /// A trie with one level for each of `keys`. The first node is its root.
+    groups: Vec<GroupNode>,
+}
+
+/// The rows whose leading keys are equal.
+#[derive(Default)]
+struct GroupNode {
+    key: Vec<Datum>,
+    /// For each result of the next key, the index of its node.
+    children: Vec<u32>,
+    /// `None` unless the node has rows and a value for every key.
+    totals: Option<Vec<Total>>,
 }
 
 enum Condition<'a> {
@@ -52,13 +67,14 @@ struct ColumnFunction<'a> {
     column_name: &'a str,
     attribute: Option<(AttributeId, &'a ValueType)>,
     results: IndexSet<Datum>,
-    /// Maps a stored integer, or an index into `texts`, to an index into `results`.
-    cache: FxHashMap<i64, u32>,
-    texts: IndexSet<Value>,
+    /// Maps a stored integer to an index into `results`.
+    integer_results: FxHashMap<i64, u32>,
+    /// The same for a text.
+    text_results: FxHashMap<Value, u32>,
     /// The latest batch's dictionary.
     dictionary: Arc<[Value]>,
-    /// For each entry of `dictionary`, its index into `texts`.
-    text_keys: Vec<i64>,
+    /// For each entry of `dictionary`, an index into `results`.
+    entry_results: Vec<u32>,
 }
 
 /// The rows of a batch to evaluate.
@@ -74,36 +90,49 @@ impl<'a> GroupScan<'a> {
         let memoize_all = |expressions: &'a [Expression]| -> anyhow::Result<_> {
             expressions.iter().map(|expression| ColumnFunction::new(expression, schema)).collect()
         };
+        let expressions =
+            [&select.filter].into_iter().chain(&select.groups).chain(&select.arguments);
+        let columns = expressions.flat_map(Expression::list_columns);
+        let conjuncts = list_conjuncts(&select.filter).into_iter();
         Ok(Self {
-            filter: Condition::new(&select.filter, schema)?,
+            conjuncts: conjuncts
+                .map(|conjunct| Condition::new(conjunct, schema))
+                .collect::<Result<_, _>>()?,
             keys: memoize_all(&select.groups)?,
             arguments: memoize_all(&select.arguments)?,
-            totals: FxHashMap::default(),
+            attributes: columns.filter_map(|name| find_attribute(schema, name)).collect(),
+            groups: vec![GroupNode::default()],
         })
+    }
+
+    /// Returns the attributes that the statement reads.
+    pub fn list_attributes(&self) -> BTreeSet<AttributeId> {
+        self.attributes.clone()
     }
 
     pub fn add_rows(&mut self, owner: &OwnerRows, batch: &RowBatch) -> anyhow::Result<()> {
         let mut row_indexes: Vec<_> = (0..batch.row_count).collect();
-        let verdicts =
-            self.filter.evaluate(Selection { owner, batch, row_indexes: &row_indexes })?;
-        row_indexes.retain(|&index| verdicts[index] == TRUE);
+        for conjunct in &mut self.conjuncts {
+            let verdicts =
+                conjunct.evaluate(Selection { owner, batch, row_indexes: &row_indexes })?;
+            // Unlike `Vec::retain`, this loop has no branch that depends on the data.
+            let mut retained_count = 0;
+            for (position, verdict) in verdicts.into_iter().enumerate() {
+                row_indexes[retained_count] = row_indexes[position];
+                retained_count += usize::from(verdict == TRUE);
+            }
+            row_indexes.truncate(retained_count);
+        }
         let selection = Selection { owner, batch, row_indexes: &row_indexes };
         let evaluate_all = |functions: &mut [ColumnFunction]| -> anyhow::Result<Vec<_>> {
             functions.iter_mut().map(|function| function.evaluate(selection)).collect()
         };
         let (keys, arguments) = (evaluate_all(&mut self.keys)?, evaluate_all(&mut self.arguments)?);
 
-        let mut key = Vec::new();
         for position in 0..row_indexes.len() {
-            key.clear();
-            key.extend(keys.iter().map(|column| column[position]));
-            let totals = match self.totals.get_mut(&key) {
-                Some(totals) => totals,
-                None => self
-                    .totals
-                    .entry(key.clone())
-                    .or_insert(vec![Total::default(); arguments.len()]),
-            };
+            let node_index = self.find_group(keys.iter().map(|column| column[position] as usize));
+            let create_totals = || vec![Total::default(); arguments.len()];
+            let totals = self.groups[node_index].totals.get_or_insert_with(create_totals);
             for ((total, function), column) in
                 totals.iter_mut().zip(&self.arguments).zip(&arguments)
             {
@@ -117,18 +146,31 @@ impl<'a> GroupScan<'a> {
     }
 
     pub fn merge_into(self, groups: &mut Groups) {
-        for (key, totals) in self.totals {
-            let key = key
-                .iter()
-                .zip(&self.keys)
-                .map(|(&index, function)| function.results[index as usize].clone());
-            let merged =
-                groups.entry(key.collect()).or_insert(vec![Total::default(); totals.len()]);
+        for (key, totals) in
+            self.groups.into_iter().filter_map(|node| Some((node.key, node.totals?)))
+        {
+            let merged = groups.entry(key).or_insert(vec![Total::default(); totals.len()]);
             for (merged, total) in merged.iter_mut().zip(totals) {
                 merged.count += total.count;
                 merged.sum += total.sum;
             }
         }
+    }
+
+    /// Returns the index of the node whose keys have `results`, which is created if it is missing.
+    fn find_group(&mut self, results: impl Iterator<Item = usize>) -> usize {
+        results.zip(&self.keys).fold(0, |parent_index, (result, function)| {
+            let node_count = self.groups.len();
+            let GroupNode { key, children, .. } = &mut self.groups[parent_index];
+            if let Some(&child) = children.get(result).filter(|&&child| child != UNKNOWN) {
+                return child as usize;
+            }
+            children.resize(function.results.len(), UNKNOWN);
+            children[result] = node_count as u32;
+            let key = key.iter().chain([&function.results[result]]).cloned().collect();
+            self.groups.push(GroupNode { key, ..GroupNode::default() });
+            node_count
+        })
     }
 }
 
@@ -180,10 +222,10 @@ impl<'a> ColumnFunction<'a> {
             attribute: find_attribute(schema, column_name)
                 .map(|id| (id, &schema[id.index()].value_type)),
             results: [Datum::Boolean(false), Datum::Null, Datum::Boolean(true)].into(),
-            cache: FxHashMap::default(),
-            texts: IndexSet::new(),
+            integer_results: FxHashMap::default(),
+            text_results: FxHashMap::default(),
             dictionary: Arc::default(),
-            text_keys: Vec::new(),
+            entry_results: Vec::new(),
         })
     }
 
@@ -203,34 +245,42 @@ impl<'a> ColumnFunction<'a> {
             };
             return Ok(vec![self.interpret(constant)?; row_indexes.len()]);
         };
-        if let Column::Texts { dictionary, .. } = column
-            && !Arc::ptr_eq(dictionary, &self.dictionary)
-        {
-            self.replace_dictionary(dictionary);
-        }
-        let mut results = Vec::with_capacity(row_indexes.len());
-        for &row_index in row_indexes {
-            let cache_key = match column {
-                Column::Integers(integers) => integers[row_index],
-                Column::Texts { indexes, .. } => self.text_keys[indexes[row_index] as usize],
-            };
-            results.push(match self.cache.get(&cache_key) {
-                Some(&result) => result,
-                None => {
-                    let result =
-                        self.interpret(convert_value(value_type, &column.get_value(row_index))?)?;
-                    self.cache.insert(cache_key, result);
-                    result
+        let mut results = vec![UNKNOWN; row_indexes.len()];
+        match column {
+            Column::Integers(integers) => {
+                for (result, &row_index) in results.iter_mut().zip(row_indexes) {
+                    *result = *self.integer_results.get(&integers[row_index]).unwrap_or(&UNKNOWN);
+                    if *result == UNKNOWN {
+                        *result = self
+                            .interpret(convert_value(value_type, &column.get_value(row_index))?)?;
+                        self.integer_results.insert(integers[row_index], *result);
+                    }
                 }
-            });
+            }
+            Column::Texts { dictionary, indexes } => {
+                if !Arc::ptr_eq(dictionary, &self.dictionary) {
+                    (self.dictionary, self.entry_results) =
+                        (dictionary.clone(), vec![UNKNOWN; dictionary.len()]);
+                }
+                for (result, &row_index) in results.iter_mut().zip(row_indexes) {
+                    let entry_index = indexes[row_index] as usize;
+                    *result = self.entry_results[entry_index];
+                    if *result == UNKNOWN {
+                        *result = self.interpret_text(value_type, &dictionary[entry_index])?;
+                        self.entry_results[entry_index] = *result;
+                    }
+                }
+            }
         }
         Ok(results)
     }
 
-    fn replace_dictionary(&mut self, dictionary: &Arc<[Value]>) {
-        let keys = dictionary.iter().map(|text| self.texts.insert_full(text.clone()).0 as i64);
-        self.text_keys = keys.collect();
-        self.dictionary = dictionary.clone();
+    fn interpret_text(&mut self, value_type: &ValueType, text: &Value) -> anyhow::Result<u32> {
+        if !self.text_results.contains_key(text) {
+            let result = self.interpret(convert_value(value_type, text)?)?;
+            self.text_results.insert(text.clone(), result);
+        }
+        Ok(self.text_results[text])
     }
 
     fn interpret(&mut self, input: Datum) -> anyhow::Result<u32> {
@@ -240,6 +290,16 @@ impl<'a> ColumnFunction<'a> {
         let result =
             result.with_context(|| format!("invalid operands in {:?}", self.expression))?;
         Ok(self.results.insert_full(result).0 as u32)
+    }
+}
+
+/// Splits `filter` into conditions that must all be TRUE. One on a single column stays whole.
+fn list_conjuncts(filter: &Expression) -> Vec<&Expression> {
+    match filter {
+        Expression::Call(Operator::And, operands) if filter.list_columns().len() > 1 => {
+            operands.iter().flat_map(list_conjuncts).collect()
+        }
+        _ => vec![filter],
     }
 }
 
