@@ -56,6 +56,14 @@ pub enum Progress {
     },
 }
 
+impl Progress {
+    /// Returns the part of the work that is done, if that is known.
+    pub fn compute_fraction(self) -> Option<f64> {
+        let Self::BuildingView { ready_count, owner_count } = self else { return None };
+        Some(ready_count as f64 / owner_count.max(1) as f64)
+    }
+}
+
 impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

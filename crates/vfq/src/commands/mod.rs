@@ -13,6 +13,7 @@ mod listing;
 mod monitor;
 mod owner;
 mod party;
+mod proxy;
 mod query;
 mod ready;
 mod registry;
@@ -28,6 +29,8 @@ pub enum Command {
     Query(query::QueryCommand),
     /// Verify a saved answer offline
     Verify(verify::VerifyCommand),
+    /// Serve verified answers to PostgreSQL clients and to a web console
+    Proxy(proxy::ProxyCommand),
     /// Show the views that a statement would read, and the estimated size of its answer
     Explain(explain::ExplainCommand),
     /// List, declare and retire views
@@ -78,6 +81,7 @@ impl Command {
         match self {
             Self::Query(command) => command.run(),
             Self::Verify(command) => command.run(),
+            Self::Proxy(command) => command.run(),
             Self::Explain(command) => command.run(),
             Self::View(command) => command.run(),
             Self::Attributes(command) => command.list_attributes(),

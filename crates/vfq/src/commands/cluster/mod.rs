@@ -70,7 +70,7 @@ pub enum ClusterCommand {
         #[arg(long, default_value = "clinic", value_parser = ["clinic", "pharmacy"])]
         kind: String,
         /// The value of owner_region
-        #[arg(long, default_value = OWNER_REGIONS[0], value_parser = OWNER_REGIONS)]
+        #[arg(long, default_value = OWNER_REGIONS[0])]
         region: String,
     },
     /// Write all rows of the owners that a saved answer includes, at the versions that it names

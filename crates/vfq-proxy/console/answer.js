@@ -1,0 +1,146 @@
+// Shows one statement's answer or refusal, and errors.
+
+import { createChart } from "./chart.js";
+import { createElement } from "./dom.js";
+import { formatCell, formatCount, formatExact, formatPercentage } from "./format.js";
+import { createTable } from "./table.js";
+
+/** @import { Column, Failure, Statement, Table } from "./api.js" */
+
+const ERROR_TITLES = {
+  usage: "Invalid query",
+  refused: "Coverage is too low",
+  verification: "Verification failed",
+  unavailable: "The network is unavailable",
+  other: "Error",
+};
+
+/** @type {Column[]} */
+const EXCLUDED_COLUMNS = [
+  { name: "Owner", type: "integer", is_key: true },
+  { name: "Kind", type: "text", is_key: true },
+  { name: "Region", type: "text", is_key: true },
+  { name: "Reason", type: "text", is_key: true },
+  { name: "Records", type: "integer", is_key: false },
+];
+
+/** @param {Failure} failure */
+export function createErrorCard({ kind, message }) {
+  const title = createElement("strong", {}, ERROR_TITLES[kind]);
+  return createElement(
+    "div",
+    { class: `card error ${kind}`, role: "alert" },
+    title,
+    createElement("p", {}, message),
+  );
+}
+
+/**
+ * @param {Statement} statement
+ * @param {object} options
+ * @param {"Verified" | "Refused" | "Discredited"} options.status
+ * @param {boolean} options.showsSql Whether the editor does not already show just this statement.
+ * @param {HTMLButtonElement[]} options.actions
+ */
+export function createStatementCard(statement, { status, showsSql, actions }) {
+  const { checkpoint, table, latency_ms } = statement;
+  const facts = [
+    ...(table ? [formatCount(table.row_count, "row")] : []),
+    `checkpoint ${checkpoint.size}`,
+    `${formatExact(Math.ceil(latency_ms))} ms`,
+  ];
+  const heading = createElement(
+    "div",
+    { class: "heading" },
+    createElement("strong", { class: `badge ${status.toLowerCase()}` }, status),
+    createElement("p", { class: "muted" }, facts.join(" · ")),
+    ...actions,
+  );
+  const card = createElement("section", { class: "card statement" }, heading);
+  if (showsSql) card.append(createElement("pre", {}, statement.sql));
+  if (table) card.append(createResult(table));
+  card.append(createCoverage(statement), createDetails(statement));
+  return card;
+}
+
+/** @param {Table} table */
+function createResult(table) {
+  const { columns, rows } = table;
+  const hasKeys = columns.some((column) => column.is_key);
+  if (!hasKeys && rows.length === 1) {
+    const totals = columns.map((column, index) =>
+      createElement(
+        "div",
+        {},
+        ...createDefinition(column.name, formatCell(rows[0][index], column)),
+      ),
+    );
+    return createElement("dl", { class: "totals" }, ...totals);
+  }
+  const result = createElement("div", { class: "result" }, createTable(table, "Result"));
+  if (hasKeys && rows.length > 1 && columns.some((column) => !column.is_key)) {
+    result.append(createChart(table));
+  }
+  return result;
+}
+
+/** @param {Statement} statement */
+function createCoverage({ coverage, min_coverage, included_count, owner_count, excluded }) {
+  const owners = `${formatExact(included_count)} of ${formatCount(owner_count, "owner")}`;
+  const meters = createElement(
+    "div",
+    {},
+    createElement("h2", {}, "Coverage"),
+    createMeter(owners, coverage.owners, min_coverage),
+    createMeter("Records", coverage.rows, min_coverage),
+  );
+  const rows = excluded.map((owner) => {
+    const reason = `${owner.reason} (${owner.reason_verified ? "verified" : "reported"})`;
+    return [`${owner.owner_id}`, owner.kind, owner.region, reason, `${owner.row_count}`];
+  });
+  const exclusions = createElement(
+    "div",
+    {},
+    createElement("h2", {}, formatCount(rows.length, "excluded owner")),
+    rows.length > 0
+      ? createTable({ columns: EXCLUDED_COLUMNS, rows, row_count: rows.length }, "Excluded owners")
+      : createElement(
+          "p",
+          { class: "muted" },
+          "Every owner that the statement selects is included.",
+        ),
+  );
+  return createElement("div", { class: "coverage" }, meters, exclusions);
+}
+
+/**
+ * @param {string} label
+ * @param {number} fraction
+ * @param {number} threshold
+ */
+function createMeter(label, fraction, threshold) {
+  return createElement(
+    "label",
+    { class: fraction < threshold ? "meter low" : "meter" },
+    label,
+    createElement("strong", {}, formatPercentage(fraction)),
+    createElement("progress", { value: fraction }),
+  );
+}
+
+/** @param {Statement} statement */
+function createDetails({ summary }) {
+  const lines = summary.flatMap(([label, text]) => createDefinition(label, text));
+  const title = createElement("summary", {}, "Checkpoint and verification details");
+  const details = createElement("details", {}, title, createElement("dl", {}, ...lines));
+  details.open = summary.some(([label]) => label === "Note");
+  return details;
+}
+
+/**
+ * @param {string} term
+ * @param {string} definition
+ */
+function createDefinition(term, definition) {
+  return [createElement("dt", {}, term), createElement("dd", {}, definition)];
+}

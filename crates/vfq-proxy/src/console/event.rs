@@ -1,0 +1,146 @@
+//! What the console's page receives about a query. `console/api.js` declares the same types.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::Serialize;
+use vfq_client::report::{CheckpointReport, ExcludedOwner, ReportTable, escape_for_terminal};
+use vfq_client::{Basis, Coverage, ErrorKind, Progress, Report};
+use vfq_core::query::Term;
+use vfq_core::table::Cell;
+
+/// The most rows of one result that the page receives. The CSV has all of them.
+const MAX_DISPLAYED_ROWS: usize = 5_000;
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub(super) enum Event {
+    Progress { message: String, fraction: Option<f64> },
+    Outcome(Outcome),
+}
+
+/// An answer, an error, or both: a refusal has statements, and a discredited answer an error.
+#[derive(Default, Serialize)]
+pub(super) struct Outcome {
+    pub answer_id: Option<String>,
+    pub statements: Vec<StatementView>,
+    pub error: Option<ErrorView>,
+}
+
+#[derive(Serialize)]
+pub(super) struct ErrorView {
+    pub kind: &'static str,
+    pub message: String,
+    /// The UTF-16 code units of the editor's text that the message refers to.
+    pub span: Option<Range<usize>>,
+}
+
+#[derive(Serialize)]
+pub(super) struct StatementView {
+    sql: String,
+    basis: Basis,
+    checkpoint: CheckpointReport,
+    coverage: Coverage,
+    min_coverage: f64,
+    included_count: u64,
+    owner_count: u64,
+    excluded: Vec<ExcludedOwner>,
+    summary: Vec<(&'static str, String)>,
+    latency_ms: f64,
+    table: Option<TableView>,
+}
+
+/// Cells are strings, because a JavaScript number cannot hold every sum exactly.
+#[derive(Serialize)]
+struct TableView {
+    columns: Vec<ColumnView>,
+    rows: Vec<Vec<CellView>>,
+    row_count: usize,
+}
+
+#[derive(Serialize)]
+struct ColumnView {
+    name: String,
+    #[serde(rename = "type")]
+    type_name: &'static str,
+    is_key: bool,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum CellView {
+    Null,
+    Value(String),
+    Masked { masked: bool },
+}
+
+impl Event {
+    pub fn to_line(&self) -> Bytes {
+        let mut line = serde_json::to_vec(self).expect("an event has only string keys");
+        line.push(b'\n');
+        line.into()
+    }
+}
+
+impl From<Progress> for Event {
+    fn from(progress: Progress) -> Self {
+        Self::Progress { message: progress.to_string(), fraction: progress.compute_fraction() }
+    }
+}
+
+impl ErrorView {
+    pub fn new(kind: ErrorKind, message: &impl ToString) -> Self {
+        Self { kind: kind.name(), message: escape_for_terminal(&message.to_string()), span: None }
+    }
+}
+
+/// Text is escaped as for a terminal, because bidirectional overrides also work on a page.
+impl From<&Report> for StatementView {
+    fn from(report: &Report) -> Self {
+        let excluded = report.excluded.iter().map(|owner| ExcludedOwner {
+            kind: escape_for_terminal(&owner.kind),
+            region: escape_for_terminal(&owner.region),
+            ..owner.clone()
+        });
+        let summary = report.list_summary_lines().into_iter();
+        let sql_lines =
+            report.sql.lines().map(|line| escape_for_terminal(&line.replace('\t', " ")));
+        Self {
+            sql: sql_lines.collect::<Vec<_>>().join("\n"),
+            basis: report.basis,
+            checkpoint: report.checkpoint.clone(),
+            coverage: report.coverage,
+            min_coverage: report.min_coverage,
+            included_count: report.coverage.included.owner_count,
+            owner_count: report.coverage.in_scope.owner_count,
+            excluded: excluded.collect(),
+            summary: summary.map(|(label, text)| (label, escape_for_terminal(&text))).collect(),
+            latency_ms: report.stats.latency_ms,
+            table: report.table.as_ref().map(TableView::from),
+        }
+    }
+}
+
+impl From<&ReportTable> for TableView {
+    fn from(table: &ReportTable) -> Self {
+        let columns = table.columns.iter().map(|column| ColumnView {
+            name: escape_for_terminal(&column.name),
+            type_name: column.cell_type.name(),
+            is_key: matches!(column.term, Term::Key(_)),
+        });
+        let convert_cell = |cell: &Cell| match cell {
+            Cell::Null => CellView::Null,
+            Cell::Text(text) => CellView::Value(escape_for_terminal(text)),
+            other => CellView::Value(other.to_string()),
+        };
+        let displayed = table.rows.iter().take(MAX_DISPLAYED_ROWS);
+        let mut rows: Vec<Vec<_>> =
+            displayed.map(|row| row.iter().map(convert_cell).collect()).collect();
+        for &(row, column) in
+            table.masked_cells().iter().filter(|(row, _)| *row < MAX_DISPLAYED_ROWS)
+        {
+            rows[row][column] = CellView::Masked { masked: true };
+        }
+        Self { columns: columns.collect(), rows, row_count: table.rows.len() }
+    }
+}

@@ -1,0 +1,194 @@
+//! Separates queries from the session statements that drivers send around them.
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Token, Tokenizer};
+use vfq_core::table::Cell;
+
+use super::error::{PostgresError, SqlState};
+use super::settings::SERVER_VERSION;
+
+/// What one statement asks for. Names of settings are lowercase.
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum Command {
+    /// A query of the network, or something that the query parser will reject.
+    Select,
+    /// A request for rows that the proxy has at hand.
+    Show(ShowTarget),
+    /// A statement that returns no rows.
+    Session(SessionCommand),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum ShowTarget {
+    /// A setting or a listing.
+    Name(String),
+    /// A `SELECT` of one value, with which a driver or a pool probes the connection.
+    Constant { name: String, value: Cell },
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub(super) enum SessionCommand {
+    Empty,
+    Begin,
+    /// `COMMIT` or `ROLLBACK`, with that tag.
+    End(&'static str),
+    /// A statement without effect on a read-only connection, with its tag.
+    Ignore(&'static str),
+    Set {
+        name: String,
+        value: String,
+    },
+    /// Restores one setting, or all of them.
+    Reset(Option<String>),
+    /// Removes one prepared statement, or all of them.
+    Deallocate(Option<String>),
+    DiscardAll,
+}
+
+impl Command {
+    /// Classifies `sql`, which holds at most one statement.
+    pub fn parse(sql: &str) -> Result<Self, PostgresError> {
+        use SessionCommand::*;
+        let Some(words) = list_words(sql) else { return Ok(Self::Select) };
+        let words: Vec<_> = words.iter().map(String::as_str).collect();
+        if let Some(target) = parse_show_target(&words) {
+            return Ok(Self::Show(target));
+        }
+        Ok(Self::Session(match words.as_slice() {
+            [] => Empty,
+            ["begin", modes @ ..] | ["start", "transaction", modes @ ..] => {
+                check_isolation(modes).map(|()| Begin)?
+            }
+            ["set", "transaction", modes @ ..]
+            | ["set", "session", "characteristics", modes @ ..] => {
+                check_isolation(modes).map(|()| Ignore("SET"))?
+            }
+            ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => End("COMMIT"),
+            ["rollback" | "abort"] | ["rollback" | "abort", "work" | "transaction"] => {
+                End("ROLLBACK")
+            }
+            ["rollback", "to", ..] => Ignore("ROLLBACK"),
+            ["savepoint", _] => Ignore("SAVEPOINT"),
+            ["release", _] | ["release", "savepoint", _] => Ignore("RELEASE"),
+            ["close", "all"] => Ignore("CLOSE CURSOR ALL"),
+            ["unlisten", _] => Ignore("UNLISTEN"),
+            ["set", "local", ..] => {
+                return Err(report_unsupported("SET LOCAL is not supported: use SET"));
+            }
+            ["set", "session", assignment @ ..] | ["set", assignment @ ..] => {
+                parse_assignment(assignment)?
+            }
+            ["reset", "all"] => Reset(None),
+            ["reset", name @ ..] => Reset(Some(name.concat())),
+            ["deallocate", name] | ["deallocate", "prepare", name] => {
+                Deallocate((*name != "all").then(|| (*name).to_owned()))
+            }
+            ["discard", "all"] => DiscardAll,
+            _ if words.windows(2).any(is_catalog_reference) => {
+                return Err(report_unsupported(
+                    "there are no system catalogs: the only table is records, and SHOW \
+                     vfq.attributes lists its columns",
+                ));
+            }
+            _ => return Ok(Self::Select),
+        }))
+    }
+}
+
+/// Returns the text of each token, without quotes. A word without quotes becomes lowercase.
+fn list_words(sql: &str) -> Option<Vec<String>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().ok()?;
+    let words = tokens.into_iter().filter_map(|token| match token {
+        Token::Whitespace(_) => None,
+        Token::Word(word) if word.quote_style.is_none() => Some(word.value.to_ascii_lowercase()),
+        Token::Word(word) => Some(word.value),
+        Token::SingleQuotedString(text) => Some(text),
+        other => Some(other.to_string()),
+    });
+    Some(words.collect())
+}
+
+fn parse_assignment(words: &[&str]) -> Result<SessionCommand, PostgresError> {
+    let (name, value) = match words {
+        ["time", "zone", value @ ..] => ("timezone".to_owned(), value),
+        ["names", value @ ..] => ("client_encoding".to_owned(), value),
+        _ => match words.iter().position(|word| matches!(*word, "=" | "to")) {
+            Some(index) => (words[..index].concat().to_ascii_lowercase(), &words[index + 1..]),
+            None => return Err(PostgresError::new(SqlState::Syntax, "expected SET name = value")),
+        },
+    };
+    Ok(match value {
+        ["default"] => SessionCommand::Reset(Some(name)),
+        _ => SessionCommand::Set { name, value: value.concat() },
+    })
+}
+
+fn parse_show_target(words: &[&str]) -> Option<ShowTarget> {
+    match words {
+        ["show", "transaction", "isolation", "level"] => {
+            Some(ShowTarget::Name("transaction_isolation".to_owned()))
+        }
+        ["show", name @ ..] => Some(ShowTarget::Name(name.concat().to_ascii_lowercase())),
+        ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => parse_constant(value),
+        _ => None,
+    }
+}
+
+fn parse_constant(words: &[&str]) -> Option<ShowTarget> {
+    let (name, value) = match *words {
+        [name @ "version", "(", ")"] => (name, Cell::text(format!("PostgreSQL {SERVER_VERSION}"))),
+        [name @ "current_schema", "(", ")"] => (name, Cell::text("public")),
+        [name @ "current_database", "(", ")"] => (name, Cell::text("vfq")),
+        ["1"] => ("?column?", Cell::Integer(1)),
+        _ => return None,
+    };
+    Some(ShowTarget::Constant { name: name.to_owned(), value })
+}
+
+/// A transaction pins no checkpoint, so a level that promises one snapshot would be a false promise.
+fn check_isolation(modes: &[&str]) -> Result<(), PostgresError> {
+    if modes.iter().any(|mode| matches!(*mode, "repeatable" | "serializable" | "snapshot")) {
+        return Err(report_unsupported(
+            "the only isolation level is READ COMMITTED: to answer several statements at one \
+             checkpoint, send them in one query string",
+        ));
+    }
+    Ok(())
+}
+
+fn is_catalog_reference(words: &[&str]) -> bool {
+    matches!(words, ["from", table] if table.starts_with("pg_") || *table == "information_schema")
+}
+
+fn report_unsupported(message: &str) -> PostgresError {
+    PostgresError::new(SqlState::NotSupported, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SessionCommand::*;
+    use super::*;
+
+    #[test]
+    fn parses_the_spellings_that_drivers_use() {
+        let set = |name: &str, value: &str| Set { name: name.into(), value: value.into() };
+        for (sql, expected) in [
+            ("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY", Begin),
+            ("ROLLBACK TO \"_pg3_2\"", Ignore("ROLLBACK")),
+            ("SET datestyle to 'iso, mdy'", set("datestyle", "iso, mdy")),
+            ("SET SESSION vfq.Min_Coverage=.9", set("vfq.min_coverage", ".9")),
+            ("SET TIME ZONE 'Europe/Oslo'", set("timezone", "Europe/Oslo")),
+            ("SET vfq.min_coverage TO DEFAULT", Reset(Some("vfq.min_coverage".into()))),
+            ("DEALLOCATE PREPARE \"S_1\"", Deallocate(Some("S_1".into()))),
+        ] {
+            assert_eq!(Command::parse(sql).unwrap(), Command::Session(expected), "{sql}");
+        }
+    }
+
+    #[test]
+    fn leaves_other_statements_to_the_query_parser() {
+        for sql in ["SELECT 1 FROM records", "DROP TABLE records", "COMMIT AND CHAIN", "SELECT '"] {
+            assert_eq!(Command::parse(sql).unwrap(), Command::Select, "{sql}");
+        }
+    }
+}

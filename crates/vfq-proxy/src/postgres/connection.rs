@@ -1,0 +1,203 @@
+//! The state of an authenticated connection, its message loop and the simple query protocol.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use pgwire::messages::response::{
+    CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
+};
+use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
+use vfq_client::Report;
+use vfq_core::table::Cell;
+use vfq_sql::split_statements;
+
+use super::PostgresServer;
+use super::command::{Command, SessionCommand};
+use super::error::{PostgresError, SqlState};
+use super::extended::{Portal, PreparedStatement};
+use super::results::{Column, ResultSet, describe_columns, encode_row};
+use super::settings::Settings;
+use super::startup::Login;
+use super::transport::Transport;
+
+pub(super) struct Connection<'a> {
+    pub server: &'a PostgresServer,
+    pub transport: &'a mut Transport,
+    pub login: Login,
+    pub settings: Settings,
+    pub statements: HashMap<String, Arc<PreparedStatement>>,
+    pub portals: HashMap<String, Portal>,
+    /// The reports of the last query if it was answered or refused, without their rows.
+    pub last_reports: Vec<Report>,
+    /// A transaction has no effect and so cannot fail, but drivers track it.
+    transaction_status: TransactionStatus,
+}
+
+impl<'a> Connection<'a> {
+    pub fn new(server: &'a PostgresServer, transport: &'a mut Transport, login: Login) -> Self {
+        Self {
+            server,
+            transport,
+            settings: login.settings.clone(),
+            login,
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+            last_reports: Vec::new(),
+            transaction_status: TransactionStatus::Idle,
+        }
+    }
+
+    /// Returns when the client terminates. An error closes the connection.
+    pub async fn serve_messages(mut self) -> Result<(), PostgresError> {
+        self.finish_exchange();
+        // After an error, the extended protocol discards messages until the next `Sync`.
+        let mut is_discarding = false;
+        loop {
+            let request = self.transport.read_message().await?;
+            let is_last = matches!(request, Request::Query(_) | Request::Sync(_));
+            let result = match request {
+                Request::Terminate(_) => return Ok(()),
+                Request::Sync(_) => Ok(()),
+                _ if is_discarding => continue,
+                Request::Flush(_) => Ok(self.transport.flush().await?),
+                Request::Query(query) => self.run_script(&query.query).await,
+                Request::Parse(parse) => self.prepare_statement(parse),
+                Request::Bind(bind) => self.bind_portal(bind),
+                Request::Describe(describe) => self.describe_target(describe),
+                Request::Execute(execute) => self.execute_portal(execute).await,
+                Request::Close(close) => self.close_target(close),
+                _ => {
+                    return Err(PostgresError::new(
+                        SqlState::ProtocolViolation,
+                        "unexpected message",
+                    ));
+                }
+            };
+            is_discarding = result.is_err() && !is_last;
+            if let Err(error) = result {
+                // Otherwise a client could take an earlier answer's coverage for this statement's.
+                if !matches!(error.state, SqlState::Refused | SqlState::UnknownSetting) {
+                    self.last_reports.clear();
+                }
+                self.transport.queue_message(error.into_message("ERROR"));
+            }
+            if is_last {
+                self.finish_exchange();
+            }
+        }
+    }
+
+    /// Runs a command that returns no rows, and reports its completion.
+    pub fn apply_command(&mut self, command: &SessionCommand) -> Result<(), PostgresError> {
+        let tag = match command {
+            SessionCommand::Empty => {
+                self.transport.queue_message(Reply::EmptyQueryResponse(EmptyQueryResponse::new()));
+                return Ok(());
+            }
+            SessionCommand::Ignore(tag) => tag,
+            SessionCommand::Begin => {
+                self.transaction_status = TransactionStatus::Transaction;
+                "BEGIN"
+            }
+            SessionCommand::End(tag) => {
+                self.transaction_status = TransactionStatus::Idle;
+                tag
+            }
+            SessionCommand::Set { name, value } => {
+                self.settings.set_value(name, value)?;
+                "SET"
+            }
+            SessionCommand::Reset(Some(name)) => {
+                self.settings.set_value(name, &self.login.settings.get_value(name)?)?;
+                "RESET"
+            }
+            SessionCommand::Reset(None) => {
+                self.settings = self.login.settings.clone();
+                "RESET"
+            }
+            SessionCommand::Deallocate(Some(name)) => {
+                self.statements.remove(name);
+                "DEALLOCATE"
+            }
+            SessionCommand::Deallocate(None) => {
+                self.statements.clear();
+                "DEALLOCATE ALL"
+            }
+            SessionCommand::DiscardAll => {
+                self.settings = self.login.settings.clone();
+                self.statements.clear();
+                self.last_reports.clear();
+                "DISCARD ALL"
+            }
+        };
+        self.queue_completion(tag.to_owned());
+        Ok(())
+    }
+
+    pub fn queue_rows(
+        &mut self,
+        columns: &[Column],
+        rows: impl IntoIterator<Item = Vec<Cell>>,
+    ) -> Result<(), PostgresError> {
+        for row in rows {
+            self.transport.queue_message(encode_row(columns, row, self.settings.escapes_text)?);
+        }
+        Ok(())
+    }
+
+    pub fn queue_completion(&mut self, tag: String) {
+        self.transport.queue_message(Reply::CommandComplete(CommandComplete::new(tag)));
+    }
+
+    /// Runs the statements of `script`. Adjacent queries share a checkpoint and an owner set.
+    async fn run_script(&mut self, script: &str) -> Result<(), PostgresError> {
+        let spans = split_statements(script)
+            .map_err(|error| PostgresError::locate(error, script, |offset| offset))?;
+        let mut statements = Vec::new();
+        for span in spans {
+            statements.push((Command::parse(&script[span.clone()])?, span));
+        }
+        let is_same_group =
+            |left: &(_, _), right: &(_, _)| [&left.0, &right.0] == [&Command::Select; 2];
+        for group in statements.chunk_by(is_same_group).collect::<Vec<_>>() {
+            match &group[0].0 {
+                Command::Select => {
+                    let sqls: Vec<_> =
+                        group.iter().map(|(_, span)| &script[span.clone()]).collect();
+                    let locate_error = |index: usize, error| {
+                        PostgresError::locate(error, script, |offset| group[index].1.start + offset)
+                    };
+                    for result in self.answer_queries(&sqls, locate_error).await? {
+                        self.queue_result(result)?;
+                    }
+                }
+                Command::Show(target) => self.queue_result(self.show_target(target)?)?,
+                Command::Session(command) => self.apply_command(command)?,
+            }
+            self.transport.flush_if_full().await?;
+        }
+        if statements.is_empty() {
+            self.apply_command(&SessionCommand::Empty)?;
+        }
+        Ok(())
+    }
+
+    fn queue_result(
+        &mut self,
+        ResultSet { columns, rows }: ResultSet,
+    ) -> Result<(), PostgresError> {
+        let tag = format!("SELECT {}", rows.len());
+        self.transport.queue_message(describe_columns(&columns));
+        self.queue_rows(&columns, rows)?;
+        self.queue_completion(tag);
+        Ok(())
+    }
+
+    fn finish_exchange(&mut self) {
+        if self.transaction_status == TransactionStatus::Idle {
+            self.portals.clear();
+        }
+        self.transport
+            .queue_message(Reply::ReadyForQuery(ReadyForQuery::new(self.transaction_status)));
+    }
+}

@@ -1,0 +1,263 @@
+//! The extended query protocol: prepared statements, bound parameters and portals.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::vec;
+
+use pgwire::error::PgWireError;
+use pgwire::messages::PgWireBackendMessage as Reply;
+use pgwire::messages::data::ParameterDescription;
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    PortalSuspended, TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+};
+use vfq_core::table::{Cell, CellType};
+use vfq_sql::{
+    BoundSql, MAX_LITERALS, Parameter, ParameterType, Template, describe_query, split_statements,
+};
+
+use super::command::Command;
+use super::connection::Connection;
+use super::error::{PostgresError, SqlState};
+use super::parameters::decode_parameter;
+use super::results::{Column, convert_columns, describe_columns};
+use super::types::{WireFormat, WireType};
+
+/// The most prepared statements of one connection. Drivers cache up to 512.
+const MAX_PREPARED_STATEMENTS: usize = 1_024;
+/// The most open portals of one connection. Each can hold a whole result.
+const MAX_PORTALS: usize = 64;
+/// The OIDs with which a client leaves a parameter's type to the server.
+const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
+
+pub(super) struct PreparedStatement {
+    /// The client's text, in which `template` starts at `offset`.
+    source: String,
+    offset: usize,
+    template: Template,
+    command: Command,
+    parameter_types: Vec<WireType>,
+    columns: Vec<Column>,
+}
+
+pub(super) struct Portal {
+    statement: Arc<PreparedStatement>,
+    bound: BoundSql,
+    columns: Vec<Column>,
+    /// The rows that the client has not fetched, once the statement has run.
+    rows: Option<vec::IntoIter<Vec<Cell>>>,
+}
+
+impl Connection<'_> {
+    pub fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
+        let source = parse.query;
+        let spans = split_statements(&source)
+            .map_err(|error| PostgresError::locate(error, &source, |offset| offset))?;
+        if spans.len() > 1 {
+            let message = "a prepared statement cannot hold several statements";
+            return Err(PostgresError::new(SqlState::Syntax, message));
+        }
+        let span = spans.into_iter().next().unwrap_or_default();
+        let (offset, sql) = (span.start, &source[span]);
+        let locate_error = |error| PostgresError::locate(error, &source, |inner| offset + inner);
+        let (template, command) =
+            (Template::parse(sql).map_err(locate_error)?, Command::parse(sql)?);
+        let (columns, inferred_types) = match &command {
+            Command::Select => {
+                let state = self.server.backend.session.state();
+                let schema = state.catalog().attributes();
+                let description = describe_query(sql, schema).map_err(locate_error)?;
+                (convert_columns(&description.columns, schema)?, description.parameter_types)
+            }
+            _ if template.list_names().next().is_some() => {
+                return Err(PostgresError::new(
+                    SqlState::Syntax,
+                    "only a query can have parameters",
+                ));
+            }
+            Command::Show(target) => (self.show_target(target)?.columns, Default::default()),
+            Command::Session(_) => Default::default(),
+        };
+        let parameter_count = count_parameters(&template)?.max(parse.type_oids.len());
+        let parameter_types = (1..=parameter_count).map(|number| {
+            let oid = parse.type_oids.get(number - 1).copied().unwrap_or_default();
+            choose_parameter_type(number, oid, inferred_types.get(&number.to_string()))
+        });
+        let parameter_types = parameter_types.collect::<Result<_, _>>()?;
+        let statement =
+            PreparedStatement { source, offset, template, command, parameter_types, columns };
+        let limit = (MAX_PREPARED_STATEMENTS, "prepared statements");
+        insert_within_limit(&mut self.statements, parse.name, Arc::new(statement), limit)?;
+        self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
+        Ok(())
+    }
+
+    pub fn bind_portal(&mut self, bind: Bind) -> Result<(), PostgresError> {
+        let statement = self.get_statement(bind.statement_name.as_deref())?;
+        let values = decode_parameters(&bind, &statement.parameter_types)?;
+        let find_value = |name: &str| values.get(parse_parameter_number(name)? - 1);
+        let bound = statement.template.bind_values(find_value).map_err(|error| {
+            PostgresError::locate(error, &statement.source, |offset| statement.offset + offset)
+        })?;
+        let mut columns = statement.columns.clone();
+        let formats = expand_formats(&bind.result_column_format_codes, columns.len())?;
+        columns.iter_mut().zip(formats).for_each(|(column, format)| column.format = format);
+        let portal = Portal { statement, bound, columns, rows: None };
+        insert_within_limit(&mut self.portals, bind.portal_name, portal, (MAX_PORTALS, "portals"))?;
+        self.transport.queue_message(Reply::BindComplete(BindComplete::new()));
+        Ok(())
+    }
+
+    pub fn describe_target(&mut self, describe: Describe) -> Result<(), PostgresError> {
+        let description = match describe.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let statement = self.get_statement(describe.name.as_deref())?;
+                let oids = statement.parameter_types.iter().map(|wire_type| wire_type.to_oid());
+                let parameters = ParameterDescription::new(oids.collect());
+                self.transport.queue_message(Reply::ParameterDescription(parameters));
+                describe_columns(&statement.columns)
+            }
+            TARGET_TYPE_BYTE_PORTAL => {
+                let name = describe.name.unwrap_or_default();
+                describe_columns(
+                    &self.portals.get(&name).ok_or_else(|| report_unknown_portal(&name))?.columns,
+                )
+            }
+            other => return Err(PgWireError::InvalidTargetType(other).into()),
+        };
+        self.transport.queue_message(description);
+        Ok(())
+    }
+
+    /// Runs the portal's statement at the first call, and sends up to `max_rows` more of its rows.
+    pub async fn execute_portal(&mut self, execute: Execute) -> Result<(), PostgresError> {
+        let name = execute.name.unwrap_or_default();
+        let mut portal = self.portals.remove(&name).ok_or_else(|| report_unknown_portal(&name))?;
+        let Portal { statement, bound, columns, rows } = &mut portal;
+        let mut rows = match (rows.take(), &statement.command) {
+            (Some(rows), _) => rows,
+            (None, Command::Session(command)) => return self.apply_command(command),
+            (None, Command::Show(target)) => self.show_target(target)?.rows.into_iter(),
+            (None, Command::Select) => {
+                let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
+                let locate_error =
+                    |_, error| PostgresError::locate(error, &statement.source, map_offset);
+                self.answer_queries(&[&bound.sql], locate_error).await?.remove(0).rows.into_iter()
+            }
+        };
+        let max_rows = usize::try_from(execute.max_rows).ok().filter(|&count| count > 0);
+        let row_count = rows.len().min(max_rows.unwrap_or(usize::MAX));
+        self.queue_rows(columns, rows.by_ref().take(row_count))?;
+        match rows.len() {
+            0 => self.queue_completion(format!("SELECT {row_count}")),
+            _ => self.transport.queue_message(Reply::PortalSuspended(PortalSuspended::new())),
+        }
+        self.portals.insert(name, Portal { rows: Some(rows), ..portal });
+        Ok(())
+    }
+
+    pub fn close_target(&mut self, close: Close) -> Result<(), PostgresError> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.statements.remove(&name)),
+            TARGET_TYPE_BYTE_PORTAL => drop(self.portals.remove(&name)),
+            other => return Err(PgWireError::InvalidTargetType(other).into()),
+        }
+        self.transport.queue_message(Reply::CloseComplete(CloseComplete::new()));
+        Ok(())
+    }
+
+    fn get_statement(&self, name: Option<&str>) -> Result<Arc<PreparedStatement>, PostgresError> {
+        let name = name.unwrap_or_default();
+        self.statements.get(name).cloned().ok_or_else(|| {
+            let message = format!("prepared statement \"{name:.80}\" does not exist");
+            PostgresError::new(SqlState::UnknownStatement, message)
+        })
+    }
+}
+
+fn parse_parameter_number(name: &str) -> Option<usize> {
+    name.parse().ok().filter(|number| (1..=MAX_LITERALS).contains(number))
+}
+
+/// Returns the highest number of a placeholder.
+fn count_parameters(template: &Template) -> Result<usize, PostgresError> {
+    template.list_names().try_fold(0, |count, name| {
+        parse_parameter_number(name).map(|number| number.max(count)).ok_or_else(|| {
+            let message = format!("parameter ${name:.80} is not between $1 and ${MAX_LITERALS}");
+            PostgresError::new(SqlState::Syntax, message)
+        })
+    })
+}
+
+fn choose_parameter_type(
+    number: usize,
+    oid: u32,
+    inferred: Option<&ParameterType>,
+) -> Result<WireType, PostgresError> {
+    if UNSPECIFIED_OIDS.contains(&oid) {
+        return Ok(WireType {
+            scalar: inferred.map_or(CellType::Text, |inferred| inferred.cell_type).into(),
+            is_array: inferred.is_some_and(|inferred| inferred.is_list),
+        });
+    }
+    WireType::from_oid(oid).ok_or_else(|| {
+        let message = format!(
+            "parameter ${number} has the type with OID {oid}: expected a boolean, a number, text, \
+             a date without a time, or an array of those"
+        );
+        PostgresError::new(SqlState::NotSupported, message)
+    })
+}
+
+fn decode_parameters(bind: &Bind, types: &[WireType]) -> Result<Vec<Parameter>, PostgresError> {
+    let (actual, expected) = (bind.parameters.len(), types.len());
+    if actual != expected {
+        let message = format!("{actual} parameters are bound, expected {expected}");
+        return Err(PostgresError::new(SqlState::ProtocolViolation, message));
+    }
+    let formats = expand_formats(&bind.parameter_format_codes, expected)?;
+    let values = bind.parameters.iter().enumerate().map(|(index, bytes)| {
+        let Some(bytes) = bytes else { return Ok(Parameter::Null) };
+        decode_parameter(bytes, types[index], formats[index]).ok_or_else(|| {
+            let message = format!("parameter ${} is not a valid {}", index + 1, types[index]);
+            PostgresError::new(SqlState::InvalidValue, message)
+        })
+    });
+    values.collect()
+}
+
+/// Returns the format of each of `value_count` values. One code, or none, applies to all.
+fn expand_formats(codes: &[i16], value_count: usize) -> Result<Vec<WireFormat>, PostgresError> {
+    let convert_code = |&code: &i16| if code == 0 { WireFormat::Text } else { WireFormat::Binary };
+    match codes {
+        [] => Ok(vec![WireFormat::Text; value_count]),
+        [code] => Ok(vec![convert_code(code); value_count]),
+        _ if codes.len() == value_count => Ok(codes.iter().map(convert_code).collect()),
+        _ => {
+            let message =
+                format!("there are {} format codes for {value_count} values", codes.len());
+            Err(PostgresError::new(SqlState::ProtocolViolation, message))
+        }
+    }
+}
+
+fn insert_within_limit<T>(
+    entries: &mut HashMap<String, T>,
+    name: Option<String>,
+    value: T,
+    (max_count, unit): (usize, &str),
+) -> Result<(), PostgresError> {
+    let name = name.unwrap_or_default();
+    // The unnamed entry is always available, so that a client can still send `DEALLOCATE`.
+    if entries.len() >= max_count && !name.is_empty() && !entries.contains_key(&name) {
+        let message = format!("a connection can have at most {max_count} {unit}");
+        return Err(PostgresError::new(SqlState::LimitExceeded, message));
+    }
+    entries.insert(name, value);
+    Ok(())
+}
+
+fn report_unknown_portal(name: &str) -> PostgresError {
+    PostgresError::new(SqlState::UnknownPortal, format!("portal \"{name:.80}\" does not exist"))
+}

@@ -1,0 +1,163 @@
+//! Decodes the values that a client binds to placeholders.
+
+use bytes::Buf;
+use vfq_core::value::decode_date;
+use vfq_sql::Parameter;
+
+use super::settings::parse_flag;
+use super::types::{EPOCH_DAYS, NUMERIC_NEGATIVE, ScalarType, WireFormat, WireType};
+
+/// Returns `None` unless `bytes` encode a finite value of `wire_type`.
+pub(super) fn decode_parameter(
+    bytes: &[u8],
+    wire_type: WireType,
+    format: WireFormat,
+) -> Option<Parameter> {
+    let WireType { scalar, is_array } = wire_type;
+    match (format, is_array) {
+        (WireFormat::Text, false) => parse_scalar(str::from_utf8(bytes).ok()?, scalar),
+        (WireFormat::Text, true) => parse_array(str::from_utf8(bytes).ok()?, scalar),
+        (WireFormat::Binary, false) => decode_scalar(bytes, scalar),
+        (WireFormat::Binary, true) => decode_array(bytes, scalar),
+    }
+}
+
+fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Parameter> {
+    match scalar {
+        ScalarType::Text | ScalarType::Varchar => Some(Parameter::Text(text.to_owned())),
+        ScalarType::Bool => parse_flag(text).map(Parameter::Boolean),
+        ScalarType::Date => text.parse().ok().map(Parameter::Date),
+        _ => Parameter::parse_number(text).ok(),
+    }
+}
+
+fn decode_scalar(bytes: &[u8], scalar: ScalarType) -> Option<Parameter> {
+    let text = match scalar {
+        ScalarType::Text | ScalarType::Varchar => str::from_utf8(bytes).ok()?.to_owned(),
+        ScalarType::Bool => u8::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Int2 => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Int4 => i32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Int8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Float4 => f32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Float8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Numeric => format_numeric(bytes)?,
+        ScalarType::Date => {
+            let days = i32::from_be_bytes(bytes.try_into().ok()?);
+            return Some(Parameter::Date(decode_date(EPOCH_DAYS + i64::from(days))));
+        }
+    };
+    parse_scalar(&text, scalar)
+}
+
+/// Converts a binary `numeric`, whose digits have base 10,000, to scientific notation.
+fn format_numeric(mut bytes: &[u8]) -> Option<String> {
+    let (digit_count, weight) = (bytes.try_get_u16().ok()?, bytes.try_get_i16().ok()?);
+    let mut text = match (bytes.try_get_u16().ok()?, bytes.try_get_u16().ok()?) {
+        (0, _scale) => "0".to_owned(),
+        (NUMERIC_NEGATIVE, _scale) => "-0".to_owned(),
+        _ => return None,
+    };
+    for _ in 0..digit_count {
+        text += &format!("{:04}", bytes.try_get_u16().ok().filter(|&digit| digit < 10_000)?);
+    }
+    let exponent = 4 * (i32::from(weight) + 1 - i32::from(digit_count));
+    bytes.is_empty().then(|| format!("{text}e{exponent}"))
+}
+
+/// Parses an array such as `{E11,"a \"b\"",NULL}`.
+fn parse_array(text: &str, scalar: ScalarType) -> Option<Parameter> {
+    let mut rest = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let mut items = Vec::new();
+    while !rest.is_empty() {
+        if !items.is_empty() {
+            rest = rest.strip_prefix(',')?.trim_start();
+        }
+        if let Some(quoted) = rest.strip_prefix('"') {
+            let (item, after) = split_quoted(quoted)?;
+            items.push(parse_scalar(&item, scalar)?);
+            rest = after.trim_start();
+        } else {
+            let (item, after) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+            items.push(match item.trim_end() {
+                item if item.is_empty() || item.contains(['{', '}', '"', '\\']) => return None,
+                item if item.eq_ignore_ascii_case("null") => Parameter::Null,
+                item => parse_scalar(item, scalar)?,
+            });
+            rest = after;
+        }
+    }
+    Some(Parameter::List(items))
+}
+
+/// Returns the unescaped part of `text` before its closing quote, and the part after it.
+fn split_quoted(text: &str) -> Option<(String, &str)> {
+    let (mut item, mut characters) = (String::new(), text.chars());
+    loop {
+        match characters.next()? {
+            '"' => return Some((item, characters.as_str())),
+            '\\' => item.push(characters.next()?),
+            character => item.push(character),
+        }
+    }
+}
+
+fn decode_array(mut bytes: &[u8], scalar: ScalarType) -> Option<Parameter> {
+    let mut read_word = || bytes.try_get_u32().ok();
+    let (dimension_count, _has_nulls, item_oid) = (read_word()?, read_word()?, read_word()?);
+    let (item_count, _lower_bound) = match dimension_count {
+        0 => (0, 0),
+        1 if item_oid == scalar as u32 => (read_word()?, read_word()?),
+        _ => return None,
+    };
+    let items = (0..item_count).map(|_| match bytes.try_get_i32().ok()? {
+        -1 => Some(Parameter::Null),
+        length => decode_scalar(bytes.split_off(..usize::try_from(length).ok()?)?, scalar),
+    });
+    let items = items.collect::<Option<_>>()?;
+    bytes.is_empty().then_some(Parameter::List(items))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn parses_text_arrays() {
+        let parse = |text| parse_array(text, ScalarType::Text).map(|list| list.to_string());
+        assert_eq!(parse("{}").unwrap(), "[]");
+        let expected = r#"['E11', 'a, "b"\', NULL, 'NULL', '']"#;
+        assert_eq!(parse(r#"{ E11 ,"a, \"b\"\\", null,"NULL",""}"#).unwrap(), expected);
+        for invalid in ["E11", "{a,}", "{,a}", "{{a},{b}}", r#"{"a}"#, r#"{"a"b}"#] {
+            assert_eq!(parse(invalid), None, "{invalid}");
+        }
+    }
+
+    #[test]
+    fn rejects_numbers_that_are_not_finite() {
+        assert_eq!(decode_scalar(&f64::NAN.to_be_bytes(), ScalarType::Float8), None);
+        assert_eq!(decode_scalar(&[0, 0, 0, 0, 0xc0, 0, 0, 0], ScalarType::Numeric), None);
+        assert_eq!(parse_scalar("1 OR TRUE", ScalarType::Int8), None);
+    }
+
+    #[test]
+    fn random_bytes_are_a_list_only_for_an_array_type() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let length = rng.random_range(0..26);
+            let alphabet = b"\0\0\0\0\0\0\x01\x7f\x80\xff{},\"\\1e-";
+            let bytes: Vec<_> = (0..length).map(|_| *alphabet.choose(&mut rng).unwrap()).collect();
+            for (wire_type, _) in WireType::list_types() {
+                let formats = [WireFormat::Text, WireFormat::Binary].into_iter();
+                for value in
+                    formats.filter_map(|format| decode_parameter(&bytes, wire_type, format))
+                {
+                    assert_eq!(matches!(value, Parameter::List(_)), wire_type.is_array);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Runs queries for a connection, while it watches for cancellation and reports progress.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use vfq_client::{Answer, QueryError, Report};
+use vfq_sql::SqlError;
+
+use super::connection::Connection;
+use super::error::{PostgresError, SqlState, build_notice};
+use super::results::{ResultSet, convert_columns};
+
+/// The least time between two progress notices.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+
+impl Connection<'_> {
+    /// Answers `sqls` at one checkpoint. `locate_error` converts an error in the one at an index.
+    pub async fn answer_queries(
+        &mut self,
+        sqls: &[&str],
+        locate_error: impl Fn(usize, SqlError) -> PostgresError,
+    ) -> Result<Vec<ResultSet>, PostgresError> {
+        let answer = match self.wait_for_answer(sqls).await? {
+            Ok(answer) => answer,
+            Err(QueryError::Sql { sql, error }) => {
+                let index = sqls.iter().position(|other| *other == sql).unwrap_or(0);
+                return Err(locate_error(index, error));
+            }
+            Err(error) => {
+                self.last_reports = error.build_refusal_reports().unwrap_or_default();
+                return Err(error.into());
+            }
+        };
+        let schema = answer.summary().state.catalog().attributes();
+        let mut reports = answer.build_reports(self.settings.query.min_cell_count);
+        if self.settings.sends_notices() {
+            for report in &reports {
+                self.transport.queue_message(build_notice(describe_answer(report)));
+            }
+        }
+        let mut results = Vec::new();
+        for table in reports.iter_mut().flat_map(|report| &mut report.table) {
+            let columns = convert_columns(&table.columns, schema)?;
+            results.push(ResultSet { columns, rows: std::mem::take(&mut table.rows) });
+        }
+        self.last_reports = reports;
+        Ok(results)
+    }
+
+    /// Fails if the client cancels or disconnects before the query has an outcome.
+    async fn wait_for_answer(
+        &mut self,
+        sqls: &[&str],
+    ) -> Result<Result<Answer, QueryError>, PostgresError> {
+        let mut cancellations = self.server.cancellations.subscribe();
+        let (progress_sender, mut progress) = watch::channel(String::new());
+        let mut options = self.settings.query.to_options()?;
+        options.on_progress = Some(Arc::new(move |progress| {
+            progress_sender.send_replace(progress.to_string());
+        }));
+        let mut query = pin!(self.server.backend.session.query_group(sqls, &options));
+        let mut next_notice_time = Instant::now();
+        loop {
+            tokio::select! {
+                outcome = &mut query => return Ok(outcome),
+                () = self.transport.wait_for_disconnect() => break,
+                key = cancellations.recv() => if key == Ok(self.login.cancel_key) {
+                    break;
+                },
+                Ok(()) = progress.changed(), if self.settings.sends_notices() => {
+                    if Instant::now() >= next_notice_time {
+                        next_notice_time = Instant::now() + PROGRESS_INTERVAL;
+                        self.transport.queue_message(build_notice(&*progress.borrow()));
+                        self.transport.flush().await?;
+                    }
+                }
+            }
+        }
+        Err(PostgresError::new(SqlState::Canceled, "the client canceled the query"))
+    }
+}
+
+fn describe_answer(report: &Report) -> String {
+    let Report { checkpoint, coverage, excluded, .. } = report;
+    let mut text = format!("verified at checkpoint {}: {coverage}", checkpoint.size);
+    if !excluded.is_empty() {
+        text += &format!("; SHOW vfq.excluded lists {} excluded", excluded.len());
+    }
+    match report.table.as_ref().map_or(0, |table| table.masked_cells().len()) {
+        0 => text,
+        cell_count => format!("{text}; cells masked as NULL: {cell_count}"),
+    }
+}

@@ -1,0 +1,94 @@
+//! The results that the proxy gives without asking owners: settings, listings and the last answer.
+
+use vfq_client::Report;
+use vfq_client::report::{IncludedOwners, Listing, list_attributes, list_owners};
+use vfq_core::table::CellType::{Boolean, Float, Integer, Text};
+use vfq_core::table::{Cell, CellType};
+
+use super::command::ShowTarget;
+use super::connection::Connection;
+use super::error::PostgresError;
+use super::results::{Column, ResultSet};
+
+type Columns = &'static [(&'static str, CellType)];
+
+const SETTING_COLUMNS: Columns = &[("name", Text), ("setting", Text)];
+const ANSWER_COLUMNS: Columns = &[
+    ("refused", Boolean),
+    ("checkpoint_size", Integer),
+    ("checkpoint_root", Text),
+    ("checkpoint_timestamp_ms", Integer),
+    ("owner_coverage", Float),
+    ("row_coverage", Float),
+    ("min_coverage", Float),
+    ("included_count", Integer),
+    ("excluded_count", Integer),
+    ("max_excluded_count", Integer),
+    ("masked_cell_count", Integer),
+    ("basis", Text),
+    ("latency_ms", Float),
+    ("sql", Text),
+];
+
+impl Connection<'_> {
+    pub fn show_target(&self, target: &ShowTarget) -> Result<ResultSet, PostgresError> {
+        let name = match target {
+            ShowTarget::Name(name) => name.as_str(),
+            ShowTarget::Constant { name, value } => return Ok(build_scalar(name, value.clone())),
+        };
+        let session = &self.server.backend.session;
+        Ok(match name {
+            "vfq.attributes" => list_attributes(&session.state()).into(),
+            "vfq.owners" => list_owners(&session.state()).into(),
+            "vfq.answer" => self.list_by_statement(ANSWER_COLUMNS, summarize_report),
+            "vfq.excluded" => {
+                self.list_by_statement(Report::EXCLUDED_COLUMNS, Report::list_excluded)
+            }
+            "vfq.included" => self
+                .list_by_statement(IncludedOwners::COLUMNS, |report| report.included.to_listing()),
+            "all" => {
+                let values = self.settings.list_values().into_iter();
+                let rows = values.map(|(name, value)| vec![Cell::text(name), Cell::text(value)]);
+                Listing { columns: SETTING_COLUMNS, rows: rows.collect() }.into()
+            }
+            _ => build_scalar(name, Cell::text(self.settings.get_value(name)?)),
+        })
+    }
+
+    /// Concatenates a listing for each statement of the last answer, after the statement's number.
+    fn list_by_statement(&self, columns: Columns, list_rows: fn(&Report) -> Listing) -> ResultSet {
+        let mut result = ResultSet::from(Listing { columns, rows: Vec::new() });
+        result.columns.insert(0, Column::new("statement", Integer));
+        for (number, report) in (1..).zip(&self.last_reports) {
+            let rows = list_rows(report).rows.into_iter();
+            result.rows.extend(rows.map(|row| [vec![Cell::Integer(number)], row].concat()));
+        }
+        result
+    }
+}
+
+fn build_scalar(name: &str, value: Cell) -> ResultSet {
+    let cell_type = if matches!(value, Cell::Integer(_)) { Integer } else { Text };
+    ResultSet { columns: vec![Column::new(name, cell_type)], rows: vec![vec![value]] }
+}
+
+fn summarize_report(report: &Report) -> Listing {
+    let Report { checkpoint, coverage, table, .. } = report;
+    let row = vec![
+        Cell::Boolean(table.is_none()),
+        Cell::Integer(checkpoint.size.into()),
+        Cell::text(&checkpoint.root),
+        Cell::Integer(checkpoint.timestamp_ms.into()),
+        Cell::Float(coverage.owners),
+        Cell::Float(coverage.rows),
+        Cell::Float(report.min_coverage),
+        Cell::Integer(coverage.included.owner_count.into()),
+        Cell::Integer(report.excluded.len() as i128),
+        Cell::Integer(report.max_excluded_count.into()),
+        Cell::Integer(table.as_ref().map_or(0, |table| table.masked_cells().len() as i128)),
+        Cell::text(serde_json::json!(report.basis).as_str().unwrap_or_default()),
+        Cell::Float(report.stats.latency_ms),
+        Cell::text(&report.sql),
+    ];
+    Listing { columns: ANSWER_COLUMNS, rows: vec![row] }
+}

@@ -1,0 +1,145 @@
+//! Verified answers and their reports. Each part becomes Python objects only when it is asked for.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+use serde_json::json;
+use vfq_client::report::ReportTable;
+use vfq_client::{Basis, ErrorKind, verify_saved_answer};
+use vfq_files::read_toml;
+
+use crate::error::{convert_query_error, report_failure, report_usage_error};
+use crate::executor::wait_for_future;
+use crate::session::Session;
+use crate::values::convert_rows;
+
+#[pyclass(frozen, module = "vfq._native")]
+pub struct Answer {
+    answer: vfq_client::Answer,
+    min_cell_count: Option<u64>,
+}
+
+#[pyclass(frozen, module = "vfq._native")]
+pub struct Report(vfq_client::Report);
+
+/// Verifies `answer_file`. With a `session`, also looks for later fraud proofs against its owners.
+#[pyfunction]
+pub fn verify_answer(
+    python: Python<'_>,
+    answer_file: PathBuf,
+    trust_file: PathBuf,
+    min_cell_count: Option<u64>,
+    session: Option<&Session>,
+) -> PyResult<Answer> {
+    let trust = read_toml(&trust_file).map_err(report_usage_error)?;
+    let answer =
+        python.detach(|| verify_saved_answer(&answer_file, &trust)).map_err(convert_query_error)?;
+    if let Some(session) = session.map(Session::get_open_session).transpose()? {
+        let current = wait_for_future(python, async move { session.sync().await })?
+            .map_err(convert_query_error)?;
+        if current.network() != trust.network() {
+            return Err(report_usage_error("the session belongs to another network"));
+        }
+        if let Some(owner) = answer.report_discredited_owners(&current).first() {
+            return Err(report_failure(ErrorKind::Verification, owner));
+        }
+    }
+    Ok(Answer::new(answer, min_cell_count))
+}
+
+impl Answer {
+    pub fn new(answer: vfq_client::Answer, min_cell_count: Option<u64>) -> Self {
+        Self { answer, min_cell_count }
+    }
+}
+
+#[pymethods]
+impl Answer {
+    fn build_reports(&self, python: Python<'_>) -> Vec<Report> {
+        python.detach(|| {
+            self.answer.build_reports(self.min_cell_count).into_iter().map(Report).collect()
+        })
+    }
+
+    /// Returns false if some statement read an on-demand view without a cross-check.
+    fn is_cross_checked(&self) -> bool {
+        self.answer.summary().statements.iter().all(|statement| statement.basis != Basis::OnDemand)
+    }
+
+    fn save(&self, python: Python<'_>, path: PathBuf) -> PyResult<()> {
+        python
+            .detach(|| self.answer.save(&path))
+            .map_err(|error| report_failure(ErrorKind::Other, error))
+    }
+}
+
+impl From<vfq_client::Report> for Report {
+    fn from(report: vfq_client::Report) -> Self {
+        Self(report)
+    }
+}
+
+impl Report {
+    fn get_table(&self) -> PyResult<&ReportTable> {
+        self.0.table.as_ref().ok_or_else(|| report_usage_error("a refusal has no rows"))
+    }
+}
+
+#[pymethods]
+impl Report {
+    /// Returns the members of [`Self::format_json`] whose size does not grow with owners or rows.
+    fn format_header_json(&self) -> String {
+        let report = &self.0;
+        let header = json!({
+            "sql": report.sql,
+            "min_coverage": report.min_coverage,
+            "basis": report.basis,
+            "checkpoint": report.checkpoint,
+            "coverage": report.coverage,
+            "coverage_by_region": report.coverage_by_region,
+            "coverage_by_kind": report.coverage_by_kind,
+            "max_excluded_count": report.max_excluded_count,
+            "predating_rows": report.predating_rows,
+            "stats": report.stats,
+        });
+        header.to_string()
+    }
+
+    fn format_json(&self) -> String {
+        serde_json::to_string(&self.0).expect("a report has only string keys")
+    }
+
+    fn format_summary(&self) -> String {
+        self.0.format_summary()
+    }
+
+    fn format_table(&self) -> PyResult<String> {
+        Ok(self.get_table()?.format_table())
+    }
+
+    fn format_csv(&self) -> PyResult<String> {
+        Ok(self.get_table()?.format_csv())
+    }
+
+    fn list_columns(&self) -> PyResult<Vec<(&str, &str)>> {
+        let columns = self.get_table()?.columns.iter();
+        Ok(columns.map(|column| (column.name.as_str(), column.cell_type.name())).collect())
+    }
+
+    fn list_rows<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        convert_rows(python, &self.get_table()?.rows)
+    }
+
+    fn list_masked_cells(&self) -> PyResult<Vec<(usize, usize)>> {
+        Ok(self.get_table()?.masked_cells().to_vec())
+    }
+
+    fn list_included<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        convert_rows(python, &self.0.included.to_listing().rows)
+    }
+
+    fn list_excluded<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        convert_rows(python, &self.0.list_excluded().rows)
+    }
+}

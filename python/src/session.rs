@@ -1,0 +1,124 @@
+//! A connection to a network.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+use vfq_client::report::{list_attributes, list_owners};
+use vfq_client::{ClientConfig, Progress, QuerySettings};
+
+use crate::answer::Answer;
+use crate::error::{convert_query_error, report_usage_error};
+use crate::executor::{ProgressSink, run_interruptibly, wait_for_future};
+use crate::values::{bind_parameters, convert_rows};
+
+/// How long `close` waits for view renewals and declarations.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Keywords<'py> = HashMap<String, Bound<'py, PyAny>>;
+
+#[pyclass(frozen, module = "vfq._native")]
+pub struct Session {
+    /// `None` once the session is closed.
+    session: Mutex<Option<vfq_client::Session>>,
+    process_id: u32,
+}
+
+#[pymethods]
+impl Session {
+    #[new]
+    fn new(python: Python<'_>, config_file: PathBuf, options: Keywords<'_>) -> PyResult<Self> {
+        parse_settings(options)?.to_options().map_err(report_usage_error)?;
+        let config =
+            ClientConfig::read(&std::path::absolute(config_file)?).map_err(report_usage_error)?;
+        let connected =
+            wait_for_future(python, async move { vfq_client::Session::connect(&config).await })?;
+        let session = Mutex::new(Some(connected.map_err(convert_query_error)?));
+        Ok(Self { session, process_id: std::process::id() })
+    }
+
+    fn run_query(
+        &self,
+        python: Python<'_>,
+        sqls: Vec<String>,
+        parameters: Keywords<'_>,
+        options: Keywords<'_>,
+        on_progress: Bound<'_, PyAny>,
+    ) -> PyResult<Answer> {
+        let (session, sqls) = (self.get_open_session()?, bind_parameters(sqls, parameters)?);
+        let settings = parse_settings(options)?;
+        let mut options = settings.to_options().map_err(report_usage_error)?;
+        let start_query = |sink: ProgressSink| async move {
+            options.on_progress = Some(sink.into());
+            let sqls: Vec<_> = sqls.iter().map(String::as_str).collect();
+            let answer = session.query_group(&sqls, &options).await?;
+            Ok(Answer::new(answer, settings.min_cell_count))
+        };
+        let report_progress = |progress: Progress| {
+            on_progress.call1((progress.to_string(), progress.compute_fraction())).map(drop)
+        };
+        run_interruptibly(python, start_query, report_progress)?.map_err(convert_query_error)
+    }
+
+    fn sync_state(&self, python: Python<'_>) -> PyResult<()> {
+        let session = self.get_open_session()?;
+        wait_for_future(python, async move { session.sync().await.map(drop) })?
+            .map_err(convert_query_error)
+    }
+
+    fn list_attributes<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        convert_rows(python, &list_attributes(&self.get_open_session()?.state()).rows)
+    }
+
+    fn list_owners<'py>(&self, python: Python<'py>) -> PyResult<Bound<'py, PyList>> {
+        convert_rows(python, &list_owners(&self.get_open_session()?.state()).rows)
+    }
+
+    fn close(&self, python: Python<'_>) -> PyResult<()> {
+        let Ok(session) = self.get_open_session() else { return Ok(()) };
+        *self.session.lock() = None;
+        wait_for_future(python, async move {
+            let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush_background_writes()).await;
+        })
+    }
+}
+
+impl Session {
+    pub fn get_open_session(&self) -> PyResult<vfq_client::Session> {
+        if self.process_id != std::process::id() {
+            return Err(report_usage_error(
+                "the session belongs to the parent process: connect again",
+            ));
+        }
+        self.session.lock().clone().ok_or_else(|| report_usage_error("the session is closed"))
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        // In a forked child, the session's sockets and locks are still the parent's.
+        if self.process_id != std::process::id() {
+            std::mem::forget(self.session.get_mut().take());
+        }
+    }
+}
+
+fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {
+    let mut settings = QuerySettings::default();
+    for (name, value) in options {
+        match name.as_str() {
+            "min_coverage" => settings.min_coverage = value.extract()?,
+            "holders_only" => settings.holders_only = value.extract()?,
+            "standing_only" => settings.standing_only = value.extract()?,
+            "cross_check" => settings.cross_check = value.extract()?,
+            "min_cell_count" => settings.min_cell_count = value.extract()?,
+            "timeout" => settings.timeout = value.extract()?,
+            _ => return Err(PyTypeError::new_err(format!("unknown option {name:?}"))),
+        }
+    }
+    Ok(settings)
+}

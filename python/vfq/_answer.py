@@ -1,0 +1,96 @@
+"""A statement's verified result."""
+
+from dataclasses import asdict
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal
+
+from . import _native
+from ._report import Report
+from ._types import FilePath, Row
+from .errors import UsageError, translate_failures
+
+if TYPE_CHECKING:
+    import pandas as pd
+
+_MAX_PRINTED_ROWS = 60
+_HEADING_LINE_COUNT = 2
+
+
+class Answer(Report):
+    """A verified result. Printing it shows the table and the summary of `vfq query`.
+
+    Attributes:
+        columns: The name of each column.
+        column_types: The type of each column.
+    """
+
+    def __init__(self, report: _native.Report, proofs: _native.Answer, can_save: bool) -> None:
+        super().__init__(report)
+        self._proofs = proofs
+        self._can_save = can_save
+        columns = report.list_columns()
+        self.columns = [name for name, _ in columns]
+        self.column_types = [column_type for _, column_type in columns]
+
+    @cached_property
+    def rows(self) -> list[Row]:
+        """The rows, in which NULL and masked cells are `None`."""
+        return self._report.list_rows()
+
+    @cached_property
+    def masked_cells(self) -> list[tuple[int, int]]:
+        """The row index and the column index of each cell that `min_cell_count` masks."""
+        return self._report.list_masked_cells()
+
+    def to_scalar(self) -> Any:
+        """Returns the only value of a result with one row and one column."""
+        shape = (len(self.rows), len(self.columns))
+        if shape != (1, 1):
+            raise UsageError(f"expected 1 row and 1 column, found {shape[0]} and {shape[1]}")
+        return self.rows[0][0]
+
+    def to_pandas(self, *, decimals: Literal["exact", "float"] = "exact") -> "pd.DataFrame":
+        """Returns a data frame with nullable columns, and the provenance in its `attrs`.
+
+        Args:
+            decimals: Whether a decimal column holds `Decimal` objects or rounded floats.
+        """
+        from ._pandas import build_data_frame  # pandas is optional, and slow to import.
+
+        frame = build_data_frame(self.columns, self.column_types, self.rows, decimals)
+        frame.attrs = {
+            "sql": self.sql,
+            "checkpoint": asdict(self.checkpoint),
+            "coverage": asdict(self.coverage),
+            "excluded_owner_ids": [owner.owner_id for owner in self.excluded],
+        }
+        return frame
+
+    def to_csv(self, path: FilePath) -> None:
+        """Writes what `vfq query --format csv` prints, in which no text can become a formula."""
+        Path(path).write_bytes(self._report.format_csv().encode())
+
+    def save(self, path: FilePath) -> None:
+        """Writes the proofs of this statement, and of the rest of its group, for `vfq.verify`.
+
+        The file shows each owner's exact cells, so only its creator can read it.
+
+        Raises:
+            UsageError: An on-demand view was read without a cross-check, and the query did not
+                choose that with `cross_check=False`.
+        """
+        if not self._can_save:
+            raise UsageError(
+                "the answer is from an on-demand view and was not cross-checked: "
+                "query with cross_check=True to save it"
+            )
+        with translate_failures():
+            self._proofs.save(path)
+
+    def __repr__(self) -> str:
+        lines = self._report.format_table().splitlines()
+        end = _HEADING_LINE_COUNT + _MAX_PRINTED_ROWS
+        if len(lines) > end:
+            lines[end:] = [f"... {len(lines) - end} more"]
+        return "\n".join([*lines, "", super().__repr__()])

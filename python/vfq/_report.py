@@ -1,0 +1,57 @@
+"""What is known about a statement whether it was answered or refused."""
+
+import json
+from functools import cached_property
+from typing import Any
+
+from . import _native
+from ._types import Basis, Checkpoint, Coverage, ExcludedOwner, IncludedOwner, Stats
+
+
+class Report:
+    """A statement's checkpoint, coverage and owners.
+
+    Attributes:
+        sql: The statement, with its parameters written as literals.
+        min_coverage: The coverage that was required.
+        basis: The kind of view that was read, and the cross-check that was made.
+        max_excluded_count: The most that the excluded owners could add to any count.
+        predating_rows: For each announced attribute that was read, the covered rows that predate
+            it and so hold NULL.
+    """
+
+    def __init__(self, report: _native.Report) -> None:
+        header = json.loads(report.format_header_json())
+        stats = header["stats"]
+        self._report = report
+        self.sql: str = header["sql"]
+        self.min_coverage: float = header["min_coverage"]
+        self.basis: Basis = header["basis"]
+        self.checkpoint = Checkpoint(**header["checkpoint"])
+        self.coverage = Coverage(**header["coverage"])
+        self.coverage_by_region = _parse_coverage_groups(header["coverage_by_region"])
+        self.coverage_by_kind = _parse_coverage_groups(header["coverage_by_kind"])
+        self.max_excluded_count: int = header["max_excluded_count"]
+        self.predating_rows: dict[str, int] = header["predating_rows"]
+        self.stats = Stats(stats["answer_bytes"], stats["verify_ms"], stats["latency_ms"])
+
+    @cached_property
+    def included(self) -> list[IncludedOwner]:
+        """The owners whose rows are counted, by ascending `owner_id`."""
+        return [IncludedOwner(*fields) for fields in self._report.list_included()]
+
+    @cached_property
+    def excluded(self) -> list[ExcludedOwner]:
+        """The other owners that the statement selects, by ascending `owner_id`."""
+        return [ExcludedOwner(*fields) for fields in self._report.list_excluded()]
+
+    def to_json(self) -> str:
+        """Returns what `vfq query --format json` prints."""
+        return self._report.format_json()
+
+    def __repr__(self) -> str:
+        return self._report.format_summary().rstrip()
+
+
+def _parse_coverage_groups(groups: dict[str, Any]) -> dict[str, Coverage]:
+    return {name: Coverage(**fractions) for name, fractions in groups.items()}

@@ -1,0 +1,110 @@
+"""The records and aliases of the public interface. `pandas.DataFrame` accepts a list of records."""
+
+from dataclasses import dataclass
+from os import PathLike
+from typing import Any, Literal, TypeAlias, TypedDict
+
+FilePath: TypeAlias = str | PathLike[str]
+Basis: TypeAlias = Literal["standing", "on_demand", "on_demand_bounded", "on_demand_exact"]
+ColumnType: TypeAlias = Literal["integer", "decimal", "float", "text", "date", "boolean"]
+Row: TypeAlias = tuple[Any, ...]
+"""Each value is an `int`, `Decimal`, `float`, `str`, `date`, `bool` or `None`."""
+
+
+class QueryOptions(TypedDict, total=False):
+    """The keyword arguments of a query. Those of `connect` are the session's defaults."""
+
+    min_coverage: float
+    """Refuse an answer that covers a smaller fraction of owners or of rows. Default: 0.95."""
+    holders_only: bool
+    """Measure coverage among the owners that hold the queried attributes."""
+    standing_only: bool
+    """Fail rather than use or declare an on-demand view."""
+    cross_check: bool | None
+    """Force or skip the cross-check of an on-demand view. `None` checks its first use."""
+    min_cell_count: int | None
+    """Mask aggregates over at least one but fewer than this many records."""
+    timeout: float
+    """Seconds for the query, including any wait for a view. Default: 120."""
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    """A signed state of the registry log. `root` is base64."""
+
+    size: int
+    root: str
+    timestamp_ms: int
+
+
+@dataclass(frozen=True, slots=True)
+class Coverage:
+    """The included fraction of the selected owners, and of their rows."""
+
+    owners: float
+    rows: float
+
+
+@dataclass(frozen=True, slots=True)
+class IncludedOwner:
+    """An owner whose rows a result counts, with the hexadecimal root that proves them."""
+
+    owner_id: int
+    version: int
+    root: str
+    row_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class ExcludedOwner:
+    """An owner that a statement selects but that its result does not count."""
+
+    owner_id: int
+    reason: str
+    reason_verified: bool
+    row_count: int
+    kind: str
+    region: str
+
+
+@dataclass(frozen=True, slots=True)
+class Stats:
+    """The cost of an answer."""
+
+    answer_bytes: int
+    verify_ms: float
+    latency_ms: float
+
+
+@dataclass(frozen=True, slots=True)
+class Attribute:
+    """A column of the table `records`, and the number of active owners that hold it."""
+
+    name: str
+    owner_count: int
+    unit: str
+    type: str
+
+
+@dataclass(frozen=True, slots=True)
+class Owner:
+    """An enrolled owner. `version` is that of its logged root, if it has one."""
+
+    owner_id: int
+    kind: str
+    region: str
+    status: str
+    version: int | None
+    row_count: int
+    reset_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Progress:
+    """What a query waits for. `fraction` is the share of owners that have built its view."""
+
+    message: str
+    fraction: float | None
+
+    def __str__(self) -> str:
+        return self.message
