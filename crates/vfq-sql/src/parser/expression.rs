@@ -12,17 +12,16 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::query::{GroupExpression, QueryColumn, Term};
-use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType};
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::table::CellType;
 
 use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
+use super::suggestion::describe_unknown_column;
 
 const SUPPORTED_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), \
     FLOOR(column / width) * width, COUNT, SUM or AVG";
-/// The least Jaro-Winkler similarity at which a column name is suggested.
-const MIN_SUGGESTION_SIMILARITY: f64 = 0.7;
 
 /// A resolved expression.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -102,19 +101,10 @@ impl<'a> Scope<'a> {
             self.announced_attributes.borrow_mut().extend(announced);
             return Ok(Operand::Scalar(GroupExpression { column, level: Level::Exact }));
         }
-        let name = format!("{name:.80}");
-        let names =
-            self.schema.iter().map(|attribute| attribute.name.as_str()).chain(OWNER_COLUMN_NAMES);
-        let nearest = names
-            .map(|known| (strsim::jaro_winkler(known, &name), known))
-            .max_by(|left, right| left.0.total_cmp(&right.0));
-        let message = match nearest {
-            Some((similarity, known)) if similarity >= MIN_SUGGESTION_SIMILARITY => {
-                format!("unknown column {name:?}; did you mean {known}?")
-            }
-            _ => format!("unknown column {name:?}"),
-        };
-        Err(Diagnostic { message, span: identifier.span })
+        Err(Diagnostic {
+            message: describe_unknown_column(&name, self.schema),
+            span: identifier.span,
+        })
     }
 
     fn resolve_column(

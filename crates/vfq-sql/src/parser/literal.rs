@@ -75,7 +75,11 @@ impl Literal {
 
     /// Like [`Literal::parse`], but another kind of expression is an error.
     pub fn require(syntax: &Expr) -> Translation<Self> {
-        Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, "a literal"))
+        let expected = match syntax {
+            Expr::Identifier(_) => "a literal; text needs single quotes",
+            _ => "a literal",
+        };
+        Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, expected))
     }
 
     /// Compares two literals of one type, as in `1 = 1`. Returns `None` if either is NULL.

@@ -11,6 +11,7 @@ mod parameters;
 mod pattern;
 mod script;
 mod select;
+mod suggestion;
 mod tokens;
 
 use sqlparser::ast::{self, Statement};

@@ -52,7 +52,7 @@ pub struct QueryCommand {
     /// How long to wait for late owners once coverage is met
     #[arg(long, value_name = "MS", default_value_t = GRACE_PERIOD_MS)]
     grace_period_ms: u16,
-    /// Statements that share one checkpoint and one owner set. `-` reads one from standard input
+    /// Statements that share one checkpoint and one owner set. `-` reads them from standard input
     #[arg(required = true)]
     sql: Vec<String>,
 }
@@ -72,7 +72,7 @@ impl QueryCommand {
     }
 
     async fn run_query(&self, session: &Session, options: QueryOptions) -> CommandResult {
-        let statements: Vec<_> = self.sql.iter().map(String::as_str).collect();
+        let statements: Vec<_> = self.sql.iter().flat_map(|sql| split_argument(sql)).collect();
         let result = session.query_group(&statements, &options).await;
         // This erases the progress line.
         drop(options);
@@ -113,6 +113,14 @@ impl QueryCommand {
             on_progress: Some(Arc::new(move |progress| display.show_progress(progress))),
             ..settings.to_options().map_err(Failure::usage)?
         })
+    }
+}
+
+/// Splits a script. Any other `argument` stays whole, for the parser to accept or to report.
+fn split_argument(argument: &str) -> Vec<&str> {
+    match vfq_sql::split_statements(argument) {
+        Ok(spans) if spans.len() > 1 => spans.into_iter().map(|span| &argument[span]).collect(),
+        _ => vec![argument],
     }
 }
 

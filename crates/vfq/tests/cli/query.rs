@@ -96,7 +96,8 @@ fn builds_an_on_demand_view_and_states_each_cross_check() {
     assert_eq!(run_verify(&cluster, &path).parse_json()["basis"], "on_demand_bounded");
 
     let total = format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare'");
-    let group = cluster.run_query(&[&before, &after], &total).assert_success().parse_json();
+    let group =
+        cluster.run_query(&[&format!("{before}; {after};")], &total).assert_success().parse_json();
     let counts = [0, 1, 2].map(|index| group[index]["rows"][0][0].as_u64().unwrap());
     assert!(counts[1] > 0 && counts[0] == counts[1] + counts[2], "{counts:?}");
     assert_eq!(group[0]["checkpoint"], group[2]["checkpoint"]);
@@ -155,4 +156,14 @@ fn learns_a_code_set_in_the_background_and_checks_it_exactly() {
     let [before, after] =
         [standing, learned].map(|report| report["stats"]["answer_bytes"].as_u64());
     assert!(after.unwrap() * 4 < before.unwrap(), "{before:?} bytes, then {after:?}");
+}
+
+#[test]
+fn bash_completes_a_flag_of_a_subcommand() {
+    let definitions = run_vfq(["completions", "bash"]).assert_success().stdout.clone();
+    let completion = "COMP_WORDS=(vfq query --min-ce) COMP_CWORD=2; _vfq vfq --min-ce query";
+    let script = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&script, format!("{definitions}\n{completion}; echo $COMPREPLY")).unwrap();
+    let output = std::process::Command::new("bash").arg(script.path()).output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), "--min-cell-count\n");
 }
