@@ -56,9 +56,7 @@ def main() -> None:
     """Print the CPU time per query of each class, for both storage formats."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("rows", type=Path, help="output of `vfq cluster export`")
-    parser.add_argument(
-        "workload", type=Path, help="output of `vfq bench --print-workload`"
-    )
+    parser.add_argument("workload", type=Path, help="output of `vfq bench --print-workload`")
     parser.add_argument("--queries", type=int, default=200, help="maximum per class")
     arguments = parser.parse_args()
 
