@@ -1,7 +1,7 @@
 // Arranges a result for a chart: one group key on the horizontal axis, and a series for each
 // combination of the other keys.
 
-import { formatCell } from "./format.js";
+import { formatCell, isNumeric } from "./format.js";
 
 /** @import { Cell, Table } from "./api.js" */
 
@@ -51,6 +51,8 @@ export function arrangeSeries({ columns, rows }, measureIndex) {
   const keys = listValues(axisIndex);
   const isTimeSeries =
     columns[axisIndex].type === "date" && keys.length > 2 && !keys.includes(null);
+  if (isNumeric(columns[axisIndex]))
+    keys.sort((left, right) => Number(left ?? Infinity) - Number(right ?? Infinity));
   const shownKeys = isTimeSeries ? keys.sort() : keys.slice(0, MAX_BARS / groups.size);
 
   const series = [];
