@@ -30,8 +30,11 @@ async fn assert_cross_check_excludes_forger(filter: &str, expected_basis: &str) 
     assert_eq!(unchecked["basis"], "on_demand");
     assert_eq!(unchecked["excluded"], json!([]));
 
+    let owners =
+        parse_report(&run_command(network, "owners --config analyst.toml --format json", 0).await);
     let excluded = json!([{
-        "owner_id": 0, "reason": "cross_check_failed", "reason_verified": true, "row_count": ROW_COUNT
+        "owner_id": 0, "reason": "cross_check_failed", "reason_verified": true, "row_count": ROW_COUNT,
+        "kind": owners[0]["kind"], "region": owners[0]["region"],
     }]);
     assert_eq!(run_query("--min-coverage 1", 3).await["excluded"], excluded);
     let checked = run_query("--min-coverage 0.5 --save answer", 0).await;
