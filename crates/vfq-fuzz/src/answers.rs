@@ -27,7 +27,7 @@ pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
     let planned = plan_query(&query, state, &options).map_err(|error| error.to_string())?;
     let Outcome::Ready(plan) = planned.outcome else { return Ok(None) };
 
-    let statement = Statement { sql: sql.into(), plan, cross_checks: Vec::new() };
+    let statement = Statement::new(sql, plan);
     let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };
     let mut verifier = AnswerVerifier::new(state, policy, vec![(statement, query)]).unwrap();
     for index in 0..verifier.scans().len() {

@@ -16,7 +16,7 @@ use crate::clock::measure_cpu_time;
 
 /// The number of owners on which cached scans are compared.
 const SAMPLE_SIZE: usize = 32;
-/// A cached scan that saves less than this for each owner is not worth reading.
+/// A different scan that saves less than this for each owner is not worth parsing.
 const MIN_MEAN_SHARED_BYTES: usize = 32;
 /// The size of the cached proofs that are verified before other tasks on the thread get a turn.
 const BATCH_BYTES: usize = 256 << 10;
@@ -143,5 +143,5 @@ fn select_matcher<'a>(
     };
     let matchers = candidates.iter().filter_map(|cached| ScanMatcher::new(cached, bound));
     let (shared_bytes, best) = matchers.map(rate_matcher).max_by_key(|(bytes, _)| *bytes)?;
-    (shared_bytes >= MIN_MEAN_SHARED_BYTES * sample.len()).then_some(best)
+    (best.finder.is_none() || shared_bytes >= MIN_MEAN_SHARED_BYTES * sample.len()).then_some(best)
 }

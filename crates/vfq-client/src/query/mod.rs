@@ -1,6 +1,7 @@
 //! Runs a query: plans it at a recent checkpoint, fetches its proofs, and accepts the answer if
 //! that checkpoint is still fresh.
 
+mod code_search;
 mod cross_check;
 mod fetch;
 mod options;
@@ -11,16 +12,19 @@ mod view_wait;
 
 use std::time::Duration;
 
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, ReportedReason, VerifiedAnswer, validate_request,
+};
 
+use self::code_search::CodeSearch;
 use self::fetch::{FetchLimits, fetch_proofs};
 pub use self::options::{CrossCheckMode, Progress, QueryOptions};
 use self::planning::{PlannedQuery, plan_statements};
+use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
-use crate::proof_cache::KnownProofs;
+use crate::proof_cache::{KnownProofs, ProofCache};
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
 
 /// The greatest age of an answer's checkpoint when the answer is accepted.
@@ -53,42 +57,43 @@ impl Session {
     async fn run_query(&self, sqls: &[&str], options: &QueryOptions) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         let mut stats = AnswerStats::default();
-        let mut outdated = None;
+        let mut code_search: Option<CodeSearch> = None;
+        // Holds a round's proofs for the next round, however large they are.
+        let mut carried_proofs = ProofCache::new(0);
         loop {
-            let PlannedQuery { snapshot, statements, estimated_bytes } =
-                plan_statements(self, sqls, options, &mut stats).await?;
+            let mut planned = plan_statements(self, sqls, options, &mut stats).await?;
+            code_search = code_search.or_else(|| CodeSearch::new(&planned, options));
+            code_search.iter().for_each(|search| search.plan_round(&mut planned));
+            let PlannedQuery { snapshot, statements, estimated_bytes } = planned;
+            let (cache, state) = (self.proof_cache(), &snapshot.state);
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
             let has_cross_checks =
                 statements.iter().any(|(other, _)| !other.cross_checks.is_empty());
-            let mut verifier =
-                AnswerVerifier::new(&snapshot.state, options.get_policy(), statements)
-                    .map_err(QueryError::InvalidRequest)?;
-            if let Some(earlier) = outdated.take() {
-                let reuse_proofs = || verifier.reuse_proofs(&earlier);
-                stats.reused_proof_count =
-                    measure_cpu_time(&mut stats.verify_cpu_time, reuse_proofs);
-            }
-            let (cache, state) = (self.proof_cache(), &snapshot.state);
+            let mut verifier = AnswerVerifier::new(state, options.get_policy(), statements)
+                .map_err(QueryError::InvalidRequest)?;
+            let mut carried_stats = AnswerStats::default();
+            carried_proofs.supply_proofs(&mut verifier, state, &mut carried_stats).await;
+            stats.reused_proof_count = carried_stats.cached_proof_count;
+            stats.verify_cpu_time += carried_stats.verify_cpu_time;
             let known = cache.supply_proofs(&mut verifier, state, &mut stats).await;
             self.collect_proofs(&mut verifier, &known, estimated_bytes, options, &mut stats)
                 .await?;
             measure_cpu_time(&mut stats.cache_cpu_time, || {
                 cache.store_proofs(verifier.scans(), state)
             });
-            if !is_fresh() {
-                outdated = Some(verifier);
+            let is_outdated = !is_fresh();
+            if is_outdated || code_search.is_some() {
+                carried_proofs = ProofCache::new(usize::MAX);
+                carried_proofs.store_proofs(verifier.scans(), state);
+            }
+            if is_outdated {
                 continue;
             }
 
-            let finish =
-                move || (measure_cpu_time(&mut stats.verify_cpu_time, || verifier.finish()), stats);
-            // Cross-checks compare totals owner by owner, which would delay this thread's other tasks.
-            let result;
-            (result, stats) = if has_cross_checks {
-                spawn_blocking(finish).await.expect("verification does not panic")
-            } else {
-                finish()
-            };
+            let result = finish_answer(verifier, has_cross_checks, &mut stats).await;
+            if code_search.as_mut().is_some_and(|search| search.continue_after(&result)) {
+                continue;
+            }
             let summary = match &result {
                 Ok(verified) => verified.summary(),
                 Err(AnswerError::Refused(summary)) => summary,
@@ -146,4 +151,18 @@ impl Session {
             _ => Ok(()),
         }
     }
+}
+
+/// Cross-checks compare totals owner by owner, which would delay this thread's other tasks.
+async fn finish_answer(
+    verifier: AnswerVerifier,
+    has_cross_checks: bool,
+    stats: &mut AnswerStats,
+) -> Result<VerifiedAnswer, AnswerError> {
+    let mut cpu_time = stats.verify_cpu_time;
+    let finish = move || (measure_cpu_time(&mut cpu_time, || verifier.finish()), cpu_time);
+    let result;
+    (result, stats.verify_cpu_time) =
+        if has_cross_checks { run_blocking(finish).await } else { finish() };
+    result
 }

@@ -102,10 +102,7 @@ impl Draft {
                 .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
             let planned = plan_query(&query, state, options)?;
             match planned.outcome {
-                Outcome::Ready(plan) => {
-                    let sql = sql.to_owned();
-                    draft.statements.push(Statement { sql, plan, cross_checks: Vec::new() });
-                }
+                Outcome::Ready(plan) => draft.statements.push(Statement::new(sql, plan)),
                 Outcome::NeedsViews(requests) => draft.required_views.extend(requests),
             }
             draft.estimated_bytes += planned.estimated_bytes;

@@ -194,7 +194,12 @@ impl MockNetwork {
 impl Backend {
     /// Grows `owner` to `row_count` rows and publishes its root.
     pub fn set_rows(&mut self, owner: u32, row_count: u64) {
-        self.owners[owner as usize].rows = build_rows(row_count, ["E11.9", "I10", "J45.909"]);
+        self.replace_rows(owner, build_rows(row_count, ["E11.9", "I10", "J45.909"]));
+    }
+
+    /// Gives `owner` at least as many `rows` as it has, and publishes its root.
+    pub fn replace_rows(&mut self, owner: u32, rows: RowBatch) {
+        self.owners[owner as usize].rows = rows;
         self.publish_root(owner);
     }
 

@@ -4,6 +4,8 @@
 //! and coverage from what has verified. Whoever supplies contributions can therefore only make an
 //! owner appear as excluded. Freshness needs a clock and is the caller's concern.
 
+mod bound_statement;
+mod code_ranking;
 mod coverage;
 mod cross_check;
 mod exclusion;
@@ -11,6 +13,7 @@ mod scan_proofs;
 mod verified;
 mod verifier;
 
+pub use code_ranking::{CodeRanking, PrefixBound};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use cross_check::{BoundCrossCheck, CrossCheck};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};

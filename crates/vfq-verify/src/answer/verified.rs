@@ -8,7 +8,9 @@ use vfq_core::plan::Plan;
 use vfq_core::root::OwnerRoot;
 use vfq_core::table::ResultTable;
 
-use super::{Coverage, CoveragePolicy, CoverageReport, CrossCheck, Exclusion, ScanContributions};
+use super::{
+    Coverage, CoveragePolicy, CoverageReport, CrossCheck, Exclusion, PrefixBound, ScanContributions,
+};
 use crate::{VerifiedCheckpoint, VerifiedState};
 
 /// A statement with the client's choices for answering it.
@@ -20,6 +22,15 @@ pub struct Statement {
     pub plan: Plan,
     /// The standing views against which the plan's scans are checked.
     pub cross_checks: Vec<CrossCheck>,
+    /// For a most-frequent-code table, what spares the plan's scans the rare codes.
+    pub prefix_bound: Option<PrefixBound>,
+}
+
+impl Statement {
+    /// Returns a statement that `plan` alone answers.
+    pub fn new(sql: &str, plan: Plan) -> Self {
+        Self { sql: sql.to_owned(), plan, cross_checks: Vec::new(), prefix_bound: None }
+    }
 }
 
 /// What a result rests on, from weakest to strongest.

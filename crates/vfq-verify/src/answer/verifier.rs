@@ -1,20 +1,19 @@
 //! The only constructor of [`VerifiedAnswer`].
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::{BoundPlan, BoundScan, PlanError, bind_plan};
+use vfq_core::plan::{BoundScan, PlanError};
 use vfq_core::query::Query;
 use vfq_core::scan::ScanError;
-use vfq_core::state::{OwnerRecord, OwnerStatus, ViewKind};
+use vfq_core::state::{OwnerRecord, OwnerStatus};
 
+use super::bound_statement::BoundStatement;
 use super::coverage::Participant;
 use super::{
-    AnswerSummary, Basis, BoundCrossCheck, ContributionError, CoveragePolicy, CoverageReport,
-    CoverageScope, CrossCheck, ExclusionReason, ReportedReason, ScanContributions, ScanProofs,
-    Statement, StatementSummary, VerifiedAnswer,
+    AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope, CrossCheck,
+    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, Statement, StatementSummary,
+    VerifiedAnswer,
 };
 use crate::VerifiedState;
 
@@ -22,8 +21,6 @@ use crate::VerifiedState;
 pub const MAX_STATEMENTS: usize = 64;
 /// The most scans in one answer, cross-checks included.
 pub const MAX_SCANS: usize = 1_024;
-/// The number of owners whose separate totals a cross-check holds in memory at one time.
-const CROSS_CHECK_BATCH_SIZE: usize = 16;
 
 /// The reason that there is no verified answer.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -41,6 +38,10 @@ pub enum AnswerError {
     Scan(#[from] ScanError),
     #[error("view {} cannot cross-check scan {}", .0.view, .0.scan_index)]
     InvalidCrossCheck(CrossCheck),
+    #[error("the prefix bound does not apply to the statement")]
+    InvalidPrefixBound,
+    #[error("a code of an unopened prefix could belong in the result")]
+    IncompleteRanking,
     #[error("there are contributions to {actual} scans, but the plans have {expected} scans")]
     ScanCount { expected: usize, actual: usize },
     #[error("the contribution of owner {owner} is rejected: {error}")]
@@ -59,15 +60,6 @@ pub struct AnswerVerifier {
     /// Indexed by owner id, with the exclusions that follow from the state alone.
     participants: Vec<Option<Participant>>,
     scans: Vec<ScanProofs>,
-}
-
-/// A statement whose ranges are indexes into the scans of the whole answer.
-struct BoundStatement {
-    statement: Statement,
-    plan: BoundPlan,
-    scan_range: Range<usize>,
-    /// One element for each of `statement.cross_checks`.
-    cross_checks: Vec<(BoundCrossCheck, Range<usize>)>,
 }
 
 /// Checks the parts of a request that do not depend on the registry state.
@@ -128,16 +120,6 @@ impl AnswerVerifier {
         self.scans[scan_index].report_failure(owner, reason);
     }
 
-    /// Adds the proofs of `earlier` that also verify at this state, and returns their number.
-    pub fn reuse_proofs(&mut self, earlier: &Self) -> usize {
-        for (scan, earlier) in self.scans.iter_mut().zip(&earlier.scans) {
-            if scan.bound().scan == earlier.bound().scan {
-                scan.add_contributions(earlier.to_contributions().proofs);
-            }
-        }
-        self.scans.iter().map(|scan| scan.list_proofs().count()).sum()
-    }
-
     /// Adds the result of [`VerifiedAnswer::contributions`]. Every proof must be valid, and every
     /// missing one must be listed.
     pub fn add_saved_contributions(
@@ -194,11 +176,8 @@ impl AnswerVerifier {
         let excluded: Vec<_> = exclusions.map(|exclusion| exclusion.owner).collect();
         let (mut totals, contributions): (Vec<_>, _) =
             self.scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
-        let build_table = |bound: &BoundStatement| {
-            let totals = totals[bound.scan_range.clone()].iter_mut().map(std::mem::take);
-            bound.plan.build_table(totals.collect())
-        };
-        let tables = self.statements.iter().map(build_table).collect();
+        let tables = self.statements.iter().map(|bound| bound.build_table(&mut totals));
+        let tables = tables.collect::<Result<_, _>>()?;
         Ok(VerifiedAnswer { summary, tables, contributions })
     }
 
@@ -213,70 +192,6 @@ impl AnswerVerifier {
             }
         }
         participants
-    }
-}
-
-impl BoundStatement {
-    /// Appends the scans of the plan and of its cross-checks to `scans`.
-    fn new(
-        statement: Statement,
-        query: &Query,
-        state: &VerifiedState,
-        scans: &mut Vec<BoundScan>,
-    ) -> Result<Self, AnswerError> {
-        let mut append_scans = |additions: Vec<BoundScan>| {
-            let range = scans.len()..scans.len() + additions.len();
-            scans.extend(additions);
-            if range.end <= MAX_SCANS { Ok(range) } else { Err(AnswerError::TooManyScans) }
-        };
-        let plan = bind_plan(query, &statement.plan, state).map_err(AnswerError::Plan)?;
-        let scan_range = append_scans(plan.scans.clone())?;
-        let mut cross_checks = Vec::new();
-        for &check in &statement.cross_checks {
-            let bound = BoundCrossCheck::new(check, &plan, state.catalog())
-                .ok_or(AnswerError::InvalidCrossCheck(check))?;
-            let bind_scan = |scan| BoundScan {
-                view: bound.standing_view.clone(),
-                scan,
-                targets: plan.scans[check.scan_index].targets.clone(),
-            };
-            let range = append_scans(bound.scans.iter().cloned().map(bind_scan).collect())?;
-            cross_checks.push((bound, range));
-        }
-        Ok(Self { statement, plan, scan_range, cross_checks })
-    }
-
-    /// Returns the owners that gave every proof of some cross-check and fail it.
-    fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<OwnerId> {
-        let mut failed_owners = Vec::new();
-        for (check, (bound, range)) in self.statement.cross_checks.iter().zip(&self.cross_checks) {
-            let checked = &scans[self.scan_range.start + check.scan_index];
-            let standing = &scans[range.clone()];
-            let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
-            owners.retain(|&owner| standing.iter().all(|scan| scan.has_proof(owner)));
-            for batch in owners.chunks(CROSS_CHECK_BATCH_SIZE) {
-                let compute_totals = |scan: &ScanProofs| scan.compute_totals_by_owner(batch);
-                let bounds: Vec<_> = standing.iter().map(compute_totals).collect();
-                failed_owners
-                    .extend(bound.find_contradicting_owners(&compute_totals(checked), &bounds));
-            }
-        }
-        failed_owners
-    }
-
-    fn find_basis(&self, state: &VerifiedState) -> Basis {
-        let find_scan_basis = |(scan_index, scan): (usize, &BoundScan)| {
-            let record = state.catalog().get_view(scan.view.id);
-            let checks = self.statement.cross_checks.iter().zip(&self.cross_checks);
-            let checks = checks.filter(|(check, _)| check.scan_index == scan_index);
-            match checks.map(|(_, (bound, _))| bound.is_exact).max() {
-                _ if record.is_some_and(|view| view.kind == ViewKind::Standing) => Basis::Standing,
-                Some(true) => Basis::OnDemandExact,
-                Some(false) => Basis::OnDemandBounded,
-                None => Basis::OnDemand,
-            }
-        };
-        self.plan.scans.iter().enumerate().map(find_scan_basis).min().unwrap_or(Basis::Standing)
     }
 }
 
