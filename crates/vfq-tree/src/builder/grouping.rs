@@ -30,9 +30,13 @@ pub(super) struct ViewRows<'a> {
     pub measures: Vec<Cow<'a, [i64]>>,
 }
 
-/// The non-null count and the sum of a measure.
-#[derive(Clone, Copy, Default)]
-struct MeasureTotals([i64; 2]);
+/// The totals of one measure over some rows of a segment.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct MeasureTotals {
+    /// The number of rows in the low half, and of non-null values in the high half.
+    counts: u64,
+    sum: i64,
+}
 
 /// The words of each cell's key, and the fields of each cell.
 type Groups = (Vec<u64>, Vec<i64>);
@@ -41,7 +45,8 @@ impl ViewRows<'_> {
     /// Returns the cells.
     pub fn group_by_key(self) -> CellRun {
         let KeyFormat { bit_count, word_count, .. } = self.format;
-        let slot_bytes = size_of::<u32>() + self.measures.len().min(1) * size_of::<MeasureTotals>();
+        let slot_bytes =
+            if self.measures.is_empty() { size_of::<u32>() } else { size_of::<MeasureTotals>() };
         let max_grid_bytes = MAX_GRID_BYTES.min(self.row_count * MAX_GRID_BYTES_PER_ROW);
         let (keys, fields) = if word_count > 1 {
             self.group_long_keys(word_count)
@@ -60,35 +65,55 @@ impl ViewRows<'_> {
     }
 
     fn group_in_grid(&self, slot_count: usize) -> Groups {
-        let mut counts = vec![0u32; slot_count];
-        self.visit_key_chunks(|keys, _| keys.iter().for_each(|&key| counts[key as usize] += 1));
-        let used_slots = list_nonzero_indexes(&counts);
-        let mut fields = vec![0; used_slots.len() * self.field_count()];
-        for (cell, &slot) in fields.chunks_exact_mut(self.field_count()).zip(&used_slots) {
-            cell[0] = counts[slot as usize].into();
+        if self.measures.is_empty() {
+            let (keys, counts) =
+                self.fill_grid(slot_count, &vec![(); self.row_count], |count: &mut u32, ()| {
+                    *count += 1
+                });
+            return (keys, counts.into_iter().map(i64::from).collect());
         }
+        let (mut keys, mut fields, field_count) = (Vec::new(), Vec::new(), self.field_count());
         for (index, values) in self.measures.iter().enumerate() {
-            let mut totals = vec![MeasureTotals::default(); slot_count];
-            self.visit_key_chunks(|keys, start| {
-                for (&key, &value) in keys.iter().zip(&values[start..]) {
-                    totals[key as usize].add_value(value);
-                }
-            });
-            for (cell, &slot) in fields.chunks_exact_mut(self.field_count()).zip(&used_slots) {
-                cell[1 + 2 * index..][..2].copy_from_slice(&totals[slot as usize].0);
+            let totals;
+            (keys, totals) = self.fill_grid(slot_count, values, MeasureTotals::add_value);
+            fields.resize(keys.len() * field_count, 0);
+            for (cell, totals) in fields.chunks_exact_mut(field_count).zip(totals) {
+                totals.write_fields(cell, index);
             }
         }
-        (used_slots.into_iter().map(u64::from).collect(), fields)
+        (keys, fields)
     }
 
-    /// Calls `visit` with the keys of each chunk of rows, and the index of its first row.
+    /// Applies `add` to each row's slot and value. Returns the keys and contents of the used slots.
     #[inline(never)]
-    fn visit_key_chunks(&self, mut visit: impl FnMut(&[u32], usize)) {
-        for start in (0..self.row_count).step_by(CHUNK_ROWS) {
-            let mut keys = vec![0; CHUNK_ROWS.min(self.row_count - start)];
-            self.insert_keys(&mut keys, start, 0);
-            visit(&keys, start);
+    fn fill_grid<S: Copy + Default + PartialEq, V: Copy>(
+        &self,
+        slot_count: usize,
+        values: &[V],
+        add: impl Fn(&mut S, V),
+    ) -> (Vec<u64>, Vec<S>) {
+        /// Reading several keys before the first store lets their cache misses overlap.
+        const STEP: usize = 8;
+        let mut slots = vec![S::default(); slot_count];
+        for (index, values) in values.chunks(CHUNK_ROWS).enumerate() {
+            let mut keys = vec![0u32; values.len()];
+            self.insert_keys(&mut keys, index * CHUNK_ROWS, 0);
+            let mut add_values = |keys: &[u32], values: &[V]| {
+                keys.iter()
+                    .zip(values)
+                    .for_each(|(&key, &value)| add(&mut slots[key as usize], value))
+            };
+            let ((key_steps, last_keys), (value_steps, last_values)) =
+                (keys.as_chunks::<STEP>(), values.as_chunks::<STEP>());
+            key_steps
+                .iter()
+                .copied()
+                .zip(value_steps)
+                .for_each(|(keys, values)| add_values(&keys, values));
+            add_values(last_keys, last_values);
         }
+        let used_keys = list_nonzero_indexes(&slots).into_iter();
+        used_keys.map(|key| (u64::from(key), slots[key as usize])).unzip()
     }
 
     /// Adds to `words` the keys of the rows from `start` on, moved left by `shift`.
@@ -154,12 +179,17 @@ impl ViewRows<'_> {
             let mut cells = fields.chunks_exact_mut(field_count).zip(last_positions).peekable();
             let mut totals = MeasureTotals::default();
             for (chunk_index, chunk) in values.chunks(CHUNK_ROWS).enumerate() {
-                let running: Vec<_> = chunk.iter().map(|&value| totals.add_value(value)).collect();
+                let running: Vec<_> = chunk
+                    .iter()
+                    .map(|&value| {
+                        totals.add_value(value);
+                        totals
+                    })
+                    .collect();
                 while let Some((cell, &position)) =
                     cells.next_if(|(_, position)| **position as usize / CHUNK_ROWS == chunk_index)
                 {
-                    cell[1 + 2 * index..][..2]
-                        .copy_from_slice(&running[position as usize % CHUNK_ROWS].0);
+                    running[position as usize % CHUNK_ROWS].write_fields(cell, index);
                 }
             }
         }
@@ -171,12 +201,17 @@ impl ViewRows<'_> {
 }
 
 impl MeasureTotals {
-    /// Adds `value`, and returns the new totals.
     #[inline]
-    fn add_value(&mut self, value: i64) -> Self {
-        self.0[0] += i64::from(value != NULL_INTEGER);
-        self.0[1] += select_unpredictable(value != NULL_INTEGER, value, 0);
-        *self
+    fn add_value(&mut self, value: i64) {
+        self.counts += select_unpredictable(value != NULL_INTEGER, 1 << 32 | 1, 1);
+        self.sum += select_unpredictable(value != NULL_INTEGER, value, 0);
+    }
+
+    /// Writes the count of a `cell`, and the fields of its measure with `index`.
+    #[inline]
+    fn write_fields(self, cell: &mut [i64], index: usize) {
+        cell[0] = i64::from(self.counts as u32);
+        cell[1 + 2 * index..][..2].copy_from_slice(&[(self.counts >> 32) as i64, self.sum]);
     }
 }
 

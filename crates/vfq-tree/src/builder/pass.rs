@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use rayon::iter::{ParallelBridge, ParallelIterator};
+use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
 
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, ROW_INDEX_BITS};
+use super::rollup::Rollup;
 use super::row_filter::Filter;
 use super::segment::Segment;
 use crate::cells::Cells;
@@ -28,6 +29,8 @@ const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// Building a tree takes several times the memory of its run, so larger ones are built one by one.
 const MAX_PARALLEL_RUN_BYTES: usize = 32 << 20;
+/// In a shorter segment, planning rollups costs more than they save.
+const MIN_ROLLUP_ROWS: usize = 1_024;
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: usize = 4_096;
 
@@ -80,6 +83,8 @@ struct TaskState {
     filter: Option<Filter>,
     /// The cells of the earlier segments, if they had any.
     run: Option<CellRun>,
+    /// The cells of the current segment, if a rollup has computed them.
+    derived_run: Option<CellRun>,
     error: Option<BuildError>,
 }
 
@@ -107,7 +112,13 @@ impl BuildPass {
         let input =
             Input { segment, next_row, positions: boundaries.map(|row| (row, 0)).collect() };
         let tasks = tasks.into_iter().zip(filters);
-        let tasks = tasks.map(|(task, filter)| TaskState { task, filter, run: None, error: None });
+        let tasks = tasks.map(|(task, filter)| TaskState {
+            task,
+            filter,
+            run: None,
+            derived_run: None,
+            error: None,
+        });
         Self { tasks: tasks.collect(), input, max_bytes, planned_row_count: 0 }
     }
 
@@ -172,7 +183,7 @@ impl BuildPass {
         self.input.segment.update_dictionaries();
         let segment = &self.input.segment;
         let estimate_cell_count = |state: &TaskState| {
-            let key_counts = segment.list_key_counts(state.task.base.view());
+            let key_counts = segment.list_key_counts(&state.task.base.view().definition);
             match (&state.run, &state.filter) {
                 (None, None) => key_counts.fold(1, usize::saturating_mul).min(MAX_SEGMENT_ROWS),
                 (run, _) => key_counts.sum::<usize>() + run.as_ref().map_or(0, CellRun::cell_count),
@@ -214,11 +225,15 @@ impl BuildPass {
         process: impl Fn(&mut TaskState) -> Result<usize, BuildError> + Sync,
     ) {
         self.input.segment.complete();
+        if self.input.segment.row_count() >= MIN_ROLLUP_ROWS && self.tasks.len() > 1 {
+            self.compute_rollups();
+        }
         let (input, task_count) = (&self.input, self.tasks.len());
         let memory = Reservations { max_bytes: self.max_bytes, reserved_bytes: Mutex::new(0) };
         let advance_task = |state: &mut TaskState| {
             let result = memory.reserve(0).and_then(|()| {
-                let runs = [state.run.take(), input.group_rows(state)];
+                let added_run = state.derived_run.take().or_else(|| input.group_rows(state));
+                let runs = [state.run.take(), added_run];
                 state.run = runs.into_iter().flatten().reduce(CellRun::merge);
                 memory.reserve(process(state)?)
             });
@@ -231,6 +246,22 @@ impl BuildPass {
             true => tasks.par_bridge().for_each(advance_task),
             false => tasks.for_each(advance_task),
         }
+    }
+
+    fn compute_rollups(&mut self) {
+        let segment = &self.input.segment;
+        let covers_segment = |state: &TaskState| {
+            state.error.is_none()
+                && state.filter.is_none()
+                && self.input.locate_rows(&state.task.rows) == (0..segment.row_count())
+        };
+        let views = (self.tasks.iter().enumerate())
+            .filter(|(_, state)| covers_segment(state))
+            .map(|(index, state)| (index, &state.task.base.view().definition));
+        let rollups = Rollup::plan(segment, views.collect());
+        let runs: Vec<_> =
+            rollups.par_iter().flat_map_iter(|rollup| rollup.group_rows(segment)).collect();
+        runs.into_iter().for_each(|(index, run)| self.tasks[index].derived_run = Some(run));
     }
 }
 
@@ -249,12 +280,21 @@ impl Input {
         row_count
     }
 
-    fn group_rows(&self, TaskState { task, filter, .. }: &TaskState) -> Option<CellRun> {
-        let [start, end] = [task.rows.start, task.rows.end].map(|row| match row > self.next_row {
+    /// Returns the positions in the segment of the `rows` that it holds.
+    fn locate_rows(&self, rows: &Range<u64>) -> Range<usize> {
+        let [start, end] = [rows.start, rows.end].map(|row| match row > self.next_row {
             true => self.segment.row_count(),
             false => self.positions[&row],
         });
-        self.segment.group_rows(task.base.view(), filter.as_ref(), start..end)
+        start..end
+    }
+
+    fn group_rows(&self, TaskState { task, filter, .. }: &TaskState) -> Option<CellRun> {
+        self.segment.group_rows(
+            &task.base.view().definition,
+            filter.as_ref(),
+            self.locate_rows(&task.rows),
+        )
     }
 }
 

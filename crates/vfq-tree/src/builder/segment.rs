@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
-use vfq_core::view::{Dimension, View};
+use vfq_core::view::{Dimension, View, ViewDefinition};
 
 use super::cell_run::{CellRun, KeyFormat};
 use super::grouping::ViewRows;
@@ -120,10 +120,13 @@ impl Segment {
         self.attributes.keys().chain(self.measure_columns.keys()).copied().collect()
     }
 
+    pub fn get_key_column(&self, dimension: &Dimension) -> &KeyColumn {
+        &self.key_columns[dimension]
+    }
+
     /// Iterates over the sizes of the dictionaries of the dimensions of `view`.
-    pub fn list_key_counts(&self, view: &View) -> impl Iterator<Item = usize> {
-        let columns =
-            view.definition.dimensions.iter().map(|dimension| &self.key_columns[dimension]);
+    pub fn list_key_counts(&self, view: &ViewDefinition) -> impl Iterator<Item = usize> {
+        let columns = view.dimensions.iter().map(|dimension| &self.key_columns[dimension]);
         columns.map(|column| column.dictionary().key_count())
     }
 
@@ -174,7 +177,7 @@ impl Segment {
     /// Returns the cells of `view` over those `rows` of a complete segment that pass `filter`, if any.
     pub fn group_rows(
         &self,
-        view: &View,
+        view: &ViewDefinition,
         filter: Option<&Filter>,
         rows: Range<usize>,
     ) -> Option<CellRun> {
@@ -189,8 +192,8 @@ impl Segment {
             let codes = attribute.stored_codes.as_ref().expect("the attribute is a dimension");
             (column.dictionary().clone(), column.select_ranks(codes, &rows))
         };
-        let (dictionaries, ranks) = view.definition.dimensions.iter().map(select_keys).unzip();
-        let measures = view.definition.measures.iter();
+        let (dictionaries, ranks) = view.dimensions.iter().map(select_keys).unzip();
+        let measures = view.measures.iter();
         let measures = measures.map(|id| rows.select_values(&self.measure_columns[id])).collect();
         Some(
             ViewRows { row_count, format: KeyFormat::new(dictionaries), ranks, measures }

@@ -6,8 +6,9 @@ use rand::Rng;
 use vfq_core::base_schema::{DISPENSE_AMOUNT, SEX};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::RowBatch;
+use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::GroupTotals;
+use vfq_core::value_set::ValueSet;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::generator::Generator;
@@ -35,6 +36,15 @@ fn run_pass(
     pass.finish()
 }
 
+fn assert_cells(tree: ViewTree, rows: RowBatch) {
+    let (view, map) = (tree.view().clone(), ViewMap::from_iter([tree]));
+    let (scan, mut proof, mut expected) = (build_full_scan(&view), Vec::new(), GroupTotals::new());
+    map.prove(&scan, &mut proof).unwrap();
+    let root = build_root(rows.row_count as u64, map.slot_hashes());
+    scan_rows(&view, &scan, &[rows], 0, &mut expected);
+    assert!(verify_proof(&view, &scan, &root, &proof) == Ok(expected), "{:?}", view.definition);
+}
+
 fn generate_tasks(generator: &mut Generator, view_count: u32, row_count: u64) -> Vec<BuildTask> {
     let generate_task = |id| {
         let mut ends = [0, row_count].map(|end| {
@@ -50,16 +60,10 @@ fn generate_tasks(generator: &mut Generator, view_count: u32, row_count: u64) ->
 #[test]
 fn views_with_many_filters_and_different_rows_share_a_pass() {
     let mut generator = Generator::new(1);
-    let rows = generator.generate_rows(1_500);
-    let tasks = generate_tasks(&mut generator, 400, 1_500);
+    let rows = generator.generate_rows(2_100);
+    let tasks = generate_tasks(&mut generator, 400, 2_100);
     for (task, tree) in tasks.iter().zip(run_pass(tasks.clone(), &rows, usize::MAX)) {
-        let (view, map) = (task.base.view(), ViewMap::from_iter([tree.unwrap()]));
-        let (scan, task_rows) = (build_full_scan(view), select_rows(&rows, task.rows.clone()));
-        let (mut proof, mut expected) = (Vec::new(), GroupTotals::new());
-        map.prove(&scan, &mut proof).unwrap();
-        let root = build_root(task_rows.row_count as u64, map.slot_hashes());
-        scan_rows(view, &scan, &[task_rows], 0, &mut expected);
-        assert!(verify_proof(view, &scan, &root, &proof) == Ok(expected), "{:?}", view.definition);
+        assert_cells(tree.unwrap(), select_rows(&rows, task.rows.clone()));
     }
 }
 
@@ -102,4 +106,13 @@ fn only_an_optional_view_can_be_too_large() {
         let task = BuildTask { base, rows: 0..3_000, is_optional };
         assert_eq!(run_pass(vec![task], &rows, 1_000).remove(0).err(), expected);
     }
+}
+
+#[test]
+fn attribute_can_have_more_values_than_a_segment_numbers() {
+    let amounts = Column::Integers((0..600_000).map(|index| index * 7_919 % 1_000_003).collect());
+    let rows = RowBatch { row_count: 600_000, columns: [(DISPENSE_AMOUNT, amounts)].into() };
+    let filter = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1_234.into(), Some(98_765.into())));
+    let view = build_view(&[(DISPENSE_AMOUNT, Level::Bucket(500))], &[DISPENSE_AMOUNT], filter);
+    assert_cells(ViewTree::empty(view).append_rows(&rows), rows);
 }
