@@ -1,6 +1,7 @@
 //! The stored form of one column of one block: bit-packed offsets from the least value, or
 //! bit-packed indexes into the texts that the block uses.
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::rows::{Column, NULL_INTEGER};
@@ -10,10 +11,11 @@ use super::bit_packing::PackedIntegers;
 
 #[derive(Serialize, Deserialize)]
 enum StoredColumn {
-    /// Offset 0 is NULL, and offset 1 is `min`.
+    /// Offsets of 64 bits. Offset 0 is NULL, and offset 1 is `min`.
     Integers {
         min: i64,
-        offsets: PackedIntegers,
+        low_halves: PackedIntegers,
+        high_halves: PackedIntegers,
     },
     Texts {
         dictionary: Vec<Value>,
@@ -33,32 +35,48 @@ pub fn encode_column(column: &Column) -> Option<Vec<u8>> {
 /// Decodes a column of `row_count` values. Returns `None` if `bytes` do not hold one.
 pub fn decode_column(bytes: &[u8], row_count: usize) -> Option<Column> {
     match decode(bytes).ok()? {
-        StoredColumn::Integers { min, offsets } => {
-            let restore_value = |offset: u64| match offset {
-                0 => NULL_INTEGER,
-                _ => min.wrapping_add_unsigned(offset - 1),
-            };
-            Some(Column::Integers(offsets.unpack(row_count)?.map(restore_value).collect()))
+        StoredColumn::Integers { min, low_halves, high_halves } => {
+            let low_halves = low_halves.unpack(row_count)?;
+            let offsets = low_halves.iter().map(|&low| u64::from(low));
+            Some(Column::Integers(if high_halves.is_zero() {
+                restore_integers(min, offsets)
+            } else {
+                let halves = offsets.zip(high_halves.unpack(row_count)?);
+                restore_integers(min, halves.map(|(low, high)| u64::from(high) << 32 | low))
+            }))
         }
         StoredColumn::Texts { dictionary, indexes } => {
-            let indexes: Vec<u32> = indexes.unpack(row_count)?.map(|index| index as u32).collect();
-            let max_index = indexes.iter().copied().max()?;
-            ((max_index as usize) < dictionary.len())
+            let indexes = indexes.unpack(row_count)?;
+            ((find_max_index(&indexes) as usize) < dictionary.len())
                 .then(|| Column::Texts { dictionary: dictionary.into(), indexes })
         }
     }
 }
 
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn restore_integers(min: i64, offsets: impl ExactSizeIterator<Item = u64>) -> Vec<i64> {
+    let mut values = vec![0; offsets.len()];
+    for (value, offset) in values.iter_mut().zip(offsets) {
+        *value = if offset == 0 { NULL_INTEGER } else { min.wrapping_add_unsigned(offset - 1) };
+    }
+    values
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn find_max_index(indexes: &[u32]) -> u32 {
+    indexes.iter().copied().fold(0, u32::max)
+}
+
 fn pack_integers(values: &[i64]) -> Option<StoredColumn> {
     let min = values.iter().copied().filter(|&value| value != NULL_INTEGER).min()?;
-    let max = values.iter().copied().max()?;
     let compute_offset =
         |value: i64| if value == NULL_INTEGER { 0 } else { value.abs_diff(min) + 1 };
-    let offsets = values.iter().copied().map(compute_offset);
-    Some(StoredColumn::Integers {
-        min,
-        offsets: PackedIntegers::pack(offsets, compute_offset(max)),
-    })
+    let [low_halves, high_halves] = [0, 32].map(|shift| {
+        PackedIntegers::pack(
+            values.iter().map(|&value| (compute_offset(value) >> shift) as u32).collect(),
+        )
+    });
+    Some(StoredColumn::Integers { min, low_halves, high_halves })
 }
 
 fn pack_texts(shared_dictionary: &[Value], shared_indexes: &[u32]) -> Option<StoredColumn> {
@@ -74,9 +92,7 @@ fn pack_texts(shared_dictionary: &[Value], shared_indexes: &[u32]) -> Option<Sto
     if dictionary.iter().all(Value::is_null) {
         return None;
     }
-    let max_index = dictionary.len() as u64 - 1;
-    let indexes = PackedIntegers::pack(indexes.into_iter().map(u64::from), max_index);
-    Some(StoredColumn::Texts { dictionary, indexes })
+    Some(StoredColumn::Texts { dictionary, indexes: PackedIntegers::pack(indexes) })
 }
 
 #[cfg(test)]
