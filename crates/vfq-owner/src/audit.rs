@@ -7,8 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
+use vfq_core::hash::Hash;
 use vfq_core::ids::ViewId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::rows::RowSource;
@@ -20,12 +22,15 @@ use crate::config::{Availability, OwnerConfig};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
+use crate::row_log::RowLogRange;
 use crate::storage::journal::read_journal;
 use crate::storage::stored_rows::StoredRows;
 use crate::version::restore_versions;
 use crate::workers::{Queue, WorkerPool};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The number of rows that one job hashes.
+const HASH_JOB_ROWS: u64 = 1 << 20;
 
 /// The result of an audit. The owner passes if there are no findings.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -108,7 +113,7 @@ impl AuditReport {
         let (mut records, _) = read_journal(&config.data_directory)?;
         records.retain(|record| record.root().version <= root.version);
         let restored = restore_versions(&config.data_directory, catalog, &aggregator, records);
-        if rows.hash_rows(&identity.row_hasher, 0..root.row_count)?.root() != root.row_log_root {
+        if compute_row_log_root(rows, identity, root.row_count)? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }
         let version = restored?.versions.pop().filter(|version| version.root() == root);
@@ -125,4 +130,18 @@ impl AuditReport {
         }
         Ok(())
     }
+}
+
+fn compute_row_log_root(
+    rows: &StoredRows,
+    identity: &Identity,
+    row_count: u64,
+) -> Result<Hash, OwnerError> {
+    let ranges = (0..row_count.div_ceil(HASH_JOB_ROWS)).into_par_iter().map(|index| {
+        let start = index * HASH_JOB_ROWS;
+        rows.hash_rows(&identity.row_hasher, start..row_count.min(start + HASH_JOB_ROWS))
+    });
+    let mut row_log = RowLogRange::empty(0);
+    ranges.collect::<Result<Vec<_>, _>>()?.iter().for_each(|range| row_log.append(range));
+    Ok(row_log.root())
 }

@@ -23,7 +23,7 @@ const FILTERED_ROWS_PER_COST: u64 = 16;
 /// The cost of each byte of a new tree.
 const BUILT_BYTE_COST: u64 = 20;
 /// The cost of each byte that an append replaces.
-const REPLACED_BYTE_COST: u64 = 2;
+const REPLACED_BYTE_COST: u64 = 4;
 /// The first snapshot is due at this fraction of the usual cost, because it is written only once.
 const FIRST_SNAPSHOT_DIVISOR: u64 = 16;
 

@@ -7,6 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::ViewId;
@@ -94,15 +95,18 @@ pub fn read_snapshot(
     catalog: &Catalog,
 ) -> Result<ViewMap, FileError> {
     let path = get_snapshot_path(directory, root.version);
-    let mut trees = Vec::new();
+    let mut records = Vec::new();
     scan_records(&path, |_, payload| {
         let record: TreeRecord =
             decode(payload).map_err(|error| FileError::invalid(&path, error))?;
-        let tree = ViewTree::decode_snapshot(record.view.resolve(catalog, &path)?, record.tree);
-        trees.push(tree.map_err(|error| FileError::invalid(&path, error))?);
+        records.push((record.view.resolve(catalog, &path)?, record.tree.to_vec()));
         Ok(())
     })?;
-    let views = ViewMap::from_iter(trees);
+    // Trees differ greatly in size, so each is a job of its own.
+    let trees = (records.into_par_iter().with_max_len(1))
+        .map(|(view, bytes)| ViewTree::decode_snapshot(view, &bytes))
+        .collect::<Result<Vec<_>, _>>();
+    let views = ViewMap::from_iter(trees.map_err(|error| FileError::invalid(&path, error))?);
     if views.slot_hashes() != root.view_slots {
         return Err(FileError::invalid(&path, "the trees do not hash to the signed root"));
     }
