@@ -165,7 +165,7 @@ fn matches_words(expected: &[&str], actual: &[&str]) -> bool {
         }
         ([word, later @ ..], [actual_word, actual @ ..]) => {
             let is_variable = word.contains(|character| matches!(character, '0'..='9' | '█'..='▏'))
-                || word.bytes().all(|byte| byte == b'-');
+                || word.bytes().all(|byte| b"-+".contains(&byte));
             (is_variable || word == actual_word) && matches_words(later, actual)
         }
         _ => expected.is_empty() && actual.is_empty(),
