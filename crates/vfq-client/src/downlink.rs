@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::QueryError;
 
 /// The most queries of one session that fetch proofs or wait for the window.
-pub const MAX_CONCURRENT_FETCHES: usize = 1024;
+pub const MAX_CONCURRENT_FETCHES: usize = 256;
 
 /// The first and the smallest window. It is about one ordinary answer, so on a link of any speed a
 /// large answer at most doubles the time of an ordinary one.
@@ -41,8 +41,6 @@ pub(crate) struct Demand {
 pub(crate) struct Grant {
     pub available_bytes: usize,
     pub window_bytes: usize,
-    /// The size of all proofs that the session has verified. See [`Transfer::record_latency`].
-    pub delivered_bytes: u64,
 }
 
 /// The scheduler of one session.
@@ -97,13 +95,17 @@ impl Transfer<'_> {
         Grant {
             available_bytes: schedule.distribute_window(self.id),
             window_bytes: schedule.estimator.compute_window_bytes(),
-            delivered_bytes: schedule.delivered_bytes,
         }
     }
 
     /// Returns when the progress of another fetch may have made bytes available. Cancel safe.
     pub async fn wait_for_window(&self) {
         self.window_opened.notified().await;
+    }
+
+    /// Returns the size of all proofs that the session has verified.
+    pub fn get_delivered_bytes(&self) -> u64 {
+        self.downlink.0.lock().delivered_bytes
     }
 
     /// Counts verified proofs. Other bytes do not count, so no coordinator can inflate the window.

@@ -149,6 +149,7 @@ impl Fetch<'_> {
             {
                 self.verify_received();
             }
+            self.pacer.report_activity(&mut self.scatter, now);
             let time = match self.scatter.poll(now, || self.verifier.is_coverage_met(|_| false)) {
                 Step::WaitUntil(time) => time,
                 Step::CheckRefusals if self.is_coverage_possible() => continue,

@@ -21,6 +21,7 @@ pub(super) struct Pacer<'a> {
     proof_bytes: usize,
     /// The session's delivered bytes when each request was sent.
     initial_delivered_bytes: Vec<u64>,
+    latest_delivered_bytes: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,12 +44,21 @@ impl<'a> Pacer<'a> {
             proof_count: ESTIMATE_WEIGHT,
             proof_bytes: ESTIMATE_WEIGHT * expected_proof_bytes,
             initial_delivered_bytes: Vec::new(),
+            latest_delivered_bytes: 0,
         }
     }
 
     /// Returns the mean size of a proof, judging by the plan and the proofs so far.
     pub fn estimate_proof_bytes(&self) -> usize {
         (self.proof_bytes / self.proof_count).max(1)
+    }
+
+    /// Tells `scatter` if any fetch of the session has received proofs since the previous call.
+    pub fn report_activity(&mut self, scatter: &mut Scatter, now: Duration) {
+        let delivered_bytes = self.transfer.get_delivered_bytes();
+        if std::mem::replace(&mut self.latest_delivered_bytes, delivered_bytes) != delivered_bytes {
+            scatter.record_link_activity(now);
+        }
     }
 
     /// Reports the fetch's progress to the session, and returns the next request to send.
@@ -71,7 +81,7 @@ impl<'a> Pacer<'a> {
                 scatter.pop_slice(usize::MAX, now)
             }
         })?;
-        self.initial_delivered_bytes.push(grant.delivered_bytes);
+        self.initial_delivered_bytes.push(self.transfer.get_delivered_bytes());
         Some(id)
     }
 

@@ -77,6 +77,8 @@ pub(super) struct Scatter<'a> {
     paused_until: Option<Duration>,
     /// When a request was last sent or a proof last verified.
     last_progress: Duration,
+    /// When the session last received proofs for any fetch.
+    last_link_activity: Duration,
     /// When an owner last became late, or a late owner last delivered.
     grace_start: Duration,
 }
@@ -105,6 +107,7 @@ impl<'a> Scatter<'a> {
             overloaded_coordinators: BTreeSet::new(),
             paused_until: None,
             last_progress: Duration::ZERO,
+            last_link_activity: Duration::ZERO,
             grace_start: Duration::ZERO,
         };
         owners_by_scan.into_iter().for_each(|owners| scatter.add_scan(owners, unavailable_owners));

@@ -99,6 +99,18 @@ fn gives_a_hedge_its_full_timeout_after_the_client_was_paused() {
 }
 
 #[test]
+fn busy_link_postpones_the_hedge_of_a_silent_fetch_by_a_bounded_time() {
+    let routes = build_routes(40);
+    let (mut scatter, _) = start_fetch(&routes);
+    let hedge_time = (0..100).map(|step| ms(500) * step).find(|&now| {
+        scatter.record_link_activity(now);
+        scatter.poll(now, || false);
+        scatter.pop_retry(now).is_some()
+    });
+    assert_eq!(hedge_time, Some(ms(10_000)));
+}
+
+#[test]
 fn does_not_hedge_a_large_answer_that_arrives_evenly() {
     let routes = build_routes(40);
     let (mut scatter, requests) = start_fetch(&routes);

@@ -8,7 +8,7 @@ use super::{Request, RequestId, Scatter};
 
 /// Shortest time by which a request must exceed the median latency before it is hedged.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
-/// Time without any progress after which requests are hedged although no coordinator is ahead.
+/// Idle time of the whole link after which requests are hedged although no coordinator is ahead.
 pub(super) const IDLE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The age at which any request is hedged, even if its proofs keep arriving one by one.
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(10);
@@ -92,6 +92,12 @@ impl Scatter<'_> {
         }
     }
 
+    /// Records that the session is receiving proofs. The replies to this fetch may be queued behind
+    /// them, and a hedge would only lengthen that queue.
+    pub fn record_link_activity(&mut self, now: Duration) {
+        self.last_link_activity = now;
+    }
+
     /// Returns when the fetch ends if coverage is met. It waits longer if it was slow for everyone,
     /// or if giving up would cost a noticeable part of the answer.
     ///
@@ -139,7 +145,8 @@ impl Scatter<'_> {
     fn compute_hedge_time(&self, request: &Request) -> Duration {
         let median = self.latencies[request.share.scan_index].median;
         let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
-        (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(self.last_progress + IDLE_HEDGE_DELAY)
+        let idle_since = self.last_progress.max(self.last_link_activity);
+        (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY)
     }
 
     fn hedge_request(&mut self, id: RequestId) {
