@@ -120,14 +120,14 @@ impl AuditReport {
         let committed_views =
             &version.ok_or(OwnerError::NotReproducible { version: root.version })?.views;
         let views = committed_views.iter().map(|tree| (tree.view().clone(), root.row_count));
-        for (committed, expected) in
-            committed_views.iter().zip(aggregator.build_trees(views, ViewBudget::default())?)
-        {
-            self.view_count += 1;
-            if !committed.has_same_cells(&expected) {
-                self.findings.push(Finding::FalseView(committed.view().id));
-            }
-        }
+        let expected_trees = aggregator.build_trees(views, ViewBudget::default())?;
+        self.view_count = expected_trees.len();
+        let false_trees = expected_trees.par_iter().with_max_len(1).filter(|expected| {
+            !committed_views
+                .get(expected.view().id)
+                .is_some_and(|tree| tree.has_same_cells(expected))
+        });
+        self.findings.par_extend(false_trees.map(|tree| Finding::FalseView(tree.view().id)));
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use vfq_core::default_catalog::SHARED_SLOT;
-use vfq_core::tree_format::{KeyBox, KeySpace, NULL_KEY, Split, count_bits};
+use vfq_core::tree_format::{KeyBox, KeySpace, MAX_LEAF_CELLS, NULL_KEY, Split, count_bits};
 
 use crate::cells::{Cells, find_partition_point};
 
@@ -50,8 +50,9 @@ struct SizeRule {
 
 #[derive(Clone, Copy, Default)]
 struct PrefixSum {
-    row_count: u64,
-    estimated_bits: u64,
+    row_count: u32,
+    /// This sum can wrap. Its differences are exact for as many cells as a leaf can hold.
+    estimated_bits: u32,
 }
 
 impl SizeBudget {
@@ -80,8 +81,9 @@ impl<'a> Layout<'a> {
         let mut prefix_sums = Vec::with_capacity(cells.indexes().len() + 1);
         prefix_sums.push(sum);
         prefix_sums.extend(cells.indexes().map(|index| {
-            sum.row_count += cells.get_fields(index)[0] as u64;
-            sum.estimated_bits += u64::from(estimate_cell_bits(space, cells, index));
+            sum.row_count += cells.get_fields(index)[0] as u32;
+            sum.estimated_bits =
+                sum.estimated_bits.wrapping_add(estimate_cell_bits(space, cells, index));
             sum
         }));
         Self { cells, budget, prefix_sums }
@@ -94,8 +96,10 @@ impl<'a> Layout<'a> {
     /// Returns whether the non-empty `range` should be one leaf.
     pub fn prefers_leaf(&self, range: &Range<usize>) -> bool {
         let (start, end) = (self.prefix_sums[range.start], self.prefix_sums[range.end]);
-        let max_bytes = self.budget.apply_rule(self.budget.leaves, end.row_count - start.row_count);
-        range.len() == 1 || end.estimated_bits - start.estimated_bits <= 8 * u64::from(max_bytes)
+        let max_bytes =
+            self.budget.apply_rule(self.budget.leaves, (end.row_count - start.row_count).into());
+        let bit_count = end.estimated_bits.wrapping_sub(start.estimated_bits);
+        range.len() == 1 || range.len() <= MAX_LEAF_CELLS && bit_count <= 8 * u32::from(max_bytes)
     }
 
     /// Divides a `range` of two or more cells. Returns the split and the right child's first cell.
@@ -106,7 +110,7 @@ impl<'a> Layout<'a> {
     pub fn choose_split(&self, range: &Range<usize>, key_box: &KeyBox) -> (Split, usize) {
         let axis = self.cells.find_differing_axis(range.start, range.end - 1);
         let axis = axis.expect("the keys of cells are distinct");
-        for (axis, &key) in self.cells.get_key(range.start)[..axis].iter().enumerate() {
+        for (axis, key) in self.cells.list_coordinates(range.start).take(axis).enumerate() {
             if key_box[axis].min < key {
                 return (Split { axis, boundary: key }, range.start);
             } else if key < key_box[axis].max {
@@ -119,7 +123,7 @@ impl<'a> Layout<'a> {
 
     /// Returns an index at which the key on `axis` changes, with about half the weight before it.
     fn find_middle(&self, range: &Range<usize>, axis: usize) -> usize {
-        let count_rows_before = |index: usize| self.prefix_sums[index].row_count;
+        let count_rows_before = |index: usize| u64::from(self.prefix_sums[index].row_count);
         let find_run = |key| {
             let compare = |index| self.cells.get_coordinate(index, axis).cmp(&key);
             [Ordering::is_lt, Ordering::is_le].map(|is_before| {

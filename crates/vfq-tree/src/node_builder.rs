@@ -69,7 +69,7 @@ impl<'a> NodeBuilder<'a> {
             return self.create_leaf(key_box, &totals);
         }
         let mut cells = Cells::with_capacity(self.space, MAX_LEAF_CELLS);
-        self.collect_cells(old, old_totals, key_box, &mut cells);
+        self.visit_leaves(old, old_totals, key_box, &mut |leaf| unpack_leaf(leaf, &mut cells));
         self.build_subtree(&cells.merge(self.space, added, range), key_box)
     }
 
@@ -79,13 +79,13 @@ impl<'a> NodeBuilder<'a> {
         self.build_range(&layout, cells.indexes(), key_box).0
     }
 
-    /// Appends the cells under `node` to `cells`.
-    pub fn collect_cells(
+    /// Calls `visit` for each leaf under `node`, in ascending order.
+    pub fn visit_leaves(
         &mut self,
         node: NodeRef,
         totals: &Totals,
         key_box: &mut KeyBox,
-        cells: &mut Cells,
+        visit: &mut impl FnMut(&Leaf),
     ) {
         if totals.count() == 0 {
             return;
@@ -93,10 +93,10 @@ impl<'a> NodeBuilder<'a> {
         match (node.children(), self.read_record(node.record(), totals, key_box)) {
             (Some(children), TreeRecord::Inner(split, parts)) => {
                 map_children(split, key_box, |side, key_box| {
-                    self.collect_cells(children[side], &parts[side], key_box, cells);
+                    self.visit_leaves(children[side], &parts[side], key_box, visit);
                 });
             }
-            _ => unpack_leaf(&self.leaf, cells),
+            _ => visit(&self.leaf),
         }
     }
 

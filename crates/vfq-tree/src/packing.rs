@@ -23,7 +23,7 @@ pub(crate) fn pack_leaf(
     leaf.positions.clear();
     leaf.positions.resize(range.len(), 0);
     for (axis, keys) in leaf.dictionaries.iter_mut().enumerate() {
-        let coordinates = range.clone().map(|index| cells.get_coordinate(index, axis));
+        let coordinates = cells.project_range(range.clone(), axis);
         let is_numbered = space.axes()[axis].text_length.is_none();
         pack_axis(coordinates, is_numbered, keys, &mut leaf.positions);
     }
@@ -59,8 +59,8 @@ pub(crate) fn unpack_leaf(leaf: &Leaf, cells: &mut Cells) {
 pub(crate) fn update_leaf(leaf: &mut Leaf, cells: &Cells, range: Range<usize>) -> Option<()> {
     for index in range {
         let mut position = 0;
-        for (keys, key) in leaf.dictionaries.iter().zip(cells.get_key(index)) {
-            position = position * keys.len() as u64 + keys.binary_search(key).ok()? as u64;
+        for (keys, key) in leaf.dictionaries.iter().zip(cells.list_coordinates(index)) {
+            position = position * keys.len() as u64 + keys.binary_search(&key).ok()? as u64;
         }
         let cell_index = match leaf.positions.binary_search(&position) {
             Ok(cell_index) => cell_index,

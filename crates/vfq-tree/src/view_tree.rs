@@ -5,13 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use vfq_core::hash::Hash;
 use vfq_core::rows::RowBatch;
-use vfq_core::tree_format::{BitWriter, HashInput, KeySpace, MapRecord, NodeKind, Totals};
+use vfq_core::tree_format::{BitWriter, HashInput, KeySpace, Leaf, MapRecord, NodeKind, Totals};
 use vfq_core::view::View;
 
 use crate::builder::ViewBuilder;
 use crate::cells::Cells;
 use crate::node::{HashedNode, InnerRecord};
 use crate::node_builder::NodeBuilder;
+use crate::packing::unpack_leaf;
 
 /// The immutable aggregate tree of a view. Clones and later versions share its nodes.
 #[derive(Clone)]
@@ -102,20 +103,31 @@ impl ViewTree {
 
     /// Returns whether both trees have the same view and cells, whatever their shapes.
     pub fn has_same_cells(&self, other: &Self) -> bool {
-        self.view().digest == other.view().digest && self.collect_cells() == other.collect_cells()
+        self.hash() == other.hash()
+            || self.view().digest == other.view().digest && self.hash_cells() == other.hash_cells()
     }
 
     /// Returns the number of cells, in time proportional to it.
     pub fn count_cells(&self) -> usize {
-        self.collect_cells().indexes().len()
+        let mut cell_count = 0;
+        self.visit_leaves(|leaf| cell_count += leaf.positions.len());
+        cell_count
     }
 
-    fn collect_cells(&self) -> Cells {
+    fn hash_cells(&self) -> blake3::Hash {
+        let mut hasher = blake3::Hasher::new();
+        self.visit_leaves(|leaf| {
+            let mut cells = Cells::with_capacity(&self.0.space, leaf.positions.len());
+            unpack_leaf(leaf, &mut cells);
+            cells.hash_cells(&mut hasher);
+        });
+        hasher.finalize()
+    }
+
+    fn visit_leaves(&self, mut visit: impl FnMut(&Leaf)) {
         let ViewNode { space, root, totals, .. } = &*self.0;
-        let mut cells = Cells::with_capacity(space, 0);
         let mut nodes = NodeBuilder::new(space, self.row_count());
-        nodes.collect_cells(root.as_ref(), totals, &mut space.build_root_box(), &mut cells);
-        cells
+        nodes.visit_leaves(root.as_ref(), totals, &mut space.build_root_box(), &mut visit);
     }
 }
 

@@ -101,24 +101,15 @@ impl CellRun {
 
     /// Replaces the ranks with coordinates in `space`.
     pub fn into_cells(self, space: &KeySpace) -> Cells {
-        /// The number of cells that stay in the first-level cache while each axis is written.
-        const CHUNK_CELLS: usize = 256;
-        let (axis_count, word_count) = (space.axes().len(), self.format.word_count);
+        let (mut cells, keys) =
+            (Cells::new(space, self.fields), self.keys.chunks_exact(self.format.word_count));
         let axes = self.format.fields.iter().flat_map(|field| {
             field.dictionary.coordinates.iter().map(move |coordinates| (field, coordinates))
         });
-        let mut points = Vec::with_capacity(self.cell_count() * axis_count);
-        for keys in self.keys.chunks(CHUNK_CELLS * word_count) {
-            let start = points.len();
-            points.resize(start + keys.len() / word_count * axis_count, 0);
-            for (axis, (field, coordinates)) in axes.clone().enumerate() {
-                let points = points[start..].chunks_exact_mut(axis_count);
-                for (point, key) in points.zip(keys.chunks_exact(word_count)) {
-                    point[axis] = coordinates[field.get_rank(key)];
-                }
-            }
+        for (axis, (field, coordinates)) in axes.enumerate() {
+            cells.set_coordinates(axis, keys.clone().map(|key| coordinates[field.get_rank(key)]));
         }
-        Cells::new(space, points, self.fields)
+        cells
     }
 
     /// Rewrites `keys` in the `later` format of the same view. Their order does not change.
