@@ -74,13 +74,6 @@ impl CellRun {
         size_of_val(self.keys.as_slice()) + size_of_val(self.fields.as_slice())
     }
 
-    /// Returns each cell's rank in the dimension with `index`.
-    pub fn list_ranks(&self, index: usize) -> Vec<u32> {
-        let (field, keys) =
-            (&self.format.fields[index], self.keys.chunks_exact(self.format.word_count));
-        keys.map(|key| field.get_rank(key) as u32).collect()
-    }
-
     /// Returns the share of the cells that have a single row.
     pub fn compute_singleton_share(&self) -> f64 {
         let counts = self.fields.iter().step_by(self.field_count);

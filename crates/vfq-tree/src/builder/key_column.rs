@@ -85,15 +85,6 @@ impl KeyColumn {
         }))
     }
 
-    /// Returns, for each rank that the segment uses, the rank in a `coarser` column of the attribute.
-    pub fn coarsen_ranks(&self, coarser: &Self) -> Vec<u32> {
-        let mut coarse_ranks = vec![0; self.dictionary.key_count()];
-        for (&rank, &coarse_rank) in self.ranks_by_code.iter().zip(&coarser.ranks_by_code) {
-            coarse_ranks[rank as usize] = coarse_rank;
-        }
-        coarse_ranks
-    }
-
     /// Prepares for the next segment. Unless it `keeps_codes`, values are numbered anew.
     pub fn restart(&mut self, keeps_codes: bool) {
         self.all_ranks.take();

@@ -9,7 +9,6 @@ mod grouping;
 mod key_column;
 mod pass;
 mod planes;
-mod rollup;
 mod row_filter;
 mod segment;
 mod selection;

@@ -11,7 +11,6 @@ use vfq_core::view::View;
 
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, ROW_INDEX_BITS};
-use super::rollup::Rollup;
 use super::row_filter::Filter;
 use super::segment::Segment;
 use crate::cells::Cells;
@@ -29,8 +28,6 @@ const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// Building a tree takes several times the memory of its run, so larger ones are built one by one.
 const MAX_PARALLEL_RUN_BYTES: usize = 32 << 20;
-/// In a shorter segment, planning rollups costs more than they save.
-const MIN_ROLLUP_ROWS: usize = 1_024;
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: usize = 4_096;
 
@@ -83,8 +80,6 @@ struct TaskState {
     filter: Option<Filter>,
     /// The cells of the earlier segments, if they had any.
     run: Option<CellRun>,
-    /// The cells of the current segment, if a rollup has computed them.
-    derived_run: Option<CellRun>,
     error: Option<BuildError>,
 }
 
@@ -112,13 +107,7 @@ impl BuildPass {
         let input =
             Input { segment, next_row, positions: boundaries.map(|row| (row, 0)).collect() };
         let tasks = tasks.into_iter().zip(filters);
-        let tasks = tasks.map(|(task, filter)| TaskState {
-            task,
-            filter,
-            run: None,
-            derived_run: None,
-            error: None,
-        });
+        let tasks = tasks.map(|(task, filter)| TaskState { task, filter, run: None, error: None });
         Self { tasks: tasks.collect(), input, max_bytes, planned_row_count: 0 }
     }
 
@@ -225,15 +214,11 @@ impl BuildPass {
         process: impl Fn(&mut TaskState) -> Result<usize, BuildError> + Sync,
     ) {
         self.input.segment.complete();
-        if self.input.segment.row_count() >= MIN_ROLLUP_ROWS && self.tasks.len() > 1 {
-            self.compute_rollups();
-        }
         let (input, task_count) = (&self.input, self.tasks.len());
         let memory = Reservations { max_bytes: self.max_bytes, reserved_bytes: Mutex::new(0) };
         let advance_task = |state: &mut TaskState| {
             let result = memory.reserve(0).and_then(|()| {
-                let added_run = state.derived_run.take().or_else(|| input.group_rows(state));
-                let runs = [state.run.take(), added_run];
+                let runs = [state.run.take(), input.group_rows(state)];
                 state.run = runs.into_iter().flatten().reduce(CellRun::merge);
                 memory.reserve(process(state)?)
             });
@@ -246,22 +231,6 @@ impl BuildPass {
             true => tasks.par_bridge().for_each(advance_task),
             false => tasks.for_each(advance_task),
         }
-    }
-
-    fn compute_rollups(&mut self) {
-        let segment = &self.input.segment;
-        let covers_segment = |state: &TaskState| {
-            state.error.is_none()
-                && state.filter.is_none()
-                && self.input.locate_rows(&state.task.rows) == (0..segment.row_count())
-        };
-        let views = (self.tasks.iter().enumerate())
-            .filter(|(_, state)| covers_segment(state))
-            .map(|(index, state)| (index, &state.task.base.view().definition));
-        let rollups = Rollup::plan(segment, views.collect());
-        let runs: Vec<_> =
-            rollups.par_iter().flat_map_iter(|rollup| rollup.group_rows(segment)).collect();
-        runs.into_iter().for_each(|(index, run)| self.tasks[index].derived_run = Some(run));
     }
 }
 

@@ -120,10 +120,6 @@ impl Segment {
         self.attributes.keys().chain(self.measure_columns.keys()).copied().collect()
     }
 
-    pub fn get_key_column(&self, dimension: &Dimension) -> &KeyColumn {
-        &self.key_columns[dimension]
-    }
-
     /// Iterates over the sizes of the dictionaries of the dimensions of `view`.
     pub fn list_key_counts(&self, view: &ViewDefinition) -> impl Iterator<Item = usize> {
         let columns = view.dimensions.iter().map(|dimension| &self.key_columns[dimension]);
