@@ -92,6 +92,10 @@ impl Aggregator<'_> {
                     Err(BuildError::Deferred) => _ = pending_tasks.insert(index, task),
                 }
             }
+            if !pending_tasks.is_empty() {
+                let (built_view_count, pending_view_count) = (trees.len(), pending_tasks.len());
+                tracing::info!(built_view_count, pending_view_count, "reading the rows again");
+            }
         }
         Ok(trees.into_values().collect())
     }
