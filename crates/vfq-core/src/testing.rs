@@ -35,7 +35,7 @@ pub fn derive_key(role: &str, index: u32) -> SecretKey {
     SecretKey::from_seed(hash_value("vfq/test-key/v1", &(role, index)).0)
 }
 
-/// Builds a genesis with the compact catalog, 5 registry nodes, 2 analysts (members 0 and 1),
+/// Builds a genesis with the basic catalog, 5 registry nodes, 2 analysts (members 0 and 1),
 /// 2 coordinators (members 2 and 3) and `owner_count` owners.
 pub fn build_genesis(owner_count: u32) -> Genesis {
     let steward_key = derive_key("steward", 0);
@@ -44,7 +44,7 @@ pub fn build_genesis(owner_count: u32) -> Genesis {
         public_key: derive_key("registry", index).public_key(),
     });
     let mut genesis = Genesis::new(ORIGIN, &steward_key, registry_keys.collect());
-    genesis.views = build_default_views(CatalogSize::Compact);
+    genesis.views = build_default_views(CatalogSize::Basic);
     let network = genesis.network();
     // No server can listen on port 0.
     let coordinator = Role::Coordinator { address: "127.0.0.1:0".into() };
@@ -88,6 +88,14 @@ impl TestRegistry {
     /// Starts from [`build_genesis`].
     pub fn new(owner_count: u32) -> Self {
         Self::from_genesis(build_genesis(owner_count))
+    }
+
+    /// Starts from [`build_genesis`], with the default catalog of `size`.
+    pub fn with_catalog(owner_count: u32, size: CatalogSize) -> Self {
+        Self::from_genesis(Genesis {
+            views: build_default_views(size),
+            ..build_genesis(owner_count)
+        })
     }
 
     /// Starts from an edited result of [`build_genesis`], and seals it.

@@ -11,6 +11,7 @@ use anyhow::Result;
 use clap::Parser;
 use indexmap::IndexSet;
 use rustix::time::{ClockId, clock_gettime};
+use vfq_core::default_catalog::CatalogSize;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::rows::RowSource;
 use vfq_core::state::{ON_DEMAND_SLOTS, RegistryState};
@@ -37,6 +38,9 @@ struct Arguments {
     /// The number of rows of each owner.
     #[arg(long, default_value_t = 3_000_000)]
     rows: u64,
+    /// The size of the default catalog.
+    #[arg(long, default_value_t)]
+    catalog: CatalogSize,
     /// The seed of the rows and the queries.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -46,10 +50,11 @@ struct Arguments {
 }
 
 fn main() -> Result<()> {
-    let Arguments { owners, rows, seed, case } = Arguments::parse();
+    let Arguments { owners, rows, catalog, seed, case } = Arguments::parse();
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let config = DatasetConfig { seed, min_rows: rows, max_rows: rows, ..Default::default() };
-    let (dataset, mut registry) = (Dataset::new(config)?, TestRegistry::new(NETWORK_OWNER_COUNT));
+    let (dataset, mut registry) =
+        (Dataset::new(config)?, TestRegistry::with_catalog(NETWORK_OWNER_COUNT, catalog));
     for id in 0..NETWORK_OWNER_COUNT {
         registry.publish_root(OwnerId(id), rows, Default::default())?;
     }

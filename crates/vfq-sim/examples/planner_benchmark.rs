@@ -6,6 +6,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use vfq_core::default_catalog::CatalogSize;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::bind_plan;
@@ -48,7 +49,7 @@ fn main() -> Result<()> {
 
 /// Announces attributes, and declares the views of the generator's code sets.
 fn build_registry(generator: &mut StatementGenerator) -> Result<TestRegistry> {
-    let mut registry = TestRegistry::new(OWNER_COUNT);
+    let mut registry = TestRegistry::with_catalog(OWNER_COUNT, CatalogSize::Full);
     for index in 0..ATTRIBUTE_COUNT {
         registry.announce_attribute(
             OwnerId(index),

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
+use vfq_core::default_catalog::CatalogSize;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::{BoundScan, bind_plan};
 use vfq_core::rows::RowSource;
@@ -39,6 +40,9 @@ struct Arguments {
     /// The number of rows of each owner.
     #[arg(long, default_value_t = 1_000_000)]
     rows: u64,
+    /// The size of the default catalog.
+    #[arg(long, default_value_t = CatalogSize::Compact)]
+    catalog: CatalogSize,
     /// The number of standard queries. Other classes get fewer.
     #[arg(long, default_value_t = 1_000)]
     queries: usize,
@@ -64,9 +68,10 @@ struct QueryCost {
 }
 
 fn main() -> Result<()> {
-    let Arguments { owners, rows, queries, seed } = Arguments::parse();
+    let Arguments { owners, rows, catalog, queries, seed } = Arguments::parse();
     let config = DatasetConfig { seed, min_rows: rows, max_rows: rows, ..Default::default() };
-    let (dataset, mut registry) = (Dataset::new(config)?, TestRegistry::new(owners));
+    let (dataset, mut registry) =
+        (Dataset::new(config)?, TestRegistry::with_catalog(owners, catalog));
     let views: Vec<_> =
         registry.state().catalog().views().iter().map(|record| record.view.clone()).collect();
 

@@ -3,6 +3,7 @@
 //! With `--nocapture` the test prints its measurements, scaled to 4,000 owners.
 
 use rayon::prelude::*;
+use vfq_core::default_catalog::CatalogSize;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::{BoundScan, Plan, bind_plan};
@@ -118,8 +119,10 @@ impl Network {
                 ViewMap::default(),
             )
         });
-        let mut network =
-            Self { registry: TestRegistry::new(owners.len() as u32), owners: owners.into() };
+        let mut network = Self {
+            registry: TestRegistry::with_catalog(owners.len() as u32, CatalogSize::Compact),
+            owners: owners.into(),
+        };
         network.build_views();
         network
     }

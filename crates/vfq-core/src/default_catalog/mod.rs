@@ -56,6 +56,7 @@ const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;
 
 const DAY: Dimension = Dimension::new(SERVICE_DATE, Level::Exact);
 const MONTH: Dimension = Dimension::new(SERVICE_DATE, Level::Month);
+const QUARTER: Dimension = Dimension::new(SERVICE_DATE, Level::Quarter);
 const YEAR: Dimension = Dimension::new(SERVICE_DATE, Level::Year);
 const DIAGNOSIS: Dimension = Dimension::new(DIAGNOSIS_CODE, Level::Exact);
 const DIAGNOSIS_CATEGORY: Dimension = Dimension::new(DIAGNOSIS_CODE, Level::Prefix(3));
@@ -65,6 +66,7 @@ const DRUG_CATEGORY: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(5));
 const DRUG_CLASS: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(3));
 const DRUG_CHAPTER: Dimension = Dimension::new(DRUG_CODE, Level::Prefix(1));
 const AMOUNT_BAND: Dimension = Dimension::new(DISPENSE_AMOUNT, Level::Bucket(1_000));
+const AMOUNT_CLASS: Dimension = Dimension::new(DISPENSE_AMOUNT, Level::Logarithmic(1_000));
 const SUPPLY: Dimension = Dimension::new(DAYS_SUPPLY, Level::Exact);
 const SUPPLY_BAND: Dimension = Dimension::new(DAYS_SUPPLY, Level::Bucket(30));
 const AGE_YEAR: Dimension = Dimension::new(AGE, Level::Exact);

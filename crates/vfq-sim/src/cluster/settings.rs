@@ -99,11 +99,19 @@ impl Default for ClusterSettings {
 }
 
 impl ClusterSettings {
-    /// Returns settings that start quickly: 3 registry nodes and owners of 1,000 to 2,000 rows.
+    /// Returns settings that start quickly: 3 registry nodes, the basic catalog, and owners of
+    /// 1,000 to 2,000 rows.
     pub fn for_tests(owner_count: u32) -> Self {
         let defaults = Self::default();
         let dataset = DatasetConfig { min_rows: 1_000, max_rows: 2_000, ..defaults.dataset };
-        Self { owner_count, registry_node_count: 3, analyst_count: 8, dataset, ..defaults }
+        Self {
+            owner_count,
+            registry_node_count: 3,
+            analyst_count: 8,
+            dataset,
+            catalog: Some(CatalogSize::Basic),
+            ..defaults
+        }
     }
 
     /// Returns the size of the network's catalog.
