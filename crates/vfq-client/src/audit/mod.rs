@@ -131,7 +131,7 @@ impl Auditor {
 
     /// Audits every view of `owner`.
     pub async fn audit_owner(&self, owner: OwnerId) -> Result<AuditReport, QueryError> {
-        let tasks = list_owner_tasks(self.session.sync().await?.state(), owner);
+        let tasks = list_owner_tasks(self.session.sync().await?.state(), owner, &mut rand::rng());
         Investigation::run_tasks(self, owner, tasks).await
     }
 

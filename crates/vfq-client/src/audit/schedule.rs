@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use vfq_core::cardinality::estimate_cell_count;
 use vfq_core::ids::{OwnerId, ViewId};
-use vfq_core::state::{OwnerRecord, RegistryState, ViewKind};
+use vfq_core::state::{OwnerRecord, RegistryState, ViewKind, ViewRecord};
 
 use super::plan::is_core_view;
 
@@ -15,6 +16,11 @@ use super::plan::is_core_view;
 const NEW_VIEW_TASKS_PER_SWEEP_TASK: usize = 32;
 /// The most views in one task besides the core views. It bounds the task's memory.
 const MAX_EXTRA_VIEWS: usize = 4;
+/// The estimated size at which a task takes no further core view. A task reads one version, so an
+/// uplink of 20 Mbit/s has to send it before the owner discards that version.
+const MAX_CORE_BYTES: f64 = 80e6;
+/// A cell takes about a byte, and this many more for each measure.
+const CELL_BYTES_PER_MEASURE: f64 = 2.0;
 
 /// The views of one owner to open completely and compare.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -49,7 +55,8 @@ impl Schedule {
             self.sweep.shuffle(rng);
         }
         let owner = self.sweep.pop()?;
-        let [mut views, other_views] = partition_views(state, owner);
+        let (mut core_lists, other_views) = partition_views(state, owner, rng);
+        let mut views = core_lists.swap_remove(0);
         views.extend(other_views.choose_multiple(rng, MAX_EXTRA_VIEWS));
         Some(Task { owner, views })
     }
@@ -76,27 +83,62 @@ impl Schedule {
 }
 
 /// Returns tasks that together cover every view of `owner`.
-pub(super) fn list_owner_tasks(state: &RegistryState, owner: OwnerId) -> Vec<Task> {
-    let [core_views, other_views] = partition_views(state, owner);
+pub(super) fn list_owner_tasks(
+    state: &RegistryState,
+    owner: OwnerId,
+    rng: &mut impl Rng,
+) -> Vec<Task> {
+    let (core_lists, other_views) = partition_views(state, owner, rng);
     let view_lists =
-        [core_views].into_iter().chain(other_views.rchunks(MAX_EXTRA_VIEWS).map(Vec::from));
+        core_lists.into_iter().chain(other_views.rchunks(MAX_EXTRA_VIEWS).map(Vec::from));
     view_lists.map(|views| Task { owner, views }).collect()
 }
 
-/// Returns the core views and the other views that `owner` holds.
-fn partition_views(state: &RegistryState, owner: OwnerId) -> [Vec<ViewId>; 2] {
-    let owner = state.get_owner(owner);
-    let held = state
-        .catalog()
-        .views()
-        .iter()
-        .filter(|record| owner.is_some_and(|owner| owner.has_view(&record.view)));
-    [true, false].map(|is_core| {
-        held.clone()
-            .filter(|record| is_core_view(record) == is_core)
-            .map(|record| record.view.id)
-            .collect()
-    })
+/// Returns the core views that `owner` holds, in a list for each task, and its other views.
+fn partition_views(
+    state: &RegistryState,
+    owner: OwnerId,
+    rng: &mut impl Rng,
+) -> (Vec<Vec<ViewId>>, Vec<ViewId>) {
+    let (catalog, owner) = (state.catalog(), state.get_owner(owner));
+    let (core, others): (Vec<_>, Vec<_>) = (catalog.views().iter())
+        .filter(|record| owner.is_some_and(|owner| owner.has_view(&record.view)))
+        .partition(|record| is_core_view(record));
+    let row_count = owner.map_or(0, OwnerRecord::row_count) as f64;
+    let sizes = core.into_iter().map(|ViewRecord { view, .. }| {
+        let cell_count =
+            estimate_cell_count(&view.definition.dimensions, catalog.attributes(), row_count);
+        let measure_count = view.definition.measures.len() as f64;
+        (view.id, cell_count * (1.0 + CELL_BYTES_PER_MEASURE * measure_count))
+    });
+    (divide_core_views(sizes.collect(), rng), others.iter().map(|record| record.view.id).collect())
+}
+
+/// Divides views of the given estimated bytes among one or more tasks.
+///
+/// Every task has the smallest views, up to half of [`MAX_CORE_BYTES`]. The others are assigned at
+/// random, so that any two of them meet in some audit.
+fn divide_core_views(mut views: Vec<(ViewId, f64)>, rng: &mut impl Rng) -> Vec<Vec<ViewId>> {
+    views.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let (mut common_views, mut common_bytes) = (Vec::new(), 0.0);
+    while let Some((id, bytes)) =
+        views.pop_if(|(_, bytes)| common_bytes + *bytes <= MAX_CORE_BYTES / 2.0)
+    {
+        common_views.push(id);
+        common_bytes += bytes;
+    }
+    views.shuffle(rng);
+    let (mut lists, mut list, mut list_bytes) = (Vec::new(), common_views.clone(), common_bytes);
+    for (id, bytes) in views {
+        if list_bytes >= MAX_CORE_BYTES {
+            lists.push(std::mem::replace(&mut list, common_views.clone()));
+            list_bytes = common_bytes;
+        }
+        list.push(id);
+        list_bytes += bytes;
+    }
+    lists.push(list);
+    lists
 }
 
 fn is_active(record: &OwnerRecord) -> bool {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT, build_base_schema};
+use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::entry::Action;
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::level::Level;
@@ -16,7 +17,7 @@ use vfq_core::view::{Dimension, View, ViewDefinition};
 use vfq_tree::{PartialTree, ViewBuilder, ViewMap};
 
 use super::baseline::Sample;
-use super::schedule::{Schedule, Task};
+use super::schedule::{Schedule, Task, list_owner_tasks};
 
 fn build_definition(filter: Predicate<AttributeId>) -> ViewDefinition {
     ViewDefinition {
@@ -87,4 +88,25 @@ fn samples_fit_their_limit_and_can_hold_any_cell() {
         sampled.visit_cells(&sample.scan, record_key).unwrap();
     }
     assert_eq!(sampled_keys.len(), CELL_COUNT);
+}
+
+#[test]
+fn divides_core_views_of_a_large_owner_and_compares_each_with_the_basic_catalog() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut registry = TestRegistry::with_catalog(1, CatalogSize::Full);
+    let mut list_tasks = |row_count| {
+        registry.publish_root(OwnerId(0), row_count, Default::default()).unwrap();
+        list_owner_tasks(registry.state(), OwnerId(0), &mut rng)
+    };
+    assert_eq!(list_tasks(1_000_000).len(), 1);
+
+    let tasks = list_tasks(50_000_000);
+    let [basic_count, full_count] =
+        [CatalogSize::Basic, CatalogSize::Full].map(|size| build_default_views(size).len());
+    let audited: BTreeSet<_> = tasks.iter().flat_map(|task| &task.views).collect();
+    assert_eq!(audited.len(), full_count);
+    for Task { views, .. } in &tasks {
+        assert!(views.len() < full_count);
+        assert!((0..basic_count as u32).all(|id| views.contains(&ViewId(id))));
+    }
 }
