@@ -12,10 +12,20 @@ use crate::view::Dimension;
 pub const REFERENCE_ROW_COUNT: f64 = 1e6;
 
 const HISTORY_YEARS: f64 = 10.0;
-/// Most amounts lie within this many cents.
-const AMOUNT_SPREAD: f64 = 40_000.0;
-/// Most values lie within two powers of ten, or are small or NULL.
-const LOGARITHMIC_KEY_COUNT: f64 = 8.0;
+/// Most amounts are below this many cents.
+const USUAL_MAX_AMOUNT: i64 = 50_000;
+const USUAL_MAX_DAYS_SUPPLY: i64 = 90;
+/// Prescriptions come in a few customary lengths.
+const DAYS_SUPPLY_VALUE_COUNT: f64 = 12.0;
+
+/// Returns the key of `dimension` above which rows are rare, if that is far below its domain's end.
+pub fn estimate_max_key(Dimension { attribute, level }: Dimension) -> Option<i64> {
+    match attribute {
+        DISPENSE_AMOUNT => Some(level.apply_integer(USUAL_MAX_AMOUNT)),
+        DAYS_SUPPLY => Some(level.apply_integer(USUAL_MAX_DAYS_SUPPLY)),
+        _ => None,
+    }
+}
 
 /// Estimates the number of distinct keys of `dimension` at one owner.
 pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
@@ -24,7 +34,8 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
         Level::Prefix(length @ 1..=5) => counts[usize::from(length) - 1],
         _ => counts[5],
     };
-    let width = if let Level::Bucket(width) = dimension.level { width as f64 } else { 1.0 };
+    // The keys from 0 on, and NULL.
+    let usual_key_count = estimate_max_key(dimension).map(|max_key| max_key as f64 + 2.0);
     match (value_type, dimension.level) {
         (ValueType::Date, Level::Year) => HISTORY_YEARS,
         (ValueType::Date, Level::Quarter) => HISTORY_YEARS * 4.0,
@@ -36,9 +47,10 @@ pub fn estimate_key_count(dimension: Dimension, schema: &[Attribute]) -> f64 {
         (ValueType::Code { .. }, _) => {
             get_code_count([25.0, 250.0, 1_700.0, 1_700.0, 5_000.0, 8_000.0])
         }
-        (_, Level::Logarithmic(_)) => LOGARITHMIC_KEY_COUNT,
-        _ if dimension.attribute == DISPENSE_AMOUNT => 2.0 + AMOUNT_SPREAD / width,
-        _ if dimension.attribute == DAYS_SUPPLY => (2.0 + 90.0 / width).min(12.0),
+        _ if let Some(key_count) = usual_key_count => match dimension.attribute {
+            DAYS_SUPPLY => key_count.min(DAYS_SUPPLY_VALUE_COUNT),
+            _ => key_count,
+        },
         _ => match dimension.level.apply_domain(value_type.domain()) {
             Domain::Integers { min, max } => ((max - min + 1) as f64).min(2_000.0),
             Domain::Enumerated(values) => values.len() as f64,

@@ -1,6 +1,6 @@
 //! Estimates the shares of keys and of rows that conditions select.
 
-use vfq_core::cardinality::estimate_key_count;
+use vfq_core::cardinality::{estimate_key_count, estimate_max_key};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -51,7 +51,9 @@ pub(super) fn estimate_key_share(
         _ if end == start.successor().as_ref() => key_count.recip(),
         Domain::Integers { min, max } => {
             let start = start.as_integer().map_or(*min, |start| start.max(*min));
-            let end = end.and_then(Value::as_integer).unwrap_or(max + 1);
+            let end = end.and_then(Value::as_integer).unwrap_or_else(|| {
+                estimate_max_key(dimension).map_or(*max, |key| key.max(start)).saturating_add(1)
+            });
             let share = end.saturating_sub(start).max(0) as f64 / key_count;
             if share > 1.0 { OPEN_RANGE_SHARE } else { share }
         }
