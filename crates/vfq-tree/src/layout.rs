@@ -15,11 +15,11 @@ use crate::cells::{Cells, find_partition_point};
 /// Nearly the smallest proofs: a split adds a hash and a record, and saves about half a leaf.
 const SMALL_LEAVES: SizeRule = SizeRule { base_bytes: 56, rarity_per_byte: 100, max_bytes: 512 };
 /// Less memory, for the views that serve few queries and that scans open in bulk.
-const LARGE_LEAVES: SizeRule = SizeRule { base_bytes: 128, rarity_per_byte: 20, max_bytes: 512 };
+const LARGE_LEAVES: SizeRule = SizeRule { base_bytes: 96, rarity_per_byte: 100, max_bytes: 512 };
 /// The proofs of frequent keys recompute almost no hash.
 const SMALL_PAGES: SizeRule = SizeRule { base_bytes: 128, rarity_per_byte: 8, max_bytes: 1024 };
 /// Larger pages would save little memory, and an append copies each page that it changes.
-const LARGE_PAGES: SizeRule = SizeRule { base_bytes: 1024, rarity_per_byte: 8, max_bytes: 1520 };
+const LARGE_PAGES: SizeRule = SizeRule { base_bytes: 2032, rarity_per_byte: 1, max_bytes: 2032 };
 /// NULL has no weight on this many leading axes. Each such axis can double the depth of a tree.
 const NULL_DISCOUNT_AXIS_COUNT: usize = 2;
 
