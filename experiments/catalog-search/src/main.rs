@@ -27,7 +27,7 @@ struct Arguments {
     /// The number of rows of each owner.
     #[arg(long)]
     rows: u64,
-    /// The memory for all standing views of a clinic.
+    /// The mean memory of an owner for all standing views.
     #[arg(long)]
     budget_megabytes: f32,
     /// The memory that is worth as much as the CPU time of one more view.

@@ -35,7 +35,7 @@ pub struct Sample {
 #[derive(Serialize, Deserialize)]
 pub struct Measurement {
     pub definition: ViewDefinition,
-    /// The memory at the clinic, which needs more than the pharmacy for a whole catalog.
+    /// The mean memory of an owner.
     pub size_bytes: f32,
     /// The mean memory that one append copies.
     pub append_bytes: f32,
@@ -76,12 +76,12 @@ impl Sample {
     /// Measures the view in `slot`, which decides the sizes of its leaves and pages.
     pub fn measure_view(&self, definition: ViewDefinition, slot: u8) -> Result<Measurement> {
         let view = Arc::new(View::new(ViewId(0), slot, definition.clone(), &build_base_schema())?);
-        let (mut sizes, mut append_bytes, mut maps) = (Vec::new(), 0.0, Vec::new());
+        let (mut size_bytes, mut append_bytes, mut maps) = (0.0, 0.0, Vec::new());
         for Owner { share, batches, appended_rows } in &self.owners {
             let mut builder = ViewBuilder::new(view.clone());
             batches.iter().for_each(|rows| builder.add_rows(rows));
             let tree = builder.finish();
-            sizes.push(tree.size_bytes() as f32);
+            size_bytes += share * tree.size_bytes() as f32;
             append_bytes += share * tree.append_rows(appended_rows).unshared_size_bytes() as f32;
             maps.push((share, ViewMap::from_iter([tree])));
         }
@@ -104,7 +104,7 @@ impl Sample {
             }
             proofs.push((index, proof_bytes));
         }
-        Ok(Measurement { definition, size_bytes: sizes[0], append_bytes, proofs })
+        Ok(Measurement { definition, size_bytes, append_bytes, proofs })
     }
 
     fn add_query(&mut self, subquery: Subquery) {

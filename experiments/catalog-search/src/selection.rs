@@ -16,8 +16,8 @@ const BRANCH_BYTES: f32 = 33.5;
 const MAX_SERVED_MEGABYTES: f32 = 64.0;
 /// The target for the 95th percentile.
 const TAIL_MEGABYTES: f32 = 35.0;
-/// Waiting for a view costs as much as an answer of 90 MB.
-const UNSERVED_COST: f32 = 15.0;
+/// Waiting for a view costs as much as an answer of 125 MB.
+const UNSERVED_COST: f32 = 20.0;
 /// The cost of each megabyte above [`TAIL_MEGABYTES`].
 const TAIL_COST_PER_MEGABYTE: f32 = 0.1;
 const PASS_COUNT: usize = 16;
