@@ -9,7 +9,7 @@
 use vfq_core::cardinality::{estimate_cell_count, estimate_key_count};
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::scan::Scan;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::state::{RegistryState, ViewRecord};
 use vfq_core::view::{Dimension, View};
 
@@ -17,11 +17,13 @@ use super::selectivity::{estimate_filter_share, estimate_key_share, estimate_row
 
 /// A sibling hash with its split and count.
 const NODE_BYTES: f64 = 36.0;
-const NODE_BYTES_PER_MEASURE: f64 = 5.0;
-const CELL_BYTES: f64 = 1.0;
-const CELL_BYTES_PER_MEASURE: f64 = 2.2;
+const NODE_BYTES_PER_MEASURE: f64 = 8.0;
+const CELL_BYTES: f64 = 0.2;
+const CELL_BYTES_PER_MEASURE: f64 = 1.7;
 /// What a count, or a measure, adds to a cell each time its rows double.
 const CELL_BYTES_PER_DOUBLING: f64 = 0.1;
+/// One code in the dictionary of a leaf.
+const CODE_BYTES: f64 = 0.8;
 const LEAF_BYTES: f64 = 80.0;
 /// The codes of a long list are mostly neighbors, which share their paths.
 const RANGE_CLUSTERING_EXPONENT: f64 = 0.7;
@@ -146,9 +148,14 @@ impl TreeModel<'_> {
     fn estimate_opened_bytes(&self, index: usize, row_count: f64) -> f64 {
         let cell_count = estimate_cell_count(&self.dimensions[index..], self.schema, row_count);
         let magnitude_bytes = CELL_BYTES_PER_DOUBLING * (row_count / cell_count).max(1.0).log2();
-        cell_count
-            * (CELL_BYTES
-                + magnitude_bytes
-                + self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes))
+        let cell_bytes = CELL_BYTES
+            + magnitude_bytes
+            + self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes);
+        let code_count = (self.dimensions.get(index))
+            .filter(|first| {
+                matches!(self.schema[first.attribute.index()].value_type, ValueType::Code { .. })
+            })
+            .map_or(0.0, |&first| estimate_key_count(first, self.schema).min(cell_count));
+        cell_count * cell_bytes + code_count * CODE_BYTES
     }
 }
