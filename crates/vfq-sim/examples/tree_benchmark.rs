@@ -21,7 +21,7 @@ use vfq_core::view::View;
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{Outcome, PlanOptions, describe_view, parse_query, plan_query};
-use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_tree::ViewMap;
 use vfq_verify::proof::{ProofInput, ScanVerifier};
 
 #[global_allocator]
@@ -53,11 +53,12 @@ struct Arguments {
 
 #[derive(Clone, Default)]
 struct ViewCost {
-    aggregation: Duration,
-    construction: Duration,
-    append: Duration,
     cell_count: usize,
     size_bytes: usize,
+    record_bytes: usize,
+    append: Duration,
+    /// The memory that the append copies, which the superseded version keeps.
+    append_bytes: usize,
 }
 
 #[derive(Default)]
@@ -84,7 +85,7 @@ fn main() -> Result<()> {
     let state = registry.state();
     println!(
         "{:>9} {:>7} {:>13} {:>13} {:>10}  View (mean of owners)",
-        "Cells", "KB", "Aggregate ms", "Construct ms", "Append µs"
+        "Cells", "KB", "Record KB", "Append KB", "Append µs"
     );
     for (index, view) in views.iter().enumerate() {
         let name = describe_view(&view.definition, state.catalog().attributes());
@@ -123,21 +124,13 @@ fn main() -> Result<()> {
 
 fn build_owner(data: &OwnerData, views: &[Arc<View>]) -> Result<(ViewMap, Vec<ViewCost>)> {
     let mut costs = vec![ViewCost::default(); views.len()];
-    let mut builders: Vec<_> = views.iter().cloned().map(ViewBuilder::new).collect();
-    data.scan_rows(0..data.row_count(), None, &mut |rows| {
-        for (builder, cost) in builders.iter_mut().zip(&mut costs) {
-            add_cpu_time(&mut cost.aggregation, || builder.add_rows(rows));
-        }
-    })?;
-    let finish_tree = |(builder, cost): (ViewBuilder, &mut ViewCost)| {
-        add_cpu_time(&mut cost.construction, || builder.finish())
-    };
-    let map: ViewMap = builders.into_iter().zip(&mut costs).map(finish_tree).collect();
-
+    let map = ViewMap::build(views, data)?;
     let appended_rows = data.generate_appended_rows(data.row_count(), APPENDED_ROW_COUNT);
     for (tree, cost) in map.iter().zip(&mut costs) {
-        add_cpu_time(&mut cost.append, || tree.append_rows(&appended_rows));
+        let next_tree = add_cpu_time(&mut cost.append, || tree.append_rows(&appended_rows));
         (cost.cell_count, cost.size_bytes) = (tree.count_cells(), tree.size_bytes());
+        cost.record_bytes = tree.encode_snapshot().len();
+        cost.append_bytes = next_tree.unshared_size_bytes();
     }
     Ok((map, costs))
 }
@@ -206,8 +199,8 @@ fn print_view_costs<'a>(
         "{:9.0} {:7.0} {:13.1} {:13.1} {:10.0}  {name}",
         average(|cost| cost.cell_count as f64),
         average(|cost| cost.size_bytes as f64 / 1e3),
-        average(|cost| cost.aggregation.as_secs_f64() * 1e3),
-        average(|cost| cost.construction.as_secs_f64() * 1e3),
+        average(|cost| cost.record_bytes as f64 / 1e3),
+        average(|cost| cost.append_bytes as f64 / 1e3),
         average(|cost| cost.append.as_secs_f64() * 1e6),
     );
 }

@@ -2,7 +2,7 @@
 //!
 //! With `--nocapture` the test prints its measurements, scaled to 4,000 owners.
 
-use rayon::prelude::*;
+use vfq_core::base_schema::build_base_schema;
 use vfq_core::default_catalog::CatalogSize;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -15,15 +15,14 @@ use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{MAX_IMMEDIATE_BYTES, Outcome, PlanOptions, Planned, parse_query, plan_query};
-use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_tree::ViewMap;
 
 const SEED: u64 = 7;
-const ROW_COUNT: u64 = 1_000_000;
 const NETWORK_OWNER_COUNT: f64 = 4_000.0;
 const OPTIONS: PlanOptions =
     PlanOptions { min_coverage: 1.0, standing_only: false, accept_incomplete_views: false };
 
-/// Two clinics and a pharmacy.
+/// Owners of one size, of which every third is a pharmacy.
 struct Network {
     registry: TestRegistry,
     owners: Vec<(OwnerData, ViewMap)>,
@@ -46,14 +45,8 @@ struct Summary {
 
 #[test]
 fn answers_and_views_stay_within_their_budgets() {
-    let config = DatasetConfig {
-        seed: SEED,
-        min_rows: ROW_COUNT,
-        max_rows: ROW_COUNT,
-        ..Default::default()
-    };
-    let dataset = Dataset::new(config).unwrap();
-    let mut network = Network::new(&dataset);
+    let dataset = build_dataset(1_000_000);
+    let mut network = Network::new(&dataset, CatalogSize::Compact, 3);
     let mut generator = StatementGenerator::new(dataset, SEED);
     let [standard, code_set, wide, heavy] = [
         (QueryClass::Standard, 500),
@@ -61,11 +54,7 @@ fn answers_and_views_stay_within_their_budgets() {
         (QueryClass::Wide, 1_000),
         (QueryClass::Heavy, 30),
     ]
-    .map(|(class, count)| {
-        let sqls = (0..count).map(|_| generator.generate_statement(class).sql);
-        let schema = network.registry.state().catalog().attributes();
-        sqls.map(|sql| parse_query(&sql, schema).unwrap()).collect::<Vec<_>>()
-    });
+    .map(|(class, count)| generate_queries(&mut generator, class, count));
 
     network.measure_storage("standing views");
     let initial = network.measure_class("standard", &standard);
@@ -84,16 +73,34 @@ fn answers_and_views_stay_within_their_budgets() {
     assert!(initial.mean < 2.0 && learned.percentiles[1] < 2.5 && heavy.mean < 25.0);
     assert!([&initial, &learned, &heavy].iter().all(|class| class.served_share == 1.0));
     assert!(extended.mean < initial.mean * 1.1);
-    // The wide class misses its targets, so these only detect a regression.
-    assert!(mixed.served_share > 0.6 && mixed.mean < mixed.optimal_mean * 1.1);
-    assert!(mixed.estimate_ratios[0] > 0.5 && mixed.estimate_ratios[2] < 3.5);
+    assert!(mixed.served_share > 0.8 && mixed.mean < mixed.optimal_mean * 1.05);
+    assert!(mixed.estimate_ratios[0] > 0.5 && mixed.estimate_ratios[2] < 2.0);
+}
+
+#[test]
+#[ignore = "builds 40 owners of millions of rows; run it with --release"]
+fn each_catalog_serves_its_share_of_wide_queries_within_its_budget() {
+    for (size, row_count, max_megabytes, min_served_share) in [
+        (CatalogSize::Basic, 1_000_000, 4.0, 0.1),
+        (CatalogSize::Compact, 1_000_000, 14.2, 0.83),
+        (CatalogSize::Compact, 3_000_000, 27.0, 0.83),
+        (CatalogSize::Full, 3_000_000, 49.0, 0.93),
+    ] {
+        let dataset = build_dataset(row_count);
+        let network = Network::new(&dataset, size, 10);
+        let wide =
+            generate_queries(&mut StatementGenerator::new(dataset, SEED), QueryClass::Wide, 5_000);
+        let megabytes = network.measure_storage(&format!("{size} catalog, {row_count} rows"));
+        let served_share = network.measure_class("wide", &wide).served_share;
+        assert!(megabytes < max_megabytes && served_share > min_served_share);
+    }
 }
 
 #[test]
 fn standard_queries_declare_no_view_at_any_owner_size() {
     let mut generator =
         StatementGenerator::new(Dataset::new(DatasetConfig::default()).unwrap(), SEED);
-    let mut registry = TestRegistry::new(1);
+    let mut registry = TestRegistry::with_catalog(1, CatalogSize::Full);
     for row_count in [0, 1_000, 100_000, 1_000_000, 5_000_000, 50_000_000] {
         registry.publish_root(OwnerId(0), row_count, [Hash::ZERO; VIEW_SLOT_COUNT]).unwrap();
         for _ in 0..2_000 {
@@ -110,19 +117,31 @@ fn standard_queries_declare_no_view_at_any_owner_size() {
     }
 }
 
+fn build_dataset(row_count: u64) -> Dataset {
+    let (min_rows, max_rows) = (row_count, row_count);
+    Dataset::new(DatasetConfig { seed: SEED, min_rows, max_rows, ..Default::default() }).unwrap()
+}
+
+fn generate_queries(
+    generator: &mut StatementGenerator,
+    class: QueryClass,
+    count: usize,
+) -> Vec<Query> {
+    let schema = build_base_schema();
+    (0..count)
+        .map(|_| parse_query(&generator.generate_statement(class).sql, &schema).unwrap())
+        .collect()
+}
+
 impl Network {
-    fn new(dataset: &Dataset) -> Self {
+    fn new(dataset: &Dataset, size: CatalogSize, owner_count: u32) -> Self {
         let mut all_owners = (0..).map(|id| dataset.owner(OwnerId(id)));
-        let owners = [false, false, true].map(|is_pharmacy| {
-            (
-                all_owners.find(|owner| owner.is_pharmacy() == is_pharmacy).unwrap(),
-                ViewMap::default(),
-            )
+        let owners = (0..owner_count).map(|index| {
+            let rows = all_owners.find(|owner| owner.is_pharmacy() == (index % 3 == 2));
+            (rows.unwrap(), ViewMap::default())
         });
-        let mut network = Self {
-            registry: TestRegistry::with_catalog(owners.len() as u32, CatalogSize::Compact),
-            owners: owners.into(),
-        };
+        let registry = TestRegistry::with_catalog(owner_count, size);
+        let mut network = Self { registry, owners: owners.collect() };
         network.build_views();
         network
     }
@@ -153,18 +172,17 @@ impl Network {
 
     fn build_views(&mut self) {
         let records = self.registry.state().catalog().views();
-        self.owners.par_iter_mut().for_each(|(rows, trees)| {
-            let missing = records.iter().filter(|record| trees.get(record.view.id).is_none());
-            let mut builders: Vec<_> =
-                missing.map(|record| ViewBuilder::new(record.view.clone())).collect();
-            rows.scan_rows(0..ROW_COUNT, None, &mut |batch| {
-                builders.iter_mut().for_each(|builder| builder.add_rows(batch));
-            })
-            .unwrap();
-            builders.into_iter().for_each(|builder| trees.insert(builder.finish()));
-        });
-        for (id, (_, trees)) in (0..).zip(&self.owners) {
-            self.registry.publish_root(OwnerId(id), ROW_COUNT, trees.slot_hashes()).unwrap();
+        for (rows, trees) in &mut self.owners {
+            let views = records.iter().map(|record| record.view.clone());
+            let missing: Vec<_> = views.filter(|view| trees.get(view.id).is_none()).collect();
+            *trees = trees
+                .iter()
+                .chain(ViewMap::build(&missing, rows).unwrap().iter())
+                .cloned()
+                .collect();
+        }
+        for (id, (rows, trees)) in (0..).zip(&self.owners) {
+            self.registry.publish_root(OwnerId(id), rows.row_count(), trees.slot_hashes()).unwrap();
         }
     }
 
@@ -173,15 +191,13 @@ impl Network {
     }
 
     fn measure_storage(&self, label: &str) -> f64 {
-        let trees = self.owners.iter().flat_map(|(_, trees)| trees.iter());
-        let megabytes = trees.map(|tree| tree.size_bytes() as f64).sum::<f64>()
-            / 1e6
-            / self.owners.len() as f64;
-        let records = self.registry.state().catalog().views();
-        let cell_count: u64 = records.iter().map(|record| record.estimated_cell_count).sum();
+        let sizes = (self.owners.iter())
+            .map(|(_, trees)| trees.iter().map(|tree| tree.size_bytes() as f64 / 1e6).sum::<f64>());
+        let megabytes = sizes.clone().sum::<f64>() / self.owners.len() as f64;
         println!(
-            "{label}: {} views, {cell_count} estimated cells, {megabytes:.2} MB",
-            records.len()
+            "{label}: {} views, a mean of {megabytes:.2} MB and at most {:.2}",
+            self.registry.state().catalog().views().len(),
+            sizes.fold(0.0, f64::max)
         );
         megabytes
     }
