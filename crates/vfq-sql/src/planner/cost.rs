@@ -9,7 +9,7 @@
 use vfq_core::cardinality::{estimate_cell_count, estimate_key_count};
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::scan::Scan;
-use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::schema::{Attribute, Domain};
 use vfq_core::state::{RegistryState, ViewRecord};
 use vfq_core::view::{Dimension, View};
 
@@ -20,10 +20,11 @@ const NODE_BYTES: f64 = 36.0;
 const NODE_BYTES_PER_MEASURE: f64 = 8.0;
 const CELL_BYTES: f64 = 0.2;
 const CELL_BYTES_PER_MEASURE: f64 = 1.7;
-/// What a count, or a measure, adds to a cell each time its rows double.
+/// What a count, a sum or the gap between two keys adds to a cell each time it doubles.
 const CELL_BYTES_PER_DOUBLING: f64 = 0.1;
-/// One code in the dictionary of a leaf.
-const CODE_BYTES: f64 = 0.8;
+/// Skewed rows leave most keys unused, so cells lie this many times closer than uniform ones would.
+const CELL_CLUSTERING: f64 = 16.0;
+const TEXT_KEY_BYTES: f64 = 0.8;
 const LEAF_BYTES: f64 = 80.0;
 /// The codes of a long list are mostly neighbors, which share their paths.
 const RANGE_CLUSTERING_EXPONENT: f64 = 0.7;
@@ -40,6 +41,8 @@ pub(super) struct CostModel<'a> {
 /// What a scan needs of one dimension.
 struct Axis {
     key_count: f64,
+    /// The size of a key in a leaf. Consecutive numbers take none.
+    key_bytes: f64,
     selected_key_count: f64,
     selected_row_share: f64,
     /// The number of separate selected ranges, or 0 if the dimension is not filtered.
@@ -108,6 +111,11 @@ impl<'a> CostModel<'a> {
         });
         Axis {
             key_count: estimate_key_count(dimension, self.schema),
+            key_bytes: if matches!(view.domains[index], Domain::Texts { .. }) {
+                TEXT_KEY_BYTES
+            } else {
+                0.0
+            },
             selected_key_count: count_selected(dimension.level),
             selected_row_share: estimate_row_share(key_share, &view.dimension_types[index]),
             range_count: (range_count as f64).powf(RANGE_CLUSTERING_EXPONENT),
@@ -121,6 +129,7 @@ impl TreeModel<'_> {
     fn estimate_subtree_bytes(&self, index: usize, row_count: f64) -> f64 {
         let opened_bytes = self.estimate_opened_bytes(index, row_count);
         let Some(axis) = self.axes.get(index) else { return opened_bytes.min(self.node_bytes) };
+        let opened_bytes = opened_bytes + axis.key_bytes * axis.key_count.min(row_count);
         // The number of subtrees that the splits on this axis separate.
         let branch_count = axis.key_count.min(opened_bytes / LEAF_BYTES);
         // A path that ends among the keys of one leaf opens that leaf.
@@ -130,8 +139,8 @@ impl TreeModel<'_> {
             path_count * (depth * self.node_bytes + end_bytes)
         };
         let key_row_count = row_count * axis.selected_row_share / axis.selected_key_count;
-        let mut selected_bytes =
-            axis.selected_key_count * self.estimate_subtree_bytes(index + 1, key_row_count);
+        let mut selected_bytes = axis.selected_key_count
+            * (axis.key_bytes + self.estimate_subtree_bytes(index + 1, key_row_count));
         if index + 1 == self.axes.len() {
             let selected_branch_count = branch_count * axis.selected_row_share;
             selected_bytes = selected_bytes
@@ -146,16 +155,17 @@ impl TreeModel<'_> {
     }
 
     fn estimate_opened_bytes(&self, index: usize, row_count: f64) -> f64 {
-        let cell_count = estimate_cell_count(&self.dimensions[index..], self.schema, row_count);
-        let magnitude_bytes = CELL_BYTES_PER_DOUBLING * (row_count / cell_count).max(1.0).log2();
+        let dimensions = &self.dimensions[index..];
+        let cell_count = estimate_cell_count(dimensions, self.schema, row_count);
+        let key_counts =
+            dimensions.iter().map(|&dimension| estimate_key_count(dimension, self.schema));
+        let [magnitude_bytes, gap_bytes] =
+            [row_count, key_counts.product::<f64>() / CELL_CLUSTERING]
+                .map(|total| CELL_BYTES_PER_DOUBLING * (total / cell_count).max(1.0).log2());
         let cell_bytes = CELL_BYTES
+            + gap_bytes
             + magnitude_bytes
             + self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes);
-        let code_count = (self.dimensions.get(index))
-            .filter(|first| {
-                matches!(self.schema[first.attribute.index()].value_type, ValueType::Code { .. })
-            })
-            .map_or(0.0, |&first| estimate_key_count(first, self.schema).min(cell_count));
-        cell_count * cell_bytes + code_count * CODE_BYTES
+        cell_count * cell_bytes
     }
 }
