@@ -79,8 +79,10 @@ pub(super) struct Scatter<'a> {
     last_progress: Duration,
     /// When the session last received proofs for any fetch.
     last_link_activity: Duration,
+    /// The first report of each late contribution, oldest first: its time, scan index and owner.
+    late_reports: Vec<(Duration, usize, OwnerId)>,
     /// When an owner last became late, or a late owner last delivered.
-    grace_start: Duration,
+    last_late_event: Duration,
 }
 
 impl<'a> Scatter<'a> {
@@ -108,7 +110,8 @@ impl<'a> Scatter<'a> {
             paused_until: None,
             last_progress: Duration::ZERO,
             last_link_activity: Duration::ZERO,
-            grace_start: Duration::ZERO,
+            late_reports: Vec::new(),
+            last_late_event: Duration::ZERO,
         };
         owners_by_scan.into_iter().for_each(|owners| scatter.add_scan(owners, unavailable_owners));
         scatter
@@ -179,7 +182,7 @@ impl<'a> Scatter<'a> {
         let previous = self.replace_attempt(id, owner, Attempt::Succeeded)?;
         self.last_progress = now;
         if previous.is_reported_late() {
-            self.grace_start = now;
+            self.last_late_event = now;
         }
         for attempt in previous.attempts {
             if let Attempt::Sent(other) = attempt
@@ -207,7 +210,8 @@ impl<'a> Scatter<'a> {
     pub fn record_late(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
         let previous = self.retry_after(id, owner, Attempt::Late(id));
         if previous.is_some_and(|previous| !previous.is_reported_late()) {
-            self.grace_start = now;
+            self.late_reports.push((now, self.get_request(id).scan_index, owner));
+            self.last_late_event = now;
         }
     }
 
@@ -326,10 +330,9 @@ impl<'a> Scatter<'a> {
         }
     }
 
-    fn find_awaited_target(&self, id: RequestId, owner: OwnerId) -> Option<Target> {
-        let target = *self.targets[self.get_request(id).scan_index].get(owner.index())?;
-        let is_open = |attempt: &Attempt| [Attempt::Sent(id), Attempt::Late(id)].contains(attempt);
-        (!target.is_verified() && target.attempts.iter().any(is_open)).then_some(target)
+    fn find_awaited_target(&self, id: RequestId, owner: OwnerId) -> Option<&Target> {
+        let target = self.targets[self.get_request(id).scan_index].get(owner.index());
+        target.filter(|target| target.is_awaited_from(id))
     }
 
     /// [`Self::replace_attempt`], followed by the attempt through the other coordinator.
@@ -347,7 +350,7 @@ impl<'a> Scatter<'a> {
         owner: OwnerId,
         outcome: Attempt,
     ) -> Option<Target> {
-        let previous = self.find_awaited_target(id, owner)?;
+        let previous = *self.find_awaited_target(id, owner)?;
         let Share { scan_index, coordinator, .. } = *self.get_request(id);
         self.set_attempt(scan_index, owner, coordinator, outcome);
         if previous.attempts.contains(&Attempt::Sent(id)) {

@@ -39,7 +39,12 @@ pub(super) enum Phase {
 
 impl Target {
     pub fn is_verified(&self) -> bool {
-        self.attempts.contains(&Attempt::Succeeded)
+        matches!(self.attempts, [Attempt::Succeeded, _] | [_, Attempt::Succeeded])
+    }
+
+    pub fn is_awaited_from(&self, id: RequestId) -> bool {
+        let is_open = |attempt: &Attempt| matches!(attempt, Attempt::Sent(other) | Attempt::Late(other) if *other == id);
+        !self.is_verified() && self.attempts.iter().any(is_open)
     }
 
     pub fn is_reported_late(&self) -> bool {

@@ -211,7 +211,7 @@ fn grace_period_of_a_late_owner_runs_while_other_proofs_arrive() {
 }
 
 #[test]
-fn proof_of_a_late_owner_restarts_the_grace_period_of_the_others() {
+fn proof_of_a_late_owner_extends_the_wait_in_proportion_to_the_remaining_ones() {
     let routes = build_routes(4_000);
     let (mut scatter, [even, odd]) = start_fetch(&routes);
     deliver_except(&mut scatter, even, &[0, 2], ms(80));
@@ -220,7 +220,7 @@ fn proof_of_a_late_owner_restarts_the_grace_period_of_the_others() {
     let retry = scatter.pop_retry(ms(80)).unwrap();
     [0, 2].into_iter().for_each(|owner| scatter.record_late(retry, OwnerId(owner), ms(90)));
     scatter.record_verified(even, OwnerId(0), ms(139));
-    assert_eq!(scatter.poll(ms(140), || true), Step::WaitUntil(ms(139) + GRACE_PERIOD));
+    assert_eq!(scatter.poll(ms(140), || true), Step::WaitUntil(ms(154)));
 }
 
 #[test]

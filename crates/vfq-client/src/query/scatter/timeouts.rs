@@ -19,7 +19,7 @@ const MAX_COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time without progress after which the fetch ends although coverage is not met.
 pub(super) const COVERAGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The grace period is at least the median latency divided by this.
-const GRACE_DIVISOR: u32 = 2;
+const GRACE_DIVISOR: u32 = 4;
 /// A wait is at least this multiplied by the fraction of targets that it may recover: 15 ms for one
 /// owner in 4,000, and 1.5 s for one in 40.
 const WAIT_PER_FRACTION: Duration = Duration::from_secs(60);
@@ -101,8 +101,8 @@ impl Scatter<'_> {
     /// Returns when the fetch ends if coverage is met. It waits longer if it was slow for everyone,
     /// or if giving up would cost a noticeable part of the answer.
     ///
-    /// A late owner's grace period runs while the other proofs arrive. A silent coordinator's
-    /// timeout starts after them, since its replies may be queued behind them.
+    /// Each late owner has its own grace period, which runs while the other proofs arrive. A silent
+    /// coordinator's timeout starts after them, since its replies may be queued behind them.
     fn compute_covered_deadline(&self) -> Duration {
         let target_count: usize = self.phase_counts.iter().sum();
         let scale_wait = |phase: Phase| {
@@ -110,14 +110,18 @@ impl Scatter<'_> {
         };
         let latency = self.latencies.iter().filter_map(|scan| scan.median).max();
         let latency = latency.unwrap_or_default().min(MAX_COORDINATOR_TIMEOUT);
-        let grace_period = (self.grace_period.max(latency / GRACE_DIVISOR))
-            .max(scale_wait(Phase::Late).min(COVERAGE_TIMEOUT));
+        let grace_period = self.grace_period.max(latency / GRACE_DIVISOR);
+        let late_wait = scale_wait(Phase::Late).min(COVERAGE_TIMEOUT);
         if self.count_pending() == 0 {
-            return self.grace_start + grace_period;
+            let newest_report = self.late_reports.iter().rfind(|(_, scan_index, owner)| {
+                self.targets[*scan_index][owner.index()].get_phase() == Phase::Late
+            });
+            let grace_end = newest_report.map_or(Duration::ZERO, |report| report.0 + grace_period);
+            return grace_end.max(self.last_late_event + late_wait);
         }
         let coordinator_timeout = (scale_wait(Phase::Pending).max(latency))
             .clamp(MIN_COORDINATOR_TIMEOUT, MAX_COORDINATOR_TIMEOUT);
-        self.last_progress + coordinator_timeout.max(grace_period)
+        self.last_progress + coordinator_timeout.max(grace_period).max(late_wait)
     }
 
     /// Returns when the next request that has an alternative becomes overdue.
