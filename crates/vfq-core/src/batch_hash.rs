@@ -30,8 +30,9 @@ const KEYED_HASH: u8 = 1 << 4;
 pub struct HashKey(pub [u8; 32]);
 
 /// Returns the size of an input of `size_bytes` after padding.
+#[inline]
 pub fn compute_padded_size(size_bytes: usize) -> usize {
-    size_bytes.max(1).next_multiple_of(BLOCK_BYTES)
+    (size_bytes.saturating_sub(1) / BLOCK_BYTES + 1) * BLOCK_BYTES
 }
 
 impl HashKey {
@@ -141,11 +142,13 @@ impl ForestHasher {
     }
 
     /// Reserves space for the digest of a root, and returns its offset.
+    #[inline]
     pub fn add_root(&mut self) -> usize {
         self.allocate(HASH_BYTES)
     }
 
-    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in.
+    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in. At
+    /// least [`BLOCK_BYTES`] more follow those, and must stay zero.
     ///
     /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
     /// depth of every input whose `digest_offset` lies inside this one.
@@ -158,9 +161,13 @@ impl ForestHasher {
     ) -> (usize, &mut [u8]) {
         let padded_size = compute_padded_size(size_bytes);
         let input_offset = self.allocate(padded_size);
-        let level = get_or_extend(&mut self.queues, depth.map_or(0, |depth| depth + 1));
-        get_or_extend(level, padded_size / BLOCK_BYTES).push(Job { input_offset, digest_offset });
-        (input_offset, &mut self.buffer[input_offset..][..size_bytes])
+        let (level, block_count) = (depth.map_or(0, |depth| depth + 1), padded_size / BLOCK_BYTES);
+        let job = Job { input_offset, digest_offset };
+        match self.queues.get_mut(level).and_then(|queues| queues.get_mut(block_count)) {
+            Some(jobs) => jobs.push(job),
+            None => self.create_queue(level, block_count).push(job),
+        }
+        (input_offset, &mut self.buffer[input_offset..])
     }
 
     /// Stores a digest that is already known at `offset`.
@@ -187,11 +194,13 @@ impl ForestHasher {
     }
 
     /// Returns the digest at `offset`, after [`Self::hash_inputs`].
+    #[inline]
     pub fn get_digest(&self, offset: usize) -> Hash {
         Hash(*self.buffer[offset..].first_chunk().expect("offset comes from add_root"))
     }
 
     /// Returns the size of all inputs since the last [`Self::clear`].
+    #[inline]
     pub fn size_bytes(&self) -> usize {
         self.size_bytes
     }
@@ -202,26 +211,35 @@ impl ForestHasher {
         self.queues.iter_mut().flatten().for_each(Vec::clear);
     }
 
-    #[inline]
+    /// Like [`Self::clear`], but frees the allocations if the buffer has grown beyond `max_bytes`.
+    pub fn limit_capacity(&mut self, max_bytes: usize) {
+        if self.buffer.len() > max_bytes {
+            *self = Self::new(self.key);
+        }
+        self.clear();
+    }
+
+    #[inline(always)]
     fn allocate(&mut self, size_bytes: usize) -> usize {
         let offset = self.size_bytes;
         self.size_bytes += size_bytes;
-        get_or_extend(&mut self.buffer, self.size_bytes);
+        if self.size_bytes + BLOCK_BYTES > self.buffer.len() {
+            self.grow_buffer();
+        }
         offset
     }
-}
 
-#[inline]
-fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
-    if index >= items.len() {
-        extend_items(items, index + 1);
+    #[cold]
+    fn grow_buffer(&mut self) {
+        self.buffer.resize(self.size_bytes + self.size_bytes / 4 + BLOCK_BYTES, 0);
     }
-    &mut items[index]
-}
 
-#[cold]
-fn extend_items<T: Default>(items: &mut Vec<T>, length: usize) {
-    items.resize_with(length, T::default);
+    #[cold]
+    fn create_queue(&mut self, level: usize, block_count: usize) -> &mut Vec<Job> {
+        self.queues.resize_with(self.queues.len().max(level + 1), Vec::new);
+        self.queues[level].resize_with(block_count + 1, Vec::new);
+        &mut self.queues[level][block_count]
+    }
 }
 
 #[cfg(test)]
@@ -257,7 +275,8 @@ mod tests {
             let leaf = vec![length as u8; length * 7];
             let parent_offset = (0..length)
                 .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset).0);
-            hasher.add_input(leaf.len(), None, parent_offset).1.copy_from_slice(&leaf);
+            hasher.add_input(leaf.len(), None, parent_offset).1[..leaf.len()]
+                .copy_from_slice(&leaf);
             let expected =
                 (0..length).fold(KEY.hash_parts(&[&leaf]), |hash, _| KEY.hash_parts(&[&hash.0]));
             expected_by_offset.push((root_offset, expected));

@@ -13,7 +13,10 @@ pub struct AxisRule {
     hull: Interval,
     /// The boundaries of the selected keys, as in a `ValueSet`, unless all of `hull` is selected.
     boundaries: Option<Box<[u64]>>,
-    pub(super) group_map: Option<GroupMap>,
+    /// The bits of a key that make up its *group word*: none, those of a text prefix, or all.
+    pub(super) group_mask: u64,
+    /// Replaces `group_mask` if the groups are at a coarser level than the keys.
+    pub(super) coarsening: Option<Coarsening>,
 }
 
 /// The selected keys of an interval.
@@ -25,21 +28,23 @@ pub struct SelectedKeys {
     pub is_contiguous: bool,
 }
 
-/// A monotonic map from the keys of one axis to *group words*.
+/// A monotonic map from numbered keys other than NULL to the keys of a coarser level.
 #[derive(Debug)]
-pub(super) enum GroupMap {
-    /// Keeps the bits of a text prefix, or all bits.
-    Mask(u64),
-    /// Maps a key other than NULL to `(key + offset) / divisor`, its key at a coarser level.
+pub(super) enum Coarsening {
+    /// Maps a key to `(key + offset) / divisor`.
     Divide { offset: u64, divisor: u64 },
-    /// Maps to the key of any coarser level. Each level comes with the integer that has key 1.
-    Coarsen { fine: (Level, i64), coarse: (Level, i64) },
+    /// Maps between any levels. Each level comes with the integer that has key 1.
+    Convert { fine: (Level, i64), coarse: (Level, i64) },
 }
 
 impl AxisRule {
     /// Selects every key, and does not group.
-    pub(super) const ALL: Self =
-        Self { hull: Interval { min: 0, max: u64::MAX }, boundaries: None, group_map: None };
+    pub(super) const ALL: Self = Self {
+        hull: Interval { min: 0, max: u64::MAX },
+        boundaries: None,
+        group_mask: 0,
+        coarsening: None,
+    };
 
     /// Returns the keys of `interval` that the filter selects, if there are any.
     #[inline(always)]
@@ -54,21 +59,17 @@ impl AxisRule {
     /// Returns whether the scan groups by the axis.
     #[inline]
     pub fn is_grouped(&self) -> bool {
-        self.group_map.is_some()
+        self.group_mask != 0
     }
 
     /// Returns the word that identifies the group of `key`, or 0 without grouping.
     #[inline(always)]
     pub fn find_group_word(&self, key: u64) -> u64 {
-        match self.group_map {
-            Some(GroupMap::Mask(mask)) => key & mask,
-            Some(GroupMap::Divide { offset, divisor }) if key != NULL_KEY => {
-                (key + offset) / divisor
-            }
-            Some(GroupMap::Coarsen { ref fine, ref coarse }) if key != NULL_KEY => {
-                coarsen_key(key, fine, coarse)
-            }
-            _ => NULL_KEY,
+        match &self.coarsening {
+            None => key & self.group_mask,
+            Some(_) if key == NULL_KEY => NULL_KEY,
+            Some(Coarsening::Divide { offset, divisor }) => (key + offset) / divisor,
+            Some(Coarsening::Convert { fine, coarse }) => coarsen_key(key, fine, coarse),
         }
     }
 
@@ -95,14 +96,14 @@ impl AxisRule {
         &self,
         split: Split,
         interval: Interval,
-    ) -> Option<(usize, Interval)> {
+    ) -> Option<(bool, Interval)> {
         let ([left, right], hull) = (split.divide_interval(interval), self.hull);
         let is_right = right.min <= hull.min;
         let min = select_unpredictable(is_right, right.min, left.min);
         let max = select_unpredictable(is_right, right.max, left.max);
         let divides_hull = left.max.wrapping_sub(hull.min) < hull.max - hull.min;
         let has_other_keys = max - min > hull.max - hull.min;
-        (!divides_hull && has_other_keys).then_some((is_right.into(), Interval { min, max }))
+        (!divides_hull && has_other_keys).then_some((is_right, Interval { min, max }))
     }
 
     pub(super) fn has_filter(&self) -> bool {
@@ -119,11 +120,11 @@ impl AxisRule {
     }
 }
 
-impl GroupMap {
+impl Coarsening {
     /// Returns the map from the keys of `level`, whose key 1 is the integer `min`, to `coarser`.
-    pub(super) fn coarsen(level: Level, min: i64, coarser: Level) -> Self {
+    pub(super) fn new(level: Level, min: i64, coarser: Level) -> Self {
         let Some(divisor) = level.find_divisor(coarser) else {
-            return Self::Coarsen {
+            return Self::Convert {
                 fine: (level, min),
                 coarse: (coarser, level.coarsen_integer(min, coarser)),
             };
@@ -173,7 +174,8 @@ mod tests {
                 assert_eq!(rule.select_keys(Interval { min, max }), expected, "{boundaries:?}");
                 for boundary in (min + 1..=max).filter(|_| !keys.is_empty()) {
                     let (split, interval) = (Split { axis: 0, boundary }, Interval { min, max });
-                    if let Some((side, child)) = rule.find_spine_child(split, interval) {
+                    if let Some((is_right, child)) = rule.find_spine_child(split, interval) {
+                        let side = usize::from(is_right);
                         let children = split.divide_interval(interval);
                         assert_eq!((child, rule.evaluate(child)), (children[side], None));
                         assert_eq!(rule.evaluate(children[1 - side]), Some(false));

@@ -173,16 +173,24 @@ impl<'a> BitReader<'a> {
     /// Reads a value in the gamma code of `order`.
     #[inline(always)]
     pub fn read_gamma(&mut self, order: u32) -> u64 {
-        let class = (self.peek() | 1 << (PEEK_BITS - 1)).trailing_zeros();
-        self.skip_bits(class + 1);
+        let word = self.peek();
+        let class = (word | 1 << (PEEK_BITS - 1)).trailing_zeros();
         let width = count_payload_bits(class, order);
-        self.read_bits(width) | u64::from(class > 0) << width
+        self.skip_bits(class + 1);
+        let payload = if class + width < PEEK_BITS {
+            self.skip_bits(width);
+            keep_low_bits(word >> 1 >> class, width)
+        } else {
+            std::hint::cold_path();
+            self.read_bits(width)
+        };
+        payload | u64::from(class > 0) << width
     }
 
     /// Returns the bytes of the record and the bytes after it.
     #[inline(always)]
     pub fn finish(self) -> Result<(&'a [u8], &'a [u8]), FormatError> {
-        self.bytes.split_at_checked(self.bit_index.div_ceil(8)).ok_or(FormatError::Truncated)
+        self.bytes.split_at_checked((self.bit_index + 7) >> 3).ok_or(FormatError::Truncated)
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::array;
 
+use multiversion::multiversion;
+
 use super::bits::{BitReader, BitWriter, PEEK_BITS, count_bits, keep_low_bits};
 
 const BLOCK_LENGTH: usize = 4;
@@ -16,6 +18,25 @@ const MAX_EXCESS_BITS: u64 = 7;
 /// Enough bits for any count or gap, and few enough that no sum of a leaf's values overflows.
 const NARROW_BITS: u32 = 48;
 const MAX_BASE: u64 = (1 << NARROW_BITS) - 1;
+
+/// The layout of each width whose blocks one load covers.
+static BLOCK_LAYOUTS: [BlockLayout;
+    (PEEK_BITS as usize - MAX_EXCESS_BITS as usize) / BLOCK_LENGTH + 1] = {
+    let (mut layouts, mut width) = ([BlockLayout { shifts: [0; _], mask: 0 }; _], 0);
+    while width < layouts.len() as u64 {
+        layouts[width as usize] =
+            BlockLayout { shifts: [0, width, 2 * width, 3 * width], mask: (1 << width) - 1 };
+        width += 1;
+    }
+    layouts
+};
+
+/// The operands that extract all values of a block in one vector register.
+#[derive(Clone, Copy)]
+struct BlockLayout {
+    shifts: [u64; BLOCK_LENGTH],
+    mask: u64,
+}
 
 /// Writes `values`. An empty column takes no bits.
 pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
@@ -41,51 +62,61 @@ pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = 
     }
 }
 
-/// Reads a column of `length` values, and appends the result of `convert` for each to `output`.
-///
-/// Returns whether the base and every width fit [`NARROW_BITS`]. Arithmetic wraps, and
-/// `convert` receives up to three arbitrary values after the last.
-#[inline(always)]
-pub(super) fn read_column(
+/// Replaces `values` with a column of `length` values, each plus `offset`. Returns as
+/// [`read_column`] does.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+pub(super) fn read_values(
     reader: &mut BitReader,
     length: usize,
+    offset: u64,
+    values: &mut Vec<u64>,
+) -> bool {
+    values.clear();
+    read_column(reader, length, offset, values, |value| value)
+}
+
+/// Reads a column of `length` values, and appends `convert(value + offset)` for each to `output`.
+///
+/// Returns whether the base and every width fit [`NARROW_BITS`]. Arithmetic wraps, and `convert`
+/// receives up to three arbitrary values after the last.
+#[inline(always)]
+pub(super) fn read_column(
+    source: &mut BitReader,
+    length: usize,
+    offset: u64,
     output: &mut Vec<u64>,
     mut convert: impl FnMut(u64) -> u64,
 ) -> bool {
     if length == 0 {
         return true;
     }
+    // A local copy keeps the bit index in a register.
+    let mut reader = source.clone();
     let base = reader.read_gamma(BASE_ORDER);
     let min_width = reader.read_gamma(WIDTH_ORDER).min(u64::BITS.into()) as u32;
     let excess_bits = reader.read_bounded(MAX_EXCESS_BITS) as u32;
-    let (mut is_narrow, mut width) = (base <= MAX_BASE, 0);
-    let (start, padded_length) = (output.len(), length.next_multiple_of(BLOCK_LENGTH));
-    output.resize(start + padded_length, 0);
-    for block in output[start..].as_chunks_mut::<BLOCK_LENGTH>().0 {
+    let (mut is_narrow, mut width, end) = (base <= MAX_BASE, 0, output.len() + length);
+    let mut convert = |value: u64| convert(value.wrapping_add(base + offset));
+    while output.len() < end {
         let word = reader.peek();
         width = min_width + keep_low_bits(word, excess_bits) as u32;
-        let block_bits = excess_bits + width * BLOCK_LENGTH as u32;
-        let values = if block_bits <= PEEK_BITS {
-            reader.skip_bits(block_bits);
-            let mut word = word >> excess_bits;
-            array::from_fn(|_| {
-                let value = keep_low_bits(word, width);
-                word >>= width;
-                value
-            })
+        reader.skip_bits(excess_bits);
+        if let Some(&BlockLayout { shifts: mut block, mask }) = BLOCK_LAYOUTS.get(width as usize) {
+            block
+                .iter_mut()
+                .for_each(|shift| *shift = convert(word >> excess_bits >> *shift & mask));
+            output.extend_from_slice(&block);
         } else {
             (is_narrow, width) = (is_narrow && width <= NARROW_BITS, width.min(u64::BITS));
-            reader.skip_bits(excess_bits);
-            let values = read_wide_block(reader.clone(), width);
-            reader.skip_bits(width * BLOCK_LENGTH as u32);
-            values
-        };
-        for (result, value) in block.iter_mut().zip(values) {
-            *result = convert(base.wrapping_add(value));
+            let mut block = read_wide_block(reader.clone(), width);
+            block.iter_mut().for_each(|value| *value = convert(*value));
+            output.extend_from_slice(&block);
         }
+        reader.skip_bits(width * BLOCK_LENGTH as u32);
     }
-    reader.unread_bits(width * (padded_length - length) as u32);
-    output.truncate(start + length);
+    reader.unread_bits(width * (output.len() - end) as u32);
+    *source = reader;
+    output.truncate(end);
     is_narrow
 }
 
@@ -133,7 +164,7 @@ mod tests {
                 .collect();
             let record = encode_column(&expected);
             let (mut reader, mut values) = (BitReader::new(&record), Vec::new());
-            let is_narrow = read_column(&mut reader, expected.len(), &mut values, |value| value);
+            let is_narrow = read_column(&mut reader, expected.len(), 0, &mut values, |value| value);
             assert_eq!(values, expected);
             let max_width = values.iter().copied().map(count_bits).max().unwrap_or(0);
             assert!(if is_narrow { max_width <= 49 } else { max_width > 48 });

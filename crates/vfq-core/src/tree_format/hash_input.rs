@@ -46,18 +46,14 @@ impl HashInput<'_> {
         self.fields_offset() + size_of_val(self.fields) + self.record.len()
     }
 
-    /// Writes everything except the hashes to `input`, which has [`Self::size_bytes`] bytes.
-    #[inline]
+    /// Writes everything except the hashes to `input`, which has at least [`Self::size_bytes`].
+    #[inline(always)]
     pub fn write(&self, input: &mut [u8]) {
+        let input = &mut input[..self.size_bytes()];
         input[0] = self.kind as u8;
         let (fields, record) = input[self.fields_offset()..].split_at_mut(size_of_val(self.fields));
-        match (fields.as_chunks_mut().0, self.fields) {
-            // Most views only count, and the general case compiles to a call.
-            ([bytes], [count]) => *bytes = count.to_le_bytes(),
-            (chunks, fields) => chunks
-                .iter_mut()
-                .zip(fields)
-                .for_each(|(bytes, field)| *bytes = field.to_le_bytes()),
+        for (bytes, field) in fields.as_chunks_mut().0.iter_mut().zip(self.fields) {
+            *bytes = field.to_le_bytes();
         }
         record.copy_from_slice(self.record);
     }

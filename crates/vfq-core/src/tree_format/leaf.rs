@@ -4,14 +4,19 @@
 //! last axis varies fastest, and each cell is a position in that grid. The fields of the cells
 //! follow column by column, without the last cell's, which the leaf's totals determine.
 
+use multiversion::multiversion;
+
+use super::ascending::{extend_consecutive, read_bitmap, read_gaps, write_bitmap, write_gaps};
 use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
-use super::column::{read_column, write_column};
+use super::column::{read_values, write_column};
 use super::key_space::{Axis, Interval, KeyBox, KeySpace};
 use super::text::{increment_text, read_text, write_text};
 use super::totals::{Totals, is_valid_measure};
 use super::{FormatError, MAX_GRID_SIZE, MAX_LEAF_CELLS};
 
 const KEY_COUNT_ORDER: u32 = 3;
+/// Positions are a bitmap if the grid has at most this many for each cell, and otherwise gaps.
+const MAX_BITMAP_SPARSITY: u64 = 3;
 
 /// The cells of one leaf. Reusing a value for many leaves reuses its allocations.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -61,13 +66,9 @@ impl Leaf {
         for ((keys, axis), interval) in self.dictionaries.iter().zip(space.axes()).zip(key_box) {
             write_dictionary(writer, keys, axis, *interval);
         }
-        let grid_size = self.compute_grid_size().unwrap_or(u64::MAX);
-        let last_index = self.positions.len() - 1;
-        writer.write_bounded(last_index as u64, grid_size.min(MAX_LEAF_CELLS as u64) - 1);
-        if self.positions.len() as u64 != grid_size {
-            write_column(writer, (0..last_index + 1).map(|index| get_gap(&self.positions, index)));
-        }
+        self.write_positions(writer);
 
+        let last_index = self.positions.len() - 1;
         let counts = &self.columns[0][..last_index];
         write_column(writer, counts.iter().map(|count| count.wrapping_sub(1)));
         for (index, [non_null_counts, sums]) in self.columns[1..].as_chunks().0.iter().enumerate() {
@@ -81,6 +82,7 @@ impl Leaf {
     }
 
     /// Reads the rest of a leaf record: valid cells that lie in `key_box` and add up to `totals`.
+    #[inline]
     pub fn read(
         &mut self,
         reader: &mut BitReader,
@@ -88,28 +90,51 @@ impl Leaf {
         key_box: &KeyBox,
         totals: &Totals,
     ) -> Result<(), FormatError> {
-        for (index, keys) in self.dictionaries.iter_mut().enumerate() {
-            read_dictionary(reader, keys, index, &space.axes()[index], key_box[index])?;
+        read_leaf(self, reader, space, key_box, totals)
+    }
+
+    fn write_positions(&self, writer: &mut BitWriter) {
+        let (positions, grid_size) =
+            (&self.positions, self.compute_grid_size().unwrap_or(u64::MAX));
+        let cell_count = positions.len() as u64;
+        // Only gaps can express the positions of a forged leaf.
+        let is_dense = grid_size <= MAX_BITMAP_SPARSITY * cell_count
+            && positions.iter().chain([&grid_size]).is_sorted_by(|left, right| left < right);
+        writer.write_flag(is_dense);
+        if !is_dense {
+            writer.write_bounded(cell_count - 1, grid_size.min(MAX_LEAF_CELLS as u64) - 1);
+            return write_gaps(writer, positions, 0);
         }
-        self.read_positions(reader)?;
-        self.read_counts(reader, totals.count())?;
-        for (index, &range) in space.view().measure_ranges.iter().enumerate() {
-            self.read_measure(reader, totals, index, range)?;
+        writer.write_flag(cell_count == grid_size);
+        if cell_count != grid_size {
+            write_bitmap(writer, positions, grid_size);
         }
-        Ok(())
     }
 
     #[inline(always)]
     fn read_positions(&mut self, reader: &mut BitReader) -> Result<(), FormatError> {
         let grid_size = self.compute_grid_size().ok_or(FormatError::LeafTooLarge)?;
-        let cell_count = reader.read_bounded(grid_size.min(MAX_LEAF_CELLS as u64) - 1) + 1;
-        self.positions.clear();
-        if cell_count == grid_size {
-            self.positions.extend(0..cell_count);
-        } else if read_ascending(reader, cell_count as usize, &mut self.positions) >= grid_size {
-            return Err(FormatError::InvalidPositions);
+        let positions = &mut self.positions;
+        positions.clear();
+        let is_dense = reader.read_flag();
+        if !is_dense {
+            let cell_count = reader.read_bounded(grid_size.min(MAX_LEAF_CELLS as u64) - 1) + 1;
+            let is_valid = read_gaps(reader, cell_count as usize, positions) < grid_size;
+            return if is_valid { Ok(()) } else { Err(FormatError::InvalidPositions) };
+        } else if grid_size > MAX_BITMAP_SPARSITY * MAX_LEAF_CELLS as u64 {
+            return Err(FormatError::LeafTooLarge);
         }
-        Ok(())
+        let is_full = reader.read_flag();
+        if is_full {
+            extend_consecutive(positions, 0, grid_size as usize);
+        } else {
+            read_bitmap(reader, grid_size, positions);
+        }
+        match positions.len() {
+            0 => Err(FormatError::InvalidPositions),
+            1..=MAX_LEAF_CELLS => Ok(()),
+            _ => Err(FormatError::LeafTooLarge),
+        }
     }
 
     #[inline(always)]
@@ -125,6 +150,7 @@ impl Leaf {
         Ok(())
     }
 
+    #[inline(always)]
     fn read_measure(
         &mut self,
         reader: &mut BitReader,
@@ -183,6 +209,25 @@ impl MeasureModel {
     }
 }
 
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn read_leaf(
+    leaf: &mut Leaf,
+    reader: &mut BitReader,
+    space: &KeySpace,
+    key_box: &KeyBox,
+    totals: &Totals,
+) -> Result<(), FormatError> {
+    for (index, keys) in leaf.dictionaries.iter_mut().enumerate() {
+        read_dictionary(reader, keys, index, &space.axes()[index], key_box[index])?;
+    }
+    leaf.read_positions(reader)?;
+    leaf.read_counts(reader, totals.count())?;
+    for (index, &range) in space.view().measure_ranges.iter().enumerate() {
+        leaf.read_measure(reader, totals, index, range)?;
+    }
+    Ok(())
+}
+
 fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval: Interval) {
     let Interval { min, max } = interval;
     if min == max {
@@ -199,12 +244,11 @@ fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval:
             }
         }
     } else {
-        let gaps = (1..keys.len()).map(|index| get_gap(keys, index));
-        let has_gaps = gaps.clone().any(|gap| gap != 0);
+        let has_gaps = keys.array_windows().any(|&[key, next]| next != key.wrapping_add(1));
         writer.write_bounded(keys[0].wrapping_sub(min), max - min);
         writer.write_flag(has_gaps);
         if has_gaps {
-            write_column(writer, gaps);
+            write_gaps(writer, keys, 1);
         }
     }
 }
@@ -244,39 +288,11 @@ fn read_dictionary(
         let has_gaps = reader.read_flag();
         if has_gaps {
             keys.push(first_key);
-            read_ascending(reader, last_index as usize, keys) <= max
+            read_gaps(reader, last_index as usize, keys) <= max
         } else {
-            keys.extend(first_key..first_key + last_index + 1);
+            extend_consecutive(keys, first_key, last_index as usize + 1);
             first_key + last_index <= max
         }
     };
     if is_valid { Ok(()) } else { Err(FormatError::InvalidKeys(axis_index)) }
-}
-
-/// Returns the number of integers that ascending `values` skip before the one at `index`.
-fn get_gap(values: &[u64], index: usize) -> u64 {
-    match index {
-        0 => values[0],
-        _ => values[index].wrapping_sub(values[index - 1]).wrapping_sub(1),
-    }
-}
-
-/// Extends `values` by a column of `length` gaps, as [`get_gap`] defines them. Returns the last
-/// value, or `u64::MAX` if a gap is too wide. Otherwise `values` are strictly ascending.
-#[inline(never)]
-fn read_ascending(reader: &mut BitReader, length: usize, values: &mut Vec<u64>) -> u64 {
-    let mut value = values.last().copied().unwrap_or(u64::MAX);
-    let is_narrow = read_column(reader, length, values, |gap| {
-        value = value.wrapping_add(gap.wrapping_add(1));
-        value
-    });
-    values.last().copied().filter(|_| is_narrow).unwrap_or(u64::MAX)
-}
-
-/// Replaces `values` with a column of `length` values, each plus `offset`. Returns as
-/// [`read_column`] does.
-#[inline(never)]
-fn read_values(reader: &mut BitReader, length: usize, offset: u64, values: &mut Vec<u64>) -> bool {
-    values.clear();
-    read_column(reader, length, values, |value| value.wrapping_add(offset))
 }

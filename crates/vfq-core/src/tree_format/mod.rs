@@ -5,6 +5,7 @@
 //! derives both from the node's ancestors, and every decoder here rejects a record that
 //! contradicts them. `docs/proof-format.md` specifies the format.
 
+mod ascending;
 mod axis_rule;
 mod bits;
 mod column;

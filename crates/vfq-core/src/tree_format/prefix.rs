@@ -94,8 +94,8 @@ impl PrefixFinder {
             };
             return Some(());
         };
-        let mut parts = Default::default();
-        totals.read_children(&mut reader, self.space.view(), &mut parts).ok()?;
+        let left = totals.read_part(&mut reader, &self.space.view().measure_ranges).ok()?;
+        let parts = [left, *totals - left];
         *unread = reader.finish().ok()?.1;
 
         let interval = self.key_box[split.axis];

@@ -128,20 +128,19 @@ impl TreeRecord {
         let Some(split) = Self::read_split(reader, space, key_box)? else {
             return leaf.read(reader, space, key_box, totals).map(|()| Self::Leaf);
         };
-        let mut children = Default::default();
-        totals.read_children(reader, space.view(), &mut children)?;
-        Ok(Self::Inner(split, children))
+        let left = totals.read_part(reader, &space.view().measure_ranges)?;
+        Ok(Self::Inner(split, [left, *totals - left]))
     }
 
     /// Reads only the start of a record: the checked split of an inner node, or `None` for a leaf.
-    /// [`Totals::read_children`] or [`Leaf::read`] reads the rest.
+    /// [`Totals::read_part`] or [`Leaf::read`] reads the rest.
     #[inline(always)]
     pub fn read_split(
         reader: &mut BitReader,
         space: &KeySpace,
         key_box: &KeyBox,
     ) -> Result<Option<Split>, FormatError> {
-        reader.read_flag().then(|| Split::read(reader, space, key_box)).transpose()
+        if reader.read_flag() { Split::read(reader, space, key_box).map(Some) } else { Ok(None) }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::axis_rule::{AxisRule, GroupMap};
+use super::axis_rule::{AxisRule, Coarsening};
 use super::key_space::{Interval, KeyBox, KeySpace, MAX_AXES, decode_key, encode_key};
 use super::record::Split;
 use crate::level::Level;
@@ -115,15 +115,16 @@ impl Selector {
 
     /// A shortcut for [`Self::order_children`] on the *spine*, the path to the selected keys.
     ///
-    /// If it returns a side and an interval, that child has the same `undecided` as its parent, whose
-    /// interval on the axis of `split` is `interval`, and the other child is outside the scan.
+    /// `interval` is the node's on the axis of `split`. The result, if any, says whether the right
+    /// child is opened rather than the left, and gives that child's interval. It has the same
+    /// `undecided`, and the other child is outside the scan.
     #[inline(always)]
     pub fn find_spine_child(
         &self,
         undecided: Undecided,
         split: Split,
         interval: Interval,
-    ) -> Option<(usize, Interval)> {
+    ) -> Option<(bool, Interval)> {
         self.rules[split.axis].find_spine_child(split, interval).filter(|_| !undecided.has_formula)
     }
 
@@ -194,15 +195,17 @@ impl Selector {
         let mut text_end = 0;
         for axis in space.find_axes(dimension) {
             text_end += space.axes()[axis].text_length.unwrap_or(0);
-            self.rules[axis].group_map = Some(match (&space.view().domains[dimension], level) {
-                (_, Level::Prefix(length)) => GroupMap::Mask(
-                    u64::MAX.unbounded_shl(8 * text_end.saturating_sub(length.into())),
-                ),
-                (&Domain::Integers { min, .. }, _) if level != fine_level => {
-                    GroupMap::coarsen(fine_level, min, level)
+            self.rules[axis].group_mask = match level {
+                Level::Prefix(length) => {
+                    u64::MAX.unbounded_shl(8 * text_end.saturating_sub(length.into()))
                 }
-                _ => GroupMap::Mask(u64::MAX),
-            });
+                _ => u64::MAX,
+            };
+            if let Domain::Integers { min, .. } = space.view().domains[dimension]
+                && level != fine_level
+            {
+                self.rules[axis].coarsening = Some(Coarsening::new(fine_level, min, level));
+            }
         }
     }
 }

@@ -103,7 +103,8 @@ const fn count_forms(length: usize) -> usize {
 /// Returns the size of a form's index on an axis of `length` bytes.
 #[inline(always)]
 fn count_form_bits(length: u32) -> u32 {
-    let bit_count = [3, 4, 5, 6, 6, 7, 7, 7][(length - 1) as usize % 8];
+    static BIT_COUNTS: [u32; 8] = [3, 4, 5, 6, 6, 7, 7, 7];
+    let bit_count = BIT_COUNTS[(length - 1) as usize % BIT_COUNTS.len()];
     debug_assert_eq!(bit_count, count_bits(count_forms(length as usize) as u64 - 1));
     bit_count
 }

@@ -19,6 +19,7 @@ pub struct Totals(pub [i64; 1 + 2 * MAX_MEASURES]);
 
 impl Totals {
     /// The totals whose leading fields are `fields`.
+    #[inline]
     pub fn from_fields(fields: &[i64]) -> Self {
         Self(array::from_fn(|index| fields.get(index).copied().unwrap_or(0)))
     }
@@ -49,8 +50,13 @@ impl Totals {
         if !(0..=max_count).contains(&self.count()) {
             return Err(FormatError::InvalidCount(self.count()));
         }
-        let mut ranges = view.measure_ranges.iter().enumerate();
-        ranges.try_for_each(|(index, &range)| self.check_measure(index, range))
+        for (index, &range) in view.measure_ranges.iter().enumerate() {
+            let (non_null_count, sum) = self.get_measure(index);
+            if !is_valid_measure(self.count(), non_null_count, sum, range) {
+                return Err(FormatError::InvalidMeasure(index));
+            }
+        }
+        Ok(())
     }
 
     /// Writes these totals as a part of `whole`. A field that `whole` determines takes no bits.
@@ -66,51 +72,48 @@ impl Totals {
         }
     }
 
-    /// Reads the rest of an inner record, and divides these valid totals between valid `children`.
-    ///
-    /// The right child is the difference, so a parent is always the sum of its children.
+    /// Reads the rest of an inner record: the totals of the left child of a node with these valid
+    /// totals. The right child's are the difference, and both are checked.
     #[inline(always)]
-    pub fn read_children(
+    pub fn read_part(
         &self,
         reader: &mut BitReader,
-        view: &View,
-        children: &mut [Self; 2],
-    ) -> Result<(), FormatError> {
-        let [left, right] = children;
+        measure_ranges: &[(i64, i64)],
+    ) -> Result<Self, FormatError> {
+        let mut left = Self::default();
         left.0[0] = reader.read_bounded(self.count() as u64) as i64;
-        right.0[0] = self.count() - left.count();
-        if right.count() < 0 {
+        if left.count() > self.count() {
             return Err(FormatError::InvalidCount(left.count()));
         }
-        for (index, &range) in view.measure_ranges.iter().enumerate().take(MAX_MEASURES) {
+        for (index, &range) in measure_ranges.iter().enumerate() {
             let (min, spread) = self.bound_non_null_count(index, left.count());
             let non_null_count = min + reader.read_bounded(spread) as i64;
             let sum = match self.infer_sum(index, non_null_count) {
                 Some(sum) => sum,
                 None => decode_zigzag(reader.read_gamma(self.choose_sum_order(index))),
             };
-            let whole = self.get_measure(index);
             left.set_measure(index, non_null_count, sum);
-            right.set_measure(index, whole.0 - non_null_count, whole.1.wrapping_sub(sum));
-            left.check_measure(index, range)?;
-            right.check_measure(index, range)?;
+            let (whole, right_count) = (self.get_measure(index), self.count() - left.count());
+            if !is_valid_measure(left.count(), non_null_count, sum, range)
+                || !is_valid_measure(
+                    right_count,
+                    whole.0 - non_null_count,
+                    whole.1.wrapping_sub(sum),
+                    range,
+                )
+            {
+                return Err(FormatError::InvalidMeasure(index));
+            }
         }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn check_measure(&self, index: usize, range: (i64, i64)) -> Result<(), FormatError> {
-        let (non_null_count, sum) = self.get_measure(index);
-        let is_valid = is_valid_measure(self.count(), non_null_count, sum, range);
-        is_valid.then_some(()).ok_or(FormatError::InvalidMeasure(index))
+        Ok(left)
     }
 
     /// Returns the least non-null count of `part_count` of the rows, and how much more it can be.
     #[inline]
     fn bound_non_null_count(&self, index: usize, part_count: i64) -> (i64, u64) {
         let non_null_count = self.get_measure(index).0;
-        let min = part_count.saturating_sub(self.count().saturating_sub(non_null_count)).max(0);
-        (min, non_null_count.min(part_count).abs_diff(min))
+        let min = part_count.wrapping_sub(self.count().wrapping_sub(non_null_count)).max(0);
+        (min, non_null_count.min(part_count).wrapping_sub(min) as u64)
     }
 
     /// Returns the sum of a part that has none or all of the non-null values.

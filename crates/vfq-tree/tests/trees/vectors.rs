@@ -44,7 +44,7 @@ fn small_tree_matches_the_specification() {
         "1 100",       // Two keys.
         "10",          // The first key is 1.
         "0",           // No gaps.
-        "1",           // Two cells, which fill the grid.
+        "1 1",         // The grid is dense, and full.
         "0010 10 000", // The counts minus 1, except the last: base 2, width 0, no excess bits.
     ]);
     assert_eq!(
@@ -77,6 +77,6 @@ fn builds_and_appends_give_the_recorded_shape() {
     rows[10_000..].chunks(50).for_each(|rows| owner.append_rows(build_rows(attributes, rows)));
     assert_eq!(
         owner.root.view_slots[0].to_string(),
-        "9615f6d5b8ba587cab41303be075c650f5ea6b277623a3b78d37fc37a9c29bc6"
+        "8c0a1bf1ec067b6303289a21b26936ff4b60034bda647a38df0aafd086ee7ffd"
     );
 }

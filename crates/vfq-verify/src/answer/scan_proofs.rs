@@ -1,5 +1,7 @@
 //! Collects at most one verified proof from each target of one scan.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
@@ -72,7 +74,8 @@ impl ScanProofs {
         contributions: impl IntoIterator<Item = (OwnerId, Bytes)>,
     ) -> Vec<(OwnerId, ContributionError)> {
         // Slots are filled before verification, so that a duplicate within the batch is found too.
-        let (mut owners, mut rejections) = (Vec::new(), Vec::new());
+        let (contributions, mut rejections) = (contributions.into_iter(), Vec::new());
+        let mut owners = Vec::with_capacity(contributions.size_hint().0);
         for (owner, proof) in contributions {
             match self.slots.get(owner.index()) {
                 Some(&Slot::Missing { partition, .. }) => {
@@ -127,12 +130,6 @@ impl ScanProofs {
         })
     }
 
-    pub(super) fn to_contributions(&self) -> ScanContributions {
-        let mut proofs = Vec::with_capacity(self.bound.targets.len());
-        proofs.extend(self.list_proofs().map(|(owner, proof)| (owner, proof.clone())));
-        ScanContributions { proofs, failures: self.list_missing().collect() }
-    }
-
     /// Iterates over the owners whose proofs are still expected, by ascending id.
     pub fn list_missing(&self) -> impl Iterator<Item = (OwnerId, ReportedReason)> {
         self.list_owners().zip(&self.slots).filter_map(|(owner, slot)| match slot {
@@ -148,15 +145,27 @@ impl ScanProofs {
     }
 
     /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
-    pub(super) fn finish(mut self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
-        let contributions = self.to_contributions();
-        if !excluded.iter().any(|&owner| self.has_proof(owner)) {
-            return (self.verifier.finish(), contributions);
+    pub(super) fn finish(self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
+        let failures = self.list_missing().collect();
+        let counted: BTreeSet<_> =
+            excluded.iter().filter(|&&owner| self.has_proof(owner)).collect();
+        let totals = if counted.is_empty() {
+            self.verifier.finish()
+        } else {
+            // This is rare enough that verifying again is better than a way to subtract totals.
+            let owners = self.list_proofs().map(|(owner, _)| owner);
+            self.recompute_totals(
+                owners.filter(|owner| !counted.contains(owner)),
+                |_, partition| partition,
+            )
+        };
+        let mut proofs = Vec::with_capacity(self.bound.targets.len());
+        for (id, slot) in (0..).zip(self.slots) {
+            if let Slot::Filled { proof, .. } = slot {
+                proofs.push((OwnerId(id), proof));
+            }
         }
-        // This is rare enough that verifying again is better than a way to subtract totals.
-        excluded.iter().for_each(|owner| self.slots[owner.index()] = Slot::Unexpected);
-        let included = self.list_proofs().map(|(owner, _)| owner);
-        (self.recompute_totals(included, |_, partition| partition), contributions)
+        (totals, ScanContributions { proofs, failures })
     }
 
     fn recompute_totals(

@@ -12,6 +12,11 @@ use vfq_core::tree_format::{KeyBox, KeySpace, Selector};
 
 use super::ProofError;
 
+/// The cache of group indexes has this many entries for each group, so that few groups collide.
+const CACHE_ENTRIES_PER_GROUP: usize = 16;
+/// The most entries of that cache: 1 MiB.
+const MAX_CACHE_ENTRIES: usize = 1 << 16;
+
 /// Contributions of proofs whose hashes have not been compared yet.
 pub(super) struct Contributions {
     layout: TupleLayout,
@@ -29,6 +34,9 @@ pub(super) struct GroupTable {
     groupings: Vec<Grouping>,
     layout: TupleLayout,
     groups: TupleInterner,
+    /// A direct-mapped cache of `groups`, for tuples of one word: the word and its index. Its
+    /// length is a power of two, or 0.
+    cache: Vec<(u64, usize)>,
     /// The key of each group in `groups`.
     keys: Vec<GroupKey>,
     /// For each field of the totals, its value in each group.
@@ -91,7 +99,7 @@ impl Contributions {
     }
 
     /// Moves to the group that has `word` on `axis`, and is unchanged on the other axes.
-    #[inline]
+    #[inline(always)]
     pub fn set_group_word(&mut self, axis: usize, word: u64) {
         if let Some(field) = &self.layout.axes[axis] {
             field.set(&mut self.group, word);
@@ -99,7 +107,7 @@ impl Contributions {
     }
 
     /// Adds one contribution to the current group. `get_field` returns each field by its index.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, get_field: impl Fn(usize) -> i64) {
         self.group.iter().for_each(|&word| self.groups.push(word));
         for (index, column) in self.columns.iter_mut().enumerate() {
@@ -108,7 +116,7 @@ impl Contributions {
     }
 
     /// Adds one contribution to the current group for each of the `cells` of `columns`.
-    #[inline]
+    #[inline(always)]
     pub fn push_cells(&mut self, columns: &[Vec<u64>], cells: Range<usize>) {
         match self.group[..] {
             [word] => self.groups.resize(self.groups.len() + cells.len(), word),
@@ -120,7 +128,7 @@ impl Contributions {
     }
 
     /// Gives the last contributions one each of the group `words` on `axis`.
-    #[inline]
+    #[inline(always)]
     pub fn regroup_last(&mut self, axis: usize, words: impl ExactSizeIterator<Item = u64>) {
         let (Some(field), width) = (self.layout.axes[axis], self.layout.width) else { return };
         let groups = &mut self.groups[..];
@@ -137,6 +145,7 @@ impl GroupTable {
         let layout = TupleLayout::new(&space, selector);
         Self {
             groups: TupleInterner::new(layout.width),
+            cache: Vec::new(),
             keys: Vec::new(),
             columns: vec![Vec::new(); space.field_count()],
             group_indexes: Vec::new(),
@@ -157,11 +166,13 @@ impl GroupTable {
         range: Range<usize>,
     ) -> Result<(), ProofError> {
         let words = range.start * self.layout.width..range.end * self.layout.width;
-        self.groups.intern_all(&contributions.groups[words], &mut self.group_indexes);
+        self.intern_groups(&contributions.groups[words]);
         if self.groups.tuple_count() > self.keys.len() {
             self.admit_new_groups()?;
         }
-        for (totals, column) in self.columns.iter_mut().zip(&contributions.columns) {
+        for (totals, column) in
+            self.columns.iter_mut().map(Vec::as_mut_slice).zip(&contributions.columns)
+        {
             for (&index, field) in self.group_indexes.iter().zip(&column[range.clone()]) {
                 // An overflow would take 2^64 contributions.
                 totals[index] = totals[index].strict_add(field.cast_signed().into());
@@ -184,13 +195,53 @@ impl GroupTable {
         self.keys.into_iter().zip(aggregates).collect()
     }
 
+    /// Starts `group_indexes` with the index of each tuple in `words`, which is added if it is new.
+    #[inline(always)]
+    fn intern_groups(&mut self, words: &[u64]) {
+        if self.cache.is_empty() {
+            return self.groups.intern_all(words, &mut self.group_indexes);
+        } else if self.group_indexes.len() < words.len() {
+            self.group_indexes.resize(words.len(), 0);
+        }
+        let cache = &mut self.cache[..];
+        let shift = u64::BITS - cache.len().ilog2();
+        for (index, &word) in self.group_indexes.iter_mut().zip(words) {
+            // Fibonacci hashing. Owners can make it collide, which only costs the full lookup.
+            let entry = &mut cache[(word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize];
+            if entry.0 != word {
+                std::hint::cold_path();
+                *entry = (word, self.groups.intern(&[word]));
+            }
+            *index = entry.1;
+        }
+    }
+
+    /// Resizes the cache for the groups that have keys, and fills it with the first of them.
+    fn reset_cache(&mut self) {
+        self.cache.clear();
+        if self.layout.width == 1 && !self.keys.is_empty() {
+            self.cache.resize(self.count_cache_entries(), (self.groups.get_tuple(0)[0], 0));
+        }
+    }
+
+    fn count_cache_entries(&self) -> usize {
+        (self.keys.len() * CACHE_ENTRIES_PER_GROUP).next_power_of_two().min(MAX_CACHE_ENTRIES)
+    }
+
     /// Decodes the groups that have no key yet, or removes them all if one is invalid.
+    #[cold]
     fn admit_new_groups(&mut self) -> Result<(), ProofError> {
         let new_groups = self.keys.len()..self.groups.tuple_count();
         let keys: Result<Vec<_>, _> = new_groups.map(|index| self.decode_group(index)).collect();
-        let keys = keys.inspect_err(|_| self.groups.truncate(self.keys.len()))?;
+        let keys = keys.inspect_err(|_| {
+            self.groups.truncate(self.keys.len());
+            self.reset_cache();
+        })?;
         self.keys.extend(keys);
         self.columns.iter_mut().for_each(|column| column.resize(self.keys.len(), 0));
+        if self.cache.len() < self.count_cache_entries() {
+            self.reset_cache();
+        }
         Ok(())
     }
 

@@ -11,16 +11,20 @@
 //!
 //! `docs/proof-format.md` specifies the format and lists every check.
 
+mod cursor;
 mod groups;
 mod parser;
 mod selection;
+mod spine;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
+use vfq_core::batch_hash::ForestHasher;
 use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::{GroupTotals, Scan, ScanError};
-use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector};
+use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector, TREE_HASH_KEY};
 use vfq_core::view::View;
 
 use self::groups::GroupTable;
@@ -33,6 +37,12 @@ pub const MAX_PROOF_WORDS: usize = 8 << 20;
 
 /// Proofs are hashed once their parsed form has this size, so that it stays in the CPU's cache.
 const BATCH_BYTES: usize = 128 << 10;
+
+thread_local! {
+    /// An empty hasher, which each batch on this thread borrows. A buffer for each scan would cost
+    /// page faults and cache misses.
+    static SPARE_HASHER: RefCell<ForestHasher> = RefCell::new(ForestHasher::new(TREE_HASH_KEY));
+}
 
 /// One owner's proof, with the root that it must match.
 #[derive(Debug, Clone, Copy)]
@@ -112,7 +122,8 @@ impl ScanVerifier {
         inputs: &[(ViewCommitment, u32, &[u8])],
     ) -> Vec<Result<(), ProofError>> {
         let mut results = Vec::with_capacity(inputs.len());
-        let mut pending = Vec::new();
+        let mut pending = Vec::with_capacity(inputs.len());
+        self.swap_hasher();
         for (index, (commitment, partition, proof)) in inputs.iter().enumerate() {
             pending.push((
                 &commitment.slot_hash,
@@ -128,6 +139,8 @@ impl ScanVerifier {
                 self.parser.clear();
             }
         }
+        self.parser.hasher.limit_capacity(4 * BATCH_BYTES);
+        self.swap_hasher();
         results
     }
 
@@ -140,6 +153,10 @@ impl ScanVerifier {
     /// Returns the totals of all valid proofs.
     pub fn finish(self) -> GroupTotals {
         self.groups.finish()
+    }
+
+    fn swap_hasher(&mut self) {
+        SPARE_HASHER.with_borrow_mut(|spare| std::mem::swap(spare, &mut self.parser.hasher));
     }
 
     fn accept_proof(&mut self, slot_hash: &Hash, proof: ParsedProof) -> Result<(), ProofError> {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
 use vfq_core::tree_format::{Interval, Leaf, MAX_GRID_SIZE, Overlap, Selector};
 
 use super::groups::Contributions;
@@ -31,41 +32,42 @@ struct GridAxis {
     reciprocal: u64,
 }
 
-impl CellSelection {
-    /// Adds the cells of `leaf` that `selector` selects to `contributions`, and overwrites `leaf`.
-    /// Unless `has_formula`, the conditions on several axes hold throughout the leaf.
-    #[inline(always)]
-    pub fn select_cells(
-        &mut self,
-        leaf: &mut Leaf,
-        selector: &Selector,
-        has_formula: bool,
-        contributions: &mut Contributions,
-    ) {
-        let Some(mut cells) = self.narrow_cells(leaf, selector, contributions) else { return };
-        if has_formula || !self.filtered_axes.is_empty() {
-            cells = 0..self.filter_cells(leaf, cells, selector, has_formula);
-        }
-        if cells.is_empty() {
-            return;
-        }
-        if self.grouped_axes.is_empty() {
-            // The checked cells of one owner cannot overflow.
-            let get_values = |field: usize| leaf.columns[field][cells.clone()].iter();
-            return contributions.push(|field| get_values(field).map(|&value| value as i64).sum());
-        }
-        contributions.push_cells(&leaf.columns, cells.clone());
-        for grid_axis @ GridAxis { axis, selected, .. } in &self.grouped_axes {
-            let (rule, keys) = (&selector.rules()[*axis], &leaf.dictionaries[*axis]);
-            self.key_table.clear();
-            self.key_table
-                .extend(keys[selected.clone()].iter().map(|&key| rule.find_group_word(key)));
-            let (group_words, start) = (&self.key_table[..], selected.start);
-            let find_word = |&position| group_words[grid_axis.find_key_index(position) - start];
-            contributions.regroup_last(*axis, leaf.positions[cells.clone()].iter().map(find_word));
-        }
+/// Adds the cells of `leaf` that `selector` selects to `contributions`, and overwrites `leaf`.
+/// Unless `has_formula`, the conditions on several axes hold throughout the leaf.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+pub(super) fn select_cells(
+    selection: &mut CellSelection,
+    leaf: &mut Leaf,
+    selector: &Selector,
+    has_formula: bool,
+    contributions: &mut Contributions,
+) {
+    let Some(mut cells) = selection.narrow_cells(leaf, selector, contributions) else { return };
+    if has_formula || !selection.filtered_axes.is_empty() {
+        cells = 0..selection.filter_cells(leaf, cells, selector, has_formula);
     }
+    if cells.is_empty() {
+        return;
+    }
+    if selection.grouped_axes.is_empty() {
+        // The checked cells of one owner cannot overflow.
+        let get_values = |field: usize| leaf.columns[field][cells.clone()].iter();
+        return contributions.push(|field| get_values(field).map(|&value| value as i64).sum());
+    }
+    contributions.push_cells(&leaf.columns, cells.clone());
+    for grid_axis @ GridAxis { axis, selected, .. } in &selection.grouped_axes {
+        let (rule, keys) = (&selector.rules()[*axis], &leaf.dictionaries[*axis]);
+        selection.key_table.clear();
+        selection
+            .key_table
+            .extend(keys[selected.clone()].iter().map(|&key| rule.find_group_word(key)));
+        let (group_words, start) = (&selection.key_table[..], selected.start);
+        let find_word = |&position| group_words[grid_axis.find_key_index(position) - start];
+        contributions.regroup_last(*axis, leaf.positions[cells.clone()].iter().map(find_word));
+    }
+}
 
+impl CellSelection {
     /// Returns a range that has every selected cell, and lists the axes that tell its cells apart.
     /// On the other axes it moves `contributions` to the group of those cells.
     #[inline(always)]

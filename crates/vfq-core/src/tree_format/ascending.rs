@@ -1,0 +1,84 @@
+//! Strictly ascending integers: the numbered keys of a dictionary, and the positions of cells.
+//!
+//! A list is consecutive, a bitmap, or a column of gaps. None of these can express a value that is
+//! repeated or out of order.
+
+use multiversion::multiversion;
+
+use super::bits::{BitReader, BitWriter};
+use super::column::{read_column, write_column};
+
+/// For each byte, the indexes of its set bits, and then zeros.
+static SET_BIT_INDEXES: [[u8; 8]; 256] = list_set_bits();
+
+/// Appends `length` consecutive integers from `first` on to `values`.
+#[inline(always)]
+pub(super) fn extend_consecutive(values: &mut Vec<u64>, first: u64, length: usize) {
+    // Whole blocks spare the loop over a remainder, whose end would be mispredicted.
+    let end = values.len() + length;
+    let mut block = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15];
+    block.iter_mut().for_each(|value| *value += first);
+    while values.len() < end {
+        values.extend_from_slice(&block);
+        block.iter_mut().for_each(|value| *value += 16);
+    }
+    values.truncate(end);
+}
+
+/// Writes one bit for each integer below `bit_count`, which says whether `values` has it.
+pub(super) fn write_bitmap(writer: &mut BitWriter, mut values: &[u64], bit_count: u64) {
+    for start in (0..bit_count).step_by(u64::BITS as usize) {
+        let end = bit_count.min(start + u64::from(u64::BITS));
+        let (members, rest) = values.split_at(values.partition_point(|&value| value < end));
+        let word = members.iter().fold(0, |word, value| word | 1 << (value - start));
+        writer.write_bits(word, (end - start) as u32);
+        values = rest;
+    }
+}
+
+/// Appends the indexes of the set bits among the next `bit_count` to `values`.
+#[inline(always)]
+pub(super) fn read_bitmap(reader: &mut BitReader, bit_count: u64, values: &mut Vec<u64>) {
+    for start in (0..bit_count).step_by(8) {
+        let byte = reader.read_narrow_bits((bit_count - start).min(8) as u32) as u8;
+        let (mut block, end) = ([start; 8], values.len() + byte.count_ones() as usize);
+        for (value, index) in block.iter_mut().zip(SET_BIT_INDEXES[usize::from(byte)]) {
+            *value += u64::from(index);
+        }
+        values.extend_from_slice(&block);
+        values.truncate(end);
+    }
+}
+
+/// Writes the column of the gaps before those of `values` from `first_index` on. A gap is the
+/// number of integers that are skipped.
+pub(super) fn write_gaps(writer: &mut BitWriter, values: &[u64], first_index: usize) {
+    let get_gap = |index: usize| match index {
+        0 => values[0],
+        _ => values[index].wrapping_sub(values[index - 1]).wrapping_sub(1),
+    };
+    write_column(writer, (first_index..values.len()).map(get_gap));
+}
+
+/// Extends `values` by a column of `length` gaps. Returns the last value, or `u64::MAX` if a gap
+/// is so wide that a value may have wrapped.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+pub(super) fn read_gaps(reader: &mut BitReader, length: usize, values: &mut Vec<u64>) -> u64 {
+    let mut value = values.last().copied().unwrap_or(u64::MAX);
+    let is_narrow = read_column(reader, length, 1, values, |step| {
+        value = value.wrapping_add(step);
+        value
+    });
+    values.last().copied().filter(|_| is_narrow).unwrap_or(u64::MAX)
+}
+
+const fn list_set_bits() -> [[u8; 8]; 256] {
+    let (mut table, mut byte) = ([[0; 8]; 256], 1_usize);
+    while byte < table.len() {
+        let last_bit = byte.ilog2();
+        table[byte] = table[byte ^ 1 << last_bit];
+        table[byte][byte.count_ones() as usize - 1] = last_bit as u8;
+        byte += 1;
+    }
+    table
+}
