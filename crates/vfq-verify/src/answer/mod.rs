@@ -17,6 +17,6 @@ pub use code_ranking::{CodeRanking, PrefixBound};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use cross_check::{BoundCrossCheck, CrossCheck};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
-pub use scan_proofs::{ContributionError, ScanContributions, ScanProofs};
+pub use scan_proofs::{ContributionError, MAX_SCAN_GROUPS, ScanContributions, ScanProofs};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

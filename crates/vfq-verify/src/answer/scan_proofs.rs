@@ -11,7 +11,13 @@ use vfq_core::state::OwnerRecord;
 
 use super::ReportedReason;
 use crate::VerifiedState;
-use crate::proof::{ProofError, ScanVerifier, ViewCommitment};
+use crate::proof::{MAX_PROOF_WORDS, ProofError, ScanVerifier, ViewCommitment};
+
+/// The most groups of one scan, over all owners. A table of 2,000 rows for each of 4,000 owners fits.
+pub const MAX_SCAN_GROUPS: usize = 8 << 20;
+
+// A group takes at least two words of a proof, so one owner can use up at most half of the limit.
+const _: () = assert!(MAX_PROOF_WORDS <= MAX_SCAN_GROUPS);
 
 /// The reason that a contribution is not counted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -59,7 +65,8 @@ impl ScanProofs {
         for &(owner, partition) in &bound.targets {
             slots[owner.index()] = Slot::Missing { partition, reason: ReportedReason::Timeout };
         }
-        let verifier = ScanVerifier::new(&bound.view, &bound.scan)?;
+        let verifier =
+            ScanVerifier::new(&bound.view, &bound.scan)?.with_max_group_count(MAX_SCAN_GROUPS);
         Ok(Self { state: state.clone(), bound, verifier, slots, commitments: Vec::new() })
     }
 
@@ -115,6 +122,11 @@ impl ScanProofs {
         if let Some(Slot::Missing { reason, .. }) = self.slots.get_mut(owner.index()) {
             *reason = reported;
         }
+    }
+
+    /// Returns whether the scan exceeds [`MAX_SCAN_GROUPS`], and so rejects even valid proofs.
+    pub(super) fn has_too_many_groups(&self) -> bool {
+        self.verifier.group_count() > MAX_SCAN_GROUPS
     }
 
     /// Returns whether `owner` has given a valid proof.

@@ -12,8 +12,8 @@ use super::bound_statement::BoundStatement;
 use super::coverage::Participant;
 use super::{
     AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope, CrossCheck,
-    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, Statement, StatementSummary,
-    VerifiedAnswer,
+    ExclusionReason, MAX_SCAN_GROUPS, ReportedReason, ScanContributions, ScanProofs, Statement,
+    StatementSummary, VerifiedAnswer,
 };
 use crate::VerifiedState;
 
@@ -32,6 +32,8 @@ pub enum AnswerError {
     StatementCount(usize),
     #[error("the statements need more than {MAX_SCANS} scans")]
     TooManyScans,
+    #[error("scan {0} has more than {MAX_SCAN_GROUPS} groups")]
+    TooManyGroups(usize),
     #[error("the plan does not compute the statement: {0}")]
     Plan(PlanError),
     #[error(transparent)]
@@ -154,6 +156,9 @@ impl AnswerVerifier {
     /// Excludes every owner that lacks a contribution or fails a cross-check, and computes the
     /// results from the others.
     pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
+        if let Some(scan_index) = self.scans.iter().position(ScanProofs::has_too_many_groups) {
+            return Err(AnswerError::TooManyGroups(scan_index));
+        }
         let mut participants = self.exclude_missing_owners(|_| false);
         for statement in &self.statements {
             for owner in statement.run_cross_checks(&self.scans) {

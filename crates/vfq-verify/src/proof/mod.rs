@@ -80,6 +80,9 @@ pub enum ProofError {
     /// A group has a key that is not a value of the dimension with this index.
     #[error("a group key is not a valid value of dimension {0}")]
     InvalidGroupKey(u8),
+    /// Earlier proofs have more than this many groups together. This proof is not at fault.
+    #[error("the scan already has more than {0} groups")]
+    TooManyGroups(usize),
 }
 
 /// Verifies proofs of one scan and adds up their contributions.
@@ -89,6 +92,7 @@ pub struct ScanVerifier {
     slot: usize,
     parser: ProofParser,
     groups: GroupTable,
+    max_group_count: usize,
 }
 
 impl ScanVerifier {
@@ -98,13 +102,19 @@ impl ScanVerifier {
         let selector = Selector::new(&space, scan)?;
         let groups = GroupTable::new(space.clone(), &selector, scan.groups.clone());
         let parser = ProofParser::new(space, selector);
-        Ok(Self { slot: view.slot.into(), parser, groups })
+        Ok(Self { slot: view.slot.into(), parser, groups, max_group_count: usize::MAX })
+    }
+
+    /// Bounds the memory of all proofs together: once the accepted ones have more than
+    /// `max_group_count` groups, every further proof is rejected.
+    pub fn with_max_group_count(self, max_group_count: usize) -> Self {
+        Self { max_group_count, ..self }
     }
 
     /// Verifies each input, and adds the contributions of the valid ones to the totals.
     ///
-    /// The result for one input does not depend on the others. Hashing is fastest with at least
-    /// 64 inputs.
+    /// Apart from `TooManyGroups`, the result for one input does not depend on the others. Hashing
+    /// is fastest with at least 64 inputs.
     pub fn verify_batch<'a>(&mut self, inputs: &[ProofInput<'a>]) -> Vec<Result<(), ProofError>> {
         let resolve_input = |input: &ProofInput<'a>| {
             (self.select_commitment(input.root), input.partition, input.proof)
@@ -144,8 +154,7 @@ impl ScanVerifier {
         results
     }
 
-    /// Returns the number of groups so far. Limits apply to each proof by itself, so a caller that
-    /// must bound the memory of all proofs together checks this between batches.
+    /// Returns the number of groups so far.
     pub fn group_count(&self) -> usize {
         self.groups.group_count()
     }
@@ -162,6 +171,8 @@ impl ScanVerifier {
     fn accept_proof(&mut self, slot_hash: &Hash, proof: ParsedProof) -> Result<(), ProofError> {
         if self.parser.hasher.get_digest(proof.digest_offset) != *slot_hash {
             return Err(ProofError::RootMismatch);
+        } else if self.group_count() > self.max_group_count {
+            return Err(ProofError::TooManyGroups(self.max_group_count));
         }
         self.groups.add_contributions(&self.parser.contributions, proof.contributions)
     }
