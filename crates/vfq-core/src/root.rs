@@ -10,7 +10,7 @@ use crate::keys::Signable;
 ///
 /// A session downloads each root once but verifies a path for every owner in every query. So the
 /// root carries the top of the view map, and the most used views need no path.
-pub const VIEW_SLOT_COUNT: usize = 16;
+pub const VIEW_SLOT_COUNT: usize = 21;
 
 /// One version of an owner's data. Answers name it by [`Signable::compute_digest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

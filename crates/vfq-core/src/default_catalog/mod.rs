@@ -49,7 +49,7 @@ pub enum CatalogSize {
 }
 
 /// The slot of the views that serve few queries each.
-pub const SHARED_SLOT: u8 = 10;
+pub const SHARED_SLOT: u8 = 15;
 
 /// The most keys in the automatic view of a numeric attribute.
 const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;
@@ -89,22 +89,22 @@ const BASIC_VIEWS: &[(u8, &[Dimension], &[AttributeId])] = &[
     (2, &[DIAGNOSIS_CATEGORY, MONTH], COUNT),
     (3, &[DRUG_CATEGORY, MONTH], COUNT),
     (4, &[DIAGNOSIS, YEAR], AMOUNT),
-    (4, &[DRUG, YEAR], AMOUNT),
-    (5, &[DIAGNOSIS_CATEGORY, MONTH], AMOUNT),
-    (5, &[DRUG_CATEGORY, MONTH], AMOUNT),
+    (5, &[DRUG, YEAR], AMOUNT),
+    (6, &[DIAGNOSIS_CATEGORY, MONTH], AMOUNT),
+    (7, &[DRUG_CATEGORY, MONTH], AMOUNT),
     // Cohorts.
-    (6, &[DIAGNOSIS_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
-    (6, &[DIAGNOSIS_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
-    (7, &[DRUG_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
-    (7, &[DRUG_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
+    (8, &[DIAGNOSIS_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
+    (9, &[DIAGNOSIS_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
+    (10, &[DRUG_CATEGORY, YEAR, BY_SEX, AGE_DECADE], COUNT),
+    (11, &[DRUG_CATEGORY, YEAR, BY_SETTING, BY_PAYER], COUNT),
     // Value histograms.
-    (8, &[DRUG_CLASS, AMOUNT_BAND], COUNT),
-    (8, &[DRUG_CLASS, SUPPLY], COUNT),
-    (8, &[DIAGNOSIS_CATEGORY, AGE_BAND], COUNT),
-    (8, &[DRUG_CATEGORY, AGE_BAND], COUNT),
-    (9, &[YEAR, AMOUNT_BAND], COUNT),
-    (9, &[YEAR, SUPPLY], COUNT),
-    (9, &[YEAR, AGE_BAND], COUNT),
+    (12, &[DRUG_CLASS, AMOUNT_BAND], COUNT),
+    (12, &[DRUG_CLASS, SUPPLY], COUNT),
+    (13, &[DIAGNOSIS_CATEGORY, AGE_BAND], COUNT),
+    (13, &[DRUG_CATEGORY, AGE_BAND], COUNT),
+    (14, &[YEAR, AMOUNT_BAND], COUNT),
+    (14, &[YEAR, SUPPLY], COUNT),
+    (14, &[YEAR, AGE_BAND], COUNT),
     // Totals and large tables.
     (SHARED_SLOT, &[MONTH], ALL_SUMS),
     (SHARED_SLOT, &[BY_SEX, AGE_BAND], COUNT),

@@ -15,9 +15,9 @@ use crate::schema::{Attribute, find_attribute};
 use crate::view::{View, ViewDefinition};
 
 /// The slot of the views that an announcement creates.
-pub const ATTRIBUTE_VIEW_SLOT: u8 = 11;
+pub const ATTRIBUTE_VIEW_SLOT: u8 = 16;
 /// The slots of on-demand views. The steward chooses among the lower ones.
-pub const ON_DEMAND_SLOTS: Range<u8> = 12..VIEW_SLOT_COUNT as u8;
+pub const ON_DEMAND_SLOTS: Range<u8> = ATTRIBUTE_VIEW_SLOT + 1..VIEW_SLOT_COUNT as u8;
 /// The on-demand slots that hold only the views of code sets. Most other on-demand views are used
 /// once. Among those, a code set would have a longer path, and a slot hash that never stays the same.
 const CODE_SET_SLOTS: Range<u8> = ON_DEMAND_SLOTS.start + 1..ON_DEMAND_SLOTS.end;

@@ -197,6 +197,6 @@ fn log_with_every_kind_of_write_matches_test_vector() {
     }
     assert_eq!(
         registry.sealed().checkpoint.signed.body.format_root(),
-        "vmd71AFH3p1VlByZtf7y+LGaOR4WyG/+QvHbynPMtpQ="
+        "Kxf8dpxuWv9iqr13OrG3l/Q/pVcQClOK56gf0263Svc="
     );
 }
