@@ -22,7 +22,7 @@ pub(super) enum Command {
 pub(super) enum ShowTarget {
     /// A setting or a listing.
     Name(String),
-    /// A `SELECT` of one value, with which a driver or a pool probes the connection.
+    /// A `SELECT` of one value, with which a driver or a pool probes or resets the connection.
     Constant { name: String, value: Cell },
 }
 
@@ -139,6 +139,7 @@ fn parse_constant(words: &[&str]) -> Option<ShowTarget> {
         [name @ "version", "(", ")"] => (name, Cell::text(format!("PostgreSQL {SERVER_VERSION}"))),
         [name @ "current_schema", "(", ")"] => (name, Cell::text("public")),
         [name @ "current_database", "(", ")"] => (name, Cell::text("vfq")),
+        [name @ "pg_advisory_unlock_all", "(", ")"] => (name, Cell::text("")),
         ["1"] => ("?column?", Cell::Integer(1)),
         _ => return None,
     };

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use chrono::NaiveDate;
 use rust_decimal::Decimal;
+use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
 use super::literal::parse_number;
@@ -71,16 +72,29 @@ impl fmt::Display for Parameter {
 impl Template {
     /// Finds the placeholders of `sql`.
     pub fn parse(sql: &str) -> Result<Self, SqlError> {
-        let mut placeholders = Vec::new();
+        let (mut placeholders, mut depth, mut is_key_start) = (Vec::new(), 0, false);
         for (token, span) in locate_tokens(sql)? {
-            match token {
-                Token::Placeholder(text) if text.starts_with('$') => placeholders.push(span),
-                Token::Placeholder(_) => {
-                    let message = "write a placeholder as $1, $2 and so on".to_owned();
-                    return Err(SqlError { message, span: Some(span) });
+            let reject =
+                |message: &str| SqlError { message: message.to_owned(), span: Some(span.clone()) };
+            match &token {
+                Token::LParen | Token::LBracket => depth += 1,
+                Token::RParen | Token::RBracket => depth -= 1,
+                Token::Placeholder(text) if !text.starts_with('$') => {
+                    return Err(reject("write a placeholder as $1, $2 and so on"));
                 }
+                // In GROUP BY and ORDER BY, a number would select a column instead of being a value.
+                Token::Placeholder(_) if is_key_start => {
+                    return Err(reject(
+                        "a parameter cannot be an output, a group key or a sort key",
+                    ));
+                }
+                Token::Placeholder(_) => placeholders.push(span),
                 _ => {}
             }
+            is_key_start = match token {
+                Token::Word(word) => word.keyword == Keyword::BY,
+                other => other == Token::Comma && depth == 0,
+            };
         }
         Ok(Self { sql: sql.to_owned(), placeholders })
     }

@@ -17,8 +17,8 @@ fn writes_each_kind_of_value_as_a_literal() {
         Parameter::Date("2026-01-31".parse().unwrap()),
         Parameter::List(vec![Parameter::Text("it's".into()), Parameter::Null]),
     ];
-    let sql = bind_values("'$1' /* $2 */ 2-$1, $2\n\"$3\" ANY($3)", &values).unwrap();
-    assert_eq!(sql, "'$1' /* $2 */ 2- -1.50, DATE '2026-01-31'\n\"$3\" ANY(['it''s', NULL])");
+    let sql = bind_values("'$1' /* $2 */ 2-$1 $2\n\"$3\" ANY($3)", &values).unwrap();
+    assert_eq!(sql, "'$1' /* $2 */ 2- -1.50 DATE '2026-01-31'\n\"$3\" ANY(['it''s', NULL])");
 }
 
 #[test]
@@ -45,6 +45,13 @@ fn rejects_missing_values_and_oversized_results() {
     assert_eq!((error.message.as_str(), error.span), ("parameter $2 has no value", Some(13..15)));
     let error = bind_values(&"$1 ".repeat(2_000), &[Parameter::Text("x".repeat(1_000))]);
     assert!(error.unwrap_err().message.contains("exceeds 1048576 bytes"));
+}
+
+#[test]
+fn a_value_cannot_become_a_column_position() {
+    for sql in ["ORDER BY $1", "GROUP BY LEFT(sex, $1), $1"] {
+        assert_eq!(Template::parse(sql).unwrap_err().span, Some(sql.len() - 2..sql.len()));
+    }
 }
 
 #[test]
