@@ -65,7 +65,7 @@ def main() -> None:
                     (time_vfq(binary, path, thread_count), time_duckdb(path, thread_count))
                     for _ in range(RUN_COUNT)
                 ]
-                times = [f"{min(seconds) * 1000:.1f}" for seconds in zip(*runs)]
+                times = [f"{min(seconds) * 1000:.1f}" for seconds in zip(*runs, strict=True)]
                 print(name, row_count, thread_count, *times, sep=",", flush=True)
             path.unlink()
 
