@@ -18,7 +18,7 @@ use vfq_core::testing::{UniformTree, derive_key};
 use vfq_net::RegistryClient;
 use vfq_net::protocol::{Request, RequestError, Response};
 
-use crate::{NODE_COUNT, Topology};
+use crate::{CLUSTER_SIZE, Topology};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -57,7 +57,7 @@ struct Owner {
 }
 
 pub async fn run_load(topology: &Topology, arguments: &Arguments) -> anyhow::Result<()> {
-    let endpoints: Vec<_> = (0..NODE_COUNT).map(|index| topology.get_endpoint(index)).collect();
+    let endpoints: Vec<_> = (0..CLUSTER_SIZE).map(|index| topology.get_endpoint(index)).collect();
     let connect = |index| RegistryClient::new(&endpoints, &derive_key("coordinator", index % 2));
     let clients: Vec<_> = (0..CONNECTION_COUNT).map(connect).collect();
     for &rate in &arguments.rates {

@@ -11,7 +11,7 @@ use clap::Parser;
 use vfq_core::testing::derive_key;
 use vfq_net::Endpoint;
 
-const NODE_COUNT: usize = 5;
+const CLUSTER_SIZE: usize = 5;
 
 #[derive(Parser)]
 struct Arguments {

@@ -11,7 +11,7 @@ use vfq_files::{create_private_directory, write_secret_key, write_toml};
 use vfq_net::{Endpoint, connect};
 use vfq_registry::{RegistryConfig, write_genesis_file};
 
-use crate::{NODE_COUNT, Port, Topology};
+use crate::{CLUSTER_SIZE, Port, Topology};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// Exceeds the longest election timeout, so a killed leader takes no part in its own failover.
@@ -26,7 +26,7 @@ pub struct Arguments {
     #[arg(long)]
     dir: PathBuf,
     /// The index of the node
-    #[arg(value_parser = clap::value_parser!(u8).range(..NODE_COUNT as i64))]
+    #[arg(value_parser = clap::value_parser!(u8).range(..CLUSTER_SIZE as i64))]
     index: u8,
 }
 
@@ -61,7 +61,7 @@ fn write_config(topology: &Topology, arguments: &Arguments) -> anyhow::Result<Pa
             "127.0.0.1:{}",
             topology.get_port(node_index, Port::Http)
         )),
-        peer_addresses: (0..NODE_COUNT)
+        peer_addresses: (0..CLUSTER_SIZE)
             .map(|peer| topology.get_address(peer, Port::Peer))
             .collect(),
         ..RegistryConfig::default()

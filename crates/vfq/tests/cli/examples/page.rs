@@ -10,6 +10,7 @@
 //! | `any-output` | The output of the next block is not compared |
 //! | `file NAME` | The next block, in any language, is written to `NAME` |
 //! | `run SCRIPT` | Runs a script that readers do not see |
+//! | `include PAGE` | Runs the examples of `PAGE` first, and keeps its replacements |
 //! | `replace OLD => NEW` | Replaces text in all later blocks. `NEW` can use shell variables |
 
 use anyhow::{Context, bail, ensure};
@@ -38,7 +39,12 @@ struct PageParser {
 }
 
 pub fn parse_page(text: &str) -> anyhow::Result<Vec<Step>> {
-    let (mut parser, mut lines) = (PageParser::default(), (1..).zip(text.lines()));
+    let mut parser = PageParser::default();
+    add_page(&mut parser, text).map(|()| parser.steps)
+}
+
+fn add_page(parser: &mut PageParser, text: &str) -> anyhow::Result<()> {
+    let mut lines = (1..).zip(text.lines());
     while let Some((number, line)) = lines.next() {
         if let Some(start) = line.trim().strip_prefix("<!-- example:") {
             let mut directive = start.to_owned();
@@ -60,7 +66,7 @@ pub fn parse_page(text: &str) -> anyhow::Result<Vec<Step>> {
         }
     }
     ensure!(parser.options == BlockOptions::default(), "the last directive has no block");
-    Ok(parser.steps)
+    Ok(())
 }
 
 /// Returns the first of `expected_lines` that does not follow its predecessor in `output`.
@@ -80,6 +86,9 @@ impl PageParser {
             Some(("exit", code)) => self.options.exit_code = Some(code.parse()?),
             Some(("file", name)) => self.options.file_name = Some(name.to_owned()),
             Some(("run", script)) => self.add_step(line, script.to_owned()),
+            Some(("include", page)) => {
+                add_page(self, &std::fs::read_to_string(format!("{}/{page}", super::REPOSITORY))?)?;
+            }
             Some(("replace", texts)) => {
                 let (old, new) = texts.split_once(" => ").context("expected OLD => NEW")?;
                 self.replacements.push((old.to_owned(), new.to_owned()));
