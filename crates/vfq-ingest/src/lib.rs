@@ -21,6 +21,7 @@ mod totals;
 mod value;
 
 pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};
+pub use format::set_decoder_panic_handler;
 pub use options::{
     ColumnMapping, DecimalSeparator, Delimiter, IngestOptions, OptionError, RepeatedRows,
     TotalsRows,

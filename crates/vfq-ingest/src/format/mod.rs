@@ -14,6 +14,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use self::csv::CsvSource;
 use self::json_lines::JsonLinesSource;
+pub use self::parquet::set_decoder_panic_handler;
 use self::parquet::{ParquetInput, ParquetSource};
 use self::text::TextReader;
 use crate::IngestOptions;

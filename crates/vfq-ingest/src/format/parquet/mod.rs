@@ -2,6 +2,7 @@
 
 mod column_type;
 mod input;
+mod panics;
 
 use jiff::tz::TimeZone;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -12,6 +13,8 @@ use rayon::prelude::*;
 
 use self::column_type::ColumnType;
 pub use self::input::ParquetInput;
+use self::panics::catch_decoder_panic;
+pub use self::panics::set_decoder_panic_handler;
 use super::{FieldChunk, FieldSource};
 use crate::IngestOptions;
 use crate::error::{IngestError, Position};
@@ -50,7 +53,7 @@ impl ParquetSource {
             TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
         };
         let zone = options.time_zone.as_ref().map(find_zone).transpose()?;
-        let file = SerializedFileReader::new(input)?;
+        let file = catch_decoder_panic(|| SerializedFileReader::new(input))?;
         let descriptors = file.metadata().file_metadata().schema_descr().columns();
         // A list is named without the path to its elements, so that mapping it is an error.
         let names = Vec::from_iter(descriptors.iter().map(|column| match column.path().parts() {
@@ -102,7 +105,7 @@ impl FieldSource for ParquetSource {
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         while self.unread_group_row_count == 0 && self.next_group_index < self.file.num_row_groups()
         {
-            self.open_next_group()?;
+            catch_decoder_panic(|| self.open_next_group())?;
         }
         let metadata = self.file.metadata().file_metadata();
         let row_count = self.unread_group_row_count.min(MAX_CHUNK_ROW_COUNT);
@@ -113,8 +116,8 @@ impl FieldSource for ParquetSource {
         let columns = (self.readers.par_iter_mut().zip(&self.columns))
             .map(|(reader, (index, _, column_type))| {
                 let max_level = metadata.schema_descr().column(*index).max_def_level();
-                ValueRequest { row_count: row_count as usize, max_level }
-                    .read_fields(reader, column_type)
+                let request = ValueRequest { row_count: row_count as usize, max_level };
+                catch_decoder_panic(|| request.read_fields(reader, column_type))
             })
             .collect::<Result<_, _>>()?;
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));

@@ -113,6 +113,15 @@ impl OpenFile {
         open_file().map_err(|error| report_failure(&name, FailureKind::Usage, error))
     }
 
+    /// Reports a panic of the Parquet decoder as an invalid file. Exiting aborts any load.
+    pub fn exit_on_decoder_panic(&self) {
+        let name = self.name.clone();
+        vfq_ingest::set_decoder_panic_handler(move |error| {
+            report_failure(&name, FailureKind::Usage, error).report();
+            std::process::exit(FailureKind::Usage as i32);
+        });
+    }
+
     pub fn is_regular(&self) -> bool {
         self.identity.is_some()
     }

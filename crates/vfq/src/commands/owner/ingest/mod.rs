@@ -51,6 +51,7 @@ impl Arguments {
             self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
         let options = self.options.clone().with_defaults(saved_options.unwrap_or_default());
         let file = OpenFile::open(&self.data_file)?;
+        file.exit_on_decoder_panic();
         let input = if file.is_regular() {
             Input::from_regular_file(file, self.expected_version.clone())?
         } else {
