@@ -5,7 +5,9 @@ use super::*;
 use crate::base_schema::DIAGNOSIS_CODE;
 use crate::checkpoint::RegistryKeySet;
 use crate::entry::{LeafError, MAX_LEAF_BYTES};
+use crate::merkle::{LogHasher, TreeHasher};
 use crate::schema::CodeSystem;
+use crate::sync::{Nonce, NonceBatch};
 
 /// Submits a random write, which the registry may reject, or advances the clock.
 fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
@@ -199,4 +201,19 @@ fn log_with_every_kind_of_write_matches_test_vector() {
         registry.sealed().checkpoint.signed.body.format_root(),
         "Kxf8dpxuWv9iqr13OrG3l/Q/pVcQClOK56gf0263Svc="
     );
+}
+
+/// Covers what is signed or hashed outside the log's leaves.
+#[test]
+fn checkpoint_note_and_nonce_root_match_test_vectors() {
+    let log = [LogHasher::hash_leaf(b"leaf")].into_iter().collect();
+    let mut checkpoint = TestRegistry::new(0).sign_checkpoint(&log);
+    checkpoint.signatures.truncate(1);
+    let nonce_root = NonceBatch::new(&[1, 2, 3].map(|byte| Nonce([byte; 32]))).root();
+    assert_eq!(
+        checkpoint.to_note(),
+        "vfq.test/log\n1\nDSfif3gnzNdFGZ6Os6avNo4QZK9Crp+DdA6YEh4rwCU=\n\n— registry-0 caQlwn+zszcR\
+         JQnCBSy79VP3hbNFgVhhGFrArpRYgqPFAtbJSWR+XHk/lkul9x79eglDuIvrClwHCWH+jVwl16hVRwA=\n"
+    );
+    assert_eq!(nonce_root.to_string(), "31cb145a65f3648da9707ebfd69bde2581b039fd87d4865882ba25fc72998a28");
 }
