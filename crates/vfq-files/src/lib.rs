@@ -3,6 +3,9 @@
 //! Every file written here is readable only by its owner, replaces its predecessor atomically,
 //! and is durable when the call returns.
 
+#[cfg(feature = "testing")]
+pub mod fixtures;
+
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;

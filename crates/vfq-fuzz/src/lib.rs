@@ -3,9 +3,11 @@
 //! `cargo test -p vfq-fuzz` runs them with seeded mutations, and `fuzz/` runs them under libFuzzer.
 
 mod answers;
+mod data_files;
 mod fixture;
 mod messages;
 mod registry;
+mod stored_files;
 mod text;
 mod trees;
 
@@ -23,6 +25,8 @@ pub struct Target {
 pub const TARGETS: &[Target] = &[
     messages::CLIENT_MESSAGE,
     messages::SERVER_MESSAGE,
+    messages::PEER_MESSAGE,
+    messages::CONTROL_REQUEST,
     registry::WRITE,
     registry::LOG_LEAF,
     registry::STATE_UPDATE,
@@ -33,7 +37,17 @@ pub const TARGETS: &[Target] = &[
     trees::FRAUD_PROOF,
     answers::SAVED_ANSWER,
     text::SQL,
-    text::CSV,
+    data_files::CSV,
+    data_files::JSON_LINES,
+    data_files::PARQUET,
+    stored_files::CHECKSUMMED_FILE,
+    stored_files::RECORD_FILE,
+    stored_files::OWNER_ROWS,
+    stored_files::OWNER_VERSIONS,
+    stored_files::QUERY_LOG,
+    stored_files::REGISTRY_WAL,
+    stored_files::GENESIS,
+    stored_files::FORK_EVIDENCE,
 ];
 
 /// Runs the target called `name` on `input`.

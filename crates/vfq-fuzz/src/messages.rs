@@ -1,4 +1,4 @@
-//! The messages of the wire protocol.
+//! The messages of the wire protocol, between registry nodes, and on an owner's control socket.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +13,8 @@ use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
 };
+use vfq_owner::fuzzing::{build_control_requests, check_control_request};
+use vfq_registry::fuzzing::{check_peer_message, record_cluster};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, OWNER};
@@ -30,6 +32,16 @@ pub const SERVER_MESSAGE: Target = Target {
     name: "server_message",
     build_seeds: build_server_messages,
     check_input: check_server_message,
+};
+pub const PEER_MESSAGE: Target = Target {
+    name: "peer_message",
+    build_seeds: || record_cluster().messages,
+    check_input: check_peer_message,
+};
+pub const CONTROL_REQUEST: Target = Target {
+    name: "control_request",
+    build_seeds: build_control_requests,
+    check_input: check_control_request,
 };
 
 fn build_client_messages() -> Vec<Vec<u8>> {

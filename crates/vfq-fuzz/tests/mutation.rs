@@ -7,7 +7,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_fuzz::{TARGETS, Target};
 
-const MUTANT_COUNT: usize = 3000;
+/// `VFQ_MUTANT_COUNT` overrides it.
+const DEFAULT_MUTANT_COUNT: usize = 3000;
 const MAX_VARINT: &[u8] = b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01";
 
 #[test]
@@ -34,7 +35,9 @@ fn check_target(&Target { name, build_seeds, check_input }: &Target) {
         assert!(check_input(seed).is_some(), "{name} rejects seed {index}");
     }
     let mut rejected_count = 0;
-    for _ in 0..MUTANT_COUNT {
+    let mutant_count = std::env::var("VFQ_MUTANT_COUNT")
+        .map_or(DEFAULT_MUTANT_COUNT, |count| count.parse().unwrap());
+    for _ in 0..mutant_count {
         let mut input = seeds.choose(&mut random).unwrap().clone();
         (0..random.random_range(1..=3)).for_each(|_| mutate_input(&mut input, &seeds, &mut random));
         match catch_unwind(|| check_input(&input)) {

@@ -24,6 +24,8 @@ mod coordinator_list;
 mod coordinators;
 mod disclosure;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod handle;
 mod identity;
 mod limits;

@@ -10,6 +10,8 @@
 mod archive;
 mod config;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod key_set;
 mod node;
 mod server;

@@ -8,6 +8,7 @@ use parquet::data_type::{
 };
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
+use vfq_files::fixtures::get_fixture_path;
 
 use crate::support::*;
 
@@ -136,4 +137,17 @@ fn rejects_unsupported_columns_and_truncated_files() {
     let bytes = create_writer(list).into_inner().unwrap();
     assert_error(&bytes, &["column \"age\" has the Parquet type LIST"]);
     (4..bytes.len()).for_each(|size| assert_error(&bytes[..size], &["Parquet file is incomplete"]));
+}
+
+#[test]
+fn reads_the_codecs_and_encodings_of_other_writers() {
+    let expected =
+        ["2026-01-31|E11.9|1234.50|30|41|F", "2026-02-01|I10|-0.05|7|M", "2026-03-02|90|U"]
+            .repeat(8);
+    for name in
+        ["duckdb", "pyarrow-none", "pyarrow-zstd", "pyarrow-gzip", "pyarrow-lz4", "pyarrow-delta"]
+    {
+        let bytes = std::fs::read(get_fixture_path(&format!("data-files/{name}.parquet"))).unwrap();
+        assert_eq!(load_values(bytes, "").unwrap(), expected, "{name}");
+    }
 }

@@ -5,6 +5,8 @@
 //! and is aborted if that closes.
 
 mod client;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod server;
 
 use std::fs::File;

@@ -120,7 +120,7 @@ async fn send_heartbeats(
     OwnerError::Timeout { timeout: network_timeout, cause: status.last_error.or(link_error) }
 }
 
-fn decode_request(frame: &[u8]) -> Result<(Duration, Request), OwnerError> {
+pub(super) fn decode_request(frame: &[u8]) -> Result<(Duration, Request), OwnerError> {
     let Some((&PROTOCOL_VERSION, request)) = frame.split_first() else {
         return Err(OwnerError::InvalidInput(format!(
             "the running owner expects control protocol version {PROTOCOL_VERSION}; use the same \

@@ -17,6 +17,7 @@ use vfq_files::FileError;
 
 use super::column_codec::decode_column;
 use super::record_file::{Extent, RecordReader, scan_records};
+use super::row_store::MAX_BLOCK_ROWS;
 use crate::load::LoadId;
 use crate::row_log::{RowHasher, RowLogRange};
 
@@ -144,9 +145,18 @@ impl LoadIndex {
 impl LoadRecord {
     pub fn read(reader: &RecordReader, extent: Extent) -> Result<Self, FileError> {
         reader.read_record(extent, |payload| match decode(payload) {
-            Ok(RowRecord::Load(load)) => Some(load),
+            Ok(RowRecord::Load(load)) if load.has_valid_blocks() => Some(load),
             _ => None,
         })
+    }
+
+    /// Whether the blocks hold exactly the rows of `row_log`, so that a scan omits none.
+    fn has_valid_blocks(&self) -> bool {
+        let (rows, mut sizes) =
+            (self.row_log.rows(), self.blocks.iter().map(|block| u64::from(block.row_count)));
+        self.blocks.is_empty()
+            || rows.start.checked_add(sizes.clone().sum()) == Some(rows.end)
+                && sizes.all(|row_count| row_count <= MAX_BLOCK_ROWS as u64)
     }
 
     fn has_column_in(&self, byte_ranges: &[Range<u64>]) -> bool {

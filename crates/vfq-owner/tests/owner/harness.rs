@@ -26,6 +26,7 @@ use vfq_core::state::{Catalog, OwnerRecord, StandingView};
 use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_core::view::{Dimension, View, ViewDefinition};
+pub use vfq_files::fixtures::copy_directory;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::MissingReason;
 use vfq_net::{Endpoint, Listener};
@@ -253,19 +254,6 @@ pub async fn load_batch_until(owner: &OwnerHandle, batch: &RowBatch, condition: 
 
 pub fn count_rows(batches: &[RowBatch]) -> u64 {
     batches.iter().map(|batch| batch.row_count as u64).sum()
-}
-
-/// Replaces `target` with a copy of the regular files in `source`.
-pub fn copy_directory(source: &Path, target: &Path) {
-    if target.exists() {
-        fs::remove_dir_all(target).unwrap();
-    }
-    fs::create_dir(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        if entry.path().is_file() {
-            fs::copy(entry.path(), target.join(entry.file_name())).unwrap();
-        }
-    }
 }
 
 pub fn flip_bit(path: &Path, offset: u64) {

@@ -30,6 +30,7 @@ impl MemoryDisk {
         self.drop_unsynced_writes();
     }
 
+    #[cfg(test)]
     pub fn flip_bit(&self, name: &str, bit_index: usize) {
         for files in [&self.cached, &self.durable] {
             files.lock().get_mut(name).expect("the file exists")[bit_index / 8] ^=

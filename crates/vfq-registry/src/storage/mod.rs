@@ -3,7 +3,7 @@
 pub(crate) mod disk;
 pub(crate) mod fault;
 pub(crate) mod mark;
-#[cfg(test)]
+#[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod memory_disk;
 pub(crate) mod raft_log;
 pub(crate) mod wal;

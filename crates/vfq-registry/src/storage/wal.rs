@@ -160,7 +160,7 @@ impl Prefix {
     }
 }
 
-pub(super) fn encode_record(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_record(value: &impl Serialize) -> Vec<u8> {
     let mut record = Vec::new();
     push_record(value, &mut record);
     record
@@ -194,7 +194,7 @@ pub(super) fn read_record<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
 }
 
 /// Returns the payload of the first record and the bytes after it, if both checksums match.
-fn split_record(input: &[u8]) -> Option<(&[u8], &[u8])> {
+pub(crate) fn split_record(input: &[u8]) -> Option<(&[u8], &[u8])> {
     let (header, rest) = input.split_first_chunk::<HEADER_SIZE_BYTES>()?;
     let (fields, _) = header.as_chunks::<4>();
     let [length, payload_checksum, header_checksum] =

@@ -1,0 +1,148 @@
+//! The entry points through which `vfq-fuzz` reaches private decoders.
+//!
+//! Peers are trusted to follow Raft, and the Raft library panics if they do not. So these checks end
+//! where a message has been decoded and converted, and do not step a node with it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::ser::{Serialize, SerializeTuple, Serializer};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::sync::Nonce;
+use vfq_core::testing::{build_genesis, derive_key};
+
+use crate::archive::blocks::BlockStore;
+use crate::node::message::{PeerMessage, RaftMessage};
+use crate::node::{Environment, Node, NodeSettings};
+use crate::state_machine::{SealedLog, StateMachine};
+use crate::storage::memory_disk::MemoryDisk;
+use crate::storage::raft_log::{RaftLog, Snapshot};
+use crate::storage::wal::{WAL_FILE_NAME, encode_record, load_wal, split_record};
+
+/// Enough for a new cluster to recover, elect a leader and sign a checkpoint.
+const TICK_COUNT: usize = 100;
+
+/// What the nodes of a new cluster have sent and stored.
+pub struct Recording {
+    /// The encoded messages, one of each length.
+    pub messages: Vec<Vec<u8>>,
+    /// The payloads of one node's write-ahead log.
+    pub wal_payloads: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct Network {
+    sender: usize,
+    /// The sender, the recipient and the message.
+    queue: VecDeque<(usize, usize, PeerMessage)>,
+}
+
+/// Encodes as exactly its bytes.
+struct RawPayload<'a>(&'a [u8]);
+
+/// Runs a new cluster in memory.
+pub fn record_cluster() -> Recording {
+    let mut genesis = build_genesis(1);
+    genesis.views.truncate(1);
+    let (key_set, genesis) =
+        (genesis.key_set.clone(), Arc::new(genesis.sign(&derive_key("steward", 0))));
+    let (keys, mut network, mut messages) = (&key_set.body.keys, Network::default(), Vec::new());
+    let disks = Vec::from_iter(keys.iter().map(|_| Arc::new(MemoryDisk::default())));
+    let mut nodes = Vec::from_iter(disks.iter().enumerate().map(|(node_index, disk)| {
+        let settings = NodeSettings {
+            node_index,
+            secret_key: derive_key("registry", node_index as u32),
+            genesis: genesis.clone(),
+            key_set: key_set.clone(),
+            min_signature_count: key_set.body.quorum_size(),
+            compaction_size_bytes: 1 << 20,
+            disk: disk.clone(),
+            mark_disk: disk.clone(),
+            mark_name: "mark".to_owned(),
+        };
+        Node::open(settings, Nonce([node_index as u8; 32]), &mut network)
+    }));
+    for index in (0..nodes.len()).cycle().take(TICK_COUNT * nodes.len()) {
+        network.sender = index;
+        nodes[index].tick(&mut network);
+        nodes[index].flush(&mut network);
+        while let Some((sender, recipient, message)) = network.queue.pop_front() {
+            messages.push(encode(&message));
+            network.sender = recipient;
+            nodes[recipient].handle_message(keys[sender].public_key, message, &mut network);
+            nodes[recipient].flush(&mut network);
+        }
+    }
+    messages.sort_by_key(Vec::len);
+    messages.dedup_by_key(|message| message.len());
+    let wal = &disks[0].copy_files()[WAL_FILE_NAME];
+    let records =
+        std::iter::successors(split_record(wal), |(_, remainder)| split_record(remainder));
+    Recording { messages, wal_payloads: records.map(|(payload, _)| payload.to_vec()).collect() }
+}
+
+/// Decodes a message between nodes, with the Raft message, snapshot or log inside it.
+pub fn check_peer_message(input: &[u8]) -> Option<()> {
+    match decode(input).ok()? {
+        PeerMessage::Raft(message) => {
+            let converted = RaftMessage::from_library(message.clone().into_library()?);
+            assert_eq!(encode(&converted), encode(&Some(message)));
+            Some(())
+        }
+        PeerMessage::Snapshot { snapshot, .. } => check_snapshot(&snapshot),
+        PeerMessage::LogResponse { image: Some(image), .. } => {
+            check_log(&RaftLog::from_image(&image)?, &image.snapshot)
+        }
+        _ => Some(()),
+    }
+}
+
+/// Loads a write-ahead log whose records have `payloads` and valid checksums.
+pub fn check_wal(payloads: &[&[u8]]) -> Option<()> {
+    let (disk, bytes) = (
+        MemoryDisk::default(),
+        payloads.iter().flat_map(|payload| encode_record(&RawPayload(payload))),
+    );
+    disk.restore_files([(WAL_FILE_NAME.to_owned(), bytes.collect())].into());
+    let contents = load_wal(&disk).ok()?;
+    check_log(&contents.log, &contents.snapshot?).filter(|()| !contents.is_damaged)
+}
+
+/// The entries of an accepted log follow its snapshot without a gap, and reach its commit index.
+fn check_log(log: &RaftLog, snapshot: &Snapshot) -> Option<()> {
+    let last_index = log.iter_after(0).fold(snapshot.last_id.index, |previous_index, entry| {
+        assert_eq!(entry.id.index - 1, previous_index);
+        entry.id.index
+    });
+    assert!((snapshot.last_id.index..=last_index).contains(&log.hard_state.commit_index));
+    check_snapshot(snapshot)
+}
+
+/// The state of an accepted snapshot survives the next snapshot.
+fn check_snapshot(snapshot: &Snapshot) -> Option<()> {
+    let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default())));
+    let machine = StateMachine::from_snapshot(snapshot, blocks.clone()).ok()?;
+    let restored = StateMachine::from_snapshot(&machine.build_snapshot(), blocks).unwrap();
+    assert_eq!(restored.state.root(), machine.state.root());
+    Some(())
+}
+
+impl Serialize for RawPayload<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}
+
+impl Environment for Network {
+    fn send_message(&mut self, peer: usize, message: PeerMessage) {
+        self.queue.push_back((self.sender, peer, message));
+    }
+
+    fn publish_log(&mut self, _log: Option<Arc<SealedLog>>) {}
+
+    fn read_wall_clock_ms(&self) -> u64 {
+        0
+    }
+}
