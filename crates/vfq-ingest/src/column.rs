@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use vfq_core::rows::{Column, NULL_INTEGER};
 
+use crate::date::find_time_of_day;
 use crate::error::{FieldError, Position, ValueError};
 use crate::field::{EncodedFields, Field, FieldDecoder, MAX_FIELD_SIZE_BYTES};
 use crate::mapping::MappedColumn;
@@ -19,6 +20,10 @@ const MAX_CACHED_FIELD_COUNT: usize = 1 << 17;
 const PACKED_SIZE_BYTES: usize = size_of::<u128>();
 /// The least number of fields that one thread converts.
 const MIN_PARALLEL_FIELD_COUNT: usize = 1024;
+/// Distinguishes the packed date of a timestamp from a field that ends after the same bytes.
+const HAS_TIME: u64 = 1 << 63;
+
+type PackedField = (u64, u64);
 
 /// Accumulates the fields of one mapped column.
 pub(crate) struct ColumnReader {
@@ -35,7 +40,9 @@ pub(crate) struct ColumnReader {
 /// Numbers distinct fields in order of first appearance.
 #[derive(Default)]
 struct FieldInterner {
-    index_by_packed_field: FxHashMap<(u64, u64), u32>,
+    /// Whether timestamps with the same date count as one field.
+    ignores_time: bool,
+    index_by_packed_field: FxHashMap<PackedField, u32>,
     index_by_long_field: FxHashMap<Box<[u8]>, u32>,
     /// The fields that have not been converted yet, as ranges of `new_bytes`.
     new_fields: Vec<(Range<usize>, Position)>,
@@ -44,8 +51,8 @@ struct FieldInterner {
 
 impl ColumnReader {
     pub fn new(column: MappedColumn, decoder: FieldDecoder, parser: ValueParser) -> Self {
-        let (interner, values, indexes) = Default::default();
-        Self { column, decoder, parser, interner, values, indexes }
+        let interner = FieldInterner { ignores_time: parser.ignores_time(), ..Default::default() };
+        Self { column, decoder, parser, interner, values: Vec::new(), indexes: Vec::new() }
     }
 
     /// Appends the `fields` of the rows at `positions`.
@@ -137,17 +144,28 @@ impl FieldInterner {
     #[inline]
     fn intern_field(&mut self, bytes: &[u8], size: usize, position: &Position) -> u32 {
         let field = &bytes[..size.min(MAX_FIELD_SIZE_BYTES + 1)];
-        let known_index = match pack_field(bytes, size) {
-            Some(packed_field) => self.index_by_packed_field.get(&packed_field),
+        let packed_field = match self.ignores_time.then(|| find_time_of_day(field)).flatten() {
+            Some(date_size) => {
+                pack_field(bytes, date_size).map(|(low, high)| (low, high | HAS_TIME))
+            }
+            None => pack_field(bytes, size),
+        };
+        let known_index = match &packed_field {
+            Some(packed_field) => self.index_by_packed_field.get(packed_field),
             None => self.index_by_long_field.get(field),
         };
-        known_index.copied().unwrap_or_else(|| self.add_field(field, *position))
+        known_index.copied().unwrap_or_else(|| self.add_field(field, packed_field, *position))
     }
 
     #[cold]
-    fn add_field(&mut self, field: &[u8], position: Position) -> u32 {
+    fn add_field(
+        &mut self,
+        field: &[u8],
+        packed_field: Option<PackedField>,
+        position: Position,
+    ) -> u32 {
         let index = (self.index_by_packed_field.len() + self.index_by_long_field.len()) as u32;
-        match pack_field(field, field.len()) {
+        match packed_field {
             Some(packed_field) => self.index_by_packed_field.insert(packed_field, index),
             None => self.index_by_long_field.insert(field.into(), index),
         };
@@ -161,7 +179,7 @@ impl FieldInterner {
 /// Packs the first `size` bytes of `bytes`. Loading a fixed size and masking it avoids a branch on
 /// `size`, and calls to `memcpy` and `memcmp`.
 #[inline]
-fn pack_field(bytes: &[u8], size: usize) -> Option<(u64, u64)> {
+fn pack_field(bytes: &[u8], size: usize) -> Option<PackedField> {
     if size >= PACKED_SIZE_BYTES {
         return None;
     }

@@ -27,6 +27,7 @@ const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
 
 /// `%Y` also matches one to three digits. Such a year has no known century.
 const MIN_FOUR_DIGIT_YEAR: i32 = 1000;
+const MIN_DATE_SIZE_BYTES: usize = "1/2/2024".len();
 
 /// The finest unit that a text states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +91,23 @@ pub(crate) fn interpret_date(text: &str) -> Interpretations<ParsedDate> {
         american: parse_first_match(text, &MONTH_FIRST_FORMATS),
         european: parse_first_match(text, &DAY_FIRST_FORMATS),
     }
+}
+
+/// Returns the offset in `field` of a valid `HH:MM` that follows a date. [`parse_date`] gives the same
+/// result whatever that time is, and whatever follows it.
+#[inline]
+pub(crate) fn find_time_of_day(field: &[u8]) -> Option<usize> {
+    let is_time = |bytes: &[u8]| match *bytes {
+        [b'0'..=b'9', b' ' | b'T', tens, units, b':', b'0'..=b'5', b'0'..=b'9'] => {
+            matches!((tens, units), (b'0' | b'1', b'0'..=b'9') | (b'2', b'0'..=b'3'))
+        }
+        _ => false,
+    };
+    Some(
+        MIN_DATE_SIZE_BYTES
+            + 1
+            + field.get(MIN_DATE_SIZE_BYTES - 1..)?.windows(7).position(is_time)?,
+    )
 }
 
 /// Parses a month such as `201410`, unless the digits are also a date with a two-digit year.

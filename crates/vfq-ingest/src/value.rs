@@ -45,6 +45,11 @@ impl ValueParser {
         &self.value_type
     }
 
+    /// Whether any valid time of day after a date gives the same result.
+    pub fn ignores_time(&self) -> bool {
+        self.value_type == ValueType::Date && self.date_format.is_none()
+    }
+
     /// Sets the column's notation from the first of `texts` that is valid in only one.
     pub fn infer_notation<'a>(&mut self, texts: impl Iterator<Item = &'a str> + Clone) {
         let infer = || {

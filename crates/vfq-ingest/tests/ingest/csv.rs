@@ -76,6 +76,13 @@ fn recognizes_unambiguous_dates() {
 }
 
 #[test]
+fn rejects_an_invalid_time_after_a_valid_one_of_the_same_day() {
+    for text in ["2015-05-03T24:00", "2015-05-03T10:60", "2015-05-03T"] {
+        assert_error(format!("service_date\n2015-05-03T10:00\n{text}\n"), &["line 3", text]);
+    }
+}
+
+#[test]
 fn infers_day_order_from_the_column() {
     assert_rows("service_date\n01/02/2024\n13/02/2024\n", &["2024-02-01", "2024-02-13"]);
     assert_rows("service_date\n01/02/2024\n02/13/2024\n", &["2024-01-02", "2024-02-13"]);

@@ -215,5 +215,8 @@ fn checkpoint_note_and_nonce_root_match_test_vectors() {
         "vfq.test/log\n1\nDSfif3gnzNdFGZ6Os6avNo4QZK9Crp+DdA6YEh4rwCU=\n\n— registry-0 caQlwn+zszcR\
          JQnCBSy79VP3hbNFgVhhGFrArpRYgqPFAtbJSWR+XHk/lkul9x79eglDuIvrClwHCWH+jVwl16hVRwA=\n"
     );
-    assert_eq!(nonce_root.to_string(), "31cb145a65f3648da9707ebfd69bde2581b039fd87d4865882ba25fc72998a28");
+    assert_eq!(
+        nonce_root.to_string(),
+        "31cb145a65f3648da9707ebfd69bde2581b039fd87d4865882ba25fc72998a28"
+    );
 }
