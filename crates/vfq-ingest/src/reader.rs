@@ -11,7 +11,7 @@ use vfq_core::schema::Attribute;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::error::IngestError;
-use crate::format::{FieldSource, open_file, open_stream};
+use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notice::Notices;
 use crate::totals::TotalsChecker;
@@ -25,6 +25,8 @@ const TARGET_BATCH_ROW_COUNT: usize = 1 << 16;
 /// It works on the current `rayon` thread pool. The batches do not depend on the thread count.
 pub struct RowReader<'a> {
     source: Box<dyn FieldSource + 'a>,
+    /// Read while the previous chunks were interned, since neither step keeps all threads busy.
+    next_chunks: Option<Result<Vec<FieldChunk>, IngestError>>,
     mapping: Mapping,
     /// With `--map`, only unmapped columns that are named like these attributes are reported.
     reported_names: Option<Vec<String>>,
@@ -92,6 +94,7 @@ impl<'a> RowReader<'a> {
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
             totals: TotalsChecker::new(options.totals_rows, columns.len()),
             source,
+            next_chunks: None,
             mapping,
             columns,
             column_readers,
@@ -131,18 +134,24 @@ impl<'a> RowReader<'a> {
     fn read_rows(&mut self) -> Result<usize, IngestError> {
         let (mut row_count, mut step_row_count) = (0, 0);
         while row_count + step_row_count <= TARGET_BATCH_ROW_COUNT {
-            let mut chunks = self.source.read_chunks()?;
+            let mut chunks =
+                self.next_chunks.take().unwrap_or_else(|| self.source.read_chunks())?;
             if chunks.is_empty() {
                 break;
             }
             if let Some(index) = chunks.iter().position(|chunk| chunk.error.is_some()) {
                 chunks.truncate(index + 1);
             }
-            self.column_readers.par_iter_mut().enumerate().for_each(|(index, reader)| {
+            let push_fields = |(index, reader): (usize, &mut ColumnReader)| {
                 for chunk in &chunks {
                     reader.push_fields(&chunk.columns[index], &chunk.positions);
                 }
-            });
+            };
+            let (next_chunks, ()) = rayon::join(
+                || self.source.read_chunks(),
+                || self.column_readers.par_iter_mut().enumerate().for_each(push_fields),
+            );
+            self.next_chunks = Some(next_chunks);
             step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
             row_count += step_row_count;
             for chunk in chunks {
