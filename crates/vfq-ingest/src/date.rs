@@ -2,6 +2,7 @@
 
 use chrono::format::{Parsed, StrftimeItems};
 use chrono::{Datelike, NaiveDate, NaiveTime};
+use jiff::tz::TimeZone;
 
 use crate::error::ValueError;
 use crate::notation::{Interpretations, Notation};
@@ -83,6 +84,13 @@ pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedD
         Ok(ParsedDate { date: fields.to_naive_date()?, precision })
     };
     parse().map_err(|cause| ValueError::DateFormatMismatch { format: format.to_owned(), cause })
+}
+
+/// Returns the date in `zone` of an ISO 8601 timestamp that has `Z` or an offset.
+pub(crate) fn parse_instant(text: &str, zone: &TimeZone) -> Option<ParsedDate> {
+    let local = zone.to_datetime(text.parse().ok()?);
+    let date = NaiveDate::from_yo_opt(local.year().into(), local.day_of_year() as u32)?;
+    Some(ParsedDate { date, precision: Precision::Time })
 }
 
 /// Returns the month-first and day-first meanings of `text`.

@@ -121,6 +121,8 @@ pub enum ValueError {
     AmbiguousInstant,
     #[error("a 32-bit float of this size cannot hold {scale} decimal places; export a decimal")]
     ImpreciseFloat { scale: u8 },
+    #[error("the code was written as a float; export the column as text or as integers")]
+    CodeAsFloat,
     #[error("expected one valid string, number or boolean, not an array or an object")]
     NotScalar,
     #[error("expected a number such as -1234.5")]

@@ -4,7 +4,10 @@
 use std::collections::BTreeMap;
 use std::str::FromStr;
 
+use jiff::tz::TimeZone;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::error::IngestError;
 
 /// How to read one data file. The default detects everything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
@@ -24,7 +27,7 @@ pub struct IngestOptions {
     /// The decimal separator, for numbers in which it is ambiguous
     #[arg(long, value_name = "SEPARATOR")]
     pub decimal_separator: Option<DecimalSeparator>,
-    /// The zone that decides the date of Parquet's UTC timestamps, such as America/Chicago
+    /// The zone that decides the date of timestamps in UTC or with an offset, such as America/Chicago
     #[arg(long, value_name = "NAME")]
     pub time_zone: Option<String>,
     /// What to do with rows that may be totals; by default they are an error
@@ -89,6 +92,13 @@ pub struct OptionError {
 }
 
 impl IngestOptions {
+    pub(crate) fn find_time_zone(&self) -> Result<Option<TimeZone>, IngestError> {
+        let find_zone = |name: &String| {
+            TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
+        };
+        self.time_zone.as_ref().map(find_zone).transpose()
+    }
+
     /// Takes each option and each attribute's column that `self` does not set from `defaults`.
     pub fn with_defaults(self, mut defaults: Self) -> Self {
         defaults.mappings.retain(|default| {

@@ -45,7 +45,7 @@ impl<'a> RowReader<'a> {
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
         let mapping = Mapping::new(attributes, &options.mappings)?;
-        Ok(Self::new(open_file(file, &mapping, options)?, mapping, attributes, options))
+        Self::new(open_file(file, &mapping, options)?, mapping, attributes, options)
     }
 
     /// Reads `input` sequentially. Parquet needs random access, so it is first copied to memory.
@@ -55,7 +55,7 @@ impl<'a> RowReader<'a> {
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
         let mapping = Mapping::new(attributes, &options.mappings)?;
-        Ok(Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options))
+        Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options)
     }
 
     /// Returns whether the input so far has a column that is not stored.
@@ -79,10 +79,12 @@ impl<'a> RowReader<'a> {
         mapping: Mapping,
         attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
-    ) -> Self {
+    ) -> Result<Self, IngestError> {
+        let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
             let value_type = &column.attribute.value_type;
-            let parser = ValueParser::new(value_type, options, source.is_comma_delimited());
+            let parser =
+                ValueParser::new(value_type, options, zone.clone(), source.is_comma_delimited());
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
@@ -90,7 +92,7 @@ impl<'a> RowReader<'a> {
         let unmapped_names = (attributes.iter())
             .filter(|(id, _)| columns.iter().all(|column| column.attribute_id != *id))
             .map(|(_, attribute)| attribute.name.clone());
-        Self {
+        Ok(Self {
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
             totals: TotalsChecker::new(options.totals_rows, columns.len()),
             source,
@@ -100,7 +102,7 @@ impl<'a> RowReader<'a> {
             column_readers,
             notices: Notices::default(),
             has_failed: false,
-        }
+        })
     }
 
     fn read_batch(&mut self) -> Result<Option<RowBatch>, IngestError> {

@@ -1,9 +1,12 @@
 //! Converts one field to a value of its attribute's type. Every file format takes this path.
 
+use jiff::tz::TimeZone;
 use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
-use crate::date::{ParsedDate, Precision, interpret_date, parse_date, parse_date_with_format};
+use crate::date::{
+    ParsedDate, Precision, interpret_date, parse_date, parse_date_with_format, parse_instant,
+};
 use crate::error::ValueError;
 use crate::field::Field;
 use crate::notation::Notation;
@@ -23,16 +26,23 @@ pub(crate) type ParsedValue = (Value, Option<Conversion>);
 pub(crate) struct ValueParser {
     value_type: ValueType,
     date_format: Option<String>,
+    zone: Option<TimeZone>,
     notation: Option<Notation>,
     is_comma_delimited: bool,
 }
 
 impl ValueParser {
-    pub fn new(value_type: &ValueType, options: &IngestOptions, is_comma_delimited: bool) -> Self {
+    pub fn new(
+        value_type: &ValueType,
+        options: &IngestOptions,
+        zone: Option<TimeZone>,
+        is_comma_delimited: bool,
+    ) -> Self {
         let separator = options.decimal_separator.filter(|_| value_type.numeric_scale().is_some());
         Self {
             value_type: value_type.clone(),
             date_format: options.date_format.clone(),
+            zone,
             notation: separator.map(|separator| match separator {
                 DecimalSeparator::Point => Notation::American,
                 DecimalSeparator::Comma => Notation::European,
@@ -47,7 +57,7 @@ impl ValueParser {
 
     /// Whether any valid time of day after a date gives the same result.
     pub fn ignores_time(&self) -> bool {
-        self.value_type == ValueType::Date && self.date_format.is_none()
+        self.value_type == ValueType::Date && self.date_format.is_none() && self.zone.is_none()
     }
 
     /// Sets the column's notation from the first of `texts` that is valid in only one.
@@ -99,10 +109,7 @@ impl ValueParser {
             return Ok((Value::Null, Some(Conversion::NullMarker)));
         }
         let parsed = match &self.value_type {
-            ValueType::Date => convert_date(match &self.date_format {
-                Some(format) => parse_date_with_format(text, format)?,
-                None => parse_date(text, notation)?,
-            }),
+            ValueType::Date => convert_date(self.parse_date_text(text, notation)?),
             ValueType::Integer { .. } | ValueType::Decimal { .. } => {
                 let scale = self.value_type.numeric_scale().unwrap_or_default();
                 let number = parse_number(text, scale.into(), notation)?;
@@ -110,10 +117,25 @@ impl ValueParser {
                 (number.into(), symbol.map(Conversion::CurrencySymbol))
             }
             ValueType::Boolean => (i64::from(parse_boolean(text)?).into(), None),
+            ValueType::Code { .. } if is_integer_as_float(text) => {
+                return Err(ValueError::CodeAsFloat);
+            }
             ValueType::Code { system, .. } => (Value::Text(system.normalize_code(text)), None),
             ValueType::Category { .. } => (self.find_category(text).unwrap_or(text).into(), None),
         };
         self.check_domain(parsed, text)
+    }
+
+    fn parse_date_text(
+        &self,
+        text: &str,
+        notation: Option<Notation>,
+    ) -> Result<ParsedDate, ValueError> {
+        match (self.zone.as_ref().and_then(|zone| parse_instant(text, zone)), &self.date_format) {
+            (Some(parsed), _) => Ok(parsed),
+            (None, Some(format)) => parse_date_with_format(text, format),
+            (None, None) => parse_date(text, notation),
+        }
     }
 
     /// Returns `parsed`, or the reason that the column's type does not admit its `text`.
@@ -161,6 +183,12 @@ fn convert_date(parsed: ParsedDate) -> ParsedValue {
 /// file's writer may already have rounded the value.
 fn has_precision(number: f32, scale: u8) -> bool {
     f64::from(number.abs().next_up() - number.abs()) * 10_f64.powi(scale.into()) <= 1.0
+}
+
+/// Whether `text` is like `314076.0`. Real codes such as `250.0` have fewer digits before the point.
+fn is_integer_as_float(text: &str) -> bool {
+    text.strip_suffix(".0")
+        .is_some_and(|digits| digits.len() > 4 && digits.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 fn parse_boolean(text: &str) -> Result<bool, ValueError> {

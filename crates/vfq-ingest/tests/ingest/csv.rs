@@ -83,6 +83,13 @@ fn rejects_an_invalid_time_after_a_valid_one_of_the_same_day() {
 }
 
 #[test]
+fn time_zone_converts_only_timestamps_that_have_an_offset() {
+    let input = "service_date\n2024-02-01T03:00:00Z\n2024-02-01 08:30:00+05:30\n2024-02-01 03:00\n";
+    let expected = ["2024-01-31", "2024-01-31", "2024-02-01"];
+    assert_eq!(load_values(input, "--time-zone America/Chicago").unwrap(), expected);
+}
+
+#[test]
 fn infers_day_order_from_the_column() {
     assert_rows("service_date\n01/02/2024\n13/02/2024\n", &["2024-02-01", "2024-02-13"]);
     assert_rows("service_date\n01/02/2024\n02/13/2024\n", &["2024-01-02", "2024-02-13"]);
@@ -119,6 +126,7 @@ fn names_line_column_and_cause_of_a_bad_value() {
         ("sex", "X", "F, M, U"),
         ("diagnosis_code", "E11.9 I10", "up to 8"),
         ("ndc", &"9".repeat(500), "exceeds 400 bytes"),
+        ("ndc", "314076.0", "written as a float"),
         ("smoker", "2", "true, false"),
     ] {
         let input = format!("note,{column}\r\n\"a\r\nb\",\r\n\r\nc,{text}\r\n");

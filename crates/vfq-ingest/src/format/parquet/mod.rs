@@ -4,7 +4,6 @@ mod column_type;
 mod input;
 mod panics;
 
-use jiff::tz::TimeZone;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
@@ -49,10 +48,7 @@ impl ParquetSource {
         mapping: &Mapping,
         options: &IngestOptions,
     ) -> Result<Self, IngestError> {
-        let find_zone = |name: &String| {
-            TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
-        };
-        let zone = options.time_zone.as_ref().map(find_zone).transpose()?;
+        let zone = options.find_time_zone()?;
         let file = catch_decoder_panic(|| SerializedFileReader::new(input))?;
         let descriptors = file.metadata().file_metadata().schema_descr().columns();
         // A list is named without the path to its elements, so that mapping it is an error.
