@@ -19,13 +19,13 @@ pub(super) fn keep_low_bits(word: u64, width: u32) -> u64 {
 
 /// Maps integers of small magnitude to small unsigned integers.
 #[inline]
-pub(super) fn encode_zigzag(value: i64) -> u64 {
+pub fn encode_zigzag(value: i64) -> u64 {
     ((value << 1) ^ (value >> 63)) as u64
 }
 
 /// The inverse of [`encode_zigzag`].
 #[inline]
-pub(super) fn decode_zigzag(value: u64) -> i64 {
+pub fn decode_zigzag(value: u64) -> i64 {
     (value >> 1) as i64 ^ -((value & 1) as i64)
 }
 

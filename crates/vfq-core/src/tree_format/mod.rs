@@ -19,7 +19,7 @@ mod text;
 mod totals;
 
 pub use axis_rule::{AxisRule, SelectedKeys};
-pub use bits::{BitReader, BitWriter, count_bits};
+pub use bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
 pub use hash_input::{HashInput, NodeKind, TREE_HASH_KEY};
 pub use key_space::{Axis, Interval, KeyBox, KeySpace, NULL_KEY, decode_key, encode_key};
 pub use leaf::Leaf;

@@ -1,5 +1,6 @@
-//! Sorted cells with packed keys: the state of a view between two segments.
+//! Sorted cells whose keys are ranks in the dictionaries of a segment.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use vfq_core::tree_format::KeySpace;
@@ -24,9 +25,10 @@ pub(super) struct CellRun {
 }
 
 /// Represents a key by its rank in each dimension, such that the words order as the keys do.
+#[derive(Clone)]
 pub(super) struct KeyFormat {
     /// One for each dimension.
-    pub fields: Vec<RankField>,
+    pub fields: Arc<[RankField]>,
     /// The total size of the fields.
     pub bit_count: u32,
     /// One, or in the rare case that the fields do not fit, one for each dimension.
@@ -56,6 +58,18 @@ impl KeyFormat {
         let fields = dictionaries.into_iter().enumerate().map(create_field).collect();
         Self { fields, bit_count, word_count }
     }
+
+    /// Returns, for each dimension, the table from this format's ranks to those of a `later` format
+    /// of the same view. Returns `None` if the formats are equal.
+    pub fn translate_ranks(&self, later: &Self) -> Option<Vec<Vec<u32>>> {
+        let pairs = self
+            .fields
+            .iter()
+            .zip(&*later.fields)
+            .map(|(old, new)| (&old.dictionary, &new.dictionary));
+        let has_new_keys = pairs.clone().any(|(old, new)| !Arc::ptr_eq(old, new));
+        has_new_keys.then(|| pairs.map(|(old, new)| old.translate_ranks(new)).collect())
+    }
 }
 
 impl RankField {
@@ -66,30 +80,43 @@ impl RankField {
 }
 
 impl CellRun {
+    pub fn empty(format: KeyFormat, field_count: usize) -> Self {
+        Self { format, field_count, keys: Vec::new(), fields: Vec::new() }
+    }
+
     pub fn cell_count(&self) -> usize {
         self.fields.len() / self.field_count
     }
 
+    pub fn cell_size_bytes(&self) -> usize {
+        (self.format.word_count + self.field_count) * size_of::<u64>()
+    }
+
     pub fn size_bytes(&self) -> usize {
-        size_of_val(self.keys.as_slice()) + size_of_val(self.fields.as_slice())
+        self.cell_count() * self.cell_size_bytes()
     }
 
-    /// Returns the share of the cells that have a single row.
-    pub fn compute_singleton_share(&self) -> f64 {
-        let counts = self.fields.iter().step_by(self.field_count);
-        counts.filter(|&&count| count == 1).count() as f64 / self.cell_count() as f64
+    pub fn get_key(&self, index: usize) -> &[u64] {
+        &self.keys[index * self.format.word_count..][..self.format.word_count]
     }
 
-    /// Adds the cells of a `later` segment.
-    pub fn merge(mut self, later: Self) -> Self {
-        self.translate_keys(&later.format);
+    /// Appends the `range` of `other`, which has the same format and higher keys.
+    pub fn append_cells(&mut self, other: &Self, Range { start, end }: Range<usize>) {
+        let (word_count, field_count) = (self.format.word_count, self.field_count);
+        self.keys.extend_from_slice(&other.keys[start * word_count..end * word_count]);
+        self.fields.extend_from_slice(&other.fields[start * field_count..end * field_count]);
+    }
+
+    /// Like [`Self::append_cells`], for the union of `left` and the `range` of `right`.
+    pub fn append_union(&mut self, left: &Self, right: &Self, range: Range<usize>) {
         // Constant arguments let the compiler specialize the loop for the most common views.
-        let (keys, fields) = match (later.format.word_count, later.field_count) {
-            (1, 1) => merge_cells(&self, &later, 1, 1),
-            (1, 3) => merge_cells(&self, &later, 1, 3),
-            (word_count, field_count) => merge_cells(&self, &later, word_count, field_count),
-        };
-        Self { keys, fields, ..later }
+        match (self.format.word_count, self.field_count) {
+            (1, 1) => self.merge_cells(left, right, range, 1, 1),
+            (1, 3) => self.merge_cells(left, right, range, 1, 3),
+            (word_count, field_count) => {
+                self.merge_cells(left, right, range, word_count, field_count)
+            }
+        }
     }
 
     /// Replaces the ranks with coordinates in `space`.
@@ -105,55 +132,53 @@ impl CellRun {
         cells
     }
 
-    /// Rewrites `keys` in the `later` format of the same view. Their order does not change.
-    fn translate_keys(&mut self, later: &KeyFormat) {
-        let field_pairs = self.format.fields.iter().zip(&later.fields);
-        if field_pairs.clone().all(|(old, new)| Arc::ptr_eq(&old.dictionary, &new.dictionary)) {
-            return;
-        }
+    /// Rewrites the keys in a `later` format, given the result of [`KeyFormat::translate_ranks`].
+    /// Their order does not change.
+    pub fn translate_keys(&mut self, later: &KeyFormat, rank_tables: Option<&[Vec<u32>]>) {
+        let Some(rank_tables) = rank_tables else { return };
         let mut keys = vec![0; self.cell_count() * later.word_count];
-        for (old, new) in field_pairs {
-            let ranks = old.dictionary.translate_ranks(&new.dictionary);
+        for ((old, new), ranks) in self.format.fields.iter().zip(&*later.fields).zip(rank_tables) {
             let old_keys = self.keys.chunks_exact(self.format.word_count);
             for (key, old_key) in keys.chunks_exact_mut(later.word_count).zip(old_keys) {
                 key[new.word_index] |= u64::from(ranks[old.get_rank(old_key)]) << new.shift;
             }
         }
-        self.keys = keys;
+        (self.keys, self.format) = (keys, later.clone());
     }
-}
 
-/// Returns the keys and the fields of the union of two runs. No branch depends on their order.
-#[inline(always)]
-fn merge_cells(
-    left: &CellRun,
-    right: &CellRun,
-    word_count: usize,
-    field_count: usize,
-) -> (Vec<u64>, Vec<i64>) {
-    let mut keys = Vec::with_capacity(left.keys.len() + right.keys.len());
-    let mut fields = Vec::with_capacity(left.fields.len() + right.fields.len());
-    let (mut left_index, mut right_index) = (0, 0);
-    let (left_count, right_count) = (left.cell_count(), right.cell_count());
-    while left_index < left_count && right_index < right_count {
-        let left_key = &left.keys[left_index * word_count..][..word_count];
-        let right_key = &right.keys[right_index * word_count..][..word_count];
-        let differs = |&index: &usize| left_key[index] != right_key[index];
-        let deciding_index = (0..word_count - 1).find(differs).unwrap_or(word_count - 1);
-        let (left_word, right_word) = (left_key[deciding_index], right_key[deciding_index]);
-        let (uses_left, uses_right) = (left_word <= right_word, right_word <= left_word);
-        keys.extend_from_slice(std::hint::select_unpredictable(uses_left, left_key, right_key));
-        let left_fields = &left.fields[left_index * field_count..][..field_count];
-        let right_fields = &right.fields[right_index * field_count..][..field_count];
-        for (left_field, right_field) in left_fields.iter().zip(right_fields) {
-            fields.push(left_field * i64::from(uses_left) + right_field * i64::from(uses_right));
+    /// No branch depends on the order of the keys.
+    #[inline(always)]
+    fn merge_cells(
+        &mut self,
+        left: &Self,
+        right: &Self,
+        range: Range<usize>,
+        word_count: usize,
+        field_count: usize,
+    ) {
+        // The compiler keeps the lengths of local vectors in registers.
+        let (mut keys, mut fields) =
+            (std::mem::take(&mut self.keys), std::mem::take(&mut self.fields));
+        let (mut left_index, mut right_index, left_count) = (0, range.start, left.cell_count());
+        while left_index < left_count && right_index < range.end {
+            let left_key = &left.keys[left_index * word_count..][..word_count];
+            let right_key = &right.keys[right_index * word_count..][..word_count];
+            let differs = |&index: &usize| left_key[index] != right_key[index];
+            let deciding_index = (0..word_count - 1).find(differs).unwrap_or(word_count - 1);
+            let (left_word, right_word) = (left_key[deciding_index], right_key[deciding_index]);
+            let (uses_left, uses_right) = (left_word <= right_word, right_word <= left_word);
+            keys.extend_from_slice(std::hint::select_unpredictable(uses_left, left_key, right_key));
+            let left_fields = &left.fields[left_index * field_count..][..field_count];
+            let right_fields = &right.fields[right_index * field_count..][..field_count];
+            for (left_field, right_field) in left_fields.iter().zip(right_fields) {
+                fields
+                    .push(left_field * i64::from(uses_left) + right_field * i64::from(uses_right));
+            }
+            left_index += usize::from(uses_left);
+            right_index += usize::from(uses_right);
         }
-        left_index += usize::from(uses_left);
-        right_index += usize::from(uses_right);
+        (self.keys, self.fields) = (keys, fields);
+        self.append_cells(left, left_index..left_count);
+        self.append_cells(right, right_index..range.end);
     }
-    for (run, index) in [(left, left_index), (right, right_index)] {
-        keys.extend_from_slice(&run.keys[index * word_count..]);
-        fields.extend_from_slice(&run.fields[index * field_count..]);
-    }
-    (keys, fields)
 }

@@ -118,7 +118,7 @@ impl ViewRows<'_> {
 
     /// Adds to `words` the keys of the rows from `start` on, moved left by `shift`.
     fn insert_keys<W: Word>(&self, words: &mut [W], start: usize, shift: u32) {
-        for (ranks, field) in self.ranks.iter().zip(&self.format.fields) {
+        for (ranks, field) in self.ranks.iter().zip(&*self.format.fields) {
             ranks.insert_numbers(words, start, shift + field.shift);
         }
     }

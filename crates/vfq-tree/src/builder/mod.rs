@@ -7,6 +7,7 @@
 mod cell_run;
 mod grouping;
 mod key_column;
+mod packed_run;
 mod pass;
 mod planes;
 mod row_filter;

@@ -11,6 +11,7 @@ use vfq_core::view::View;
 
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, ROW_INDEX_BITS};
+use super::packed_run::PackedRun;
 use super::row_filter::Filter;
 use super::segment::Segment;
 use crate::cells::Cells;
@@ -26,8 +27,8 @@ const MAX_SEGMENT_ROWS: usize = 5 << 20;
 const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 /// The greatest growth of a view that is extrapolated from its first rows.
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
-/// Building a tree takes several times the memory of its run, so larger ones are built one by one.
-const MAX_PARALLEL_RUN_BYTES: usize = 32 << 20;
+/// A tree is built from unpacked cells. Trees whose cells take more than this are built one by one.
+const MAX_PARALLEL_CELL_BYTES: usize = 48 << 20;
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: usize = 4_096;
 
@@ -79,7 +80,7 @@ struct TaskState {
     task: BuildTask,
     filter: Option<Filter>,
     /// The cells of the earlier segments, if they had any.
-    run: Option<CellRun>,
+    run: Option<PackedRun>,
     error: Option<BuildError>,
 }
 
@@ -146,11 +147,13 @@ impl BuildPass {
     /// Returns the result of each task.
     pub fn finish(mut self) -> Vec<Result<ViewTree, BuildError>> {
         let large_build_lock = Mutex::new(());
-        self.advance_tasks(|TaskState { task, run, .. }| {
-            let Some(run) = run.take() else { return Ok(0) };
-            let _guard =
-                (run.size_bytes() > MAX_PARALLEL_RUN_BYTES).then(|| large_build_lock.lock());
-            task.base = task.base.add_cells(&run.into_cells(&task.base.0.space));
+        self.advance_tasks(|state, added| {
+            let earlier_bytes = state.run.as_ref().map_or(0, PackedRun::unpacked_size_bytes);
+            let size_bytes = earlier_bytes.max(added.as_ref().map_or(0, CellRun::size_bytes));
+            let _guard = (size_bytes > MAX_PARALLEL_CELL_BYTES).then(|| large_build_lock.lock());
+            let Some(cells) = state.take_cells(added) else { return Ok(0) };
+            let task = &mut state.task;
+            task.base = task.base.add_cells(&cells);
             // The caller keeps every required tree, so deferring one would save no memory.
             Ok(if task.is_optional { task.base.size_bytes() } else { 0 })
         });
@@ -158,9 +161,9 @@ impl BuildPass {
     }
 
     pub(super) fn into_first_cells(mut self) -> Option<Cells> {
-        self.advance_tasks(|_| Ok(0));
-        let TaskState { task, run, .. } = self.tasks.swap_remove(0);
-        Some(run?.into_cells(&task.base.0.space))
+        self.input.segment.complete();
+        let added = self.input.group_rows(&self.tasks[0]);
+        self.tasks[0].take_cells(added)
     }
 
     fn list_active_tasks(&self) -> impl Iterator<Item = &TaskState> {
@@ -175,7 +178,9 @@ impl BuildPass {
             let key_counts = segment.list_key_counts(&state.task.base.view().definition);
             match (&state.run, &state.filter) {
                 (None, None) => key_counts.fold(1, usize::saturating_mul).min(MAX_SEGMENT_ROWS),
-                (run, _) => key_counts.sum::<usize>() + run.as_ref().map_or(0, CellRun::cell_count),
+                (run, _) => {
+                    key_counts.sum::<usize>() + run.as_ref().map_or(0, PackedRun::cell_count)
+                }
             }
         };
         let cell_count: usize = self.list_active_tasks().map(estimate_cell_count).sum();
@@ -193,12 +198,17 @@ impl BuildPass {
     /// Moves the segment into the runs, and defers the tasks that are not expected to fit.
     fn end_segment(&mut self) {
         let (max_bytes, next_row) = (self.max_bytes, self.input.next_row);
-        self.advance_tasks(|TaskState { task, run, .. }| match run {
-            None => Ok(0),
-            Some(run) if task.is_optional && run.size_bytes() > max_bytes => {
-                Err(BuildError::TooLarge)
+        self.advance_tasks(|TaskState { task, run, .. }, added| {
+            if let Some(added) = added {
+                *run = Some(PackedRun::merge(run.take(), &added));
             }
-            Some(run) => Ok(project_size_bytes(run, &task.rows, next_row)),
+            match run {
+                None => Ok(0),
+                Some(run) if task.is_optional && run.unpacked_size_bytes() > max_bytes => {
+                    Err(BuildError::TooLarge)
+                }
+                Some(run) => Ok(project_size_bytes(run, &task.rows, next_row)),
+            }
         });
         let active_tasks = self.tasks.iter().filter(|state| state.error.is_none());
         let views: Vec<&View> = active_tasks.map(|state| &**state.task.base.view()).collect();
@@ -207,20 +217,19 @@ impl BuildPass {
         self.planned_row_count = self.plan_segment();
     }
 
-    /// Adds the segment to each active task's run. Then calls `process`, which returns the memory
+    /// Calls `process` with each active task and its cells in the segment. It returns the memory
     /// that the task needs.
     fn advance_tasks(
         &mut self,
-        process: impl Fn(&mut TaskState) -> Result<usize, BuildError> + Sync,
+        process: impl Fn(&mut TaskState, Option<CellRun>) -> Result<usize, BuildError> + Sync,
     ) {
         self.input.segment.complete();
         let (input, task_count) = (&self.input, self.tasks.len());
         let memory = Reservations { max_bytes: self.max_bytes, reserved_bytes: Mutex::new(0) };
         let advance_task = |state: &mut TaskState| {
             let result = memory.reserve(0).and_then(|()| {
-                let runs = [state.run.take(), input.group_rows(state)];
-                state.run = runs.into_iter().flatten().reduce(CellRun::merge);
-                memory.reserve(process(state)?)
+                let added = input.group_rows(state);
+                memory.reserve(process(state, added)?)
             });
             if let Err(error) = result {
                 (state.run, state.error) = (None, Some(error));
@@ -231,6 +240,18 @@ impl BuildPass {
             true => tasks.par_bridge().for_each(advance_task),
             false => tasks.for_each(advance_task),
         }
+    }
+}
+
+impl TaskState {
+    /// Removes the cells of the earlier segments, and returns them with the `added` ones.
+    fn take_cells(&mut self, added: Option<CellRun>) -> Option<Cells> {
+        let run = match (self.run.take(), added) {
+            (None, added) => added?,
+            (Some(earlier), None) => earlier.unpack(),
+            (earlier, Some(added)) => PackedRun::merge(earlier, &added).unpack(),
+        };
+        Some(run.into_cells(&self.task.base.0.space))
     }
 }
 
@@ -280,7 +301,7 @@ impl Reservations {
 /// Estimates the size of `run`, which covers `rows` up to `next_row`, once it covers all of them.
 ///
 /// By the Good-Turing estimate, cells grow as the rows to the power of the share of singletons.
-fn project_size_bytes(run: &CellRun, rows: &Range<u64>, next_row: u64) -> usize {
+fn project_size_bytes(run: &PackedRun, rows: &Range<u64>, next_row: u64) -> usize {
     let row_growth = (rows.end - rows.start) as f64 / (next_row - rows.start) as f64;
     let growth = row_growth.powf(run.compute_singleton_share()).clamp(1.0, MAX_PROJECTED_GROWTH);
     (run.size_bytes() as f64 * growth) as usize

@@ -2,7 +2,7 @@
 //!
 //! Most columns need one such *plane*, and the same vectorized loops serve every width.
 
-use std::ops::{BitOrAssign, Shl};
+use std::ops::{BitOrAssign, Shl, Shr};
 
 use multiversion::multiversion;
 
@@ -17,6 +17,16 @@ pub(super) struct Planes {
 }
 
 impl Planes {
+    /// Stores `words` in as few planes as the largest of them needs.
+    pub fn from_words(words: &[u64]) -> Self {
+        let mut column = Self::default();
+        column.append_words(
+            words,
+            u64::BITS - words.iter().fold(0, |bits, word| bits | word).leading_zeros(),
+        );
+        column
+    }
+
     pub fn plane_count(&self) -> usize {
         self.planes.len()
     }
@@ -27,12 +37,7 @@ impl Planes {
 
     /// Appends `numbers`, which are below `limit`. The limit must not decrease between calls.
     pub fn append_numbers(&mut self, numbers: &[u32], limit: usize) {
-        self.planes.resize_with(count_bits_below(limit).div_ceil(u8::BITS) as usize, Vec::new);
-        for (plane, index) in self.planes.iter_mut().zip(0..) {
-            plane.resize(self.row_count + numbers.len(), 0);
-            extract_plane(numbers, &mut plane[self.row_count..], index * u8::BITS);
-        }
-        self.row_count += numbers.len();
+        self.append_words(numbers, count_bits_below(limit));
     }
 
     /// Returns the numbers of `rows`.
@@ -55,11 +60,20 @@ impl Planes {
         self.planes.iter_mut().for_each(Vec::clear);
         self.row_count = 0;
     }
+
+    fn append_words<W: Word>(&mut self, words: &[W], bit_count: u32) {
+        self.planes.resize_with(bit_count.div_ceil(u8::BITS) as usize, Vec::new);
+        for (plane, index) in self.planes.iter_mut().zip(0..) {
+            plane.resize(self.row_count + words.len(), 0);
+            extract_plane(words, &mut plane[self.row_count..], index * u8::BITS);
+        }
+        self.row_count += words.len();
+    }
 }
 
 /// An unsigned integer.
 pub(super) trait Word:
-    Copy + Ord + From<u8> + Into<u64> + Shl<u32, Output = Self> + BitOrAssign
+    Copy + Ord + From<u8> + Into<u64> + Shl<u32, Output = Self> + Shr<u32, Output = Self> + BitOrAssign
 {
 }
 impl Word for u32 {}
@@ -78,8 +92,8 @@ fn insert_plane<W: Word>(words: &mut [W], plane: &[u8], shift: u32) {
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
-fn extract_plane(numbers: &[u32], plane: &mut [u8], shift: u32) {
-    for (byte, number) in plane.iter_mut().zip(numbers) {
-        *byte = (number >> shift) as u8;
+fn extract_plane<W: Word>(words: &[W], plane: &mut [u8], shift: u32) {
+    for (byte, &word) in plane.iter_mut().zip(words) {
+        *byte = (word >> shift).into() as u8;
     }
 }

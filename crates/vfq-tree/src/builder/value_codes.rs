@@ -51,7 +51,12 @@ impl ValueCodes {
         match column {
             None => vec![self.table.intern_text(&Value::Null); rows.row_count()],
             Some(Column::Texts { dictionary, indexes }) => {
-                self.encode_texts(dictionary, &rows.select_values(&indexes[first_row..]))
+                if !Arc::ptr_eq(&self.dictionary, dictionary) {
+                    let is_dense =
+                        matches!(rows, Selection::Range(_)) && dictionary.len() <= indexes.len();
+                    self.replace_dictionary(dictionary, is_dense);
+                }
+                self.encode_texts(&rows.select_values(&indexes[first_row..]))
             }
             Some(Column::Integers(values)) => {
                 self.encode_integers(&rows.select_values(&values[first_row..]))
@@ -59,16 +64,23 @@ impl ValueCodes {
         }
     }
 
-    fn encode_texts(&mut self, dictionary: &Arc<[Value]>, indexes: &[u32]) -> Vec<u32> {
-        if !Arc::ptr_eq(&self.dictionary, dictionary) {
-            (self.dictionary, self.entry_codes) =
-                (dictionary.clone(), vec![NO_CODE; dictionary.len()]);
-        }
+    /// If `is_dense`, the rows will use most entries, and one loop over them all is much faster
+    /// than a mispredicted branch and a cache miss for each.
+    fn replace_dictionary(&mut self, dictionary: &Arc<[Value]>, is_dense: bool) {
+        self.dictionary = dictionary.clone();
+        self.entry_codes = match is_dense {
+            true => dictionary.iter().map(|value| self.table.intern_text(value)).collect(),
+            false => vec![NO_CODE; dictionary.len()],
+        };
+    }
+
+    fn encode_texts(&mut self, indexes: &[u32]) -> Vec<u32> {
         let (entry_codes, mut codes) = (self.entry_codes.as_mut_slice(), vec![0; indexes.len()]);
         for (code, &index) in codes.iter_mut().zip(indexes) {
             let entry_code = &mut entry_codes[index as usize];
             if *entry_code == NO_CODE {
-                *entry_code = self.table.intern_text(&dictionary[index as usize]);
+                std::hint::cold_path();
+                *entry_code = self.table.intern_text(&self.dictionary[index as usize]);
             }
             *code = *entry_code;
         }
@@ -99,11 +111,12 @@ impl ValueCodes {
 }
 
 impl CodeTable {
-    #[cold]
     fn intern_text(&mut self, value: &Value) -> u32 {
-        *self.text_codes.entry(value.clone()).or_insert_with(|| {
+        self.text_codes.get(value).copied().unwrap_or_else(|| {
+            let code = self.values.len() as u32;
             self.values.push(value.clone());
-            self.values.len() as u32 - 1
+            self.text_codes.insert(value.clone(), code);
+            code
         })
     }
 
