@@ -41,8 +41,8 @@ fn any_text_stays_one_value() {
 
 #[test]
 fn rejects_missing_values_and_oversized_results() {
-    let error = bind_values("SELECT 'é', $2", &[Parameter::Null]).unwrap_err();
-    assert_eq!((error.message.as_str(), error.span), ("parameter $2 has no value", Some(13..15)));
+    let error = bind_values("SELECT 'é' = $2", &[Parameter::Null]).unwrap_err();
+    assert_eq!((error.message.as_str(), error.span), ("parameter $2 has no value", Some(14..16)));
     let error = bind_values(&"$1 ".repeat(2_000), &[Parameter::Text("x".repeat(1_000))]);
     assert!(error.unwrap_err().message.contains("exceeds 1048576 bytes"));
 }
