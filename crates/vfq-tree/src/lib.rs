@@ -23,7 +23,7 @@ mod view_map;
 mod view_tree;
 
 pub use builder::{BuildError, BuildPass, BuildTask, ViewBuilder};
-pub use partial_tree::{Gap, PartialTree, PartialTreeError};
+pub use partial_tree::{CellBatch, CellKeys, Gap, PartialTree, PartialTreeError};
 pub use prover::ProveError;
 pub use snapshot::SnapshotError;
 pub use view_map::ViewMap;

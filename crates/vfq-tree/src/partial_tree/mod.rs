@@ -3,8 +3,9 @@
 //! An owner that notices an audit can stop answering. So the auditor keeps every node that it
 //! receives, and builds the narrow proofs of a fraud proof from them by itself.
 
-mod decoder;
+mod cell_batch;
 mod reader;
+mod rounding;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,8 +21,10 @@ use vfq_core::tree_format::{
 use vfq_core::value::Value;
 use vfq_core::view::View;
 
-use self::decoder::{CellDecoder, round_key_down, visit_leaf_cells};
+use self::cell_batch::CellDecoder;
+pub use self::cell_batch::{CellBatch, CellKeys};
 use self::reader::ProofReader;
+use self::rounding::round_key_down;
 
 /// The most nodes and cells that one traversal visits. A dishonest builder can use one subtree at
 /// many positions, so the number of stored nodes does not bound this.
@@ -30,6 +33,8 @@ const MAX_VISIT_COUNT: usize = 64 << 20;
 const MAX_NODE_COUNT: usize = 900_000;
 /// The most gaps that [`PartialTree::list_gaps`] returns.
 const MAX_GAP_COUNT: usize = 256;
+/// A [`CellBatch`] ends with the leaf that reaches this size, so that it stays in the CPU's cache.
+const BATCH_CELL_COUNT: usize = 2_048;
 
 /// The opened nodes of one view of one owner.
 ///
@@ -179,7 +184,7 @@ impl PartialTree {
         // Only text domains have words that are no value.
         let decoder =
             CellDecoder::new(&self.space, |domain| matches!(domain, Domain::Texts { .. }));
-        self.decode_cells(scan, decoder, |_, _| ())
+        self.decode_cells(scan, decoder, |_| ())
     }
 
     /// Like [`Self::list_gaps`], and calls `visit_cell` with the key and totals of each known cell.
@@ -187,9 +192,18 @@ impl PartialTree {
     pub fn visit_cells(
         &self,
         scan: &Scan,
-        visit_cell: impl FnMut(&[Value], &Aggregate),
+        mut visit_cell: impl FnMut(&[Value], &Aggregate),
     ) -> Result<Vec<Gap>, PartialTreeError> {
-        self.decode_cells(scan, CellDecoder::new(&self.space, |_| true), visit_cell)
+        self.visit_batches(scan, |batch| batch.visit_cells(&mut visit_cell))
+    }
+
+    /// Like [`Self::visit_cells`], for many cells at a time.
+    pub fn visit_batches(
+        &self,
+        scan: &Scan,
+        visit_batch: impl FnMut(&CellBatch),
+    ) -> Result<Vec<Gap>, PartialTreeError> {
+        self.decode_cells(scan, CellDecoder::new(&self.space, |_| true), visit_batch)
     }
 
     /// Descends through opened nodes, to the right child whenever `choose_right` says so, and
@@ -223,7 +237,7 @@ impl PartialTree {
         &self,
         scan: &Scan,
         mut decoder: CellDecoder,
-        mut visit_cell: impl FnMut(&[Value], &Aggregate),
+        mut visit_batch: impl FnMut(&CellBatch),
     ) -> Result<Vec<Gap>, PartialTreeError> {
         let mut gaps = Vec::new();
         let mut add_gap = |key_box: &KeyBox| {
@@ -231,22 +245,40 @@ impl PartialTree {
                 gaps.push(self.describe_box(key_box));
             }
         };
-        self.traverse(scan, &mut |key_box, visit| {
-            let mut report_cell =
-                |point: &KeyBox, totals: &Totals| match decoder.decode_cell(point, totals) {
-                    Some((key, aggregate)) => visit_cell(key, aggregate),
-                    None => add_gap(point),
-                };
-            match visit {
-                Visit::Leaf { leaf, .. } => visit_leaf_cells(leaf, report_cell),
+        let result = self.traverse(scan, &mut |key_box, visit| {
+            let leaf = match visit {
+                Visit::Leaf { leaf, .. } => leaf,
                 // The scan groups by every axis, so a box within one group is a single key.
-                Visit::Pruned { totals, is_inside: true, .. } => report_cell(key_box, totals),
-                Visit::Missing => add_gap(key_box),
-                Visit::Inner { .. } | Visit::Pruned { .. } => {}
+                Visit::Pruned { totals, is_inside: true, .. } => &self.build_leaf(key_box, totals),
+                Visit::Missing => {
+                    add_gap(key_box);
+                    return Ok(());
+                }
+                Visit::Inner { .. } | Visit::Pruned { .. } => return Ok(()),
+            };
+            for invalid_cell in decoder.add_leaf(leaf) {
+                let mut point = key_box.to_vec();
+                leaf.locate_cell(invalid_cell, &mut point);
+                add_gap(&point);
+            }
+            if decoder.batch.cell_count() >= BATCH_CELL_COUNT {
+                visit_batch(&decoder.batch);
+                decoder.batch.clear();
             }
             Ok(())
-        })?;
-        Ok(gaps)
+        });
+        visit_batch(&decoder.batch);
+        result.map(|()| gaps)
+    }
+
+    /// Returns the leaf whose only cell is at `point`.
+    fn build_leaf(&self, point: &KeyBox, totals: &Totals) -> Leaf {
+        let fields = &totals.0[..self.space.field_count()];
+        Leaf {
+            dictionaries: point.iter().map(|interval| vec![interval.min]).collect(),
+            positions: vec![0],
+            columns: fields.iter().map(|&field| vec![field as u64]).collect(),
+        }
     }
 
     fn traverse(
