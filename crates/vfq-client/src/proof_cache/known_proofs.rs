@@ -4,20 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::BoundScan;
-use vfq_core::root::OwnerRoot;
-use vfq_core::state::RegistryState;
 use vfq_core::tree_format::PrefixFinder;
 use vfq_verify::answer::{AnswerVerifier, ScanProofs};
+use vfq_verify::proof::ViewCommitment;
 
-use super::{CachedScan, list_roots};
+use super::CachedScan;
 use crate::AnswerStats;
 use crate::clock::measure_cpu_time;
 
 /// The number of owners on which cached scans are compared.
 const SAMPLE_SIZE: usize = 32;
 /// A different scan that saves less than this for each owner is not worth parsing.
-const MIN_MEAN_SHARED_BYTES: usize = 32;
+const MIN_MEAN_SHARED_BYTES: usize = 48;
 /// The size of the cached proofs that are verified before other tasks on the thread get a turn.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -34,6 +32,7 @@ struct KnownScan {
 /// Compares one cached scan with a new scan of its view.
 struct ScanMatcher<'a> {
     cached: &'a CachedScan,
+    commitments: &'a [Option<ViewCommitment>],
     /// `None` if the scans are equal.
     finder: Option<PrefixFinder>,
 }
@@ -42,11 +41,10 @@ impl KnownProofs {
     /// Takes from each scan's most similar candidate.
     pub(super) fn new<'a>(
         scans: impl Iterator<Item = (&'a ScanProofs, Vec<Arc<CachedScan>>)>,
-        state: &RegistryState,
     ) -> Self {
         let match_scan = |(scan, candidates): (&ScanProofs, Vec<_>)| {
-            let matcher = select_matcher(&candidates, scan.bound(), state);
-            matcher.map(|matcher| KnownScan::new(matcher, scan, state)).unwrap_or_default()
+            let matcher = select_matcher(&candidates, scan);
+            matcher.map(|matcher| KnownScan::new(matcher, scan)).unwrap_or_default()
         };
         Self(scans.map(match_scan).collect())
     }
@@ -91,14 +89,11 @@ impl KnownProofs {
 }
 
 impl KnownScan {
-    fn new(mut matcher: ScanMatcher, scan: &ScanProofs, state: &RegistryState) -> Self {
-        let roots = list_roots(state);
-        let mut known =
-            Self { whole_proofs: Vec::new(), prefixes: vec![Bytes::new(); roots.len()] };
+    fn new(mut matcher: ScanMatcher, scan: &ScanProofs) -> Self {
+        let prefixes = vec![Bytes::new(); scan.commitments().len()];
+        let mut known = Self { whole_proofs: Vec::new(), prefixes };
         for (owner, _) in scan.list_missing() {
-            let shared =
-                roots[owner.index()].and_then(|root| matcher.find_shared_bytes(owner, root));
-            let Some((bytes, is_whole)) = shared else { continue };
+            let Some((bytes, is_whole)) = matcher.find_shared_bytes(owner) else { continue };
             let bytes = matcher.cached.bytes.slice_ref(bytes);
             if is_whole {
                 known.whole_proofs.push((owner, bytes));
@@ -111,37 +106,36 @@ impl KnownScan {
 }
 
 impl<'a> ScanMatcher<'a> {
-    fn new(cached: &'a CachedScan, bound: &BoundScan) -> Option<Self> {
+    fn new(cached: &'a CachedScan, scan: &'a ScanProofs) -> Option<Self> {
+        let bound = scan.bound();
         let build_finder = || PrefixFinder::new(&bound.view, &cached.scan, &bound.scan);
         let finder = (cached.scan != bound.scan).then(build_finder).transpose().ok()?;
-        Some(Self { cached, finder })
+        Some(Self { cached, commitments: scan.commitments(), finder })
     }
 
-    /// Returns the start of the new scan's proof for `root`, and whether that is all of it.
-    fn find_shared_bytes(&mut self, owner: OwnerId, root: &OwnerRoot) -> Option<(&'a [u8], bool)> {
-        let proof = self.cached.get_proof(owner, root)?;
+    /// Returns the start of the new scan's proof of `owner`, and whether that is all of it.
+    fn find_shared_bytes(&mut self, owner: OwnerId) -> Option<(&'a [u8], bool)> {
+        let ViewCommitment { row_count, slot_hash } = self.commitments[owner.index()]?;
+        let proof = self.cached.get_proof(owner, &slot_hash)?;
         let finder = self.finder.as_mut();
         let length =
-            finder.map_or(proof.len(), |finder| finder.find_shared_length(proof, root.row_count));
+            finder.map_or(proof.len(), |finder| finder.find_shared_length(proof, row_count));
         Some((&proof[..length], length == proof.len()))
     }
 }
 
-/// Returns the candidate that shares the most bytes with `bound` on a sample of its targets.
+/// Returns the candidate that shares the most bytes with `scan` on a sample of its targets.
 fn select_matcher<'a>(
     candidates: &'a [Arc<CachedScan>],
-    bound: &BoundScan,
-    state: &RegistryState,
+    scan: &'a ScanProofs,
 ) -> Option<ScanMatcher<'a>> {
-    let sample = bound.targets.iter().step_by(bound.targets.len().div_ceil(SAMPLE_SIZE).max(1));
+    let targets = &scan.bound().targets;
+    let sample = targets.iter().step_by(targets.len().div_ceil(SAMPLE_SIZE).max(1));
     let rate_matcher = |mut matcher: ScanMatcher<'a>| {
-        let lengths = sample.clone().filter_map(|&(owner, _)| {
-            let root = state.get_owner(owner)?.current_root()?;
-            Some(matcher.find_shared_bytes(owner, root)?.0.len())
-        });
-        (lengths.sum::<usize>(), matcher)
+        let shared = sample.clone().filter_map(|&(owner, _)| matcher.find_shared_bytes(owner));
+        (shared.map(|(bytes, _)| bytes.len()).sum::<usize>(), matcher)
     };
-    let matchers = candidates.iter().filter_map(|cached| ScanMatcher::new(cached, bound));
+    let matchers = candidates.iter().filter_map(|cached| ScanMatcher::new(cached, scan));
     let (shared_bytes, best) = matchers.map(rate_matcher).max_by_key(|(bytes, _)| *bytes)?;
     (best.finder.is_none() || shared_bytes >= MIN_MEAN_SHARED_BYTES * sample.len()).then_some(best)
 }

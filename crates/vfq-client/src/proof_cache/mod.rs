@@ -14,9 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::root::OwnerRoot;
 use vfq_core::scan::Scan;
-use vfq_core::state::{OwnerRecord, RegistryState};
 use vfq_verify::answer::{AnswerVerifier, ScanProofs};
 
 pub(crate) use self::known_proofs::KnownProofs;
@@ -41,14 +39,12 @@ pub(crate) struct ProofCache {
 /// The verified proofs of one scan.
 struct CachedScan {
     scan: Scan,
-    slot: usize,
     /// A copy of all proofs. Sharing them would pin receive buffers of unknown size.
     bytes: Bytes,
     /// Indexed by owner id. An owner without a proof has an empty range.
     proofs: Vec<CachedProof>,
 }
 
-#[derive(Clone, Default)]
 struct CachedProof {
     slot_hash: Hash,
     byte_range: Range<usize>,
@@ -63,32 +59,32 @@ impl ProofCache {
     pub async fn supply_proofs(
         &self,
         verifier: &mut AnswerVerifier,
-        state: &RegistryState,
         stats: &mut AnswerStats,
     ) -> KnownProofs {
         let known = measure_cpu_time(&mut stats.cache_cpu_time, || {
             let scans = verifier.scans().iter();
-            KnownProofs::new(
-                scans.map(|scan| (scan, self.list_candidates(&scan.bound().scan))),
-                state,
-            )
+            KnownProofs::new(scans.map(|scan| (scan, self.list_candidates(&scan.bound().scan))))
         });
         known.add_whole_proofs(verifier, stats).await;
         known
     }
 
-    /// Stores the proofs of `scans`, which were verified at `state`.
-    pub fn store_proofs(&self, scans: &[ScanProofs], state: &RegistryState) {
-        let max_bytes = self.capacity_bytes / MAX_SCAN_SHARE_DIVISOR;
-        for cached in scans.iter().filter_map(|scan| CachedScan::new(scan, state, max_bytes)) {
-            let mut scans = self.scans.lock();
-            scans.retain(|other| other.scan != cached.scan);
-            scans.push_front(Arc::new(cached));
-            let mut total_bytes = 0;
-            scans.retain(|scan| {
-                total_bytes += CachedScan::compute_size(scan.bytes.len(), scan.proofs.len());
+    /// Stores the verified proofs of `scans`.
+    pub fn store_proofs(&self, scans: &[ScanProofs]) {
+        for scan in scans {
+            let proof_bytes = scan.list_proofs().map(|(_, proof)| proof.len()).sum();
+            let size_bytes = CachedScan::compute_size(proof_bytes, scan.commitments().len());
+            if proof_bytes == 0 || size_bytes > self.capacity_bytes / MAX_SCAN_SHARE_DIVISOR {
+                continue;
+            }
+            // Evicting first lets the allocator reuse that memory instead of mapping new pages.
+            let (mut cached_scans, mut total_bytes) = (self.scans.lock(), size_bytes);
+            cached_scans.retain(|cached| cached.scan != scan.bound().scan);
+            cached_scans.retain(|cached| {
+                total_bytes += CachedScan::compute_size(cached.bytes.len(), cached.proofs.len());
                 total_bytes <= self.capacity_bytes
             });
+            cached_scans.push_front(Arc::new(CachedScan::new(scan, proof_bytes)));
         }
     }
 
@@ -103,37 +99,28 @@ impl ProofCache {
 }
 
 impl CachedScan {
-    /// Returns `None` if `scan` has no proofs or would take more than `max_bytes`.
-    fn new(scan: &ScanProofs, state: &RegistryState, max_bytes: usize) -> Option<Self> {
-        let proof_bytes = scan.list_proofs().map(|(_, proof)| proof.len()).sum();
-        if proof_bytes == 0 || Self::compute_size(proof_bytes, state.owners().len()) > max_bytes {
-            return None;
-        }
-        let (roots, slot) = (list_roots(state), usize::from(scan.bound().view.slot));
-        let mut proofs = vec![CachedProof::default(); roots.len()];
+    fn new(scan: &ScanProofs, proof_bytes: usize) -> Self {
+        let commitments = scan.commitments().iter();
+        let slot_hashes =
+            commitments.map(|commitment| commitment.map_or(Hash::ZERO, |other| other.slot_hash));
+        let mut proofs: Vec<_> =
+            slot_hashes.map(|slot_hash| CachedProof { slot_hash, byte_range: 0..0 }).collect();
         let mut bytes = Vec::with_capacity(proof_bytes);
         for (owner, proof) in scan.list_proofs() {
-            let slot_hash = roots[owner.index()]?.view_slots[slot];
-            let byte_range = bytes.len()..bytes.len() + proof.len();
-            proofs[owner.index()] = CachedProof { slot_hash, byte_range };
+            proofs[owner.index()].byte_range = bytes.len()..bytes.len() + proof.len();
             bytes.extend_from_slice(proof);
         }
-        Some(Self { scan: scan.bound().scan.clone(), slot, bytes: bytes.into(), proofs })
+        Self { scan: scan.bound().scan.clone(), bytes: bytes.into(), proofs }
     }
 
-    /// Returns the proof of `owner`, if it is still valid for `root`.
-    fn get_proof(&self, owner: OwnerId, root: &OwnerRoot) -> Option<&[u8]> {
-        let CachedProof { slot_hash, byte_range } = self.proofs.get(owner.index())?;
-        (!byte_range.is_empty() && *slot_hash == root.view_slots[self.slot])
-            .then(|| &self.bytes[byte_range.clone()])
+    /// Returns the proof of `owner`, if it was verified against `slot_hash`.
+    fn get_proof(&self, owner: OwnerId, slot_hash: &Hash) -> Option<&[u8]> {
+        let cached =
+            self.proofs.get(owner.index()).filter(|cached| cached.slot_hash == *slot_hash)?;
+        Some(&self.bytes[cached.byte_range.clone()]).filter(|proof| !proof.is_empty())
     }
 
     fn compute_size(proof_bytes: usize, owner_count: usize) -> usize {
         (proof_bytes + owner_count * size_of::<CachedProof>()).max(MIN_SCAN_BYTES)
     }
-}
-
-/// Returns the current root of each owner, indexed by its id.
-fn list_roots(state: &RegistryState) -> Vec<Option<&OwnerRoot>> {
-    state.owners().map(OwnerRecord::current_root).collect()
 }

@@ -65,26 +65,25 @@ impl Session {
             code_search = code_search.or_else(|| CodeSearch::new(&planned, options));
             code_search.iter().for_each(|search| search.plan_round(&mut planned));
             let PlannedQuery { snapshot, statements, estimated_bytes } = planned;
-            let (cache, state) = (self.proof_cache(), &snapshot.state);
+            let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
             let has_cross_checks =
                 statements.iter().any(|(other, _)| !other.cross_checks.is_empty());
-            let mut verifier = AnswerVerifier::new(state, options.get_policy(), statements)
-                .map_err(QueryError::InvalidRequest)?;
+            let mut verifier =
+                AnswerVerifier::new(&snapshot.state, options.get_policy(), statements)
+                    .map_err(QueryError::InvalidRequest)?;
             let mut carried_stats = AnswerStats::default();
-            carried_proofs.supply_proofs(&mut verifier, state, &mut carried_stats).await;
+            carried_proofs.supply_proofs(&mut verifier, &mut carried_stats).await;
             stats.reused_proof_count = carried_stats.cached_proof_count;
             stats.verify_cpu_time += carried_stats.verify_cpu_time;
-            let known = cache.supply_proofs(&mut verifier, state, &mut stats).await;
+            let known = cache.supply_proofs(&mut verifier, &mut stats).await;
             self.collect_proofs(&mut verifier, &known, estimated_bytes, options, &mut stats)
                 .await?;
-            measure_cpu_time(&mut stats.cache_cpu_time, || {
-                cache.store_proofs(verifier.scans(), state)
-            });
+            measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
             let is_outdated = !is_fresh();
             if is_outdated || code_search.is_some() {
                 carried_proofs = ProofCache::new(usize::MAX);
-                carried_proofs.store_proofs(verifier.scans(), state);
+                carried_proofs.store_proofs(verifier.scans());
             }
             if is_outdated {
                 continue;

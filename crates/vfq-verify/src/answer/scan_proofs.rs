@@ -1,6 +1,7 @@
 //! Collects at most one verified proof from each target of one scan.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -47,8 +48,7 @@ pub struct ScanProofs {
     verifier: ScanVerifier,
     /// Indexed by owner id.
     slots: Vec<Slot>,
-    /// Indexed by owner id, and empty until the first contribution.
-    commitments: Vec<Option<ViewCommitment>>,
+    commitments: OnceLock<Vec<Option<ViewCommitment>>>,
 }
 
 #[derive(Clone)]
@@ -67,12 +67,21 @@ impl ScanProofs {
         }
         let verifier =
             ScanVerifier::new(&bound.view, &bound.scan)?.with_max_group_count(MAX_SCAN_GROUPS);
-        Ok(Self { state: state.clone(), bound, verifier, slots, commitments: Vec::new() })
+        Ok(Self { state: state.clone(), bound, verifier, slots, commitments: OnceLock::new() })
     }
 
     /// Returns the scan.
     pub fn bound(&self) -> &BoundScan {
         &self.bound
+    }
+
+    /// Returns what each owner's proof must match, indexed by owner id.
+    pub fn commitments(&self) -> &[Option<ViewCommitment>] {
+        // Roots are rarely in cache. One pass in order overlaps the misses.
+        self.commitments.get_or_init(|| {
+            let roots = self.state.owners().map(OwnerRecord::current_root);
+            roots.map(|root| Some(self.verifier.select_commitment(root?))).collect()
+        })
     }
 
     /// Verifies `contributions` as one batch, keeps the valid ones and returns the others.
@@ -93,16 +102,9 @@ impl ScanProofs {
                 _ => rejections.push((owner, ContributionError::Unexpected)),
             }
         }
-        if self.commitments.is_empty() {
-            // Roots are rarely in cache. One pass in order overlaps the misses.
-            let roots = self.state.owners().map(OwnerRecord::current_root);
-            self.commitments =
-                roots.map(|root| Some(self.verifier.select_commitment(root?))).collect();
-        }
-        let inputs: Vec<_> = owners
-            .iter()
-            .map(|&owner| build_input(&self.slots, &self.commitments, owner))
-            .collect();
+        let (slots, commitments) = (&self.slots, self.commitments());
+        let inputs: Vec<_> =
+            owners.iter().map(|&owner| build_input(slots, commitments, owner)).collect();
         let invalid: Vec<_> = (owners
             .into_iter()
             .zip(&inputs)
@@ -186,7 +188,8 @@ impl ScanProofs {
         get_partition: fn(OwnerId, u32) -> u32,
     ) -> GroupTotals {
         let inputs = owners.map(|owner| {
-            let (commitment, partition, proof) = build_input(&self.slots, &self.commitments, owner);
+            let (commitment, partition, proof) =
+                build_input(&self.slots, self.commitments(), owner);
             (commitment, get_partition(owner, partition), proof)
         });
         let mut verifier = ScanVerifier::new(&self.bound.view, &self.bound.scan)

@@ -57,9 +57,11 @@ pub struct ProofInput<'a> {
 
 /// The parts of an owner's root that a proof of one view depends on.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct ViewCommitment {
-    row_count: u64,
-    slot_hash: Hash,
+pub struct ViewCommitment {
+    /// The root's `row_count`.
+    pub row_count: u64,
+    /// The hash of the view's slot.
+    pub slot_hash: Hash,
 }
 
 /// The reason that a proof is rejected.
