@@ -11,15 +11,12 @@ use vfq_core::rows::NULL_INTEGER;
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, KeyFormat, ROW_INDEX_BITS};
 use super::planes::{Planes, Word};
+use super::radix_sort::sort_words;
 use super::selection::{Selection, list_nonzero_indexes};
 
 /// Clearing and scanning this much of a grid takes about as long as sorting one row.
 const MAX_GRID_BYTES_PER_ROW: usize = 32;
 const MAX_GRID_BYTES: usize = 32 << 20;
-/// The counters of a radix sort's digit fit the first-level cache.
-const MAX_DIGIT_BITS: u32 = 11;
-/// For fewer rows, a comparison sort is faster than a radix sort.
-const MIN_RADIX_SORT_ROWS: usize = 512;
 
 /// The columns of the rows that a view aggregates. There is at least one row.
 pub(super) struct ViewRows<'a> {
@@ -218,29 +215,4 @@ impl MeasureTotals {
 /// Returns the position of each cell's last row, given whether each row differs from the next.
 fn find_last_positions(changes: impl Iterator<Item = bool>) -> Vec<u32> {
     list_nonzero_indexes(&changes.chain([true]).collect::<Vec<_>>())
-}
-
-/// Sorts `words` by their `key_bits` bits above the lowest `shift`. Higher bits must be 0.
-fn sort_words<W: Word>(words: &mut Vec<W>, shift: u32, key_bits: u32) {
-    if words.len() < MIN_RADIX_SORT_ROWS {
-        return words.sort_unstable();
-    }
-    let mut sorted = vec![W::from(0); words.len()];
-    let pass_count = key_bits.div_ceil(MAX_DIGIT_BITS);
-    for pass in 0..pass_count {
-        let digit_bits = key_bits.div_ceil(pass_count);
-        let mask = ((1 << digit_bits) - 1) % (1 << MAX_DIGIT_BITS);
-        let get_digit = |word: W| (word.into() >> (shift + pass * digit_bits)) as usize & mask;
-        let mut positions = [0u32; 1 << MAX_DIGIT_BITS];
-        words.iter().for_each(|&word| positions[get_digit(word)] += 1);
-        positions[..=mask]
-            .iter_mut()
-            .fold(0, |start, count| start + std::mem::replace(count, start));
-        for &word in words.iter() {
-            let position = &mut positions[get_digit(word)];
-            sorted[*position as usize] = word;
-            *position += 1;
-        }
-        std::mem::swap(words, &mut sorted);
-    }
 }

@@ -10,6 +10,7 @@ mod key_column;
 mod packed_run;
 mod pass;
 mod planes;
+mod radix_sort;
 mod row_filter;
 mod segment;
 mod selection;

@@ -29,6 +29,8 @@ const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// A tree is built from unpacked cells. Trees whose cells take more than this are built one by one.
 const MAX_PARALLEL_CELL_BYTES: usize = 48 << 20;
+/// After this many views have not fit, the others are deferred without being tried.
+const MAX_RESERVATION_FAILURES: usize = 8;
 /// Below this product of rows and views, waking other threads costs more than it saves.
 const MIN_PARALLEL_WORK: usize = 4_096;
 
@@ -87,7 +89,8 @@ struct TaskState {
 /// The memory of the tasks that have been admitted so far. The first is always admitted.
 struct Reservations {
     max_bytes: usize,
-    reserved_bytes: Mutex<usize>,
+    reserved_bytes: usize,
+    failure_count: usize,
 }
 
 impl BuildTask {
@@ -225,11 +228,17 @@ impl BuildPass {
     ) {
         self.input.segment.complete();
         let (input, task_count) = (&self.input, self.tasks.len());
-        let memory = Reservations { max_bytes: self.max_bytes, reserved_bytes: Mutex::new(0) };
+        let memory = Mutex::new(Reservations {
+            max_bytes: self.max_bytes,
+            reserved_bytes: 0,
+            failure_count: 0,
+        });
         let advance_task = |state: &mut TaskState| {
-            let result = memory.reserve(0).and_then(|()| {
+            let admission = memory.lock().reserve(0);
+            let result = admission.and_then(|()| {
                 let added = input.group_rows(state);
-                memory.reserve(process(state, added)?)
+                let size_bytes = process(state, added)?;
+                memory.lock().reserve(size_bytes)
             });
             if let Err(error) = result {
                 (state.run, state.error) = (None, Some(error));
@@ -289,12 +298,15 @@ impl Input {
 }
 
 impl Reservations {
-    /// Once one reservation has failed, every later one fails too.
-    fn reserve(&self, size_bytes: usize) -> Result<(), BuildError> {
-        let mut reserved_bytes = self.reserved_bytes.lock();
-        let is_first = *reserved_bytes == 0;
-        *reserved_bytes = reserved_bytes.saturating_add(size_bytes);
-        (is_first || *reserved_bytes <= self.max_bytes).then_some(()).ok_or(BuildError::Deferred)
+    fn reserve(&mut self, size_bytes: usize) -> Result<(), BuildError> {
+        let total_bytes = self.reserved_bytes.saturating_add(size_bytes);
+        let fits = self.reserved_bytes == 0 || total_bytes <= self.max_bytes;
+        if !fits || self.failure_count >= MAX_RESERVATION_FAILURES {
+            self.failure_count += 1;
+            return Err(BuildError::Deferred);
+        }
+        self.reserved_bytes = total_bytes;
+        Ok(())
     }
 }
 
