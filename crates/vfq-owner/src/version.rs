@@ -22,9 +22,6 @@ pub const RETENTION: Duration = Duration::from_secs(60);
 /// A restart restores the versions of this period, which covers every fresh checkpoint.
 const RESTORED_PERIOD: Duration = Duration::from_secs(15);
 
-/// The measured size of the leaf and the inner nodes that one appended row replaces in one tree.
-const REPLACED_BYTES_PER_ROW: u64 = 300;
-
 /// A signed root with the trees that it commits to.
 pub struct Version {
     /// The write that publishes the version.
@@ -47,8 +44,10 @@ pub struct RestoredVersions {
 }
 
 impl Version {
-    /// Combines `record` with its trees.
+    /// Combines `record` with its trees. This takes milliseconds, so only workers call it.
     pub fn new(record: &VersionRecord, views: ViewMap) -> Arc<Self> {
+        // A tree measures itself at the first call, which must not be on a thread that serves proofs.
+        views.iter().for_each(|tree| _ = tree.size_bytes());
         Arc::new(Self { update: record.update.clone(), reset_count: record.reset_count, views })
     }
 
@@ -57,10 +56,14 @@ impl Version {
         &self.update.root.body
     }
 
-    /// Estimates the size of the nodes that appending `row_count` rows to the trees replaces.
-    pub fn estimate_replaced_bytes(&self, row_count: u64) -> u64 {
-        let sizes = self.views.iter().map(|tree| tree.size_bytes() as u64);
-        sizes.map(|size| size.min(row_count * REPLACED_BYTES_PER_ROW)).sum()
+    /// Estimates the size of the nodes of `previous` that this version has replaced. It must have
+    /// no successor yet.
+    pub fn measure_replaced_bytes(&self, previous: &Self) -> u64 {
+        let measure_tree = |tree: &ViewTree| {
+            let old = previous.views.get(tree.view().id).filter(|old| old.hash() != tree.hash())?;
+            Some(tree.unshared_size_bytes().min(old.size_bytes()) as u64)
+        };
+        self.views.iter().filter_map(measure_tree).sum()
     }
 }
 

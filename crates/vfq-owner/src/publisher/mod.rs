@@ -333,9 +333,19 @@ impl Publisher {
         }
         let (state, next_root) = (state.clone(), self.next_root);
         let job = self.context.run_job(Queue::Foreground, move |context| {
-            create_version(context, &state, next_root, previous.as_deref(), backfill, row_count)
+            let (record, version) = create_version(
+                context,
+                &state,
+                next_root,
+                previous.as_deref(),
+                backfill,
+                row_count,
+            )?;
+            let replaced_bytes =
+                previous.map_or(0, |previous| version.measure_replaced_bytes(&previous));
+            Ok((record, version, replaced_bytes))
         });
-        let (record, version) = job.await?;
+        let (record, version, replaced_bytes) = job.await?;
         self.snapshots.add_record(&record, &version);
         let has_predecessor = self.head.is_some();
         let job = self.context.run_job(Queue::Disk, move |context| {
@@ -343,12 +353,8 @@ impl Publisher {
             Ok(if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?)
         });
         job.await?;
-        if let Some(Head { version: previous, .. }) = &self.head {
-            let replaced_bytes =
-                previous.estimate_replaced_bytes(row_count - previous.root().row_count);
-            let delay = self.throttle.add_version(Instant::now(), replaced_bytes);
-            self.delay_next_version(delay);
-        }
+        let delay = self.throttle.add_version(Instant::now(), replaced_bytes);
+        self.delay_next_version(delay);
         self.set_head(version);
         Ok(())
     }

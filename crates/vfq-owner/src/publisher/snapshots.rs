@@ -19,11 +19,11 @@ use crate::workers::Queue;
 /// The fixed cost of one tree in one version. It also bounds the length of the journal.
 const TREE_COST: u64 = 1_000;
 /// Testing this many rows against a view's filter takes as long as aggregating one.
-const FILTERED_ROWS_PER_COST: u64 = 16;
+const FILTERED_ROWS_PER_COST: u64 = 6;
 /// The cost of each byte of a new tree.
 const BUILT_BYTE_COST: u64 = 20;
-/// The cost of each byte that an append replaces.
-const REPLACED_BYTE_COST: u64 = 4;
+/// The cost of replacing the nodes on one appended row's path through a large tree.
+const PATH_COST: u64 = 1_500;
 /// The first snapshot is due at this fraction of the usual cost, because it is written only once.
 const FIRST_SNAPSHOT_DIVISOR: u64 = 16;
 
@@ -74,12 +74,12 @@ impl SnapshotSchedule {
         let added_views: BTreeSet<_> = record.added_views.iter().map(|(view, _)| view.id).collect();
         for tree in version.views.iter() {
             let scan_cost = tree.row_count().max(row_count / FILTERED_ROWS_PER_COST);
+            let build_cost = tree.size_bytes() as u64 * BUILT_BYTE_COST;
             self.replay_cost += match added_views.contains(&tree.view().id) {
-                true => scan_cost + tree.size_bytes() as u64 * BUILT_BYTE_COST,
-                false => TREE_COST + appended_rows,
+                true => scan_cost + build_cost,
+                false => TREE_COST + appended_rows + build_cost.min(appended_rows * PATH_COST),
             };
         }
-        self.replay_cost += version.estimate_replaced_bytes(appended_rows) * REPLACED_BYTE_COST;
         self.row_count = row_count;
     }
 
