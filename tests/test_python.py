@@ -197,9 +197,11 @@ def test_waiting_query_releases_the_gil_and_ends_on_ctrl_c_or_timeout(session, c
     with cluster.pause_processes("coordinator"), ThreadPoolExecutor() as executor:
         with pytest.raises(vfq.UnavailableError, match="no answer within 100 ms"):
             session.query(sql, timeout=0.1)
-        with pytest.raises(KeyboardInterrupt):
+        with pytest.raises(KeyboardInterrupt) as raised:
             executor.submit(interrupt_query)
             session.query(sql)
+    # A signal that was handled only after the query had failed would have that failure as context.
+    assert raised.value.__context__ is None
     assert len(session.query(sql).rows) == 6
 
 
