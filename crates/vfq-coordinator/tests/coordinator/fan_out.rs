@@ -226,3 +226,22 @@ async fn cancelled_query_releases_its_capacity() {
     wait_until(|| coordinator.get_status().pending_target_count == 0).await;
     writer.write_message(&ClientMessage::Ping).await.expect("the connection is still open");
 }
+
+#[tokio::test]
+async fn drain_finishes_an_open_query_and_refuses_a_new_one() {
+    let (_network, host, coordinator) = start_network(1).await;
+    let owners = host.connect_owners(&coordinator, 1).await;
+    let analyst = host.connect("analyst", 0);
+    owners[0].set_stalled(true);
+    let open_query = collect_outcomes(&analyst, build_request(b"open", 0..1, 0));
+    let shutdown = async {
+        wait_until(|| coordinator.get_status().pending_target_count > 0).await;
+        tokio::join!(biased; coordinator.drain_requests(), async {
+            let refusal = collect_outcomes(&analyst, build_request(b"new", 0..1, 0)).await;
+            assert!(refusal.unwrap_err().to_string().contains("shutting down"));
+            owners[0].set_stalled(false);
+        });
+        coordinator.shutdown().await;
+    };
+    assert_eq!(tokio::join!(open_query, shutdown).0, Ok(build_expected_outcomes(b"open", 1)));
+}

@@ -4,7 +4,7 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use vfq_files::read_toml;
 
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -31,6 +31,11 @@ struct ServerConfig {
 impl ReadyCommand {
     pub fn run(self) -> CommandResult {
         let config: ServerConfig = read_toml(&self.config).map_err(Failure::usage)?;
+        if config.metrics_listen_address.ends_with(":0") {
+            return Err(Failure::usage(anyhow!(
+                "metrics_listen_address has port 0, so only the server's log has its port"
+            )));
+        }
         let url = format!("http://{}/readyz", config.metrics_listen_address);
         let deadline = Instant::now() + Duration::from_secs(self.timeout.into());
         while let Err(error) = check_readiness(&url) {
