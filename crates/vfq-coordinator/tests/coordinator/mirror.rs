@@ -37,7 +37,7 @@ async fn sync_with_nonce(
 
 fn sign_next_root(network: &Network, row_count: u64) -> Write {
     let log = &network.registry.lock().log;
-    let (root, proof) = log.build_root(OwnerId(0), row_count, [Hash::ZERO; 16]);
+    let (root, proof) = log.build_root(OwnerId(0), row_count, [Hash::ZERO; _]);
     Write::sign_root(root, proof, log.state().network(), &derive_key("owner", 0))
 }
 
