@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -9,7 +10,7 @@ use vfq_core::rows::{Column, NULL_INTEGER};
 
 use crate::date::find_time_of_day;
 use crate::error::{FieldError, Position, ValueError};
-use crate::field::{EncodedFields, Field, FieldDecoder, MAX_FIELD_SIZE_BYTES};
+use crate::field::{EncodedFields, Field, FieldColumn, FieldDecoder, MAX_FIELD_SIZE_BYTES};
 use crate::mapping::MappedColumn;
 use crate::notice::{Notice, Notices};
 use crate::value::{ParsedValue, ValueParser};
@@ -31,6 +32,8 @@ pub(crate) struct ColumnReader {
     decoder: FieldDecoder,
     parser: ValueParser,
     interner: FieldInterner,
+    /// The latest dictionary, and the interned index of each entry that a row has used.
+    dictionary: Option<(Arc<EncodedFields>, Vec<Option<u32>>)>,
     /// The value of each interned field that has been converted.
     values: Vec<ParsedValue>,
     /// For each row, the index of its interned field.
@@ -52,15 +55,40 @@ struct FieldInterner {
 impl ColumnReader {
     pub fn new(column: MappedColumn, decoder: FieldDecoder, parser: ValueParser) -> Self {
         let interner = FieldInterner { ignores_time: parser.ignores_time(), ..Default::default() };
-        Self { column, decoder, parser, interner, values: Vec::new(), indexes: Vec::new() }
+        Self {
+            column,
+            decoder,
+            parser,
+            interner,
+            dictionary: None,
+            values: Vec::new(),
+            indexes: Vec::new(),
+        }
     }
 
-    /// Appends the `fields` of the rows at `positions`.
-    pub fn push_fields(&mut self, fields: &EncodedFields, positions: &[Position]) {
-        let bytes = &fields.bytes[..];
-        self.indexes.extend(fields.spans.iter().zip(positions).map(|(span, position)| {
+    /// Appends the fields of the rows at `positions`.
+    pub fn push_fields(&mut self, column: &FieldColumn, positions: &[Position]) {
+        let mut intern_span = |bytes: &[u8], span: &Range<u32>, position| {
             self.interner.intern_field(&bytes[span.start as usize..], span.len(), position)
-        }));
+        };
+        match column {
+            FieldColumn::Plain(EncodedFields { bytes, spans }) => {
+                let rows = spans.iter().zip(positions);
+                self.indexes
+                    .extend(rows.map(|(span, position)| intern_span(bytes, span, position)));
+            }
+            FieldColumn::Dictionary { entries, indexes } => {
+                self.dictionary.take_if(|(previous, _)| !Arc::ptr_eq(previous, entries));
+                let (_, interned_indexes) = self
+                    .dictionary
+                    .get_or_insert_with(|| (entries.clone(), vec![None; entries.spans.len()]));
+                self.indexes.extend(indexes.iter().zip(positions).map(|(&index, position)| {
+                    *interned_indexes[index as usize].get_or_insert_with(|| {
+                        intern_span(&entries.bytes, &entries.spans[index as usize], position)
+                    })
+                }));
+            }
+        }
     }
 
     /// Converts the fields pushed since the previous call. Reports the first invalid one.
@@ -84,6 +112,7 @@ impl ColumnReader {
         };
         if self.values.len() > MAX_CACHED_FIELD_COUNT {
             self.values.clear();
+            self.dictionary = None;
             self.interner.index_by_packed_field.clear();
             self.interner.index_by_long_field.clear();
         }

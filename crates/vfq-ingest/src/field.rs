@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use chrono::NaiveDate;
@@ -13,11 +14,18 @@ use crate::error::ValueError;
 /// No value is this long, even with JSON escapes. A longer field is truncated, then rejected.
 pub(crate) const MAX_FIELD_SIZE_BYTES: usize = 400;
 
-/// The fields of one column in consecutive rows, still encoded. An empty field is NULL.
-#[derive(Clone, Default)]
+/// The fields of one column in consecutive rows.
+pub(crate) enum FieldColumn {
+    /// One field for each row.
+    Plain(EncodedFields),
+    /// For each row, an index into `entries`, which consecutive chunks can share.
+    Dictionary { entries: Arc<EncodedFields>, indexes: Vec<u32> },
+}
+
+/// Fields that are not decoded yet. An empty field is NULL.
 pub(crate) struct EncodedFields {
     pub bytes: Bytes,
-    /// For each row, its field's range in `bytes`.
+    /// The range of each field in `bytes`.
     pub spans: Vec<Range<u32>>,
 }
 

@@ -12,7 +12,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::text::{RowLayout, TextBlock, TextReader, get_span};
+use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::error::{ColumnError, IngestError, ValueError};
 use crate::field::{Field, FieldDecoder};
@@ -76,11 +76,9 @@ impl FieldSource for JsonLinesSource<'_> {
         }
         let columns = &parser.mapping.columns;
         let parse_block = |block: TextBlock| {
-            let (mut chunk, mut keys) =
-                (FieldChunk::with_column_count(columns.len()), BTreeSet::new());
-            chunk.error = parser.push_objects(&block, &mut chunk, &mut keys).err();
-            chunk.set_buffer(block.bytes);
-            (chunk, keys)
+            let (mut chunk, mut keys) = (ChunkBuilder::new(columns.len()), BTreeSet::new());
+            let error = parser.push_objects(&block, &mut chunk, &mut keys).err();
+            (chunk.finish(block.bytes, error), keys)
         };
         let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
         for key in new_keys.into_iter().flatten() {
@@ -98,7 +96,7 @@ impl ObjectParser {
     fn push_objects(
         &self,
         block: &TextBlock,
-        chunk: &mut FieldChunk,
+        chunk: &mut ChunkBuilder,
         keys: &mut BTreeSet<String>,
     ) -> Result<(), IngestError> {
         let (mut layouts, mut members, mut spans) =
@@ -111,7 +109,7 @@ impl ObjectParser {
                     .map_err(|error| report_error(line, &error))?;
             }
             if members.is_empty() {
-                chunk.notices.add_rows(Notice::BlankRow, 1);
+                chunk.skip_rows(Notice::BlankRow, 1);
                 continue;
             }
             let names = members.iter().map(|(Key(name), _)| name.as_ref());

@@ -19,7 +19,7 @@ use self::parquet::{ParquetInput, ParquetSource};
 use self::text::TextReader;
 use crate::IngestOptions;
 use crate::error::{IngestError, Position};
-use crate::field::{EncodedFields, FieldDecoder};
+use crate::field::{FieldColumn, FieldDecoder};
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notices;
 use crate::totals::LabeledRow;
@@ -58,7 +58,7 @@ pub(crate) trait FieldSource: Send {
 pub(crate) struct FieldChunk {
     /// The position of each record.
     pub positions: Vec<Position>,
-    pub columns: Vec<EncodedFields>,
+    pub columns: Vec<FieldColumn>,
     pub labeled_rows: Vec<LabeledRow>,
     pub notices: Notices,
     /// The malformed row that follows the records, if any.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use super::FieldChunk;
 use crate::error::{IngestError, Position};
-use crate::field::EncodedFields;
+use crate::field::{EncodedFields, FieldColumn};
 use crate::mapping::MappedColumn;
 use crate::notice::Notice;
 use crate::options::TotalsRows;
@@ -41,6 +41,13 @@ pub struct RowLayout {
     roles: Vec<FieldRole>,
     /// For each mapped column, its index in `names`.
     field_indexes: Vec<Option<usize>>,
+}
+
+/// Collects the rows of one block.
+pub struct ChunkBuilder {
+    chunk: FieldChunk,
+    /// The spans of each mapped column.
+    columns: Vec<Vec<Range<u32>>>,
 }
 
 impl<'a> TextReader<'a> {
@@ -109,15 +116,20 @@ impl RowLayout {
     }
 }
 
-impl FieldChunk {
-    pub(super) fn with_column_count(column_count: usize) -> Self {
-        Self { columns: vec![EncodedFields::default(); column_count], ..Self::default() }
+impl ChunkBuilder {
+    pub fn new(column_count: usize) -> Self {
+        Self { chunk: FieldChunk::default(), columns: vec![Vec::new(); column_count] }
+    }
+
+    /// Counts rows that are not records.
+    pub fn skip_rows(&mut self, notice: Notice, row_count: u64) {
+        self.chunk.notices.add_rows(notice, row_count);
     }
 
     /// Adds the row on `line` as a record, unless it has a totals label. `spans` locates its fields
-    /// in the buffer of [`Self::set_buffer`], and `get_text` returns the text of a span.
+    /// in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
     #[inline]
-    pub(super) fn push_row<'a>(
+    pub fn push_row<'a>(
         &mut self,
         line: u64,
         layout: &RowLayout,
@@ -129,20 +141,27 @@ impl FieldChunk {
         if let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index])) {
             let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
             let column = layout.names[index].clone();
-            self.labeled_rows.push(LabeledRow { position, column, label, kind });
+            self.chunk.labeled_rows.push(LabeledRow { position, column, label, kind });
             if kind != LabelKind::PossibleFooter {
-                return self.notices.add_rows(Notice::TotalsRow, 1);
+                return self.skip_rows(Notice::TotalsRow, 1);
             }
         }
-        self.positions.push(position);
+        self.chunk.positions.push(position);
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
-            column.spans.push(field_index.map_or(0..0, |index| spans[index].clone()));
+            column.push(field_index.map_or(0..0, |index| spans[index].clone()));
         }
     }
 
-    pub(super) fn set_buffer(&mut self, buffer: Vec<u8>) {
+    /// Completes the chunk. `error` describes the row that ended it early, if any.
+    pub fn finish(self, buffer: Vec<u8>, error: Option<IngestError>) -> FieldChunk {
         let bytes = Bytes::from(buffer);
-        self.columns.iter_mut().for_each(|column| column.bytes = bytes.clone());
+        let build_column =
+            |spans| FieldColumn::Plain(EncodedFields { bytes: bytes.clone(), spans });
+        FieldChunk {
+            columns: self.columns.into_iter().map(build_column).collect(),
+            error,
+            ..self.chunk
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use rayon::prelude::*;
 
 use self::records::{Record, RecordReader, find_last_record_end};
-use super::text::{RowLayout, TextBlock, TextReader, get_span};
+use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::IngestOptions;
 use crate::error::IngestError;
@@ -92,22 +92,21 @@ impl FieldSource for CsvSource<'_> {
         let blocks =
             self.reader.read_blocks(|bytes| find_last_record_end(bytes, header.delimiter))?;
         let parse_block = |TextBlock { first_line, bytes }| {
-            let (mut chunk, mut first_row) = (FieldChunk::with_column_count(column_count), None);
+            let (mut chunk, mut first_row) = (ChunkBuilder::new(column_count), None);
             let mut records = RecordReader::new(&bytes, first_line, header.delimiter);
-            chunk.error = header.push_records(&mut records, &mut chunk, &mut first_row).err();
-            chunk.notices.add_rows(Notice::BlankRow, records.empty_line_count);
-            chunk.set_buffer(records.buffer);
-            (chunk, first_row)
+            let error = header.push_records(&mut records, &mut chunk, &mut first_row).err();
+            chunk.skip_rows(Notice::BlankRow, records.empty_line_count);
+            (chunk.finish(records.buffer, error), first_row)
         };
         let chunks: Vec<_> = blocks.into_par_iter().map(parse_block).collect();
         let compare_field_count = |(chunk, first_row): (FieldChunk, FirstRow)| {
             let Some((line, actual)) = first_row else { return chunk };
             match *self.field_count.get_or_insert(actual) {
                 expected if expected == actual => chunk,
-                expected => FieldChunk {
-                    error: Some(IngestError::FieldCount { line, expected, actual }),
-                    ..FieldChunk::with_column_count(column_count)
-                },
+                expected => {
+                    let error = IngestError::FieldCount { line, expected, actual };
+                    ChunkBuilder::new(column_count).finish(Vec::new(), Some(error))
+                }
             }
         };
         Ok(chunks.into_iter().map(compare_field_count).collect())
@@ -122,17 +121,17 @@ impl Header {
     fn push_records(
         &self,
         records: &mut RecordReader<'_>,
-        chunk: &mut FieldChunk,
+        chunk: &mut ChunkBuilder,
         first_row: &mut FirstRow,
     ) -> Result<(), IngestError> {
         while let Some(record) = records.read_record()? {
             let Record { line, buffer, spans } = record;
             if record.is_blank() {
-                chunk.notices.add_rows(Notice::BlankRow, 1);
+                chunk.skip_rows(Notice::BlankRow, 1);
             } else if line <= self.line {
-                chunk.notices.add_rows(Notice::TitleRow, u64::from(line < self.line));
+                chunk.skip_rows(Notice::TitleRow, u64::from(line < self.line));
             } else if record.fields().eq(self.layout.names.iter().map(String::as_bytes)) {
-                chunk.notices.add_rows(Notice::RepeatedHeader, 1);
+                chunk.skip_rows(Notice::RepeatedHeader, 1);
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
                 chunk.push_row(line, &self.layout, spans, |span| get_span(buffer, span));

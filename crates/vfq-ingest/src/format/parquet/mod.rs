@@ -2,22 +2,24 @@
 
 mod column_type;
 mod input;
+mod pages;
 mod panics;
+mod values;
 
-use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::DataType;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 
 use self::column_type::ColumnType;
 pub use self::input::ParquetInput;
+use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
+use self::values::check_row_count;
 use super::{FieldChunk, FieldSource};
 use crate::IngestOptions;
 use crate::error::{IngestError, Position};
-use crate::field::{EncodedFields, FieldDecoder, MAX_FIELD_SIZE_BYTES};
+use crate::field::FieldDecoder;
 use crate::mapping::{MappedColumn, Mapping};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;
@@ -28,18 +30,10 @@ pub struct ParquetSource {
     /// The mapped columns, each with its index in `names`.
     columns: Vec<(usize, MappedColumn, ColumnType)>,
     /// The readers of `columns` in the current row group.
-    readers: Vec<ColumnReader>,
+    readers: Vec<PageDecoder>,
     next_group_index: usize,
     unread_group_row_count: u64,
     read_row_count: u64,
-}
-
-/// The next values to read from one column.
-#[derive(Clone, Copy)]
-struct ValueRequest {
-    row_count: usize,
-    /// The definition level of a value that is not NULL.
-    max_level: i16,
 }
 
 impl ParquetSource {
@@ -77,7 +71,12 @@ impl ParquetSource {
 
     fn open_next_group(&mut self) -> Result<(), ParquetError> {
         let group = self.file.get_row_group(self.next_group_index)?;
-        let readers = self.columns.iter().map(|&(index, ..)| group.get_column_reader(index));
+        let readers = self.columns.iter().map(|(index, _, column_type)| {
+            let descriptor = group.metadata().column(*index).column_descr_ptr();
+            group
+                .get_column_page_reader(*index)
+                .map(|pages| PageDecoder::new(pages, descriptor, column_type.clone()))
+        });
         self.readers = readers.collect::<Result<_, _>>()?;
         self.unread_group_row_count = group.metadata().num_rows().try_into()?;
         self.next_group_index += 1;
@@ -109,84 +108,18 @@ impl FieldSource for ParquetSource {
             check_row_count(self.read_row_count as usize, metadata.num_rows() as usize)?;
             return Ok(Vec::new());
         }
-        let columns = (self.readers.par_iter_mut().zip(&self.columns))
-            .map(|(reader, (index, _, column_type))| {
-                let max_level = metadata.schema_descr().column(*index).max_def_level();
-                let request = ValueRequest { row_count: row_count as usize, max_level };
-                catch_decoder_panic(|| request.read_fields(reader, column_type))
-            })
+        // A chunk ends with the first page that ends, since each page has its own encoding.
+        let row_count = (self.readers.par_iter_mut())
+            .map(|reader| catch_decoder_panic(|| reader.fill_page()).map(|count| count as u64))
+            .try_reduce(|| row_count, |left, right| Ok(left.min(right)))?;
+        let columns = (self.readers.par_iter_mut())
+            .map(|reader| catch_decoder_panic(|| reader.read_fields(row_count as usize)))
             .collect::<Result<_, _>>()?;
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));
         let chunk = FieldChunk { positions: positions.collect(), columns, ..FieldChunk::default() };
         self.unread_group_row_count -= row_count;
         self.read_row_count += row_count;
         Ok(vec![chunk])
-    }
-}
-
-impl ValueRequest {
-    fn read_fields(
-        self,
-        reader: &mut ColumnReader,
-        column_type: &ColumnType,
-    ) -> Result<EncodedFields, ParquetError> {
-        let append_bytes = |value: &[u8], output: &mut Vec<u8>| {
-            output.extend_from_slice(&value[..value.len().min(MAX_FIELD_SIZE_BYTES + 1)]);
-        };
-        match reader {
-            ColumnReader::BoolColumnReader(reader) => self.read_values(reader, |&value, output| {
-                output.extend_from_slice(if value { b"true" } else { b"false" });
-            }),
-            ColumnReader::Int32ColumnReader(reader) => self
-                .read_values(reader, |&value, output| {
-                    output.extend(column_type.encode_int32(value))
-                }),
-            ColumnReader::Int64ColumnReader(reader) => self
-                .read_values(reader, |&value, output| {
-                    output.extend(column_type.encode_int64(value))
-                }),
-            ColumnReader::Int96ColumnReader(reader) => self.read_values(reader, |value, output| {
-                output.extend(column_type.encode_int64(value.to_millis()));
-            }),
-            ColumnReader::FloatColumnReader(reader) => {
-                self.read_values(reader, |value, output| output.extend(value.to_le_bytes()))
-            }
-            ColumnReader::DoubleColumnReader(reader) => {
-                self.read_values(reader, |value, output| output.extend(value.to_le_bytes()))
-            }
-            ColumnReader::ByteArrayColumnReader(reader) => {
-                self.read_values(reader, |value, output| append_bytes(value.data(), output))
-            }
-            ColumnReader::FixedLenByteArrayColumnReader(reader) => {
-                self.read_values(reader, |value, output| append_bytes(value.data(), output))
-            }
-        }
-    }
-
-    fn read_values<T: DataType>(
-        self,
-        reader: &mut ColumnReaderImpl<T>,
-        append_field: impl Fn(&T::T, &mut Vec<u8>),
-    ) -> Result<EncodedFields, ParquetError> {
-        let Self { row_count, max_level } = self;
-        let (mut levels, mut values) =
-            (Vec::with_capacity(row_count), Vec::with_capacity(row_count));
-        let (read_count, ..) =
-            reader.read_records(row_count, Some(&mut levels), None, &mut values)?;
-        check_row_count(read_count, row_count)?;
-        // A required column has no levels.
-        levels.resize(row_count, max_level);
-        let (mut bytes, mut values) = (Vec::with_capacity(8 * row_count), values.iter());
-        let spans = Vec::from_iter(levels.into_iter().map(|level| {
-            let start = bytes.len() as u32;
-            if level == max_level
-                && let Some(value) = values.next()
-            {
-                append_field(value, &mut bytes);
-            }
-            start..bytes.len() as u32
-        }));
-        Ok(EncodedFields { bytes: bytes.into(), spans })
     }
 }
 
@@ -197,11 +130,4 @@ impl From<ParquetError> for IngestError {
             error => error.to_string(),
         })
     }
-}
-
-fn check_row_count(actual: usize, expected: usize) -> Result<(), ParquetError> {
-    if actual == expected {
-        return Ok(());
-    }
-    Err(ParquetError::General(format!("found {actual} rows where the footer declares {expected}")))
 }
