@@ -1,4 +1,4 @@
-//! Builds a view on a clinic and a pharmacy, and proves every sampled query that it serves.
+//! Builds a view on two clinics and a pharmacy, and proves every sampled query that it serves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use vfq_tree::{ViewBuilder, ViewMap};
 
 const QUERY_COUNT: usize = 20_000;
 const SEED: u64 = 101;
-const PHARMACY_SHARE: f32 = 0.3;
+/// Whether each sampled owner is a pharmacy, and the share of the owners that it stands for.
+const OWNER_KINDS: [(bool, f32); 3] = [(false, 0.35), (false, 0.35), (true, 0.3)];
 const APPENDED_ROW_COUNT: usize = 250;
 /// After one proof above this size, other queries of that shape are not tried on the view.
 const OVERSIZED_PROOF_BYTES: f32 = 80_000.0;
@@ -55,8 +56,8 @@ impl Sample {
         let dataset =
             Dataset::new(DatasetConfig { seed: SEED, min_rows, max_rows, ..Default::default() })?;
         let mut sample = Self { subqueries: Vec::new(), weights: Vec::new(), owners: Vec::new() };
-        for (is_pharmacy, share) in [(false, 1.0 - PHARMACY_SHARE), (true, PHARMACY_SHARE)] {
-            let mut all_owners = (0..).map(|id| dataset.owner(OwnerId(id)));
+        let mut all_owners = (0..).map(|id| dataset.owner(OwnerId(id)));
+        for (is_pharmacy, share) in OWNER_KINDS {
             let owner = all_owners.find(|owner| owner.is_pharmacy() == is_pharmacy).unwrap();
             let mut batches = Vec::new();
             owner.scan_rows(0..row_count, None, &mut |rows| batches.push(rows.clone()))?;

@@ -20,7 +20,7 @@ const TAIL_MEGABYTES: f32 = 35.0;
 const UNSERVED_COST: f32 = 20.0;
 /// The cost of each megabyte above [`TAIL_MEGABYTES`].
 const TAIL_COST_PER_MEGABYTE: f32 = 0.1;
-const PASS_COUNT: usize = 16;
+const PASS_COUNT: usize = 24;
 
 pub struct Search<'a> {
     /// The views of the basic catalog.
@@ -39,8 +39,8 @@ pub struct Search<'a> {
 impl Search<'_> {
     /// Replaces `selected` with the best selection within the budget that the search finds.
     pub fn select_views(&mut self) {
-        let mut best = (f32::INFINITY, self.selected.clone());
-        for _ in 0..PASS_COUNT {
+        let mut best = (self.compute_mean_cost(), self.selected.clone());
+        for pass in 0..PASS_COUNT {
             for index in self.selected.clone() {
                 self.selected.retain(|&other| other != index);
                 self.selected.extend(self.find_best_addition());
@@ -49,12 +49,12 @@ impl Search<'_> {
                 self.selected.push(index);
             }
             let usage = self.sum_views(|view| view.size_bytes) / self.budget_bytes;
-            let costs = self.list_costs().into_iter().zip(self.query_weights);
-            let mean_cost = costs.map(|(cost, weight)| cost * weight).sum();
+            let mean_cost = self.compute_mean_cost();
             if usage <= 1.0 && mean_cost < best.0 {
                 best = (mean_cost, self.selected.clone());
             }
-            self.price *= (usage / 0.985).powi(2);
+            // Steps shrink, because one large view can move the usage by several percent.
+            self.price *= (usage / 0.99).powf(2.0 / (1.0 + pass as f32 / 8.0));
         }
         self.selected = best.1;
     }
@@ -115,6 +115,10 @@ impl Search<'_> {
         });
         let best = gains.enumerate().max_by(|left, right| left.1.total_cmp(&right.1));
         best.filter(|&(_, gain)| gain > 0.0).map(|(index, _)| index)
+    }
+
+    fn compute_mean_cost(&self) -> f32 {
+        self.list_costs().iter().zip(self.query_weights).map(|(cost, weight)| cost * weight).sum()
     }
 
     fn list_costs(&self) -> Vec<f32> {
