@@ -127,13 +127,17 @@ impl<'a> CostModel<'a> {
 impl TreeModel<'_> {
     /// Estimates the proof of `row_count` rows that share their keys on the axes before `index`.
     fn estimate_subtree_bytes(&self, index: usize, row_count: f64) -> f64 {
-        let opened_bytes = self.estimate_opened_bytes(index, row_count);
+        let (count_bytes, measure_bytes) = self.estimate_opened_bytes(index, row_count);
+        let opened_bytes = count_bytes + measure_bytes;
         let Some(axis) = self.axes.get(index) else { return opened_bytes.min(self.node_bytes) };
-        let opened_bytes = opened_bytes + axis.key_bytes * axis.key_count.min(row_count);
+        let key_bytes = axis.key_bytes * axis.key_count.min(row_count);
+        let opened_bytes = opened_bytes + key_bytes;
         // The number of subtrees that the splits on this axis separate.
         let branch_count = axis.key_count.min(opened_bytes / LEAF_BYTES);
-        // A path that ends among the keys of one leaf opens that leaf.
-        let end_bytes = if branch_count < axis.key_count { LEAF_BYTES } else { 0.0 };
+        // A path that ends among the keys of one leaf opens that leaf. Measures do not count here,
+        // so that they never make a view appear cheaper.
+        let shares_leaves = count_bytes + key_bytes < LEAF_BYTES * axis.key_count;
+        let end_bytes = if shares_leaves { LEAF_BYTES } else { 0.0 };
         let estimate_paths = |path_count: f64, branch_count: f64| {
             let depth = (branch_count / path_count.max(1.0)).max(2.0).log2();
             path_count * (depth * self.node_bytes + end_bytes)
@@ -154,7 +158,8 @@ impl TreeModel<'_> {
         opened_bytes.min(range_bytes + selected_bytes)
     }
 
-    fn estimate_opened_bytes(&self, index: usize, row_count: f64) -> f64 {
+    /// Estimates the bytes of all cells of a subtree: their positions and counts, and their measures.
+    fn estimate_opened_bytes(&self, index: usize, row_count: f64) -> (f64, f64) {
         let dimensions = &self.dimensions[index..];
         let cell_count = estimate_cell_count(dimensions, self.schema, row_count);
         let key_counts =
@@ -162,10 +167,9 @@ impl TreeModel<'_> {
         let [magnitude_bytes, gap_bytes] =
             [row_count, key_counts.product::<f64>() / CELL_CLUSTERING]
                 .map(|total| CELL_BYTES_PER_DOUBLING * (total / cell_count).max(1.0).log2());
-        let cell_bytes = CELL_BYTES
-            + gap_bytes
-            + magnitude_bytes
-            + self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes);
-        cell_count * cell_bytes
+        (
+            cell_count * (CELL_BYTES + gap_bytes + magnitude_bytes),
+            cell_count * self.measure_count * (CELL_BYTES_PER_MEASURE + magnitude_bytes),
+        )
     }
 }

@@ -232,3 +232,16 @@ fn logarithmic_view_serves_round_thresholds_only() {
         assert!(parse_view(&sql, network.schema()).is_err(), "{sql}");
     }
 }
+
+#[test]
+fn count_avoids_a_view_with_measures_at_any_owner_size() {
+    let mut network = Network::new(1);
+    for row_count in (1..=200).map(|step| 750_000 + step * 250_000) {
+        network.registry.publish_root(OwnerId(0), row_count, Default::default()).unwrap();
+        for clauses in ["WHERE diagnosis_code LIKE 'E11%'", "WHERE drug_code = 'A10BA02'"] {
+            let views = network.list_planned_views(&format_count(clauses)).unwrap();
+            let record = network.registry.state().catalog().get_view(views[0]).unwrap();
+            assert_eq!(record.view.definition.measures, [], "row_count {row_count}: {clauses}");
+        }
+    }
+}
