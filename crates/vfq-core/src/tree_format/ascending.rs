@@ -9,7 +9,7 @@ use super::bits::{BitReader, BitWriter};
 use super::column::{read_column, write_column};
 
 /// For each byte, the indexes of its set bits, and then zeros.
-static SET_BIT_INDEXES: [[u8; 8]; 256] = list_set_bits();
+static SET_BIT_INDEXES: [[u16; 8]; 256] = list_set_bits();
 
 /// Appends `length` consecutive integers from `first` on to `values`.
 #[inline(always)]
@@ -37,16 +37,25 @@ pub(super) fn write_bitmap(writer: &mut BitWriter, mut values: &[u64], bit_count
 }
 
 /// Appends the indexes of the set bits among the next `bit_count` to `values`.
-#[inline(always)]
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(super) fn read_bitmap(reader: &mut BitReader, bit_count: u64, values: &mut Vec<u64>) {
-    for start in (0..bit_count).step_by(8) {
-        let byte = reader.read_narrow_bits((bit_count - start).min(8) as u32) as u8;
-        let (mut block, end) = ([start; 8], values.len() + byte.count_ones() as usize);
-        for (value, index) in block.iter_mut().zip(SET_BIT_INDEXES[usize::from(byte)]) {
-            *value += u64::from(index);
+    const WORD_BITS: u64 = 32;
+    let mut start = 0;
+    while start < bit_count {
+        let word = reader.read_narrow_bits((bit_count - start).min(WORD_BITS) as u32) as u32;
+        let length = values.len();
+        values.extend_from_slice(&[0; WORD_BITS as usize]);
+        let (slots, mut index) = (&mut values[length..][..WORD_BITS as usize], 0);
+        // Each byte overwrites the unused part of what the previous one wrote.
+        for byte in word.to_le_bytes() {
+            for (slot, &bit) in
+                slots[index..][..8].iter_mut().zip(&SET_BIT_INDEXES[usize::from(byte)])
+            {
+                *slot = start + u64::from(bit);
+            }
+            (start, index) = (start + 8, index + byte.count_ones() as usize);
         }
-        values.extend_from_slice(&block);
-        values.truncate(end);
+        values.truncate(length + index);
     }
 }
 
@@ -65,19 +74,19 @@ pub(super) fn write_gaps(writer: &mut BitWriter, values: &[u64], first_index: us
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub(super) fn read_gaps(reader: &mut BitReader, length: usize, values: &mut Vec<u64>) -> u64 {
     let mut value = values.last().copied().unwrap_or(u64::MAX);
-    let is_narrow = read_column(reader, length, 1, values, |step| {
+    let sum = read_column(reader, length, 1, values, |step| {
         value = value.wrapping_add(step);
         value
     });
-    values.last().copied().filter(|_| is_narrow).unwrap_or(u64::MAX)
+    sum.and(values.last().copied()).unwrap_or(u64::MAX)
 }
 
-const fn list_set_bits() -> [[u8; 8]; 256] {
+const fn list_set_bits() -> [[u16; 8]; 256] {
     let (mut table, mut byte) = ([[0; 8]; 256], 1_usize);
     while byte < table.len() {
         let last_bit = byte.ilog2();
         table[byte] = table[byte ^ 1 << last_bit];
-        table[byte][byte.count_ones() as usize - 1] = last_bit as u8;
+        table[byte][byte.count_ones() as usize - 1] = last_bit as u16;
         byte += 1;
     }
     table

@@ -73,6 +73,14 @@ impl AxisRule {
         }
     }
 
+    /// Applies [`Self::find_group_word`] to each of `keys`.
+    #[inline(always)]
+    pub fn replace_with_group_words(&self, keys: &mut [u64]) {
+        if self.group_mask != u64::MAX || self.coarsening.is_some() {
+            keys.iter_mut().for_each(|key| *key = self.find_group_word(*key));
+        }
+    }
+
     /// Returns whether all keys of `interval` are in one group.
     #[inline(always)]
     pub fn is_one_group(&self, interval: Interval) -> bool {

@@ -5,6 +5,7 @@
 //! variable-length code for each value, and a whole block decodes from one load.
 
 use std::array;
+use std::hint::select_unpredictable;
 
 use multiversion::multiversion;
 
@@ -70,15 +71,15 @@ pub(super) fn read_values(
     length: usize,
     offset: u64,
     values: &mut Vec<u64>,
-) -> bool {
+) -> Option<u64> {
     values.clear();
     read_column(reader, length, offset, values, |value| value)
 }
 
 /// Reads a column of `length` values, and appends `convert(value + offset)` for each to `output`.
 ///
-/// Returns whether the base and every width fit [`NARROW_BITS`]. Arithmetic wraps, and `convert`
-/// receives up to three arbitrary values after the last.
+/// Returns the sum of the results, or `None` unless the base and every width fit [`NARROW_BITS`].
+/// Arithmetic wraps, and `convert` receives up to three arbitrary values after the last.
 #[inline(always)]
 pub(super) fn read_column(
     source: &mut BitReader,
@@ -86,9 +87,9 @@ pub(super) fn read_column(
     offset: u64,
     output: &mut Vec<u64>,
     mut convert: impl FnMut(u64) -> u64,
-) -> bool {
+) -> Option<u64> {
     if length == 0 {
-        return true;
+        return Some(0);
     }
     // A local copy keeps the bit index in a register.
     let mut reader = source.clone();
@@ -96,28 +97,38 @@ pub(super) fn read_column(
     let min_width = reader.read_gamma(WIDTH_ORDER).min(u64::BITS.into()) as u32;
     let excess_bits = reader.read_bounded(MAX_EXCESS_BITS) as u32;
     let (mut is_narrow, mut width, end) = (base <= MAX_BASE, 0, output.len() + length);
-    let mut convert = |value: u64| convert(value.wrapping_add(base + offset));
+    let (mut block, mut sums) = ([0; BLOCK_LENGTH], [0_u64; BLOCK_LENGTH]);
     while output.len() < end {
         let word = reader.peek();
         width = min_width + keep_low_bits(word, excess_bits) as u32;
         reader.skip_bits(excess_bits);
-        if let Some(&BlockLayout { shifts: mut block, mask }) = BLOCK_LAYOUTS.get(width as usize) {
-            block
-                .iter_mut()
-                .for_each(|shift| *shift = convert(word >> excess_bits >> *shift & mask));
+        let mut append_block = |values: [u64; BLOCK_LENGTH]| {
+            for lane in 0..BLOCK_LENGTH {
+                block[lane] = convert(values[lane].wrapping_add(base + offset));
+                sums[lane] = sums[lane].wrapping_add(block[lane]);
+            }
             output.extend_from_slice(&block);
+        };
+        if let Some(&BlockLayout { mut shifts, mask }) = BLOCK_LAYOUTS.get(width as usize) {
+            shifts.iter_mut().for_each(|lane| *lane = word >> excess_bits >> *lane & mask);
+            append_block(shifts);
         } else {
             (is_narrow, width) = (is_narrow && width <= NARROW_BITS, width.min(u64::BITS));
-            let mut block = read_wide_block(reader.clone(), width);
-            block.iter_mut().for_each(|value| *value = convert(*value));
-            output.extend_from_slice(&block);
+            append_block(read_wide_block(reader.clone(), width));
         }
         reader.skip_bits(width * BLOCK_LENGTH as u32);
     }
-    reader.unread_bits(width * (output.len() - end) as u32);
+    // The last block was read in full, but may have fewer values.
+    let surplus_count = output.len() - end;
+    reader.unread_bits(width * surplus_count as u32);
     *source = reader;
     output.truncate(end);
-    is_narrow
+    let mut sum = 0_u64;
+    for lane in 0..BLOCK_LENGTH {
+        let surplus = select_unpredictable(lane + surplus_count < BLOCK_LENGTH, 0, block[lane]);
+        sum = sum.wrapping_add(sums[lane].wrapping_sub(surplus));
+    }
+    is_narrow.then_some(sum)
 }
 
 /// Reads a block that one load does not cover. Inlining it would take registers from the caller.
@@ -164,10 +175,11 @@ mod tests {
                 .collect();
             let record = encode_column(&expected);
             let (mut reader, mut values) = (BitReader::new(&record), Vec::new());
-            let is_narrow = read_column(&mut reader, expected.len(), 0, &mut values, |value| value);
+            let sum = read_column(&mut reader, expected.len(), 0, &mut values, |value| value);
             assert_eq!(values, expected);
             let max_width = values.iter().copied().map(count_bits).max().unwrap_or(0);
-            assert!(if is_narrow { max_width <= 49 } else { max_width > 48 });
+            let exact_sum: u128 = values.iter().copied().map(u128::from).sum();
+            assert!(sum.map_or(max_width > NARROW_BITS, |sum| u128::from(sum) == exact_sum));
             assert_eq!(reader.finish(), Ok((&record[..], &[][..])));
         }
     }

@@ -140,9 +140,8 @@ impl Leaf {
     #[inline(always)]
     fn read_counts(&mut self, reader: &mut BitReader, total: i64) -> Result<(), FormatError> {
         let counts = &mut self.columns[0];
-        let is_narrow = read_values(reader, self.positions.len() - 1, 1, counts);
-        let sum = counts.iter().copied().fold(0, u64::wrapping_add);
-        if !is_narrow || sum >= total as u64 {
+        let sum = read_values(reader, self.positions.len() - 1, 1, counts).unwrap_or(u64::MAX);
+        if sum >= total as u64 {
             let largest = counts.iter().max_by_key(|count| count.wrapping_sub(1));
             return Err(FormatError::InvalidCount(largest.map_or(total, |&count| count as i64)));
         }

@@ -119,7 +119,12 @@ impl Contributions {
     #[inline(always)]
     pub fn push_cells(&mut self, columns: &[Vec<u64>], cells: Range<usize>) {
         match self.group[..] {
-            [word] => self.groups.resize(self.groups.len() + cells.len(), word),
+            [word] => {
+                // Whole blocks spare the loop over a remainder, whose end would be mispredicted.
+                let end = self.groups.len() + cells.len();
+                cells.clone().step_by(32).for_each(|_| self.groups.extend_from_slice(&[word; 32]));
+                self.groups.truncate(end);
+            }
             _ => cells.clone().for_each(|_| self.groups.extend_from_slice(&self.group)),
         }
         for (column, source) in self.columns.iter_mut().zip(columns) {

@@ -17,8 +17,8 @@ pub(super) struct CellSelection {
     filtered_axes: Vec<GridAxis>,
     /// The axes on which the cells of the range may be in different groups.
     grouped_axes: Vec<GridAxis>,
-    /// A result for each key of one dictionary.
-    key_table: Vec<u64>,
+    /// Whether each key of one dictionary is selected.
+    key_table: Vec<bool>,
     cell_indexes: Vec<usize>,
 }
 
@@ -55,15 +55,13 @@ pub(super) fn select_cells(
         return contributions.push(|field| get_values(field).map(|&value| value as i64).sum());
     }
     contributions.push_cells(&leaf.columns, cells.clone());
-    for grid_axis @ GridAxis { axis, selected, .. } in &selection.grouped_axes {
-        let (rule, keys) = (&selector.rules()[*axis], &leaf.dictionaries[*axis]);
-        selection.key_table.clear();
-        selection
-            .key_table
-            .extend(keys[selected.clone()].iter().map(|&key| rule.find_group_word(key)));
-        let (group_words, start) = (&selection.key_table[..], selected.start);
-        let find_word = |&position| group_words[grid_axis.find_key_index(position) - start];
-        contributions.regroup_last(*axis, leaf.positions[cells.clone()].iter().map(find_word));
+    for grid_axis in selection.grouped_axes.drain(..) {
+        let (rule, keys) =
+            (&selector.rules()[grid_axis.axis], &mut leaf.dictionaries[grid_axis.axis][..]);
+        rule.replace_with_group_words(&mut keys[grid_axis.selected.clone()]);
+        let find_word = |&position| keys[grid_axis.find_key_index(position)];
+        contributions
+            .regroup_last(grid_axis.axis, leaf.positions[cells.clone()].iter().map(find_word));
     }
 }
 
@@ -116,9 +114,9 @@ impl CellSelection {
         for grid_axis in &self.filtered_axes {
             let (rule, keys) =
                 (&selector.rules()[grid_axis.axis], &leaf.dictionaries[grid_axis.axis]);
-            let count_key = |&key| u64::from(rule.select_keys(Interval::point(key)).is_some());
+            let is_selected = |&key| rule.select_keys(Interval::point(key)).is_some();
             self.key_table.clear();
-            self.key_table.extend(keys.iter().map(count_key));
+            self.key_table.extend(keys.iter().map(is_selected));
             // Unlike `Vec::retain`, this does not branch on the filter.
             let (mut kept_count, candidates) = (0, &mut indexes[..]);
             for offset in 0..candidates.len() {
