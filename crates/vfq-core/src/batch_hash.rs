@@ -147,8 +147,7 @@ impl ForestHasher {
         self.allocate(HASH_BYTES)
     }
 
-    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in. At
-    /// least [`BLOCK_BYTES`] more follow those, and must stay zero.
+    /// Adds an input of `size_bytes` zeros, and returns its offset and the bytes to fill in.
     ///
     /// `depth` is `None` for an input that receives no digests. Otherwise it must be less than the
     /// depth of every input whose `digest_offset` lies inside this one.
@@ -167,7 +166,7 @@ impl ForestHasher {
             Some(jobs) => jobs.push(job),
             None => self.create_queue(level, block_count).push(job),
         }
-        (input_offset, &mut self.buffer[input_offset..])
+        (input_offset, &mut self.buffer[input_offset..input_offset + size_bytes])
     }
 
     /// Stores a digest that is already known at `offset`.
@@ -178,14 +177,15 @@ impl ForestHasher {
 
     /// Hashes every pending input.
     pub fn hash_inputs(&mut self) {
+        let buffer = &mut self.buffer[..];
         let Some((leaves, levels)) = self.queues.split_first_mut() else { return };
         for level in [leaves].into_iter().chain(levels.iter_mut().rev()) {
             for (block_count, jobs) in level.iter_mut().enumerate() {
                 for group in jobs.chunks(LANE_COUNT) {
-                    let inputs = group.iter().map(|job| &self.buffer[job.input_offset..]);
+                    let inputs = group.iter().map(|job| &buffer[job.input_offset..]);
                     let digests = self.key.hash_lanes(inputs, block_count * BLOCK_BYTES);
                     for (job, digest) in group.iter().zip(&digests) {
-                        self.buffer[job.digest_offset..][..HASH_BYTES].copy_from_slice(digest);
+                        buffer[job.digest_offset..][..HASH_BYTES].copy_from_slice(digest);
                     }
                 }
                 jobs.clear();
@@ -223,7 +223,7 @@ impl ForestHasher {
     fn allocate(&mut self, size_bytes: usize) -> usize {
         let offset = self.size_bytes;
         self.size_bytes += size_bytes;
-        if self.size_bytes + BLOCK_BYTES > self.buffer.len() {
+        if self.size_bytes > self.buffer.len() {
             self.grow_buffer();
         }
         offset
@@ -231,7 +231,7 @@ impl ForestHasher {
 
     #[cold]
     fn grow_buffer(&mut self) {
-        self.buffer.resize(self.size_bytes + self.size_bytes / 4 + BLOCK_BYTES, 0);
+        self.buffer.resize(self.size_bytes + self.size_bytes / 4, 0);
     }
 
     #[cold]
@@ -275,8 +275,7 @@ mod tests {
             let leaf = vec![length as u8; length * 7];
             let parent_offset = (0..length)
                 .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset).0);
-            hasher.add_input(leaf.len(), None, parent_offset).1[..leaf.len()]
-                .copy_from_slice(&leaf);
+            hasher.add_input(leaf.len(), None, parent_offset).1.copy_from_slice(&leaf);
             let expected =
                 (0..length).fold(KEY.hash_parts(&[&leaf]), |hash, _| KEY.hash_parts(&[&hash.0]));
             expected_by_offset.push((root_offset, expected));

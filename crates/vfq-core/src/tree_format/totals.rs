@@ -85,7 +85,9 @@ impl Totals {
         if left.count() > self.count() {
             return Err(FormatError::InvalidCount(left.count()));
         }
-        for (index, &range) in measure_ranges.iter().enumerate() {
+        for index in 0..MAX_MEASURES {
+            // A loop of constant length unrolls, which keeps the totals in registers.
+            let Some(&range) = measure_ranges.get(index) else { break };
             let (min, spread) = self.bound_non_null_count(index, left.count());
             let non_null_count = min + reader.read_bounded(spread) as i64;
             let sum = match self.infer_sum(index, non_null_count) {

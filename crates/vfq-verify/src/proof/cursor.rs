@@ -1,6 +1,6 @@
 //! Moves the bytes of one proof into hash inputs, so that no byte is read without being hashed.
 
-use vfq_core::batch_hash::ForestHasher;
+use vfq_core::batch_hash::{ForestHasher, compute_padded_size};
 use vfq_core::tree_format::{BitReader, FormatError, HashInput, MAX_DEPTH, NodeKind};
 
 /// Nearly every record other than a leaf's fits this size.
@@ -41,12 +41,15 @@ impl<'a> Cursor<'a> {
         let (record, unread) = reader.finish()?;
         let input = HashInput { kind, fields, record };
         let depth = (kind != NodeKind::Leaf).then_some(link.depth);
-        let (start, bytes) = hasher.add_input(input.size_bytes(), depth, link.digest_offset);
-        match depth.and_then(|_| pad_record(self.0, record.len())) {
-            // Inputs are padded with zeros anyway, and a copy of constant size does not branch.
-            Some(padded) => HashInput { record: &padded, ..input }.write(bytes),
-            None => input.write(bytes),
-        }
+        let compute_size =
+            |record: &[u8]| compute_padded_size(HashInput { record, ..input }.size_bytes());
+        let start = match depth.and_then(|_| pad_record(self.0, record.len())) {
+            // Inputs are padded with zeros anyway, and one of constant size is written without branches.
+            Some(ref record) if compute_size(record) == compute_size(&[]) => {
+                queue_input(hasher, HashInput { record, ..input }, depth, link)
+            }
+            _ => queue_input(hasher, input, depth, link),
+        };
         self.0 = unread;
         let link_child = |offset| Link { depth: link.depth + 1, digest_offset: start + offset };
         Ok(HashInput::HASH_OFFSETS.map(link_child))
@@ -60,6 +63,19 @@ impl<'a> Cursor<'a> {
         hasher.set_digest(link.digest_offset, hash);
         Ok(())
     }
+}
+
+/// Adds `input` to `hasher` and returns its offset.
+#[inline(always)]
+fn queue_input(
+    hasher: &mut ForestHasher,
+    input: HashInput,
+    depth: Option<usize>,
+    link: Link,
+) -> usize {
+    let (offset, bytes) = hasher.add_input(input.size_bytes(), depth, link.digest_offset);
+    input.write(bytes);
+    offset
 }
 
 /// Returns the first `length` of `bytes` followed by zeros, if one load of constant size gets them.

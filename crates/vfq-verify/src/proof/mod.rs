@@ -36,7 +36,7 @@ use self::parser::{ParsedProof, ProofParser};
 pub const MAX_PROOF_WORDS: usize = 8 << 20;
 
 /// Proofs are hashed once their parsed form has this size, so that it stays in the CPU's cache.
-const BATCH_BYTES: usize = 128 << 10;
+const BATCH_BYTES: usize = 256 << 10;
 
 thread_local! {
     /// An empty hasher, which each batch on this thread borrows. A buffer for each scan would cost

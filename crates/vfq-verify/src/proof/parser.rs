@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use multiversion::multiversion;
 use vfq_core::batch_hash::ForestHasher;
 use vfq_core::tree_format::{
     FormatError, Interval, KeySpace, Leaf, MAX_PROOF_BYTES, MapRecord, NodeKind, Overlap, Selector,
@@ -25,8 +26,10 @@ pub(super) struct ProofParser {
     root_overlap: Overlap,
     /// The box of the current node.
     key_box: Vec<Interval>,
-    /// The boxes of the ancestors whose second child is still unread.
-    saved_boxes: Vec<Interval>,
+    /// The second children of forks, which are read after the current subtree.
+    pending_nodes: Vec<(Node, Overlap)>,
+    /// The box of each of `pending_nodes`.
+    pending_boxes: Vec<Interval>,
     /// The length that the contributions may reach. Each opened leaf lowers it by its own words.
     word_limit: usize,
     leaf: Leaf,
@@ -48,7 +51,8 @@ impl ProofParser {
             root_overlap: selector.classify_box(&root_box),
             key_box: root_box.clone(),
             root_box,
-            saved_boxes: Vec::new(),
+            pending_nodes: Vec::new(),
+            pending_boxes: Vec::new(),
             word_limit: 0,
             leaf: Leaf::new(&space),
             selection: CellSelection::default(),
@@ -77,18 +81,16 @@ impl ProofParser {
             return Err(ProofError::TooLarge(proof.len()));
         }
         let first_contribution = self.contributions.len();
-        let cursor = &mut Cursor(proof);
         let slot = Link { depth: 0, digest_offset: self.hasher.add_root() };
         self.word_limit = self.contributions.word_count() + MAX_PROOF_WORDS;
         self.key_box.copy_from_slice(&self.root_box);
-        self.saved_boxes.clear();
+        self.pending_nodes.clear();
+        self.pending_boxes.clear();
         self.contributions.set_partition(partition);
 
-        let root = self.read_view_path(cursor, row_count, slot)?;
-        self.read_subtree(cursor, &root, self.root_overlap)?;
-        if !cursor.0.is_empty() {
-            return Err(FormatError::TrailingBytes(cursor.0.len()).into());
-        }
+        let readers: &[_; MAX_MEASURES + 1] =
+            &[read_proof::<0>, read_proof::<1>, read_proof::<2>, read_proof::<3>, read_proof::<4>];
+        readers[self.space.view().measure_ranges.len()](self, Cursor(proof), row_count, slot)?;
         let contributions = first_contribution..self.contributions.len();
         Ok(ParsedProof { digest_offset: slot.digest_offset, contributions })
     }
@@ -97,13 +99,14 @@ impl ProofParser {
     ///
     /// The view's identifier decides every turn, so a slot cannot hold two trees for one view.
     #[inline(always)]
-    fn read_view_path(
+    fn read_view_path<const MEASURE_COUNT: usize>(
         &mut self,
         cursor: &mut Cursor,
         row_count: u64,
         mut link: Link,
     ) -> Result<Node, FormatError> {
         let (view, hasher) = (self.space.view(), &mut self.hasher);
+        assert_eq!(view.measure_ranges.len(), MEASURE_COUNT);
         loop {
             let mut reader = cursor.start_record();
             match MapRecord::read(&mut reader, view, row_count)? {
@@ -115,7 +118,7 @@ impl ProofParser {
                     link = links[side];
                 }
                 MapRecord::View(totals) => {
-                    let header = (NodeKind::View, &totals.0[..self.space.field_count()]);
+                    let header = (NodeKind::View, &totals.0[..1 + 2 * MEASURE_COUNT]);
                     let [definition, link] = cursor.finish_record(reader, hasher, header, link)?;
                     hasher.set_digest(definition.digest_offset, &view.digest.0);
                     return Ok(Node { totals, link });
@@ -124,81 +127,44 @@ impl ProofParser {
         }
     }
 
-    /// Reads the subtree of the current box, in the form that its totals and `overlap` dictate.
-    /// Opening it overwrites the box.
+    /// Moves to the child that a proof lists first and returns it. The other becomes pending.
     #[inline(always)]
-    fn read_subtree(
+    fn enter_fork(
         &mut self,
-        cursor: &mut Cursor,
-        node: &Node,
-        overlap: Overlap,
-    ) -> Result<(), ProofError> {
-        match overlap {
-            // A subtree without rows has no bytes, and its hash stays zero.
-            _ if node.totals.count() == 0 => Ok(()),
-            Overlap::Partial(undecided) => self.open_subtree(cursor, node, undecided),
-            Overlap::Outside => Ok(cursor.read_hash(&mut self.hasher, node.link)?),
-            Overlap::Inside => {
-                cursor.read_hash(&mut self.hasher, node.link)?;
-                self.contributions.set_group(&self.selector, &self.key_box);
-                self.contributions.push(|field| node.totals.0[field]);
-                self.check_word_limit()
-            }
-        }
-    }
-
-    fn open_subtree(
-        &mut self,
-        cursor: &mut Cursor,
-        node: &Node,
-        undecided: Undecided,
-    ) -> Result<(), ProofError> {
-        let Self { space, selector, hasher, key_box, .. } = self;
-        let readers: &[_; MAX_MEASURES + 1] =
-            &[read_spine::<0>, read_spine::<1>, read_spine::<2>, read_spine::<3>, read_spine::<4>];
-        let read_spine = readers[space.view().measure_ranges.len()];
-        match &read_spine((space, selector), hasher, cursor, key_box, node, undecided) {
-            Ok(SpineEnd::Empty) => Ok(()),
-            Ok(SpineEnd::Leaf(leaf)) => self.read_leaf(cursor, leaf, undecided),
-            Ok(SpineEnd::Fork(split, children)) => {
-                self.read_children(cursor, *split, children, undecided)
-            }
-            Err(error) => Err((*error).into()),
-        }
-    }
-
-    #[inline(always)]
-    fn read_children(
-        &mut self,
-        cursor: &mut Cursor,
         split: Split,
         children: &[Node; 2],
         undecided: Undecided,
-    ) -> Result<(), ProofError> {
+    ) -> (Node, Overlap) {
         let [first, second] = self.selector.order_children(undecided, split, &mut self.key_box);
-        let saved_start = self.saved_boxes.len();
-        self.saved_boxes.extend_from_slice(&self.key_box);
-        self.key_box[split.axis] = first.interval;
-        self.read_subtree(cursor, &children[first.side], first.overlap)?;
-
-        self.key_box.copy_from_slice(&self.saved_boxes[saved_start..]);
-        self.saved_boxes.truncate(saved_start);
         self.key_box[split.axis] = second.interval;
-        self.read_subtree(cursor, &children[second.side], second.overlap)
+        self.pending_boxes.extend_from_slice(&self.key_box);
+        self.pending_nodes.push((children[second.side], second.overlap));
+        self.key_box[split.axis] = first.interval;
+        (children[first.side], first.overlap)
     }
 
-    #[inline(never)]
-    fn read_leaf(
+    /// Moves to the latest pending node and returns it.
+    #[inline(always)]
+    fn pop_node(&mut self) -> Option<(Node, Overlap)> {
+        let node = self.pending_nodes.pop()?;
+        let start = self.pending_boxes.len() - self.key_box.len();
+        self.key_box.copy_from_slice(&self.pending_boxes[start..]);
+        self.pending_boxes.truncate(start);
+        Some(node)
+    }
+
+    #[inline(always)]
+    fn read_leaf<const MEASURE_COUNT: usize>(
         &mut self,
         cursor: &mut Cursor,
-        Node { totals, link }: &Node,
+        Node { totals, link }: Node,
         undecided: Undecided,
     ) -> Result<(), ProofError> {
         let Self { space, selector, hasher, key_box, leaf, selection, contributions, .. } = self;
-        let (mut reader, fields) = (cursor.start_record(), &totals.0[..space.field_count()]);
+        let (mut reader, fields) = (cursor.start_record(), &totals.0[..1 + 2 * MEASURE_COUNT]);
         reader.read_flag();
-        leaf.read(&mut reader, space, key_box, totals)?;
-        cursor.finish_record(reader, hasher, (NodeKind::Leaf, fields), *link)?;
+        leaf.read(&mut reader, space, key_box, &totals)?;
+        cursor.finish_record(reader, hasher, (NodeKind::Leaf, fields), link)?;
         select_cells(selection, leaf, selector, undecided.has_formula, contributions);
 
         let key_count: usize = leaf.dictionaries.iter().map(Vec::len).sum();
@@ -207,10 +173,65 @@ impl ProofParser {
         self.check_word_limit()
     }
 
+    #[inline(always)]
     fn check_word_limit(&self) -> Result<(), ProofError> {
         if self.contributions.word_count() >= self.word_limit {
             return Err(ProofError::TooManyCells);
         }
         Ok(())
+    }
+}
+
+/// Reads a whole proof of a view with `MEASURE_COUNT` measures.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn read_proof<const MEASURE_COUNT: usize>(
+    parser: &mut ProofParser,
+    mut cursor: Cursor,
+    row_count: u64,
+    slot: Link,
+) -> Result<(), ProofError> {
+    let cursor = &mut cursor;
+    let mut node = parser.read_view_path::<MEASURE_COUNT>(cursor, row_count, slot)?;
+    let mut overlap = parser.root_overlap;
+    loop {
+        // The totals and the box of a subtree dictate its form. The proof has no say in it.
+        match overlap {
+            // A subtree without rows has no bytes, and its hash stays zero.
+            _ if node.totals.count() == 0 => {}
+            Overlap::Outside => cursor.read_hash(&mut parser.hasher, node.link)?,
+            Overlap::Inside => {
+                cursor.read_hash(&mut parser.hasher, node.link)?;
+                let fields = node.totals.0;
+                parser.contributions.set_group(&parser.selector, &parser.key_box);
+                parser.contributions.push(|index| fields[index]);
+                parser.check_word_limit()?;
+            }
+            Overlap::Partial(undecided) => {
+                let ProofParser { space, selector, hasher, key_box, .. } = parser;
+                match read_spine::<MEASURE_COUNT>(
+                    (space, selector),
+                    hasher,
+                    cursor,
+                    key_box,
+                    &node,
+                    undecided,
+                )? {
+                    SpineEnd::Empty => {}
+                    SpineEnd::Leaf(leaf) => {
+                        parser.read_leaf::<MEASURE_COUNT>(cursor, leaf, undecided)?
+                    }
+                    SpineEnd::Fork(split, children) => {
+                        (node, overlap) = parser.enter_fork(split, &children, undecided);
+                        continue;
+                    }
+                }
+            }
+        }
+        let Some(next) = parser.pop_node() else { break };
+        (node, overlap) = next;
+    }
+    match cursor.0.len() {
+        0 => Ok(()),
+        byte_count => Err(FormatError::TrailingBytes(byte_count).into()),
     }
 }

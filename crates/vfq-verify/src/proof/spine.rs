@@ -5,7 +5,6 @@
 
 use std::hint::select_unpredictable;
 
-use multiversion::multiversion;
 use vfq_core::batch_hash::ForestHasher;
 use vfq_core::tree_format::{
     FormatError, KeyBox, KeySpace, NodeKind, Selector, Split, Totals, TreeRecord, Undecided,
@@ -33,7 +32,7 @@ pub(super) enum SpineEnd {
 /// Reads the opened `node` and the spine below it, and narrows `key_box` to the spine's end.
 ///
 /// `MEASURE_COUNT` is that of the view. As a constant, it lets the totals stay in registers.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+#[inline(always)]
 pub(super) fn read_spine<const MEASURE_COUNT: usize>(
     (space, selector): (&KeySpace, &Selector),
     hasher: &mut ForestHasher,
