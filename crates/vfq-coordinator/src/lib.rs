@@ -86,6 +86,8 @@ pub struct CoordinatorStatus {
     pub serving_owner_count: usize,
     /// The number of admitted targets that have no final outcome yet.
     pub pending_target_count: usize,
+    /// The number of requests that are queued at a typical owner. See [`limits::SHEDDING_BACKLOG`].
+    pub backlog: usize,
 }
 
 /// A running coordinator. Dropping it stops the coordinator.
@@ -150,6 +152,7 @@ impl Coordinator {
             checkpoint_size: mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.size()),
             serving_owner_count: fan_out.count_serving_owners(),
             pending_target_count: fan_out.count_pending_targets(),
+            backlog: fan_out.get_backlog(),
         }
     }
 

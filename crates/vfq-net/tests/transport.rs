@@ -125,6 +125,17 @@ async fn shaped_link_is_never_faster_than_its_delay_and_rate() {
 }
 
 #[tokio::test]
+async fn disabled_shape_does_not_apply_to_new_connections() {
+    let shape = LinkShape::new(Duration::from_secs(3_600), None, None);
+    shape.set_enabled(false);
+    let (mut listener, endpoint) = start_listener();
+    let link =
+        Link::new(endpoint, build_key(CLIENT), LinkOptions { shape: Some(shape), prover: None });
+    tokio::spawn(async move { serve_requests(listener.accept().await.0, send_chunk).await });
+    check_round_trip(&link, 1).await;
+}
+
+#[tokio::test]
 async fn link_fails_requests_to_a_silent_server_and_reconnects() {
     let (mut listener, endpoint) = start_listener();
     let link = Link::new(endpoint, build_key(CLIENT), LinkOptions::default());

@@ -111,6 +111,11 @@ impl FanOut {
         self.availability.count_serving_owners()
     }
 
+    /// Returns the greatest backlog of any shard.
+    pub fn get_backlog(&self) -> usize {
+        self.backlogs.iter().map(Backlog::get).max().unwrap_or(0)
+    }
+
     pub fn count_pending_targets(&self) -> usize {
         self.load.get()
     }
@@ -125,7 +130,7 @@ impl FanOut {
     ) -> Result<(), RequestError> {
         check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
         check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
-        let backlog = self.backlogs.iter().map(Backlog::get).max().unwrap_or(0);
+        let backlog = self.get_backlog();
         let timestamp_ms =
             self.mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.seal.timestamp_ms);
         shedding::admit_query(analyst, backlog, timestamp_ms)?;

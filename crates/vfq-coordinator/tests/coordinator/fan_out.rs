@@ -4,15 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::StreamExt;
 use futures::future::join_all;
-use vfq_coordinator::limits::MAX_CONNECTIONS_PER_OWNER;
+use futures::stream::FuturesUnordered;
+use vfq_coordinator::limits::{MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, SHEDDING_BACKLOG};
 use vfq_core::testing::derive_key;
 use vfq_net::frame::{FrameReader, FrameWriter};
 use vfq_net::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
 use vfq_net::proofs::MissingReason::{self, DataLost, Offline, Stalled, TooLarge};
 use vfq_net::proofs::{ProofRequest, ProveRequest};
-use vfq_net::protocol::{ClientMessage, OwnerMessage, Request, RequestId, Response, ServerMessage};
-use vfq_net::{Prover, connect};
+use vfq_net::protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
+};
+use vfq_net::{LinkError, Prover, connect};
 
 use crate::fixture::{
     Host, LabelProver, Outcomes, build_request, collect_outcomes, run_with_timeout, start_network,
@@ -212,6 +216,33 @@ async fn slow_reader_pauses_only_its_own_query() {
         proof_count += chunk.0.len() >> 20;
     }
     assert_eq!(proof_count, 100);
+}
+
+#[tokio::test]
+async fn refuses_queries_while_owners_have_a_backlog_and_answers_the_admitted_ones() {
+    let (_network, host, coordinator) = start_network(8).await;
+    let owners = host.connect_owners(&coordinator, 8).await;
+    let analyst = host.connect("analyst", 0);
+    let run_query = || collect_outcomes(&analyst, build_request(b"scan", 0..8, 0));
+    let is_refused =
+        |result: &_| matches!(result, Err(LinkError::Request(RequestError::Overloaded(_))));
+    let expected = Ok(build_expected_outcomes(b"scan", 8));
+    assert_eq!(run_query().await, expected);
+
+    owners.iter().for_each(|owner| owner.set_stalled(true));
+    let mut queries: FuturesUnordered<_> = (0..2 * MAX_BACKLOG).map(|_| run_query()).collect();
+    let refusal = tokio::select! {
+        Some(result) = queries.next() => result,
+        () = wait_until(|| coordinator.get_status().backlog >= MAX_BACKLOG) => run_query().await,
+    };
+    assert!(is_refused(&refusal), "{refusal:?}");
+
+    owners.iter().for_each(|owner| owner.set_stalled(false));
+    let results: Vec<_> = queries.collect().await;
+    assert!(results.iter().all(|result| is_refused(result) || *result == expected));
+    assert!(results.iter().filter(|result| result.is_ok()).count() > SHEDDING_BACKLOG);
+    wait_until(|| coordinator.get_status().backlog == 0).await;
+    assert_eq!(run_query().await, expected);
 }
 
 #[tokio::test]

@@ -92,6 +92,11 @@ impl Probe for Coordinator {
                 "The admitted requests to owners that have no outcome yet.",
                 status.pending_target_count as f64,
             ),
+            (
+                "vfq_coordinator_backlog",
+                "The requests that are queued at a typical owner. It decides load shedding.",
+                status.backlog as f64,
+            ),
         ]
     }
 
