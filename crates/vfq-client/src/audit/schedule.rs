@@ -16,9 +16,11 @@ use super::plan::is_core_view;
 const NEW_VIEW_TASKS_PER_SWEEP_TASK: usize = 32;
 /// The most views in one task besides the core views. It bounds the task's memory.
 const MAX_EXTRA_VIEWS: usize = 4;
-/// The estimated size at which a task takes no further core view. A task reads one version, so an
-/// uplink of 20 Mbit/s has to send it before the owner discards that version.
-const MAX_CORE_BYTES: f64 = 80e6;
+/// The most estimated bytes of core views in one task, unless a single view is larger. A task reads
+/// one version, so an uplink of 20 Mbit/s has to send them before the owner discards that version.
+const MAX_CORE_BYTES: f64 = 40e6;
+/// The part of [`MAX_CORE_BYTES`] for the views that every such task has.
+const MAX_COMMON_BYTES: f64 = 8e6;
 /// A cell takes about a byte, and this many more for each measure.
 const CELL_BYTES_PER_MEASURE: f64 = 2.0;
 
@@ -116,13 +118,13 @@ fn partition_views(
 
 /// Divides views of the given estimated bytes among one or more tasks.
 ///
-/// Every task has the smallest views, up to half of [`MAX_CORE_BYTES`]. The others are assigned at
-/// random, so that any two of them meet in some audit.
+/// Every task has the first views, which serve the most queries. The others are assigned at random,
+/// so each audit compares them with different views.
 fn divide_core_views(mut views: Vec<(ViewId, f64)>, rng: &mut impl Rng) -> Vec<Vec<ViewId>> {
-    views.sort_by(|left, right| right.1.total_cmp(&left.1));
     let (mut common_views, mut common_bytes) = (Vec::new(), 0.0);
+    views.reverse();
     while let Some((id, bytes)) =
-        views.pop_if(|(_, bytes)| common_bytes + *bytes <= MAX_CORE_BYTES / 2.0)
+        views.pop_if(|(_, bytes)| common_bytes + *bytes <= MAX_COMMON_BYTES)
     {
         common_views.push(id);
         common_bytes += bytes;
@@ -130,7 +132,7 @@ fn divide_core_views(mut views: Vec<(ViewId, f64)>, rng: &mut impl Rng) -> Vec<V
     views.shuffle(rng);
     let (mut lists, mut list, mut list_bytes) = (Vec::new(), common_views.clone(), common_bytes);
     for (id, bytes) in views {
-        if list_bytes >= MAX_CORE_BYTES {
+        if list_bytes + bytes > MAX_CORE_BYTES && list.len() > common_views.len() {
             lists.push(std::mem::replace(&mut list, common_views.clone()));
             list_bytes = common_bytes;
         }
