@@ -6,11 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use vfq_core::cardinality::estimate_key_count;
 use vfq_core::level::Level;
 use vfq_core::plan::Plan;
 use vfq_core::query::Query;
 use vfq_core::table::{Cell, ResultTable};
 use vfq_core::value::Value;
+use vfq_core::view::Dimension;
 use vfq_sql::{Outcome, PlanOptions, plan_query};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{AnswerError, CodeRanking, PrefixBound, Statement, VerifiedAnswer};
@@ -22,8 +24,11 @@ use super::planning::PlannedQuery;
 const MIN_SIZE_RATIO: u64 = 2;
 /// Smaller proofs are not worth another round trip.
 const MIN_OWNER_BYTES: u64 = 1_000;
-/// A longer table needs the codes of most prefixes.
-const MAX_RANKED_CODES: u64 = 100;
+/// An opened prefix costs its own path and has many codes. So prefixes pay only if they have this
+/// many codes on average,
+const MIN_CODES_PER_PREFIX: f64 = 4.0;
+/// and at most this share of them is opened at first. `journal/most-frequent-codes.md` has figures.
+const MAX_OPENED_SHARE: f64 = 0.05;
 /// The number of prefixes to open at first for each ranked code, and the factor by which it grows.
 const PREFIXES_PER_CODE: usize = 3;
 /// The least number of prefixes to open.
@@ -46,9 +51,12 @@ impl CodeSearch {
     pub fn new(planned: &PlannedQuery, options: &QueryOptions) -> Option<Self> {
         let [(_, query)] = &planned.statements[..] else { return None };
         let (ranking, state) = (CodeRanking::new(query)?, &planned.snapshot.state);
-        let ranked_count = query.limit?.saturating_add(query.offset);
-        if !(query.offset < ranked_count && ranked_count <= MAX_RANKED_CODES)
-            || planned.estimated_bytes < MIN_OWNER_BYTES * state.owners().len() as u64
+        let ranked_count = query.limit.filter(|&limit| limit > 0)?.checked_add(query.offset)?;
+        let opened_count = usize::try_from(ranked_count)
+            .ok()?
+            .checked_mul(PREFIXES_PER_CODE)?
+            .max(MIN_OPENED_PREFIXES);
+        if planned.estimated_bytes < MIN_OWNER_BYTES * state.owners().len() as u64
             || mixes_owner_and_row_conditions(query)
         {
             return None;
@@ -58,21 +66,23 @@ impl CodeSearch {
             standing_only: true,
             accept_incomplete_views: false,
         };
-        list_prefix_lengths(&ranking, state).into_iter().rev().find_map(|prefix_length| {
-            let prefix_query = ranking.build_prefix_query(prefix_length, &[]);
-            let counts = plan_query(&prefix_query, state, &plan_options).ok()?;
-            let Outcome::Ready(prefix_plan) = counts.outcome else { return None };
-            let is_usable = counts.estimated_bytes * MIN_SIZE_RATIO <= planned.estimated_bytes
-                && is_held_by_all_owners(&prefix_plan, state);
-            is_usable.then(|| Self {
-                prefix_length,
-                prefix_plan,
-                prefix_query,
-                prefix_bytes: counts.estimated_bytes,
-                prefixes: None,
-                opened_count: MIN_OPENED_PREFIXES.max(ranked_count as usize * PREFIXES_PER_CODE),
-            })
-        })
+        list_prefix_lengths(&ranking, opened_count, state).into_iter().rev().find_map(
+            |prefix_length| {
+                let prefix_query = ranking.build_prefix_query(prefix_length, &[]);
+                let counts = plan_query(&prefix_query, state, &plan_options).ok()?;
+                let Outcome::Ready(prefix_plan) = counts.outcome else { return None };
+                let is_usable = counts.estimated_bytes * MIN_SIZE_RATIO <= planned.estimated_bytes
+                    && is_held_by_all_owners(&prefix_plan, state);
+                is_usable.then(|| Self {
+                    prefix_length,
+                    prefix_plan,
+                    prefix_query,
+                    prefix_bytes: counts.estimated_bytes,
+                    prefixes: None,
+                    opened_count,
+                })
+            },
+        )
     }
 
     /// Turns `planned`, which counts every code, into the next round.
@@ -116,14 +126,23 @@ fn list_prefixes(table: &ResultTable) -> Vec<Value> {
     prefixes.collect()
 }
 
-fn list_prefix_lengths(ranking: &CodeRanking, state: &VerifiedState) -> BTreeSet<u8> {
+/// Returns the prefix lengths that views have, and at which opening `opened_count` prefixes pays.
+fn list_prefix_lengths(
+    ranking: &CodeRanking,
+    opened_count: usize,
+    state: &VerifiedState,
+) -> BTreeSet<u8> {
+    let (attribute, schema) = (ranking.attribute(), state.catalog().attributes());
+    let count_keys = |level| estimate_key_count(Dimension::new(attribute, level), schema);
+    let prefix_counts =
+        opened_count as f64 / MAX_OPENED_SHARE..=count_keys(Level::Exact) / MIN_CODES_PER_PREFIX;
     let views = state.catalog().views().iter();
     let dimensions = views.flat_map(|record| &record.view.definition.dimensions);
     let lengths = dimensions.filter_map(|dimension| match dimension.level {
-        Level::Prefix(length) if dimension.attribute == ranking.attribute() => Some(length),
+        Level::Prefix(length) if dimension.attribute == attribute => Some(length),
         _ => None,
     });
-    lengths.collect()
+    lengths.filter(|&length| prefix_counts.contains(&count_keys(Level::Prefix(length)))).collect()
 }
 
 /// Returns whether using `plan` excludes no owner.

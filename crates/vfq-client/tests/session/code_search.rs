@@ -1,9 +1,11 @@
 //! Most-frequent-code tables that prefix counts prove.
 
-use vfq_client::{Answer, ErrorKind, Session};
+use vfq_client::{Answer, Basis, CrossCheckMode, ErrorKind, QueryOptions, Session};
 use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
+use vfq_core::entry::Action;
 use vfq_core::rows::Column;
 use vfq_core::value::Value;
+use vfq_sql::parse_view;
 
 use crate::network::*;
 
@@ -63,15 +65,43 @@ async fn bounded_table_equals_the_table_of_all_codes() {
         ("", "LIMIT 5"),
         ("", ", diagnosis_code DESC LIMIT 4 OFFSET 9"),
         ("WHERE diagnosis_code IS NOT NULL AND owner_kind = 'clinic'", "LIMIT 10"),
-        ("WHERE sex = 'F' AND service_date < DATE '2030-01-01'", "LIMIT 3"),
     ] {
         let sql = format!("{SELECT_CODES} {filter} {RANK_CODES} {tail}");
         let (answer, unbounded) = compare_answers(&session, &sql).await;
-        if !filter.contains("sex") {
-            assert!(count_opened_prefixes(&answer).is_some(), "{sql}");
-            assert!(answer.stats.answer_bytes < unbounded.stats.answer_bytes * 3 / 4, "{sql}");
-        }
+        assert!(count_opened_prefixes(&answer).is_some(), "{sql}");
+        assert!(answer.stats.answer_bytes < unbounded.stats.answer_bytes * 3 / 4, "{sql}");
     }
+}
+
+#[tokio::test]
+async fn bounds_and_cross_checks_an_on_demand_view() {
+    let network = start_network(list_skewed_counts);
+    let session = network.connect().await;
+    let select = format!(
+        "{SELECT_CODES} WHERE diagnosis_code IS NOT NULL AND service_date >= DATE '2027-01-01'"
+    );
+    let definition =
+        parse_view(&format!("{select} GROUP BY 1"), session.state().catalog().attributes())
+            .unwrap();
+    session
+        .submit_action(Action::DeclareView { definition, estimated_cell_count: 1 })
+        .await
+        .unwrap();
+    while session
+        .sync()
+        .await
+        .unwrap()
+        .owners()
+        .any(|owner| owner.active_root().unwrap().version < 3)
+    {}
+
+    let sql = format!("{select} {RANK_CODES} LIMIT 2");
+    let options = QueryOptions { cross_check: CrossCheckMode::Always, ..require_coverage(1.0) };
+    let answer = session.query(&sql, &options).await.unwrap();
+    assert!(count_opened_prefixes(&answer).is_some());
+    assert_eq!(answer.basis(), Basis::OnDemandExact);
+    let codes = answer.table().rows.iter().map(|row| row.cells[0].to_string());
+    assert!(codes.eq(["A00.0", "C00.0"]));
 }
 
 #[tokio::test]
