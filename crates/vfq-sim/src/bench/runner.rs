@@ -22,7 +22,7 @@ use crate::workload::ScheduledQuery;
 const WAN_BITS_PER_SECOND: u64 = 100_000_000;
 const CONCURRENT_CONNECTS: usize = 16;
 /// The most memory for the proof caches of one generator's sessions, which get equal shares.
-const MAX_PROOF_CACHE_BYTES: usize = 4 << 30;
+const MAX_PROOF_CACHE_BYTES: usize = 1 << 30;
 
 /// The settings of a [`Bench`].
 #[derive(Clone, Default)]
