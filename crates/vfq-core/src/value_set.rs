@@ -1,5 +1,7 @@
 //! Sets of values of one column, held as sorted half-open ranges.
 
+use std::sync::Arc;
+
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -11,9 +13,9 @@ use crate::value::Value;
 ///
 /// A value is a member if an odd number of the strictly ascending boundaries are at or below it.
 /// So boundaries alternate between inclusive starts and exclusive ends, and the last range can be
-/// unbounded.
+/// unbounded. Clones share the boundaries.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-pub struct ValueSet(Vec<Value>);
+pub struct ValueSet(Arc<Vec<Value>>);
 
 impl ValueSet {
     /// The set without members.
@@ -41,8 +43,8 @@ impl ValueSet {
     pub fn range(start: Value, end: Option<Value>) -> Self {
         match end {
             Some(end) if end <= start => Self::empty(),
-            Some(end) => Self(vec![start, end]),
-            None => Self(vec![start]),
+            Some(end) => Self(vec![start, end].into()),
+            None => Self(vec![start].into()),
         }
     }
 
@@ -67,7 +69,7 @@ impl ValueSet {
             let Some(end) = end else { break };
             boundaries.extend(overlapped_end.max(Some(end.clone())));
         }
-        Self(boundaries)
+        Self(boundaries.into())
     }
 
     /// The values in either set.
@@ -83,8 +85,8 @@ impl ValueSet {
     /// The values not in the set. Unlike SQL's NOT, this includes NULL if the set lacks it.
     pub fn complement(&self) -> Self {
         match self.0.as_slice() {
-            [Value::Null, rest @ ..] => Self(rest.to_vec()),
-            boundaries => Self([&[Value::Null], boundaries].concat()),
+            [Value::Null, rest @ ..] => Self(rest.to_vec().into()),
+            boundaries => Self([&[Value::Null], boundaries].concat().into()),
         }
     }
 
@@ -119,7 +121,7 @@ impl ValueSet {
 
     /// Returns whether the set holds every value, NULL included.
     pub fn is_all(&self) -> bool {
-        self.0 == [Value::Null]
+        *self.0 == [Value::Null]
     }
 
     /// Returns a set with the same members within `domain`, in canonical form.
@@ -133,7 +135,7 @@ impl ValueSet {
                 boundaries.push(boundary);
             }
         }
-        Self(boundaries)
+        Self(boundaries.into())
     }
 
     /// Converts a set of raw values of `domain` to the set of their keys at `level`.
@@ -148,7 +150,9 @@ impl ValueSet {
             (Value::Text(text), Level::Prefix(length)) if text.len() > length.into() => None,
             _ => Some(boundary),
         };
-        self.normalize(domain).0.into_iter().map(map_boundary).collect::<Option<_>>().map(Self)
+        let keys: Option<Vec<_>> =
+            self.normalize(domain).0.iter().cloned().map(map_boundary).collect();
+        Some(Self(keys?.into()))
     }
 }
 
@@ -164,7 +168,7 @@ impl<'de> Deserialize<'de> for ValueSet {
         if !boundaries.is_sorted_by(|left, right| left < right) {
             return Err(D::Error::custom("set boundaries are not strictly ascending"));
         }
-        Ok(Self(boundaries))
+        Ok(Self(boundaries.into()))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The part of the registry state that every party holds: settings, attributes, views and
 //! coordinators.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use crate::entry::{Limits, MemberEnrollment};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{AttributeId, MemberId, NetworkId, ViewId};
 use crate::keys::{PublicKey, Signed};
+use crate::predicate::Predicate;
 use crate::schema::Attribute;
 use crate::view::{View, ViewDefinition};
 
@@ -280,7 +282,8 @@ impl Catalog {
         catalog.counters = delta.counters;
         catalog.settings.apply_changes(&delta.settings)?;
         catalog.attribute_table.apply_changes(&delta.attributes)?;
-        catalog.view_table.apply_changes(&delta.views)?;
+        let view_rows = catalog.share_filters(&delta.views);
+        catalog.view_table.apply_changes(&view_rows)?;
         catalog.renewal_table.apply_changes(&delta.renewals)?;
         catalog.coordinator_table.apply_changes(&delta.coordinators)?;
         catalog.network = compute_network_id(catalog.origin(), catalog.steward_key());
@@ -289,9 +292,29 @@ impl Catalog {
             catalog.attributes = Arc::new(catalog.attribute_table.iter().cloned().collect());
         }
         if !delta.views.is_empty() || !delta.renewals.is_empty() {
-            catalog.resolve_views(&delta.views)?;
+            catalog.resolve_views(&view_rows)?;
         }
         Ok(catalog)
+    }
+
+    /// Returns a copy of `rows` in which equal filters share their memory with each other and with
+    /// those of the latest views. A code set's views are declared together, and its list is long.
+    fn share_filters(&self, rows: &[Row<Option<StoredView>>]) -> Vec<Row<Option<StoredView>>> {
+        const SEARCHED_VIEW_COUNT: usize = 32;
+        if rows.is_empty() {
+            return Vec::new();
+        }
+        let latest_views = self.views.iter().rev().take(SEARCHED_VIEW_COUNT);
+        let mut filters: BTreeSet<_> =
+            latest_views.map(|record| &record.view.definition.filter).collect();
+        filters.extend(rows.iter().flat_map(|row| &row.value).map(|view| &view.definition.filter));
+        let mut shared_rows = rows.to_vec();
+        for view in shared_rows.iter_mut().flat_map(|row| &mut row.value) {
+            let filter =
+                filters.get(&view.definition.filter).expect("the set has each row's filter");
+            Arc::make_mut(&mut view.definition).filter = Predicate::clone(filter);
+        }
+        shared_rows
     }
 
     /// Updates `views` after `changed_rows`, which are ascending, were written to `view_table`.
