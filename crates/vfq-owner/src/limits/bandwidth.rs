@@ -14,6 +14,8 @@ use crate::prover::RequestHandler;
 
 /// An idle owner saves the allowance of this period, so that single large proofs pass.
 const BURST_PERIOD: Duration = Duration::from_secs(10);
+/// The TLS record and the frame of a reply that is sent by itself. Refusals pay for them too.
+const REPLY_OVERHEAD_BYTES: f64 = 36.0;
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Returns the prover for the owner's connections. Audit challenges do not pass through it.
@@ -40,9 +42,9 @@ struct TokenBucket {
 
 impl Prover for LimitedProver {
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
-        self.handler.answer_request(request, proof, |size_bytes| {
-            self.bucket.lock().take_bytes(size_bytes, Instant::now())
-        })
+        self.bucket.lock().charge_reply(Instant::now());
+        self.handler
+            .answer_request(request, proof, |size_bytes| self.bucket.lock().take_bytes(size_bytes))
     }
 }
 
@@ -56,17 +58,22 @@ impl TokenBucket {
         }
     }
 
-    fn take_bytes(&mut self, size_bytes: usize, now: Instant) -> Result<(), MissingReason> {
+    /// Adds the allowance up to `now`, and subtracts the overhead of one reply.
+    fn charge_reply(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.update_time, now);
-        self.available_bytes = (self.available_bytes
-            + self.bytes_per_second * elapsed.as_secs_f64())
-        .min(self.bytes_per_second * BURST_PERIOD.as_secs_f64());
+        let [added_bytes, burst_bytes] =
+            [elapsed, BURST_PERIOD].map(|period| self.bytes_per_second * period.as_secs_f64());
+        let available_bytes = (self.available_bytes + added_bytes).min(burst_bytes);
+        self.available_bytes = (available_bytes - REPLY_OVERHEAD_BYTES).max(-burst_bytes);
+    }
+
+    fn take_bytes(&mut self, size_bytes: usize) -> Result<(), MissingReason> {
         if size_bytes as f64 <= self.available_bytes {
             self.available_bytes -= size_bytes as f64;
             return Ok(());
         }
-        if now >= self.next_warning_time {
-            self.next_warning_time = now + MIN_WARNING_INTERVAL;
+        if self.update_time >= self.next_warning_time {
+            self.next_warning_time = self.update_time + MIN_WARNING_INTERVAL;
             tracing::warn!(
                 "refusing proofs above limits.upload_bytes_per_second {}",
                 self.bytes_per_second
@@ -83,9 +90,13 @@ mod tests {
     #[test]
     fn admits_the_rate_plus_one_burst_however_long_the_owner_was_idle() {
         let start = Instant::now();
-        let mut bucket = TokenBucket::new(1_000, start);
-        let times = (0..100_100).map(|index| start + Duration::from_millis(3_600_000 + index));
-        let admitted_count = times.filter(|&now| bucket.take_bytes(500, now).is_ok()).count();
-        assert_eq!(admitted_count * 500, (10 + 100) * 1_000);
+        let mut bucket = TokenBucket::new(10_000, start);
+        let times = (0..=10_000).map(|index| start + Duration::from_millis(3_600_000 + 10 * index));
+        let reply_sizes = times.map(|now| {
+            bucket.charge_reply(now);
+            REPLY_OVERHEAD_BYTES + bucket.take_bytes(500).map_or(0.0, |()| 500.0)
+        });
+        let sent_bytes: f64 = reply_sizes.sum();
+        assert!((1_099_500.0..=1_100_000.0).contains(&sent_bytes), "{sent_bytes}");
     }
 }

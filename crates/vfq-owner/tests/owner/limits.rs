@@ -75,7 +75,7 @@ async fn owner_above_its_bandwidth_limit_refuses_proofs_and_still_publishes() {
         }
         assert!(sent_bytes <= 100 * (11 + start_time.elapsed().as_secs()));
     };
-    assert_eq!((reason, sent_bytes > 500), (MissingReason::BandwidthLimit, true));
+    assert_eq!((reason, sent_bytes > 0), (MissingReason::BandwidthLimit, true));
     assert_eq!(
         load_batch(&owner, &batches[1]).await.unwrap().root().row_count,
         count_rows(&batches)
