@@ -10,8 +10,8 @@ use vfq_core::tree_format::{
 };
 use vfq_core::view::MAX_MEASURES;
 
+use super::contributions::Contributions;
 use super::cursor::{Cursor, Link};
-use super::groups::Contributions;
 use super::selection::{CellSelection, select_cells};
 use super::spine::{Node, SpineEnd, read_spine};
 use super::{MAX_PROOF_WORDS, ProofError};
@@ -162,6 +162,7 @@ impl ProofParser {
     ) -> Result<(), ProofError> {
         let Self { space, selector, hasher, key_box, leaf, selection, contributions, .. } = self;
         let (mut reader, fields) = (cursor.start_record(), &totals.0[..1 + 2 * MEASURE_COUNT]);
+        // This is the flag by which `read_spine` recognized the leaf.
         reader.read_flag();
         leaf.read(&mut reader, space, key_box, &totals)?;
         cursor.finish_record(reader, hasher, (NodeKind::Leaf, fields), link)?;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use multiversion::multiversion;
 use vfq_core::tree_format::{Interval, Leaf, MAX_GRID_SIZE, Overlap, Selector};
 
-use super::groups::Contributions;
+use super::contributions::Contributions;
 
 /// The buffers for selecting the cells of one leaf at a time.
 #[derive(Default)]
