@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
+use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::hash::Hash;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -163,6 +163,26 @@ fn rejects_keys_and_cells_that_are_repeated_unordered_or_outside_the_box() {
 }
 
 #[test]
+fn rejects_leaf_with_too_many_cells_or_grid_positions() {
+    let dimensions = [AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE].map(|id| (id, Level::Exact));
+    let view = build_view(&dimensions, &[], Predicate::TRUE);
+    for (key_counts, cell_count, expected) in [
+        ([1, 1, 2, 512], 1_024, None),
+        ([1, 1, 5, 205], 1_025, Some(LeafTooLarge)),
+        ([1, 1, 2, 1_024], 1_024, None),
+        ([1, 1, 2, 1_024], 1_025, Some(LeafTooLarge)),
+        ([4, 1_023, 1_024, 1_024], 2, None),
+        ([4, 1_024, 1_024, 1_024], 2, Some(LeafTooLarge)),
+    ] {
+        let dictionaries = key_counts.map(|key_count| Vec::from_iter(0..key_count));
+        let positions = Vec::from_iter(0..cell_count);
+        let leaf = build_leaf(&dictionaries.each_ref().map(Vec::as_slice), &positions, &[1]);
+        let result = verify_owner(&view, &commit_owner(&view, &[cell_count as i64], &leaf));
+        assert_eq!(result.err(), expected.map(ProofError::Malformed), "{key_counts:?}");
+    }
+}
+
+#[test]
 fn rejects_view_total_that_contradicts_the_row_count() {
     let root = build_leaf(&[&[1]], &[0], &[0]);
     let filtered = Predicate::In(AGE, ValueSet::non_null());
@@ -221,19 +241,26 @@ fn bounds_the_depth() {
 fn rejects_group_that_is_not_text_and_keeps_none_of_its_proof() {
     let view = build_view(&[(DIAGNOSIS_CODE, Level::Prefix(1))], &[], Predicate::TRUE);
     let scan = build_full_scan(&view);
-    let owners = [[b'A', b'B', 0xff], [b'B', b'C', b'D']].map(|keys| {
-        commit_owner(&view, &[3], &build_leaf(&[&keys.map(u64::from)], &[0, 1, 2], &[1]))
+    // The invalid proof introduces the groups E and F, which the next numbers differently.
+    let owners = [b"ABCD", b"AEF\xff", b"AFGH"].map(|keys| {
+        commit_owner(&view, &[4], &build_leaf(&[&keys.map(u64::from)], &[0, 1, 2, 3], &[1]))
     });
     let proofs = owners.each_ref().map(|owner| owner.prove_scan(&scan));
-    let inputs = [0, 1].map(|index| ProofInput {
-        root: &owners[index].root,
-        partition: 0,
-        proof: &proofs[index],
-    });
-
-    let mut verifier = ScanVerifier::new(&view, &scan).unwrap();
-    assert_eq!(verifier.verify_batch(&inputs), [Err(ProofError::InvalidGroupKey(0)), Ok(())]);
-    assert_eq!(Ok(verifier.finish()), verify_owner(&view, &owners[1]));
+    let verify_owners = |indexes: &[usize]| {
+        let mut verifier = ScanVerifier::new(&view, &scan).unwrap();
+        let build_input = |&index: &usize| ProofInput {
+            root: &owners[index].root,
+            partition: 0,
+            proof: &proofs[index],
+        };
+        let results = verifier.verify_batch(&Vec::from_iter(indexes.iter().map(build_input)));
+        for (&index, result) in indexes.iter().zip(results) {
+            assert_eq!(result.err(), (index == 1).then_some(ProofError::InvalidGroupKey(0)));
+        }
+        verifier.finish()
+    };
+    assert_eq!(verify_owners(&[1, 2]), verify_owners(&[2]));
+    assert_eq!(verify_owners(&[0, 1, 2, 1]), verify_owners(&[0, 2]));
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod generator;
 mod honest;
 mod passes;
 mod prefixes;
+mod records;
 mod shape;
 mod support;
 mod tampering;
