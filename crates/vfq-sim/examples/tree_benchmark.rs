@@ -2,6 +2,9 @@
 //!
 //! Run it with `cargo run --release -p vfq-sim --example tree_benchmark`. Times are CPU time. Each
 //! query visits every owner once, so with the default owner count proofs come from cold memory.
+//!
+//! Each proof is verified once, because the processor would learn the branches of a repeated one.
+//! `--catalog basic --owners 1000` spreads the fixed cost of a scan as a large network does.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,8 +32,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The mean size of a root update at peak load.
 const APPENDED_ROW_COUNT: usize = 250;
-/// Each proof is verified several times, to spread a scan's fixed cost as in a network of this size.
-const NETWORK_OWNER_COUNT: usize = 4_000;
 
 #[derive(Parser)]
 struct Arguments {
@@ -152,7 +153,6 @@ fn measure_query(
     state: &RegistryState,
 ) -> Result<QueryCost> {
     let (mut proof_bytes, mut proving, mut verification) = (0, Duration::ZERO, Duration::ZERO);
-    let repeat_count = NETWORK_OWNER_COUNT.div_ceil(maps.len());
     for BoundScan { view, scan, .. } in scans {
         let (mut bytes, mut ends) = (Vec::new(), vec![0]);
         let prove_scan =
@@ -164,7 +164,7 @@ fn measure_query(
             let root = owner.current_root().context("every owner has published a root")?;
             Ok(ProofInput { root, partition: 0, proof: &bytes[range[0]..range[1]] })
         });
-        let inputs = inputs.collect::<Result<Vec<_>>>()?.repeat(repeat_count);
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
         add_cpu_time(&mut verification, || {
             let mut verifier = ScanVerifier::new(view, scan)?;
             verifier.verify_batch(&inputs).into_iter().collect::<Result<(), _>>()?;
@@ -175,7 +175,7 @@ fn measure_query(
     Ok(QueryCost {
         proof_bytes: proof_bytes as f64 / owner_count,
         prove_micros: proving.as_secs_f64() * 1e6 / owner_count,
-        verify_micros: verification.as_secs_f64() * 1e6 / owner_count / repeat_count as f64,
+        verify_micros: verification.as_secs_f64() * 1e6 / owner_count,
     })
 }
 
