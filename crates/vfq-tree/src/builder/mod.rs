@@ -5,6 +5,7 @@
 //! into a sorted *run* of cells. `journal/aggregation.md` has the measurements behind this design.
 
 mod cell_run;
+mod condition;
 mod grouping;
 mod key_column;
 mod packed_run;

@@ -2,7 +2,7 @@
 //!
 //! A *term* is a conjunction of conditions on single attributes, and nearly every filter is one
 //! term. For a group of 64 terms, each value of an attribute has a mask of the terms that it does
-//! not falsify. The AND of a row's masks decides all 64, with one lookup for each attribute.
+//! not falsify. The AND of a row's masks decides all 64, with one test for each attribute.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -11,9 +11,9 @@ use std::ops::{BitAnd, BitOr, Range};
 use multiversion::multiversion;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
+use super::condition::{AttributeCondition, TestedColumn};
 use super::selection::{Selection, WORD_BITS, mark_nonzero_values};
 
 /// The terms of all filters, and their truth in each row of a segment.
@@ -29,9 +29,6 @@ pub(super) enum Filter {
     Or(Vec<Filter>),
 }
 
-/// For each attribute that the terms test, the value of each code and the code of each row.
-pub(super) type CodedColumns<'a> = BTreeMap<AttributeId, (&'a [Value], &'a [u32])>;
-
 /// For each attribute that a term tests, the values that it admits.
 type Term<'a> = BTreeMap<AttributeId, &'a ValueSet>;
 
@@ -41,17 +38,6 @@ struct TermGroup {
     pending_masks: Vec<u64>,
     /// For each term, one bit for each row.
     bitmaps: Vec<Vec<u64>>,
-}
-
-/// The conditions of a group's terms on one attribute.
-struct AttributeCondition {
-    attribute: AttributeId,
-    /// The boundaries of all their sets in ascending order, each after its abbreviation.
-    boundaries: Vec<(i128, Value)>,
-    /// The mask of the values that have this many boundaries at or below them.
-    masks: Vec<u64>,
-    /// The mask of each of the attribute's value codes.
-    masks_by_code: Vec<u64>,
 }
 
 impl TermTable {
@@ -72,15 +58,15 @@ impl TermTable {
         self.groups.iter().map(|group| group.bitmaps.len()).sum()
     }
 
-    pub fn list_attributes(&self) -> impl Iterator<Item = AttributeId> {
-        self.groups.iter().flat_map(|group| &group.conditions).map(|condition| condition.attribute)
+    pub fn list_conditions(&self) -> impl Iterator<Item = &AttributeCondition> {
+        self.groups.iter().flat_map(|group| &group.conditions)
     }
 
     /// Evaluates the terms on `row_count` rows, and returns the rows that it appends. With
     /// `may_omit_rows`, those can be only the rows in which some term holds.
     pub fn add_rows(
         &mut self,
-        columns: &CodedColumns,
+        columns: &BTreeMap<AttributeId, TestedColumn>,
         row_count: usize,
         may_omit_rows: bool,
     ) -> Selection {
@@ -113,7 +99,7 @@ impl TermTable {
         for group in &mut self.groups {
             group.bitmaps.iter_mut().for_each(Vec::clear);
             if !keeps_codes {
-                group.conditions.iter_mut().for_each(|condition| condition.masks_by_code.clear());
+                group.conditions.iter_mut().for_each(AttributeCondition::forget_codes);
             }
         }
     }
@@ -183,18 +169,14 @@ impl TermGroup {
     }
 
     /// Returns the mask of the terms that hold in each row.
-    fn compute_masks(&mut self, columns: &CodedColumns, row_count: usize) -> Vec<u64> {
+    fn compute_masks(
+        &mut self,
+        columns: &BTreeMap<AttributeId, TestedColumn>,
+        row_count: usize,
+    ) -> Vec<u64> {
         let mut row_masks = vec![u64::MAX >> (WORD_BITS - self.bitmaps.len()); row_count];
-        let lookups = self.conditions.iter_mut().map(|condition| {
-            let (values, codes) = columns[&condition.attribute];
-            (condition.tabulate_masks(values), codes)
-        });
-        // Two lookups in each loop halve the loads and stores of `row_masks`.
-        for pair in lookups.collect::<Vec<_>>().chunks(2) {
-            let [(masks, codes), (other_masks, other_codes)] = [pair[0], pair[pair.len() - 1]];
-            for ((mask, &code), &other_code) in row_masks.iter_mut().zip(codes).zip(other_codes) {
-                *mask &= masks[code as usize] & other_masks[other_code as usize];
-            }
+        for condition in &mut self.conditions {
+            condition.test_rows(columns[&condition.attribute], &mut row_masks);
         }
         row_masks
     }
@@ -208,49 +190,6 @@ impl TermGroup {
         }
         let row_count = blocks.len() * WORD_BITS;
         self.pending_masks.drain(..row_count);
-    }
-}
-
-impl AttributeCondition {
-    /// Combines `sets`, each given with the bit of its term.
-    fn new(attribute: AttributeId, sets: &[(u64, &ValueSet)]) -> Self {
-        let (mut toggles, mut mask) = (Vec::new(), u64::MAX);
-        for &(bit, set) in sets {
-            toggles
-                .extend(set.boundaries().iter().map(|value| (abbreviate_value(value), value, bit)));
-            mask ^= bit;
-        }
-        toggles.sort();
-        let mut masks = vec![mask];
-        for (.., bit) in &toggles {
-            mask ^= bit;
-            masks.push(mask);
-        }
-        let boundaries = toggles.into_iter().map(|(short, value, _)| (short, value.clone()));
-        Self { attribute, boundaries: boundaries.collect(), masks, masks_by_code: Vec::new() }
-    }
-
-    /// Returns the mask of each code, given the `values` of the codes.
-    fn tabulate_masks(&mut self, values: &[Value]) -> &[u64] {
-        for value in &values[self.masks_by_code.len()..] {
-            let key = (abbreviate_value(value), value);
-            let count =
-                self.boundaries.partition_point(|(short, boundary)| (*short, boundary) <= key);
-            self.masks_by_code.push(self.masks[count]);
-        }
-        &self.masks_by_code
-    }
-}
-
-/// Returns a number that never decreases with `value`, and settles most comparisons of texts.
-fn abbreviate_value(value: &Value) -> i128 {
-    match value {
-        Value::Null => i128::MIN,
-        Value::Integer(integer) => i128::from(*integer),
-        Value::Text(text) => {
-            let bytes = text.bytes().zip((0..u64::BITS).step_by(8).rev());
-            1 << 64 | i128::from(bytes.map(|(byte, shift)| u64::from(byte) << shift).sum::<u64>())
-        }
     }
 }
 

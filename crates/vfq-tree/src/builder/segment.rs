@@ -8,6 +8,7 @@ use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::view::{Dimension, View, ViewDefinition};
 
 use super::cell_run::{CellRun, KeyFormat};
+use super::condition::TestedColumn;
 use super::grouping::ViewRows;
 use super::key_column::KeyColumn;
 use super::planes::Planes;
@@ -32,7 +33,10 @@ pub(super) struct Segment {
 #[derive(Default)]
 struct AttributeColumn {
     value_codes: ValueCodes,
-    /// If a filter tests the attribute, the codes of the rows that are being added.
+    /// Whether a filter tests the attribute, and whether one prefers codes to raw integers.
+    is_tested: bool,
+    prefers_codes: bool,
+    /// The codes of the rows that are being added, if the filters have needed them.
     new_codes: Option<Vec<u32>>,
     /// If the attribute is a dimension, the codes of the segment's rows.
     stored_codes: Option<Planes>,
@@ -43,8 +47,10 @@ impl Segment {
     pub fn new(views: &[&View]) -> (Self, Vec<Option<Filter>>) {
         let (terms, filters) = TermTable::new(views.iter().map(|view| &view.definition.filter));
         let mut attributes = BTreeMap::<_, AttributeColumn>::new();
-        for attribute in terms.list_attributes() {
-            attributes.entry(attribute).or_default().new_codes.get_or_insert_default();
+        for condition in terms.list_conditions() {
+            let column = attributes.entry(condition.attribute).or_default();
+            column.is_tested = true;
+            column.prefers_codes |= condition.prefers_codes();
         }
         let (mut key_columns, mut measure_columns) = (BTreeMap::new(), BTreeMap::new());
         for View { definition, domains, .. } in views {
@@ -88,7 +94,7 @@ impl Segment {
             if !keeps_codes {
                 column.value_codes = ValueCodes::default();
             }
-            is_dimension || column.new_codes.is_some()
+            is_dimension || column.is_tested
         });
         self.key_columns.retain(|dimension, _| dimensions.contains(dimension));
         self.key_columns.values_mut().for_each(|column| column.restart(keeps_codes));
@@ -131,19 +137,34 @@ impl Segment {
         let encode_rows = |id, value_codes: &mut ValueCodes, selection: &Selection| {
             value_codes.encode_rows(batch.columns.get(&id), rows.start, selection)
         };
-        let tested_columns = self.attributes.iter_mut().filter_map(|(&id, column)| {
-            let codes = column.new_codes.as_mut()?;
-            *codes = encode_rows(id, &mut column.value_codes, &Selection::Range(0..rows.len()));
-            Some((id, (column.value_codes.values(), codes.as_slice())))
+        let tested_columns = self.attributes.iter_mut().filter(|(_, column)| column.is_tested);
+        let tested_columns = tested_columns.map(|(&id, column)| match batch.columns.get(&id) {
+            Some(Column::Integers(values)) if !column.prefers_codes => {
+                (id, TestedColumn::Integers(&values[rows.clone()]))
+            }
+            _ => {
+                let codes =
+                    encode_rows(id, &mut column.value_codes, &Selection::Range(0..rows.len()));
+                (
+                    id,
+                    TestedColumn::Coded(
+                        column.value_codes.values(),
+                        column.new_codes.insert(codes),
+                    ),
+                )
+            }
         });
         let selection =
             self.terms.add_rows(&tested_columns.collect(), rows.len(), !self.has_unfiltered_view);
 
         self.row_count += selection.row_count();
-        for (&id, AttributeColumn { value_codes, new_codes, stored_codes }) in &mut self.attributes
+        for (&id, AttributeColumn { value_codes, new_codes, stored_codes, .. }) in
+            &mut self.attributes
         {
-            let Some(stored_codes) = stored_codes else { continue };
-            let codes = match new_codes {
+            let (new_codes, Some(stored_codes)) = (new_codes.take(), stored_codes) else {
+                continue;
+            };
+            let codes = match &new_codes {
                 Some(codes) => selection.select_values(codes),
                 None => encode_rows(id, value_codes, &selection).into(),
             };
