@@ -60,7 +60,10 @@ fn check_file(input: &[u8]) -> Option<()> {
         let sketch = builder.finish();
         let mut detector = OverlapDetector::new(vec![&sketch]);
         detector.add_batch(&batch);
-        assert!(matches!(detector.finish()[0], Evidence::Conclusive | Evidence::ProbableEquality));
+        assert!(matches!(
+            detector.finish().1[0],
+            Evidence::Conclusive | Evidence::ProbableEquality
+        ));
         known_rows.add_batch(&batch, &sketch.attributes);
         assert_eq!(known_rows.finish().select_new_rows(batch).row_count, 0);
     }

@@ -71,12 +71,13 @@ impl<'a> OverlapDetector<'a> {
         }
     }
 
-    /// Returns the evidence for each earlier sketch.
-    pub fn finish(self) -> Vec<Evidence> {
+    /// Returns the file's sketch, and the evidence for each earlier sketch.
+    pub fn finish(self) -> (FileSketch, Vec<Evidence>) {
         let sketch = self.builder.finish();
-        Vec::from_iter(self.earlier_sketches.iter().map(|earlier| {
+        let evidence = Vec::from_iter(self.earlier_sketches.iter().map(|earlier| {
             self.counts_by_attributes[&earlier.attributes].evaluate_evidence(earlier, &sketch)
-        }))
+        }));
+        (sketch, evidence)
     }
 }
 
@@ -88,7 +89,7 @@ impl OccurrenceCounts {
         let unequal_count = earlier.sample.len() - equal_count;
         let is_subset =
             current.sample.iter().all(|(hash, count)| earlier.sample.get(hash) == Some(count));
-        if equal_count >= MIN_CONCLUSIVE_SCORE + 2 * unequal_count
+        if is_conclusive_sample(equal_count, earlier.sample.len())
             || earlier.runs.iter().any(|run| run.is_distinctive && contains_run(run))
             || is_subset && current.is_distinctive()
         {
@@ -103,4 +104,9 @@ impl OccurrenceCounts {
             Evidence::None
         }
     }
+}
+
+/// Whether a sample, of which `equal_count` rows occur equally often on both sides, is conclusive.
+pub(super) fn is_conclusive_sample(equal_count: usize, sample_size: usize) -> bool {
+    equal_count >= MIN_CONCLUSIVE_SCORE + 2 * (sample_size - equal_count)
 }

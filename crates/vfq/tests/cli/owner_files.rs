@@ -92,6 +92,31 @@ fn repeated_rows_count_once_in_any_format_order_and_file() {
 }
 
 #[test]
+fn excerpts_unions_of_tiny_files_and_truncated_pipes_add_nothing() {
+    let clinic = Clinic::start();
+    for first_visit in (0..20).step_by(2) {
+        let content = format_json_lines(first_visit..first_visit + 2);
+        clinic.assert_load(&format!("{first_visit}.jsonl"), &content, "loaded 2 rows");
+    }
+    clinic.assert_load("union.csv", &format_csv(0..20), "nothing was added");
+    clinic.assert_load("year.csv", &format_csv(20..10_000), "loaded 9980 rows");
+    clinic.assert_load("month.csv", &format_csv(3_000..3_100), "nothing was added");
+    clinic.assert_load(
+        "narrow.csv",
+        &format_csv(20..10_000).replace("age", "years"),
+        "nothing was added",
+    );
+    let scattered_overlap = format_csv((5_000..15_000).step_by(7));
+    clinic.ingest_text("", &scattered_overlap).assert_failure(2, "it repeats 715 rows");
+
+    let mut command = clinic.spawn_command("ingest -");
+    command.0.stdin.take().unwrap().write_all(b"dispense_amount\n46").unwrap();
+    assert_eq!(command.0.wait().unwrap().code(), Some(2));
+    clinic.wait_for_log("it ends inside a line");
+    clinic.assert_visits(10_000);
+}
+
+#[test]
 fn few_equal_rows_are_neither_dropped_nor_counted_without_a_decision() {
     let clinic = Clinic::start();
     clinic.assert_load("a.csv", "patient,sex\nAda,F\n", "loaded 1 rows");

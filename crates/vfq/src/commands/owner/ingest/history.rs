@@ -6,8 +6,12 @@ use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use vfq_core::rows::RowBatch;
 use vfq_files::FileFormat;
-use vfq_ingest::overlap::{Evidence, FileSketch, KnownRows, KnownRowsBuilder, OverlapDetector};
+use vfq_ingest::overlap::{
+    Evidence, FileSketch, KnownRows, KnownRowsBuilder, OverlapDetector, StoredRowProbe,
+    estimate_collision_probability,
+};
 use vfq_owner::{ControlClient, LoadDescription, LoadId};
 
 use super::input::{Content, Input, Schema};
@@ -17,6 +21,12 @@ use crate::exit::CommandResult;
 const SUMMARY_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 1 };
 /// The most earlier files whose bytes are compared with the start of a new one.
 const MAX_PREFIX_COMPARISONS: usize = 16;
+/// Stored rows are searched for a new file's sample up to this multiple of its own row count,
+const PROBED_ROWS_PER_ROW: u64 = 200;
+/// or up to this number if it is greater,
+const MIN_PROBED_ROW_COUNT: u64 = 1_000_000;
+/// in at most this many files.
+const MAX_PROBED_FILE_COUNT: usize = 2_000;
 
 /// The earlier files, in the order of their loads.
 pub struct FileHistory(Vec<(LoadDescription, FileSummary)>);
@@ -76,17 +86,39 @@ impl FileHistory {
         }
         let mut detector =
             OverlapDetector::new(self.0.iter().map(|(_, file)| &file.sketch).collect());
+        let mut collision_probability = None;
         let reading = input.read_batches(schema, async |batch| {
             detector.add_batch(&batch);
+            collision_probability.get_or_insert_with(|| estimate_collision_probability(&batch));
             // The owner aborts the load of a silent client.
             client.get_status().await.map(drop).map_err(classify_error)
         });
         let has_unmapped_columns = reading.await?.has_unmapped_columns;
+        let (sketch, evidence) = detector.finish();
         let (mut indexes, doubtful_indexes) =
-            self.classify_files(input, detector.finish(), has_unmapped_columns)?;
+            self.classify_files(input, evidence, has_unmapped_columns)?;
         if schema.options.repeated_rows.is_some() {
             indexes.extend(&doubtful_indexes);
         }
+        self.add_repeated_files(&mut indexes);
+        let mut known_rows = KnownRowsBuilder::default();
+        self.read_rows(client, &indexes, |earlier, batch| {
+            known_rows.add_batch(batch, &earlier.attributes)
+        })
+        .await?;
+
+        let probed_indexes = self.select_probed_files(sketch.row_count, &indexes);
+        let mut probe = StoredRowProbe::new(&sketch);
+        self.read_rows(client, &probed_indexes, |_, batch| probe.add_batch(batch)).await?;
+        if collision_probability.is_some_and(|probability| probe.is_conclusive(probability)) {
+            // The sample is too small to tell which of these files hold the other rows.
+            self.read_rows(client, &probed_indexes, |_, batch| {
+                known_rows.add_batch(batch, &sketch.attributes)
+            })
+            .await?;
+            indexes.extend(probed_indexes);
+        }
+
         let repeated_loads = self.add_repeated_files(&mut indexes);
         if let Some(&index) = doubtful_indexes.difference(&indexes).last() {
             let (LoadDescription { name, .. }, FileSummary { sketch, .. }) = &self.0[index];
@@ -97,16 +129,46 @@ impl FileHistory {
                 sketch.row_count
             )));
         }
-        let mut known_rows = KnownRowsBuilder::default();
-        for (load, file) in indexes.iter().map(|&index| &self.0[index]) {
-            let add_batch = |batch: &_| known_rows.add_batch(batch, &file.sketch.attributes);
-            client.read_rows(load.stored.rows.clone(), add_batch).await.map_err(classify_error)?;
-        }
         Ok(indexes.last().map(|&index| Repetition {
             known_rows: known_rows.finish(),
             latest_load: self.0[index].0.clone(),
             repeated_loads,
         }))
+    }
+
+    /// Returns the latest files outside `known_indexes` that fit the budget of a file of `row_count` rows.
+    fn select_probed_files(
+        &self,
+        row_count: u64,
+        known_indexes: &BTreeSet<usize>,
+    ) -> BTreeSet<usize> {
+        let mut free_row_count = MIN_PROBED_ROW_COUNT.max(PROBED_ROWS_PER_ROW * row_count);
+        let reserve_rows = |&index: &usize| {
+            let rows = &self.0[index].0.stored.rows;
+            free_row_count
+                .checked_sub(rows.end - rows.start)
+                .map(|count| free_row_count = count)
+                .is_some()
+        };
+        let indexes = (0..self.0.len()).rev().filter(|index| !known_indexes.contains(index));
+        indexes.filter(reserve_rows).take(MAX_PROBED_FILE_COUNT).collect()
+    }
+
+    /// Passes the stored rows of the files with `indexes` to `visit`.
+    async fn read_rows(
+        &self,
+        client: &mut ControlClient,
+        indexes: &BTreeSet<usize>,
+        mut visit: impl FnMut(&FileSketch, &RowBatch),
+    ) -> CommandResult {
+        for (load, file) in indexes.iter().map(|&index| &self.0[index]) {
+            let visit_batch = |batch: &_| visit(&file.sketch, batch);
+            client
+                .read_rows(load.stored.rows.clone(), visit_batch)
+                .await
+                .map_err(classify_error)?;
+        }
+        Ok(())
     }
 
     /// Returns the indexes of the files that `input` repeats, and of those that it may repeat.
@@ -120,21 +182,27 @@ impl FileHistory {
         let (mut certain_indexes, mut doubtful_indexes) = (BTreeSet::new(), BTreeSet::new());
         let mut prefix_comparisons = 0..MAX_PREFIX_COMPARISONS;
         for (index, evidence) in evidence.into_iter().enumerate().rev() {
-            let is_replaced = replaced_index == Some(index);
-            let is_certain = match evidence {
+            let (FileSummary { content, sketch, .. }, is_replaced) =
+                (&self.0[index].1, replaced_index == Some(index));
+            let (is_certain, is_prefix) = match evidence {
                 Evidence::None => continue,
-                Evidence::Conclusive => true,
+                Evidence::Conclusive => (true, false),
                 // Nothing in such a file could tell its rows from the earlier ones.
-                Evidence::ProbableEquality if !has_unmapped_columns => true,
-                // The same path with more bytes, or bytes that agree in unmapped columns too.
+                Evidence::ProbableEquality if !has_unmapped_columns => (true, false),
                 _ => {
-                    (is_replaced || has_unmapped_columns && prefix_comparisons.next().is_some())
-                        && input.starts_with(&self.0[index].1.content)?
+                    let is_prefix = (is_replaced || prefix_comparisons.next().is_some())
+                        && input.starts_with(content)?;
+                    // Another file can start with the same bytes by chance if they hold few values.
+                    let has_many_values = sketch.row_count >= 2 && sketch.attributes.len() >= 3;
+                    (
+                        is_prefix && (is_replaced || has_unmapped_columns || has_many_values),
+                        is_prefix,
+                    )
                 }
             };
             if is_certain {
                 certain_indexes.insert(index);
-            } else if is_replaced || evidence != Evidence::PossibleContainment {
+            } else if is_replaced || is_prefix || evidence != Evidence::PossibleContainment {
                 doubtful_indexes.insert(index);
             }
         }
@@ -167,9 +235,10 @@ impl Repetition {
         let new_row_count = row_count - matched_row_count;
         ensure!(
             unmatched_row_count == 0 || new_row_count == 0,
-            "it repeats {matched_row_count} rows of {}, omits or changes {unmatched_row_count}, and \
-             has {new_row_count} other rows. Stored rows cannot be corrected. If the other rows are \
-             new records, pass --repeated-rows skip to add only them",
+            "it repeats {matched_row_count} rows of {} or earlier files, omits or changes \
+             {unmatched_row_count}, and has {new_row_count} other rows. Stored rows cannot be \
+             corrected. Pass --repeated-rows skip to add only the other rows, or --repeated-rows \
+             keep if all its rows are new records",
             self.latest_load.name
         );
         Ok(())

@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use vfq_core::encoding::{decode, encode};
@@ -22,6 +22,8 @@ use crate::exit::{CommandResult, Failure, FailureKind};
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
+/// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, or a footer.
+const COMPLETE_ENDINGS: [&[u8]; 5] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1"];
 
 /// What to read from an input, and how.
 #[derive(Clone)]
@@ -76,6 +78,23 @@ enum Source {
         batch_sizes: Vec<usize>,
         report: ReadReport,
     },
+}
+
+/// A reader that remembers how its input ends.
+struct Pipe {
+    file: File,
+    last_bytes: [u8; 4],
+}
+
+impl Read for Pipe {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let size = self.file.read(buffer)?;
+        for &byte in &buffer[size.saturating_sub(self.last_bytes.len())..size] {
+            self.last_bytes[0] = byte;
+            self.last_bytes.rotate_left(1);
+        }
+        Ok(size)
+    }
 }
 
 impl FileVersion {
@@ -146,7 +165,8 @@ impl Input {
         schema: &Schema,
     ) -> CommandResult<Self> {
         let report_error = |error| report_failure(&name, FailureKind::Usage, error);
-        let mut hasher = ContentHasher::new(pipe);
+        let mut pipe = Pipe { file: pipe, last_bytes: [0; _] };
+        let mut hasher = ContentHasher::new(&mut pipe);
         let mut reader = RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options)
             .map_err(report_error)?;
         let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
@@ -158,6 +178,13 @@ impl Input {
         }
         let source = Source::Spool { file, batch_sizes, report: ReadReport::new(reader) };
         let (id, size_bytes) = hasher.finish()?;
+        if !has_complete_ending(&pipe.last_bytes) {
+            let error = anyhow!(
+                "it ends inside a line, so its writer may have failed in the middle of a value; if it \
+                 is complete, end it with a line break or load it from a file"
+            );
+            return Err(report_failure(&name, FailureKind::Usage, error));
+        }
         Ok(Self {
             absolute_name: name.clone(),
             name,
@@ -249,6 +276,11 @@ impl ReadReport {
             has_unmapped_columns: reader.has_unmapped_columns(),
         }
     }
+}
+
+/// Whether a data file that ends with `bytes` ends after a whole row.
+pub fn has_complete_ending(bytes: &[u8]) -> bool {
+    COMPLETE_ENDINGS.iter().any(|ending| bytes.ends_with(ending))
 }
 
 fn report_failure(name: &str, kind: FailureKind, error: impl Into<anyhow::Error>) -> Failure {

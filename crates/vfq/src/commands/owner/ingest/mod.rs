@@ -14,7 +14,7 @@ use vfq_ingest::{IngestOptions, RepeatedRows};
 use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad};
 
 use self::history::{FileHistory, Repetition};
-pub use self::input::FileVersion;
+pub use self::input::{FileVersion, has_complete_ending};
 use self::input::{Input, OpenFile, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
 use crate::exit::{CommandResult, Failure, FailureKind};

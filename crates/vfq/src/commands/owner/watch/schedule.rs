@@ -8,13 +8,11 @@ use std::time::{Duration, Instant};
 
 use vfq_files::FileError;
 
-use super::FileVersion;
+use crate::commands::owner::ingest::{FileVersion, has_complete_ending};
 
 const DATA_FILE_EXTENSIONS: [&str; 9] =
     ["csv", "tsv", "psv", "txt", "dat", "jsonl", "ndjson", "json", "parquet"];
-/// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, or a footer.
-const COMPLETE_ENDINGS: [&[u8]; 5] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1"];
-/// The additional delay for a file without such an ending. Its writer has probably stalled inside a
+/// The additional delay for a file without a complete ending. Its writer has probably stalled inside a
 /// row, where `12` can be the start of `1234`, but some programs omit the last line break.
 const INCOMPLETE_FILE_DELAY: Duration = Duration::from_secs(600);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -104,9 +102,7 @@ impl Schedule {
         let mut ending = [0; 4];
         let offset = metadata.len().saturating_sub(ending.len() as u64);
         match File::open(path).and_then(|file| file.read_at(&mut ending, offset)) {
-            Ok(size)
-                if !COMPLETE_ENDINGS.iter().any(|complete| ending[..size].ends_with(complete)) =>
-            {
+            Ok(size) if !has_complete_ending(&ending[..size]) => {
                 self.debounce_delay + INCOMPLETE_FILE_DELAY
             }
             // The load reports why a file cannot be read.
