@@ -18,8 +18,27 @@ use crate::downlink::Downlink;
 /// How long a coordinator that trailed the others is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
+/// A proof of this size takes 3 ms on an uplink of 20 Mbit/s.
+const LARGE_PROOF_BYTES: usize = 8 << 10;
+
 /// An owner's coordinators as indexes, in the order of asking. Equal if there is only one.
 pub(crate) type Route = [u16; 2];
+
+/// Selects which of an owner's coordinators is asked first.
+///
+/// An owner answers in order on each connection, so a large proof delays every later one by its
+/// time on the owner's uplink. Large proofs therefore use the connection that is otherwise idle.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Preference {
+    Primary,
+    Secondary,
+}
+
+impl Preference {
+    pub fn for_proof_size(expected_proof_bytes: usize) -> Self {
+        if expected_proof_bytes > LARGE_PROOF_BYTES { Self::Secondary } else { Self::Primary }
+    }
+}
 
 /// Keeps a [`RoutingTable`] in step with the registry state.
 pub(crate) struct Coordinators {
@@ -127,10 +146,13 @@ impl Coordinators {
 }
 
 impl RoutingTable {
-    /// Returns each owner's route, with the secondary first where only the primary is unhealthy.
-    pub fn get_routes(&self) -> Cow<'_, [Route]> {
+    /// Returns each owner's route, in the order of `preference` unless only its first is unhealthy.
+    pub fn get_routes(&self, preference: Preference) -> Cow<'_, [Route]> {
         let is_healthy: Vec<_> = self.peers.iter().map(|peer| peer.is_healthy()).collect();
         let mut routes = Cow::from(&self.routes);
+        if preference == Preference::Secondary {
+            routes.to_mut().iter_mut().for_each(|route| route.reverse());
+        }
         if is_healthy[..self.enrolled_count].contains(&false) {
             for route in routes.to_mut() {
                 if route.map(|index| is_healthy[usize::from(index)]) == [false, true] {
@@ -151,5 +173,33 @@ impl Peer {
     /// Asks other coordinators first for [`DEMOTION_PERIOD`].
     pub fn demote(&self) {
         *self.demoted_until.lock() = Some(Instant::now() + DEMOTION_PERIOD);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn large_proofs_take_the_secondary_unless_it_is_demoted() {
+        let (key, socket) =
+            (SecretKey::from_seed([0; 32]), TcpListener::bind("127.0.0.1:0").unwrap());
+        let connect_peer = |_| {
+            let address = socket.local_addr().unwrap().to_string();
+            let endpoint = Endpoint { address, public_key: key.public_key() };
+            let link = Link::new(endpoint, key.clone(), LinkOptions::default());
+            Arc::new(Peer { link, demoted_until: Mutex::default() })
+        };
+        let peers = (0..3).map(connect_peer).collect();
+        let routes = vec![[0, 1], [1, 2]];
+        let table = RoutingTable { peers, enrolled_count: 3, routes, ..RoutingTable::default() };
+        let get_routes = |size_bytes| table.get_routes(Preference::for_proof_size(size_bytes));
+        assert_eq!(*get_routes(450), [[0, 1], [1, 2]]);
+        assert_eq!(*get_routes(50_000), [[1, 0], [2, 1]]);
+        table.peers[1].demote();
+        assert_eq!(*get_routes(450), [[0, 1], [2, 1]]);
+        assert_eq!(*get_routes(50_000), [[0, 1], [2, 1]]);
     }
 }

@@ -49,6 +49,8 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// The least time beyond an owner's mean round-trip time after which a reply is late.
 pub const MIN_LATE_MARGIN: Duration = Duration::from_millis(40);
+/// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
+pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1250;
 /// The age at which any reply is late.
 pub const MAX_LATE_AGE: Duration = Duration::from_secs(1);
 /// The least age of an unanswered request at which its owner is stalled.

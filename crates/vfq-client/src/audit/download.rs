@@ -25,6 +25,7 @@ use vfq_verify::fraud::verify_scan;
 
 use super::Auditor;
 use super::throttle::measure_cpu_time;
+use crate::coordinators::Preference;
 
 /// What a request costs besides its proof, in bytes of the rate limit.
 const REQUEST_COST_BYTES: usize = 1_000;
@@ -165,7 +166,7 @@ impl Downloader<'_> {
         };
         let table = self.auditor.session.synchronizer().coordinators.get_table();
         let mut route = table
-            .get_routes()
+            .get_routes(Preference::Secondary)
             .get(self.root.owner.index())
             .map_or(Vec::new(), |route| route.to_vec());
         route.dedup();

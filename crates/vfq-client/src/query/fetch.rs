@@ -19,7 +19,7 @@ use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
-use crate::coordinators::{Coordinators, RoutingTable};
+use crate::coordinators::{Coordinators, Preference, RoutingTable};
 use crate::proof_cache::KnownProofs;
 use crate::{AnswerStats, QueryError};
 
@@ -74,7 +74,7 @@ pub(super) async fn fetch_proofs(
 ) -> Result<(), QueryError> {
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
-    let routes = table.get_routes();
+    let routes = table.get_routes(Preference::for_proof_size(limits.expected_proof_bytes));
     let scans = verifier.scans();
     let owners_by_scan = scans.iter().map(|scan| {
         scan.list_missing().map(|(owner, _)| owner).filter(|owner| owner.index() < routes.len())

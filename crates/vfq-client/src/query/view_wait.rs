@@ -20,6 +20,7 @@ use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, ProveRequest};
 use vfq_verify::VerifiedState;
 
 use super::{Progress, QueryOptions};
+use crate::coordinators::Preference;
 use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};
 
@@ -136,7 +137,7 @@ async fn are_more_connected(
     ignored_count: usize,
 ) -> bool {
     let table = session.synchronizer().coordinators.get_table();
-    let routes = table.get_routes();
+    let routes = table.get_routes(Preference::Primary);
     let scan = Scan { view: view.view.id, filter: Predicate::TRUE, groups: Vec::new() };
     let sample = builders.iter().step_by(builders.len() / MAX_PROBED_OWNERS + 1);
     let mut replies = select_all((0..).zip(&table.peers).filter_map(|(index, peer)| {

@@ -51,6 +51,10 @@ impl Collector {
         self.pending_count == 0
     }
 
+    pub fn estimate_target_bytes(&self) -> usize {
+        self.query.estimate_target_bytes()
+    }
+
     pub fn record_late_notice(&mut self, owner: OwnerId, now: Duration) {
         self.append_outcome(owner, Outcome::Late, now);
         self.late_count += 1;

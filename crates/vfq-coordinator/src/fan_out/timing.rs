@@ -5,7 +5,9 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::limits::{MAX_LATE_AGE, MAX_STALL_AGE, MIN_LATE_MARGIN, MIN_STALL_AGE};
+use crate::limits::{
+    ASSUMED_UPLINK_BYTES_PER_MS, MAX_LATE_AGE, MAX_STALL_AGE, MIN_LATE_MARGIN, MIN_STALL_AGE,
+};
 
 /// The most that a [`ShardClock`] advances between two readings.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(20);
@@ -53,10 +55,14 @@ impl RoundTripEstimate {
     }
 
     /// Returns the age of an unanswered request above which the reply is late.
-    /// The margin also grows with the `queueing_delay` of all owners.
-    pub fn compute_late_age(self, queueing_delay: Duration) -> Duration {
-        (self.mean + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
-            .min(MAX_LATE_AGE)
+    /// The margin also grows with the `queueing_delay` of all owners, and with `expected_bytes`.
+    pub fn compute_late_age(self, queueing_delay: Duration, expected_bytes: usize) -> Duration {
+        let transmission_time =
+            Duration::from_millis(expected_bytes as u64 / ASSUMED_UPLINK_BYTES_PER_MS);
+        (self.mean
+            + transmission_time
+            + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
+        .min(MAX_LATE_AGE)
     }
 }
 

@@ -21,11 +21,11 @@ use crate::limits::{
 use crate::proofs::{MissingReason, Outcome, append_item, decode_items};
 use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
 
-/// An owner sends its outcomes once they reach this size, and otherwise at the end of a batch.
+/// Outcomes share a frame up to this size, so small proofs do not wait for a large one after them.
 const OUTCOME_FRAME_BYTES: usize = 16 << 10;
 
 /// An owner stops proving while more than this waits for the socket.
-const MAX_UNSENT_OUTCOME_BYTES: usize = 64 << 10;
+const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 pub enum Command {
     Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
@@ -230,27 +230,29 @@ async fn answer_batch(
     batch: &[u8],
     writer: &mut FrameWriter,
 ) -> Result<(), FrameError> {
-    let mut requests = decode_items(batch).peekable();
-    let mut proof = Vec::with_capacity(OUTCOME_FRAME_BYTES);
-    while requests.peek().is_some() {
-        let mut outcomes = Vec::with_capacity(OUTCOME_FRAME_BYTES);
-        while outcomes.len() < OUTCOME_FRAME_BYTES
-            && let Some(request) = requests.next()
-        {
-            proof.clear();
-            let outcome = match prover.prove(request?, &mut proof) {
-                Ok(()) if proof.len() <= MAX_PROOF_BYTES => Outcome::Proof(&proof),
-                Ok(()) => Outcome::Missing(MissingReason::TooLarge),
-                Err(reason) => Outcome::Missing(reason),
-            };
-            append_item(&mut outcomes, &outcome);
+    let queue_outcomes = |writer: &mut FrameWriter, outcomes: Vec<u8>| {
+        if !outcomes.is_empty() {
+            writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
         }
-        writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
+    };
+    let [mut proof, mut outcomes] = [(); 2].map(|()| Vec::with_capacity(OUTCOME_FRAME_BYTES));
+    for request in decode_items(batch) {
         if writer.queued_bytes() > MAX_UNSENT_OUTCOME_BYTES {
             let flush = timeout(SERVER_IDLE_TIMEOUT, writer.flush());
             flush.await.map_err(|_| FrameError::Unresponsive)??;
         }
+        proof.clear();
+        let outcome = match prover.prove(request?, &mut proof) {
+            Ok(()) if proof.len() <= MAX_PROOF_BYTES => Outcome::Proof(&proof),
+            Ok(()) => Outcome::Missing(MissingReason::TooLarge),
+            Err(reason) => Outcome::Missing(reason),
+        };
+        if outcomes.len() + proof.len() > OUTCOME_FRAME_BYTES {
+            queue_outcomes(writer, std::mem::take(&mut outcomes));
+        }
+        append_item(&mut outcomes, &outcome);
     }
+    queue_outcomes(writer, outcomes);
     Ok(())
 }
 

@@ -257,9 +257,13 @@ impl Router {
         self.backlog.add_sample(connections.map(|(_, other)| other.count_queued(now)).collect());
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
-            let age = connection.get_age(now)?;
+            let oldest = connection.pending.front()?;
+            let age = now - oldest.sent_at;
+            let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
             let late_age = (connection.round_trip.or(self.round_trip))
-                .map_or(MAX_LATE_AGE, |estimate| estimate.compute_late_age(queueing_delay));
+                .map_or(MAX_LATE_AGE, |estimate| {
+                    estimate.compute_late_age(queueing_delay, expected_bytes)
+                });
             (age > late_age).then_some((index, age, late_age))
         };
         let overdue: Vec<_> = self.connections.iter().filter_map(find_overdue).collect();

@@ -76,13 +76,17 @@ impl Simulation {
     }
 
     fn start_query(&mut self, scan: &[u8]) -> Chunks {
+        self.start_query_with_estimate(scan, 8)
+    }
+
+    fn start_query_with_estimate(&mut self, scan: &[u8], expected_proof_bytes: u32) -> Chunks {
         let targets: Vec<_> =
             (0..OWNER_COUNT).map(|owner| ProofTarget::new(OwnerId(owner), 1)).collect();
         let reservation = self.load.reserve_targets(&Arc::default(), targets.len()).unwrap();
         let request = ProveRequest {
             scan: scan.to_vec().into(),
             targets,
-            expected_proof_bytes: 8,
+            expected_proof_bytes,
             max_proof_bytes: 8,
         };
         let chunks = Chunks::default();
@@ -135,6 +139,17 @@ fn owner_is_late_by_its_own_round_trip_time_and_then_stalled() {
     for query in [first, second, third] {
         assert_eq!(query.list_stalled_owners(), [0]);
     }
+}
+
+#[test]
+fn large_proof_gets_time_for_its_transmission() {
+    let mut simulation = Simulation::new(|_| 10);
+    let query = simulation.start_query_with_estimate(b"scan", 125_000);
+    (1..8).for_each(|index| simulation.answer_requests(index));
+    simulation.advance_time(150);
+    assert!(query.list_late_owners().is_empty());
+    simulation.advance_time(1);
+    assert_eq!(query.list_late_owners(), [0]);
 }
 
 #[test]
