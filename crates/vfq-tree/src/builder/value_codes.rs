@@ -159,13 +159,9 @@ impl CodeTable {
             self.values.push(value.clone());
             self.values.len() as u32 - 1
         };
-        // A valid text is not empty and has no zero byte, so each word stands for one value.
-        match value.as_text().unwrap_or_default() {
-            text if text.len() <= size_of::<u64>() => {
-                let word = text.bytes().fold(0, |word, byte| word << 8 | u64::from(byte));
-                *self.short_text_codes.entry(word).or_insert_with(add_value)
-            }
-            _ => *self.long_text_codes.entry(value.clone()).or_insert_with(add_value),
+        match pack_short_text(value.as_text().unwrap_or_default().as_bytes()) {
+            Some(word) => *self.short_text_codes.entry(word).or_insert_with(add_value),
+            None => *self.long_text_codes.entry(value.clone()).or_insert_with(add_value),
         }
     }
 
@@ -174,6 +170,17 @@ impl CodeTable {
         self.values.push(if raw == NULL_INTEGER { Value::Null } else { raw.into() });
         self.values.len() as u32 - 1
     }
+}
+
+/// Returns `text` as a little-endian word, if it fits. A valid text is not empty and has no zero
+/// byte, so each word stands for one value.
+fn pack_short_text(text: &[u8]) -> Option<u64> {
+    let (Some(&head), Some(&tail)) = (text.first_chunk(), text.last_chunk()) else {
+        return Some(text.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)));
+    };
+    // Two overlapping loads need no branch on the length of a typical code.
+    let [head, tail] = [head, tail].map(|bytes| u64::from(u32::from_le_bytes(bytes)));
+    (text.len() <= size_of::<u64>()).then(|| head | tail << (8 * (text.len() - size_of::<u32>())))
 }
 
 /// Returns the least and the greatest of the `values` that are not NULL.
