@@ -62,6 +62,15 @@ impl TupleInterner {
         }
     }
 
+    /// Interns each of the concatenated `tuples`, and replaces `indexes` with the results.
+    pub fn intern_all(&mut self, tuples: &[u64], indexes: &mut Vec<usize>) {
+        indexes.clear();
+        match self.width {
+            1 => indexes.extend(tuples.iter().map(|&word| self.intern(&[word]))),
+            width => indexes.extend(tuples.chunks_exact(width).map(|tuple| self.intern(tuple))),
+        }
+    }
+
     /// Removes the tuples with an index of `tuple_count` or more.
     pub fn truncate(&mut self, tuple_count: usize) {
         self.entries.retain(|(_, index)| *index < tuple_count);
