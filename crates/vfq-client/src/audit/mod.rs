@@ -63,6 +63,17 @@ impl Default for AuditOptions {
     }
 }
 
+impl AuditOptions {
+    /// Returns limits for an audit that someone waits for. The defaults suit one that never ends.
+    pub fn for_foreground() -> Self {
+        Self {
+            bytes_per_second: NonZeroU64::new(10_000_000).expect("the literal is positive"),
+            cpu_percent: NonZeroU32::new(200).expect("the literal is positive"),
+            ..Self::default()
+        }
+    }
+}
+
 /// Audits owners through one session.
 pub struct Auditor {
     session: Session,

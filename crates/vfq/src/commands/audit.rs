@@ -33,12 +33,12 @@ pub struct AuditCommand {
     /// Audit only this owner, once; can be repeated
     #[arg(long = "owner", value_name = "OWNER_ID")]
     owners: Vec<u32>,
-    /// The mean download rate
-    #[arg(long, default_value_t = AuditOptions::default().bytes_per_second)]
-    bytes_per_second: NonZeroU64,
-    /// The mean CPU use, in percent of one core
-    #[arg(long, default_value_t = AuditOptions::default().cpu_percent)]
-    cpu_percent: NonZeroU32,
+    /// The mean download rate [default: 1000000, or 10000000 with --once or --owner]
+    #[arg(long)]
+    bytes_per_second: Option<NonZeroU64>,
+    /// The mean CPU use, in percent of one core [default: 20, or 200 with --once or --owner]
+    #[arg(long)]
+    cpu_percent: Option<NonZeroU32>,
     /// The memory for earlier proofs, against which no count may fall
     #[arg(long, default_value_t = AuditOptions::default().baseline_bytes)]
     baseline_bytes: usize,
@@ -67,11 +67,13 @@ impl AuditCommand {
             Some(Err(error)) if !error.is_not_found() => return Err(Failure::usage(error)),
             _ => Baselines::default(),
         };
+        let defaults =
+            if self.is_finite() { AuditOptions::for_foreground() } else { AuditOptions::default() };
         let options = AuditOptions {
-            bytes_per_second: self.bytes_per_second,
-            cpu_percent: self.cpu_percent,
+            bytes_per_second: self.bytes_per_second.unwrap_or(defaults.bytes_per_second),
+            cpu_percent: self.cpu_percent.unwrap_or(defaults.cpu_percent),
             baseline_bytes: self.baseline_bytes,
-            ..AuditOptions::default()
+            ..defaults
         };
         block_on(async {
             let session = self.connect_session(&config).await?;
