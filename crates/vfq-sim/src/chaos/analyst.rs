@@ -56,16 +56,25 @@ pub(super) fn build_probe_request() -> QueryRequest {
 }
 
 impl Analyst {
+    /// Opens a session without a proof cache, so that each query meets every fault.
     pub async fn connect(
         directory: &ClusterDirectory,
         index: usize,
         name: String,
     ) -> anyhow::Result<Self> {
+        Self::connect_with_cache(directory, index, name, 0).await
+    }
+
+    pub async fn connect_with_cache(
+        directory: &ClusterDirectory,
+        index: usize,
+        name: String,
+        proof_cache_bytes: usize,
+    ) -> anyhow::Result<Self> {
         let config = directory.get_analyst_config(index);
         let clock = Arc::new(SuspendableClock::default());
-        // A cached proof would hide the faults of its owner and of the coordinators.
         let options =
-            SessionOptions { clock: clock.clone(), proof_cache_bytes: 0, ..Default::default() };
+            SessionOptions { clock: clock.clone(), proof_cache_bytes, ..Default::default() };
         let session = Session::connect_with(&config, options).await?;
         match session.state().find_principal(&read_secret_key(&config.key_file)?.public_key()) {
             Some(Principal::Analyst(member)) => Ok(Self { name, member, session, clock }),

@@ -13,7 +13,7 @@ use rand_distr::Exp1;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use vfq_client::Session;
+use vfq_client::{Session, SessionOptions};
 use vfq_core::checkpoint::Checkpoint;
 use vfq_monitor::{HttpSource, Tiles};
 
@@ -28,6 +28,9 @@ const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
 const COMMAND_LINE_PROBABILITY: f64 = 0.2;
 /// The rate of queries that need a new view. It stays within one analyst's default quota.
 const NEW_VIEWS_PER_SECOND: f64 = 0.1;
+/// The first letters of the codes that the session with a proof cache counts, and its delay for each.
+const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
+const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
 /// Far above the client's own timeouts.
 const HUNG_QUERY_TIMEOUT: Duration = Duration::from_secs(180);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -96,6 +99,10 @@ impl Recorder {
             query_rate: config.query_rate,
         };
         tasks.spawn(load.send_queries(stop.clone()));
+        let (name, cache_bytes) =
+            (format!("{}/dashboard", config.name), SessionOptions::default().proof_cache_bytes);
+        let dashboard = Analyst::connect_with_cache(directory, 0, name, cache_bytes).await?;
+        tasks.spawn(run_dashboard(history.clone(), dashboard, stop.clone()));
         Ok(Self {
             history,
             session,
@@ -177,6 +184,33 @@ impl QueryLoad {
         let history = self.history.clone();
         queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });
     }
+}
+
+/// Counts the diagnoses of one chapter after another, in a cycle. So each query takes whole proofs
+/// or their prefixes from the cache of `analyst`.
+async fn run_dashboard(
+    history: Arc<HistoryWriter>,
+    analyst: Analyst,
+    stop: CancellationToken,
+) -> Result<()> {
+    for (chapter, min_coverage) in
+        DASHBOARD_CHAPTERS.iter().cycle().zip(COVERAGE_THRESHOLDS.into_iter().cycle())
+    {
+        if stop.run_until_cancelled(sleep(DASHBOARD_DELAY)).await.is_none() {
+            break;
+        }
+        let sql = format!(
+            "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records \
+             WHERE diagnosis_code LIKE '{chapter}1%' GROUP BY DATE_TRUNC('month', service_date)"
+        );
+        record_query(
+            &history,
+            &analyst,
+            QueryRequest { sql, min_coverage, is_standing_only: true },
+        )
+        .await?;
+    }
+    Ok(())
 }
 
 async fn record_query(
