@@ -24,10 +24,8 @@ use super::planning::PlannedQuery;
 const MIN_SIZE_RATIO: u64 = 2;
 /// Smaller proofs are not worth another round trip.
 const MIN_OWNER_BYTES: u64 = 1_000;
-/// An opened prefix costs its own path and has many codes. So prefixes pay only if they have this
-/// many codes on average,
-const MIN_CODES_PER_PREFIX: f64 = 4.0;
-/// and at most this share of them is opened at first. `journal/most-frequent-codes.md` has figures.
+/// An opened prefix costs its own path and has many codes. So prefixes pay only if at most this
+/// share of them is opened at first. `journal/most-frequent-codes.md` has the figures.
 const MAX_OPENED_SHARE: f64 = 0.05;
 /// The number of prefixes to open at first for each ranked code, and the factor by which it grows.
 const PREFIXES_PER_CODE: usize = 3;
@@ -133,16 +131,17 @@ fn list_prefix_lengths(
     state: &VerifiedState,
 ) -> BTreeSet<u8> {
     let (attribute, schema) = (ranking.attribute(), state.catalog().attributes());
-    let count_keys = |level| estimate_key_count(Dimension::new(attribute, level), schema);
-    let prefix_counts =
-        opened_count as f64 / MAX_OPENED_SHARE..=count_keys(Level::Exact) / MIN_CODES_PER_PREFIX;
+    let count_prefixes =
+        |length| estimate_key_count(Dimension::new(attribute, Level::Prefix(length)), schema);
     let views = state.catalog().views().iter();
     let dimensions = views.flat_map(|record| &record.view.definition.dimensions);
     let lengths = dimensions.filter_map(|dimension| match dimension.level {
         Level::Prefix(length) if dimension.attribute == attribute => Some(length),
         _ => None,
     });
-    lengths.filter(|&length| prefix_counts.contains(&count_keys(Level::Prefix(length)))).collect()
+    lengths
+        .filter(|&length| opened_count as f64 <= count_prefixes(length) * MAX_OPENED_SHARE)
+        .collect()
 }
 
 /// Returns whether using `plan` excludes no owner.
