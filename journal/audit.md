@@ -50,6 +50,11 @@ wire and about 200 in a hash map. With whole views as baselines, a small network
 10 GB and 4.6 cores. It now paces itself by its own CPU time, caps a baseline sample at 64 KB, and
 compares a marginal of more than 100,000 groups in several passes.
 
+The catalog then grew to 10 MB an owner, and an audit of 8 owners of 1M rows took 4.5 s of CPU for each. Most of
+that went into decoding and hashing every cell's keys. Decoding each distinct key once for 2,048 cells, and
+computing fingerprints column by column, gave 2.1 s. Of that, 42% is the fingerprints' one multiplication
+and one hash for each cell and marginal, and 12% is locating cells in their leaves.
+
 ## Baselines
 
 80 MB for 4,000 owners is 20 KB each. Divided equally among 41 views, that would not hold one path. So
@@ -61,6 +66,6 @@ to its sibling. The sampler now descends one random path until the subtree fits.
 
 ## What is still weak
 
-At the default limits a sweep of 4,000 owners of 1M rows takes about 7 hours (projected from the figures
-above). The node store is keyed by hash, so an audit could fetch only changed nodes, but only if it kept
-about 24 GB of them between sweeps.
+At the default limits a continuous sweep of 4,000 owners of 1M rows takes about 11 hours (projected), which
+is 40 GB at 1 MB/s. The node store is keyed by hash, so an audit could fetch only changed nodes, but only if
+it kept those 40 GB between sweeps.

@@ -6,7 +6,7 @@
 about 400 while owners publish a new view. A query pins one version of that copy while syncs go on.
 Coordinators must build the difference from any earlier checkpoint, and nothing may grow with the log.
 
-Figures are from `cargo run --release -p vfq-verify --example state_sync`: 4,000 owners, of which 190
+The first figures are from an earlier version of `cargo run --release -p vfq-verify --example state_sync`: 4,000 owners, of which 190
 change. The machine was heavily loaded, and the same build's times varied by up to 1.8x between runs.
 So only byte counts and profile shares decided anything.
 
@@ -34,23 +34,70 @@ Considered and not built:
 Sending whole records was a wrong guess: announcements are in the record, so schema growth made every
 update larger. An append changes all 16 view slots in this measurement, so a patch saves little there.
 It matters for the burst after a view declaration. An owner that changed twice since the party's
-checkpoint is sent whole, because tracking each slot's last change would cost 128 bytes a record.
+checkpoint was at first sent whole; [the second round](#second-round) changed that.
 
 ## CPU
 
-Verifying one changed root takes about 38 µs. In a profile of the whole example, curve arithmetic is
+Verifying one changed root first took about 38 µs. In a profile of the whole example, curve arithmetic is
 over 55%, BLAKE3 14% and serialization about 4%. Signatures alone, as the minimum of 300 batches of 190:
 
 | Option | µs per signature | Decision |
 | --- | --- | --- |
-| `ed25519-zebra` 4 | 19.3 | Kept |
+| `ed25519-zebra` 4 | 19.3 | Kept at first |
 | `ed25519-zebra` 5 | 19.5 | No gain |
-| Version 5 with `--cfg curve25519_dalek_backend="avx512"` | 13.7 | Not adopted yet. It saves about 15% of a sync, but needs a compiler flag for every crate, which fails the build on other architectures |
-| Caching decompressed owner keys | 4.4 less (the cost of one decompression) | Rejected. It needs our own batch verifier, and 160 bytes a key in every session |
+| Version 5 with `--cfg curve25519_dalek_backend="avx512"` | 13.7 | Adopted later. It saves about 15% of a sync, but needs a compiler flag for every crate, which fails the build on other architectures |
+| Caching decompressed owner keys | 4.4 less (the cost of one decompression) | Adopted later. It needs our own batch verifier, and 160 bytes a key in every session |
 
-Not tried, because the profile bounds their gain: copying hashes without serde (at most 4%) and batch
-hashing of table nodes (part of the 14%; most of it is the 650-byte roots, hashed three times each).
-The larger gain would be to check a root's signature only when a query first uses it. It is not built.
+## Second round
+
+At peak, on-demand views raise the rate to about 470 roots a second. At 38 µs that is half a core for the
+25 sessions of one 2-core machine, in stalls of 35 ms on the threads that also verify proofs.
+
+The roofline with the curve library is about 8 µs a root (estimate): one point decompression (4), the
+signature's share of a multiscalar multiplication (3), and one hash of the root (1). Each row below adds
+to the one before. It shows the least of three runs of `state_sync` on an 8-core VM, without link-time
+optimization, for 140 appends and 800 roots that add a view. Runs of one build differed by up to 45%.
+
+| Change | µs per root |
+| --- | --- |
+| Start | 26.4 |
+| Our own batch equation on version 5 of the library | 25.5, within noise |
+| The AVX-512 IFMA backend, selected at run time. The flag is in `.cargo/config.toml`, for x86-64 only | 21.9 |
+| Keep owners' keys decompressed, and hash each root once instead of three times (not measured apart) | 14.5 |
+| The final code, in which roots have 21 slots instead of 16 | 11.8; the other runs gave 12.6 and 16.9 |
+
+In a running cluster on a saturated VM, sessions took 22 and 26 µs for each append in two runs: batches
+of 140 are less efficient, and a session's records are never in the CPU's cache.
+
+| Other change | Effect |
+| --- | --- |
+| Each record keeps the log index at which each hash last changed, outside the state root, so a patch spans any number of versions | An update after 30 s: 3.17 to 1.42 MB at 16 slots |
+| Updates are verified on the blocking pool, and a hedged update waits for the first | No sync holds a runtime thread. Not measured by itself |
+| An owner syncs at most every `owner_count / 4000` seconds | At 7 declarations a second, 4,000 syncs a second instead of up to 28,000 (arithmetic), at 0.12 ms each |
+
+Considered and not built:
+
+- Checking a signature only when a query uses the root. Owners publish every 10 s and the quietest
+  sessions query about every 8 s, so it saves under 30% there (estimate), and moves the work into the query.
+- Syncing less often when idle. The cost follows the number of roots, not of syncs, until the interval
+  exceeds those 10 s. By then the next query has to wait for a sync.
+- Our own field arithmetic, eight signatures at a time in AVX-512. About 2 µs a signature (estimate) would
+  save 4% of such a machine, which does not justify new curve code in the verifier.
+- Faster updates on coordinators. Building and encoding takes 0.3 to 0.4 µs a root: 0.15 cores in all.
+
+## One command
+
+A command pays for the whole state, or for reading it from the session file. Five runs of a count at 4,000
+owners, on the saturated VM that also ran them:
+
+| Command | Wall time | CPU |
+| --- | --- | --- |
+| `vfq query` without a session file | 0.33 to 0.66 s | 0.19 s |
+| `vfq query` with one | 0.23 to 0.59 s | 0.08 s |
+| `vfq verify` of a 5.3 MB file, three runs | 0.12 to 0.14 s | 0.13 s |
+
+At 8 owners each takes 15 to 60 ms. The 8,800 signatures of a first sync are half of its CPU time and
+could be spread over cores, but its 3.8 MB take three times as long at 100 Mbit/s. So this was left alone.
 
 ## Retries without a growing index
 
