@@ -36,7 +36,8 @@ impl ShardClock {
     }
 }
 
-/// The smoothed mean and mean deviation of round-trip times, with the gains of RFC 6298.
+/// The smoothed mean and mean deviation of round-trip times, with the gains of RFC 6298. The first
+/// deviation is half of the RFC's, since a connection that only serves retries has few samples.
 #[derive(Clone, Copy)]
 pub struct RoundTripEstimate {
     mean: Duration,
@@ -46,7 +47,7 @@ pub struct RoundTripEstimate {
 impl RoundTripEstimate {
     pub fn add_sample(previous: Option<Self>, sample: Duration) -> Self {
         let sample = sample.min(MAX_LATE_AGE);
-        previous.map_or(Self { mean: sample, deviation: sample / 2 }, |Self { mean, deviation }| {
+        previous.map_or(Self { mean: sample, deviation: sample / 4 }, |Self { mean, deviation }| {
             Self {
                 mean: (mean * 7 + sample) / 8,
                 deviation: (deviation * 3 + mean.abs_diff(sample)) / 4,
@@ -57,13 +58,17 @@ impl RoundTripEstimate {
     /// Returns the age of an unanswered request above which the reply is late.
     /// The margin also grows with the `queueing_delay` of all owners, and with `expected_bytes`.
     pub fn compute_late_age(self, queueing_delay: Duration, expected_bytes: usize) -> Duration {
-        let transmission_time =
-            Duration::from_millis(expected_bytes as u64 / ASSUMED_UPLINK_BYTES_PER_MS);
+        let transmission_time = estimate_transmission_time(expected_bytes);
         (self.mean
             + transmission_time
             + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
         .min(MAX_LATE_AGE)
     }
+}
+
+/// Returns the time that an owner is assumed to need for sending `size_bytes`.
+pub fn estimate_transmission_time(size_bytes: usize) -> Duration {
+    Duration::from_millis(size_bytes as u64 / ASSUMED_UPLINK_BYTES_PER_MS)
 }
 
 /// Returns the age of an unanswered request above which its owner is stalled.

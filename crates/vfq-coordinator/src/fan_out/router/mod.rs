@@ -26,7 +26,9 @@ use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::query::Query;
 use super::shedding::Backlog;
-use super::timing::{QueueingDelay, RoundTripEstimate, compute_stall_age};
+use super::timing::{
+    QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
+};
 use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
@@ -225,8 +227,13 @@ impl Router {
         }
         let connection = &mut self.connections[id.0];
         let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
-        if let Some(sample) = connection.get_age(now) {
+        if let Some(oldest) = connection.pending.front() {
+            let sample = now - oldest.sent_at;
             connection.min_round_trip = connection.min_round_trip.min(sample);
+            // The time for a large proof says nothing about later small ones.
+            let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
+            let transmission_time = estimate_transmission_time(expected_bytes.min(outcomes.len()));
+            let sample = sample.saturating_sub(transmission_time).max(connection.min_round_trip);
             self.queueing_delay.add_sample(sample - connection.min_round_trip);
             for estimate in [&mut connection.round_trip, &mut self.round_trip] {
                 *estimate = Some(RoundTripEstimate::add_sample(*estimate, sample));
@@ -313,11 +320,6 @@ impl Router {
 }
 
 impl OwnerConnection {
-    /// Returns the age of the oldest unanswered request.
-    fn get_age(&self, now: Duration) -> Option<Duration> {
-        self.pending.front().map(|request| now - request.sent_at)
-    }
-
     /// Returns the number of requests that the shortest round trip would have answered by `now`.
     fn count_queued(&self, now: Duration) -> usize {
         self.pending.partition_point(|request| now - request.sent_at > self.min_round_trip)

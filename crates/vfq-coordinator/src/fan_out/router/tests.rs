@@ -153,6 +153,18 @@ fn large_proof_gets_time_for_its_transmission() {
 }
 
 #[test]
+fn large_proof_does_not_postpone_the_detection_of_a_later_stall() {
+    let mut simulation = Simulation::new(|_| 10);
+    simulation.start_query(&[0; 125_000]);
+    simulation.advance_time(100);
+    (0..8).for_each(|index| simulation.answer_requests(index));
+    let query = simulation.start_query(b"scan");
+    (1..8).for_each(|index| simulation.answer_requests(index));
+    simulation.advance_time(51);
+    assert_eq!(query.list_late_owners(), [0]);
+}
+
+#[test]
 fn owners_that_are_slow_together_get_the_longest_timeouts() {
     let mut simulation = Simulation::new(|_| 10);
     let query = simulation.start_query(b"scan");
