@@ -1,6 +1,7 @@
 //! Follows the catalog: which views an owner holds, when it builds new ones, and the build itself.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -15,12 +16,19 @@ use crate::aggregation::ViewBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::version::Version;
+use crate::workers::Queue;
 
 /// The longest interval between two roots that an owner publishes only for new views.
 const MAX_BACKFILL_INTERVAL: Duration = Duration::from_secs(10);
 /// Every session verifies every root, so the whole network publishes at most this many a second
 /// for new views, until the interval reaches its maximum at 4,000 owners.
 const NETWORK_ROOTS_PER_SECOND: u32 = 400;
+/// A pass over fewer rows is too short to delay proofs, so it does not wait for idle time.
+const MIN_IDLE_ROW_COUNT: u64 = 500_000;
+/// A build in idle time may take this long, and `IDLE_TIME_PER_ROW` more for each row. That is at
+/// least 20 times its usual duration.
+const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_TIME_PER_ROW: Duration = Duration::from_micros(1);
 
 /// The views that bring a version up to date with one registry state.
 pub struct Backfill {
@@ -83,6 +91,28 @@ impl Backfill {
             attribute_count: state.record().attributes.len() as u32,
         })
     }
+}
+
+/// Builds the views that `version` lacks, and returns them with the time at which a worker started.
+pub async fn run_backfill(
+    context: Arc<Context>,
+    version: Arc<Version>,
+) -> Result<(Instant, Backfill), OwnerError> {
+    let row_count = version.root().row_count;
+    let build = move |context: &Context| {
+        // The latest state includes the views that were declared while the job was queued.
+        let state = context.coordinators.watch_state().borrow().clone();
+        let (start_time, state) = (Instant::now(), state.expect("a state is never withdrawn"));
+        Ok((start_time, Backfill::build(context, &state, &version.views, row_count)?))
+    };
+    if row_count >= MIN_IDLE_ROW_COUNT {
+        let timeout = MIN_IDLE_TIMEOUT + IDLE_TIME_PER_ROW * row_count as u32;
+        let idle_job = context.run_job(Queue::Idle, build.clone());
+        if let Some(result) = context.workers.try_idle_job(timeout, idle_job).await {
+            return result;
+        }
+    }
+    context.run_job(Queue::Background, build).await
 }
 
 /// Returns the views of the catalog that exceed the disclosure limit or were declined before.

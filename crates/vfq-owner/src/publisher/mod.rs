@@ -23,7 +23,9 @@ use vfq_verify::VerifiedOwnerState;
 use self::next_version::create_version;
 use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
-use crate::backfill::{Backfill, find_pending_age, list_declined_views, schedule_backfill};
+use crate::backfill::{
+    Backfill, find_pending_age, list_declined_views, run_backfill, schedule_backfill,
+};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
@@ -306,18 +308,7 @@ impl Publisher {
                 return Some(*head.backfill_start_time.insert(start_time));
             }
         }
-        let version = head.version.clone();
-        let job = self.context.run_job(Queue::Background, move |context| {
-            // The latest state includes the views that were declared while the job was queued.
-            let (start_time, state) =
-                (Instant::now(), context.coordinators.watch_state().borrow().clone());
-            let state = state.expect("a state is never withdrawn");
-            Ok((
-                start_time,
-                Backfill::build(context, &state, &version.views, version.root().row_count)?,
-            ))
-        });
-        head.backfill_job = job.boxed().fuse();
+        head.backfill_job = run_backfill(self.context.clone(), head.version.clone()).boxed().fuse();
         None
     }
 

@@ -27,6 +27,18 @@ impl Interceptor for BuildRecorder {
     }
 }
 
+/// Blocks the builds that satisfy the condition until the sender is dropped.
+struct BuildGate(Mutex<mpsc::Receiver<()>>, fn(&View) -> bool);
+
+impl Interceptor for BuildGate {
+    fn alter_view_rows(&self, view: &View, _: u64, _: &RowBatch) -> Option<RowBatch> {
+        if self.1(view) {
+            self.0.lock().recv().ok();
+        }
+        None
+    }
+}
+
 async fn start_recorded_owner(
     network: &Network,
     batch: &RowBatch,
@@ -63,19 +75,9 @@ async fn builds_pending_views_in_one_pass_over_their_columns() {
 
 #[tokio::test]
 async fn appends_continue_during_a_build_and_replay_after_it() {
-    /// Blocks the build of view 3 until the sender is dropped.
-    struct BuildGate(Mutex<mpsc::Receiver<()>>);
-    impl Interceptor for BuildGate {
-        fn alter_view_rows(&self, view: &View, _: u64, _: &RowBatch) -> Option<RowBatch> {
-            if view.id == ViewId(3) {
-                self.0.lock().recv().ok();
-            }
-            None
-        }
-    }
     let (network, batches) = (Network::start(), generate_batches::<3>());
     let (gate_sender, receiver) = mpsc::channel();
-    let gate = Arc::new(BuildGate(Mutex::new(receiver)));
+    let gate = Arc::new(BuildGate(Mutex::new(receiver), |view| view.id == ViewId(3)));
     let options = OwnerOptions {
         interceptor: Some(gate.clone()),
         workers: Some(WorkerPool::new(1)),
@@ -174,4 +176,16 @@ async fn announcement_builds_only_the_new_views() {
     assert_eq!(owner.announce_attribute(define_weight(500)).await.unwrap().0, id);
     let message = owner.announce_attribute(define_weight(300)).await.unwrap_err().to_string();
     assert!(message.contains("from 0 to 300") && message.contains("from 0 to 500"), "{message}");
+}
+
+#[tokio::test]
+async fn build_that_gets_no_idle_time_is_repeated_at_a_higher_priority() {
+    let (network, (_gate_sender, receiver)) = (Network::start(), mpsc::channel());
+    let is_idle_thread = |_: &View| std::thread::current().name() == Some("owner-idle");
+    let gate = Arc::new(BuildGate(Mutex::new(receiver), is_idle_thread));
+    let options = OwnerOptions { interceptor: Some(gate.clone()), ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    load_batch(&owner, &RowBatch { row_count: 500_000, ..RowBatch::default() }).await.unwrap();
+    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+    wait_until(|| gate.0.is_locked()).await;
 }
