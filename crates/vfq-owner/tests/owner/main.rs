@@ -3,6 +3,7 @@
 mod catalog;
 mod coordinator;
 mod disk_faults;
+mod fixture;
 mod harness;
 mod limits;
 mod loads;

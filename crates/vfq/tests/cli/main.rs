@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod differential;
 mod examples;
+mod fixture;
 mod harness;
 mod history;
 mod owner;
