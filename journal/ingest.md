@@ -1,33 +1,62 @@
 # Reading data files
 
-**Problem.** A 50M-row owner must load in 2 minutes, views included, so the reader needs about 1M rows/s. Real exports
-differ in separator, padding and date spelling, and a silent misread corrupts rows that are immutable once committed.
+**Problem.** A 50M-row owner must load in 2 minutes on 4 cores, views included. Real exports differ in format, separator,
+padding and date spelling, and a silent misread corrupts rows that are immutable once committed.
+[repeated-rows.md](repeated-rows.md) covers files that repeat each other.
 
-**Speed.** Measured on one core of a shared AMD EPYC VM, on 5M rows with the nine base columns, three runs each.
+## Speed
 
-| Version | Million rows/s |
-| --- | --- |
-| Intern each column's fields per batch, and parse each distinct text once | 0.67, 0.77, 0.74 |
-| Also keep the empty field out of the hash map | 1.16, 0.98, 1.10 |
+Every format delivers encoded fields. Each column interns them and converts each distinct one once, which is what makes it
+affordable to try many date formats and both decimal notations.
 
-I guessed that number parsing was the cost. `perf` showed 38% in `__memcmp_evex_movbe` and under 3% in parsing. The
-likely cause, not confirmed with counters: an empty `Box<[u8]>` has a dangling pointer, and a masked AVX-512 load from an
-unmapped page takes a microcode assist. The rest is mostly hash lookups. Interning columns in parallel was not tried.
-Parsing once per distinct text is also what makes it affordable to try many date formats and both decimal notations.
+The first reader used one thread and reached 0.7M rows/s. I guessed that number parsing was the cost. `perf` showed 38% in
+`__memcmp_evex_movbe` and under 3% in parsing. Keeping the empty field out of the hash map gave 1.1M rows/s. The likely
+cause, not confirmed with counters: an empty `Box<[u8]>` has a dangling pointer, and a masked AVX-512 load from an
+unmapped page takes a microcode assist. Short fields are now packed into integers, so nothing calls `memcmp`.
 
-**Libraries.**
+Roofline, estimated from a profile: `csv-core` takes about 90 ns for a 52-byte row, and nine lookups in cached tables
+another 50 ns, so 7M rows/s a core. The reader reaches 2.1M. The largest remaining cost is the lookups, at 35%, which
+miss the cache.
 
-- `csv-nose` detects the delimiter. It also proposes spaces and slashes, which would split a one-column file of dates, so
-  only six delimiters are accepted. The header is the first row that names the most requested columns, which needs no
-  heuristic because the names are known.
+Seconds for 10M rows on 4 cores of an AMD EPYC VM, best of three:
+
+| Version | CSV | With timestamps | JSON Lines | Parquet |
+| --- | --- | --- | --- | --- |
+| Blocks parsed in parallel, then columns interned in parallel | 2.48 | 8.54 | 5.40 | 1.99 |
+| Intern a timestamp by its date | 2.36 | 2.41 | 5.30 | 1.98 |
+| Parse the next blocks while interning | 1.88 | 2.09 | 4.54 | 1.73 |
+| Keep Parquet's dictionary indexes; this build also has link-time optimization | 1.67 | 1.67 | 4.19 | 0.53 |
+| DuckDB 2.0 | 1.24 | 1.37 | 1.54 | 0.09 |
+
+I expected JSON Lines to have the worst gap. It was Parquet, at 19 times, because the library's column reader clones a
+reference-counted value for each row. It is still 6 times: DuckDB leaves dictionaries unexpanded to the end, while an
+owner stores a value for each row. That is 3 s of a 50M-row load, so I stopped. The whole load from CSV took 42 s, with
+38 s of CPU in the command and 66 s in the owner.
+
+## Libraries
+
 - `csv-core` instead of `csv`, which has no limit on a record's size and returns the rest of the file as one field after
   an unclosed quote. In an unmapped column that would drop rows silently.
+- `csv-nose` detected the delimiter at first. It took 12 of the 13.6 ms for a 663-row file, and failed on four variants
+  of a pipe-delimited claims file. The column names are known, so trying six delimiters on the header is exact.
 - `chrono` with a list of formats instead of `qsv-dateparser`, which by its documentation converts to UTC (moving an
   evening visit to the next day), reads bare digits as Unix time, and guesses a century.
+- `parquet` without Arrow, for its build time. It panicked on 30 of 17,852 files with one or two flipped bits, so its
+  panics are reported as damage, and `watch` loads each file in a child process.
+- `serde_json` with `RawValue`, so that a number keeps its digits.
 
-**Ambiguity.** A column's own values decide day order and decimal separator. The evidence must be syntactic: `1.234` has
-too many places for an amount with a decimal point, but treating that as evidence for a decimal comma would store 1234.
+## Ambiguity
 
-**Variants.** Of 74 generated variants of one sample, 42 gave the same rows, 6 gave the intended other rows, 26 were
-rejected with a cause, and none was misread. One rejection, `$779.53`, is common in spreadsheets and is now accepted with
-a note. A totals row whose label is in an unmapped column would still be loaded as data.
+A column's own values decide day order and decimal separator. The evidence must be syntactic: `1.234` has too many places
+for an amount with a decimal point, but treating that as evidence for a decimal comma would store 1234.
+
+A totals row whose label was in an unmapped column loaded as a record. Skipping every row that says "total" would drop a
+total hip replacement, and arithmetic alone would drop the last of 30, 60 and 90 days. So only a last row whose sole text
+is such a label is skipped, and every other suspect is an error with an option that settles it.
+
+## Variants
+
+Of 328 generated variants of five files (two synthetic, three public exports), 256 gave the expected rows, 16 gave the
+intended other rows, and 54 were rejected with a cause. Two gave other dates, because they rewrite timestamps with another
+offset and the written date is stored; `--time-zone` now converts those. The three exports, converted by DuckDB, pandas
+and Polars into 18 files, were all recognized as the same rows, one of them only with `--time-zone UTC`.
