@@ -84,6 +84,9 @@ pub enum Request {
         /// The size of the later tree.
         new_size: u64,
     },
+    /// Like [`Self::Follow`], for a caller that holds the state at the checkpoint of this size. The
+    /// entries start there and no snapshot precedes them, unless the node is far ahead.
+    FollowFrom(u64),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.

@@ -52,10 +52,11 @@ pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trus
     // A random first node spreads the coordinators over the registry.
     idle_links.rotate_left(rand::random_range(0..registry.links().len()));
     let mut feeds = FuturesUnordered::new();
-    let mut is_outage_reported = false;
+    let (mut is_outage_reported, mut may_resume) = (false, true);
     loop {
         if let Some(link) = idle_links.pop_front() {
-            feeds.push(follow_node(&mirror, link, &trust).map(move |Err(error)| (link, error)));
+            let feed = follow_node(&mirror, link, &trust, std::mem::replace(&mut may_resume, true));
+            feeds.push(feed.map(move |Err(error)| (link, error)));
         }
         let start_time = Instant::now();
         let mut deadline = start_time + FOLLOW_TIMEOUT;
@@ -65,6 +66,8 @@ pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trus
                     idle_links.push_back(link);
                     let is_outage = mirror.get_age() > 2 * FOLLOW_TIMEOUT;
                     let is_invalid = !matches!(error, FollowError::Link(_) | FollowError::Superseded);
+                    // The fault may be in a part of the mirror's state that no checkpoint seals.
+                    may_resume &= !is_invalid;
                     if is_invalid || (is_outage && !is_outage_reported) {
                         let address = &link.endpoint().address;
                         tracing::warn!(address, %error, "cannot follow the registry node");
@@ -96,24 +99,32 @@ pub async fn follow_key_set(mirror: Arc<Mirror>, registry: RegistryClient) {
     }
 }
 
+/// Resumes from the mirror's state if it may. When a leader fails, all coordinators change nodes at
+/// once, and a snapshot for each would overload the nodes during the election.
 async fn follow_node(
     mirror: &Mirror,
     link: &Link,
     trust: &Trust,
+    may_resume: bool,
 ) -> Result<Infallible, FollowError> {
-    let mut responses = link.send_request(Request::Follow);
-    let Response::Snapshot { checkpoint, state, frontier } = responses.receive_response().await?
-    else {
-        return Err(LinkError::UnexpectedResponse.into());
-    };
-    let mut replica = Replica { mirror, trust, state: *state, log: MerkleWindow::new(&frontier) };
-    replica.publish_checkpoint(*checkpoint, &frontier, &[])?;
+    let start_replica =
+        |state, frontier: &_| Replica { mirror, trust, state, log: MerkleWindow::new(frontier) };
+    let position = mirror.get_position().filter(|_| may_resume);
+    let mut replica = position.map(|(state, frontier)| start_replica(state, &frontier));
+    let known_size = replica.as_ref().map(|replica| replica.log.size());
+    let mut responses = link.send_request(known_size.map_or(Request::Follow, Request::FollowFrom));
     loop {
-        let Response::Entries { leaves, checkpoint } = responses.receive_response().await? else {
-            return Err(LinkError::UnexpectedResponse.into());
-        };
-        if !replica.apply_leaves(&leaves, *checkpoint)? {
-            return Err(FollowError::Superseded);
+        match (responses.receive_response().await?, &mut replica) {
+            (Response::Snapshot { checkpoint, state, frontier }, replica) => {
+                let replica = replica.insert(start_replica(*state, &frontier));
+                replica.publish_checkpoint(*checkpoint, &frontier, &[])?;
+            }
+            (Response::Entries { leaves, checkpoint }, Some(replica)) => {
+                if !replica.apply_leaves(&leaves, *checkpoint)? {
+                    return Err(FollowError::Superseded);
+                }
+            }
+            _ => return Err(LinkError::UnexpectedResponse.into()),
         }
     }
 }

@@ -13,6 +13,7 @@ use vfq_core::entry::ChallengeAnswer;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
+use vfq_core::state::RegistryState;
 use vfq_core::sync::{PrefixProof, SealedState};
 
 use crate::limits::{LOG_WINDOW_LEAVES, MAX_CHALLENGE_ANSWER_BYTES};
@@ -94,6 +95,11 @@ impl Mirror {
     /// Reports that the leader seems to be ahead of the followed node, so that another is tried.
     pub fn report_lag(&self) {
         self.lag_reports.notify_waiters();
+    }
+
+    /// Returns the latest state and its log's frontier. Only the publishing task may call this.
+    fn get_position(&self) -> Option<(RegistryState, Frontier<LogHasher>)> {
+        Some((self.get_latest()?.state.clone(), self.log.read().frontier()))
     }
 
     /// Adopts `sealed`, whose log is `frontier` followed by `leaf_hashes`. Returns `false` if it is

@@ -246,7 +246,7 @@ async fn handle_request(
     responder: Responder,
 ) -> Result<Response, RequestError> {
     wait_until(|| registry.lock().faults[index] != Some(NodeFault::Silent)).await;
-    if matches!(request, Request::Follow) {
+    if matches!(request, Request::Follow | Request::FollowFrom(_)) {
         stream_log(&registry, index, &responder).await;
     }
     let mut registry = registry.lock();

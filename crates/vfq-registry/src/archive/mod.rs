@@ -119,6 +119,12 @@ impl Archive {
         )
     }
 
+    /// Returns the size of the entries that follow the first `entry_count`.
+    pub fn count_bytes_after(&self, entry_count: u64) -> Result<u64, ArchiveError> {
+        let offset = self.read_entry_offset(entry_count.min(self.head.frontier.size()))?;
+        Ok(self.get_length(Stream::Entries) - offset)
+    }
+
     fn read_entry_offset(&self, entry_index: u64) -> Result<u64, ArchiveError> {
         if entry_index == 0 {
             return Ok(0);

@@ -7,7 +7,6 @@ use std::time::Instant;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use metrics::{counter, histogram};
-use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use vfq_core::entry::Write;
@@ -26,6 +25,9 @@ use crate::state_machine::SealedLog;
 
 /// A feed ends when its reader lags by this much. The reader then starts again from a snapshot.
 const MAX_FEED_LAG_BYTES: usize = 48 << 20;
+
+/// A reader that lacks more of the log than this gets a snapshot instead.
+const MAX_RESUMED_BYTES: u64 = 8 << 20;
 
 type RequestResult = Result<Response, RequestError>;
 
@@ -67,7 +69,8 @@ async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connec
     let handle_request = |request, responder| match request {
         Request::Submit(write) => submit_write(&driver, &authenticator, *write),
         Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
-        Request::Follow => send_feed(&driver, responder).boxed(),
+        Request::Follow => send_feed(&driver, None, responder).boxed(),
+        Request::FollowFrom(size) => send_feed(&driver, Some(size), responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
             ready(prove_consistency(&driver, old_size, new_size)).boxed()
         }
@@ -143,27 +146,37 @@ fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> Req
     )?))
 }
 
-/// Sends the state, and then the leaves of each checkpoint. The leaves come from the archive, so
-/// a slow reader costs the node no memory beyond its unsent responses.
-async fn send_feed(driver: &DriverHandle, responder: Responder) -> RequestResult {
+/// Sends the state unless the reader can resume at `known_size`, and then the leaves of each
+/// checkpoint. The leaves come from the archive, so a slow reader costs the node no memory beyond
+/// its unsent responses.
+async fn send_feed(
+    driver: &DriverHandle,
+    known_size: Option<u64>,
+    responder: Responder,
+) -> RequestResult {
     let mut checkpoints = driver.checkpoints.subscribe();
     let mut log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
-    responder.send(Response::Snapshot {
-        checkpoint: Box::new(log.sealed.checkpoint.clone()),
-        state: Box::new(log.sealed.state.clone()),
-        frontier: log.archive.head.frontier.clone(),
+    let is_recent = |&size: &u64| {
+        log.archive.count_bytes_after(size).is_ok_and(|count| count <= MAX_RESUMED_BYTES)
+    };
+    let mut sent_size = known_size.filter(is_recent).unwrap_or_else(|| {
+        responder.send(Response::Snapshot {
+            checkpoint: Box::new(log.sealed.checkpoint.clone()),
+            state: Box::new(log.sealed.state.clone()),
+            frontier: log.archive.head.frontier.clone(),
+        });
+        log.get_size()
     });
     while responder.unsent_bytes() < MAX_FEED_LAG_BYTES {
-        let next_log = match checkpoints.recv().await {
-            Ok(next_log) if next_log.get_size() > log.get_size() => next_log,
-            Ok(_) => continue,
-            Err(RecvError::Lagged(_) | RecvError::Closed) => break,
-        };
-        let bundle = next_log.archive.read_bundle(log.get_size()..next_log.get_size())?;
-        responder.send(Response::Entries {
-            leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
-            checkpoint: Box::new(next_log.get_checkpoint().clone()),
-        });
+        if log.get_size() > sent_size {
+            let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
+            responder.send(Response::Entries {
+                leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
+                checkpoint: Box::new(log.get_checkpoint().clone()),
+            });
+            sent_size = log.get_size();
+        }
+        let Ok(next_log) = checkpoints.recv().await else { break };
         log = next_log;
     }
     Err(RequestError::Overloaded("the feed's reader lags too far behind the log".into()))
