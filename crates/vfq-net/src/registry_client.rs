@@ -2,14 +2,16 @@
 //!
 //! Every registry request is idempotent. So a request that is slow on one node is also sent to the
 //! next, without being cancelled on the first, which makes a paused leader cost one hedge delay.
+//!
+//! Only one request at a time searches for the leader, and the others wait for a success. Otherwise
+//! the load on the nodes would grow with the backlog, just when they must hold an election.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep_until};
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Write;
@@ -30,8 +32,10 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct RegistryClient {
     links: Arc<[Link]>,
-    /// The index of the node that last completed a request.
-    preferred_index: Arc<AtomicUsize>,
+    /// Receives the leader's index whenever it completes a request that only it accepts.
+    last_leader_index: watch::Sender<usize>,
+    /// Held by the request that searches for the leader.
+    search_lock: Arc<Mutex<()>>,
 }
 
 impl RegistryClient {
@@ -43,7 +47,11 @@ impl RegistryClient {
         assert!(!nodes.is_empty(), "a registry has at least one node");
         let connect =
             |node: &Endpoint| Link::new(node.clone(), key.clone(), LinkOptions::default());
-        Self { links: nodes.iter().map(connect).collect(), preferred_index: Arc::default() }
+        Self {
+            links: nodes.iter().map(connect).collect(),
+            last_leader_index: watch::Sender::new(0),
+            search_lock: Arc::default(),
+        }
     }
 
     /// Returns the link to each node, for requests to one particular node.
@@ -85,32 +93,54 @@ impl RegistryClient {
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut attempts = FuturesUnordered::new();
         let mut is_pending = vec![false; node_count];
-        let mut next_index = self.preferred_index.load(Relaxed);
+        let needs_leader = matches!(request, Request::Submit(_) | Request::SealNonces(_));
+        let mut successes = self.last_leader_index.subscribe();
+        let mut next_index = *successes.borrow();
+        let mut search_guard = None;
         let mut leader_index = None;
+        let mut known_leader_index = Some(next_index);
         let mut next_attempt_time = Instant::now();
         let mut failure_count = 0;
         let mut last_error = None;
         while Instant::now() < deadline {
-            if Instant::now() >= next_attempt_time {
-                let rotation = (0..node_count).map(|offset| (next_index + offset) % node_count);
-                let redirect = leader_index.take().filter(|&index: &usize| !is_pending[index]);
-                if let Some(index) = redirect.or(rotation.into_iter().find(|&i| !is_pending[i])) {
-                    if redirect.is_none() {
-                        next_index = index + 1;
-                    }
+            let is_due = Instant::now() >= next_attempt_time;
+            let may_search = !needs_leader || search_guard.is_some();
+            let is_blocked = is_due && !may_search && known_leader_index.is_none();
+            if is_due && !is_blocked {
+                let index = known_leader_index.take().or_else(|| {
+                    leader_index.take().filter(|&index: &usize| !is_pending[index]).or_else(|| {
+                        let mut rotation =
+                            (1..=node_count).map(|offset| (next_index + offset) % node_count);
+                        next_index = rotation.find(|&index| !is_pending[index])?;
+                        Some(next_index)
+                    })
+                });
+                if let Some(index) = index.filter(|&index| !is_pending[index]) {
                     is_pending[index] = true;
                     let call = self.links[index].call(request.clone());
                     attempts.push(call.map(move |result| (index, result)));
                 }
                 next_attempt_time = Instant::now() + HEDGE_DELAY;
             }
+            let wake_time = if is_blocked { deadline } else { next_attempt_time.min(deadline) };
             let (index, result) = tokio::select! {
+                biased;
                 Some(attempt) = attempts.next() => attempt,
-                () = sleep_until(next_attempt_time.min(deadline)) => continue,
+                _ = successes.changed(), if is_blocked => {
+                    known_leader_index = Some(*successes.borrow()).filter(|&index| !is_pending[index]);
+                    continue;
+                }
+                guard = self.search_lock.lock(), if is_blocked => {
+                    search_guard = Some(guard);
+                    continue;
+                }
+                () = sleep_until(wake_time) => continue,
             };
             match result {
                 Ok(response) => {
-                    self.preferred_index.store(index, Relaxed);
+                    if needs_leader {
+                        self.last_leader_index.send_replace(index);
+                    }
                     return Ok(response);
                 }
                 Err(LinkError::Request(RequestError::NotLeader { leader })) => {
