@@ -60,13 +60,17 @@ impl Registry {
             config.peer_addresses.iter().map(|_| mpsc::channel(peers::MAX_QUEUED_MESSAGES)).unzip();
         let driver = driver::start_driver(settings, directory_lock, senders, options.fault_hook)?;
 
-        let mut tasks = JoinSet::new();
+        let (mut tasks, peer_runtime) = (JoinSet::new(), peers::start_runtime(&driver)?);
         for (peer, (address, queue)) in config.peer_addresses.into_iter().zip(queues).enumerate() {
             if peer != config.node_index {
-                tasks.spawn(peers::run_dialer(driver.clone(), key.clone(), peer, address, queue));
+                let dialer = peers::run_dialer(driver.clone(), key.clone(), peer, address, queue);
+                tasks.spawn_on(dialer, &peer_runtime);
             }
         }
-        tasks.spawn(peers::accept_peers(driver.clone(), &key, listeners.peer)?);
+        {
+            let _context = peer_runtime.enter();
+            tasks.spawn(peers::accept_peers(driver.clone(), &key, listeners.peer)?);
+        }
         let (authenticator, authentication_task) = Authenticator::new(driver.clone());
         tasks.spawn(authentication_task);
         tasks.spawn(clients::accept_clients(

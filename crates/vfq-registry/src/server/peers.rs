@@ -47,6 +47,16 @@ pub(super) enum Hello {
     ForceRecovery { missing_nodes: BTreeSet<usize> },
 }
 
+/// Starts the thread for the connections between nodes, where no work for clients can delay a
+/// heartbeat. It ends with the driver.
+pub(super) fn start_runtime(driver: &DriverHandle) -> io::Result<tokio::runtime::Handle> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let (handle, mut status) = (runtime.handle().clone(), driver.status.clone());
+    let run_tasks = move || runtime.block_on(async { while status.changed().await.is_ok() {} });
+    std::thread::Builder::new().name("registry-peers".into()).spawn(run_tasks)?;
+    Ok(handle)
+}
+
 /// Keeps a connection to node `peer` open, and sends it the messages in `queue`.
 pub(super) async fn run_dialer(
     driver: DriverHandle,
