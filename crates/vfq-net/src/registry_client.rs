@@ -32,7 +32,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Clone)]
 pub struct RegistryClient {
     links: Arc<[Link]>,
-    /// Receives the leader's index whenever it completes a request that only it accepts.
+    /// Receives the leader's index when it changes, or when a request succeeds after a failure.
     last_leader_index: watch::Sender<usize>,
     /// Held by the request that searches for the leader.
     search_lock: Arc<Mutex<()>>,
@@ -138,7 +138,8 @@ impl RegistryClient {
             };
             match result {
                 Ok(response) => {
-                    if needs_leader {
+                    let has_found_leader = failure_count > 0 || index != *successes.borrow();
+                    if needs_leader && has_found_leader {
                         self.last_leader_index.send_replace(index);
                     }
                     return Ok(response);

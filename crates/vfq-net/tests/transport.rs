@@ -1,5 +1,6 @@
 //! Tests of connections, links and servers on loopback sockets.
 
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,6 +9,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_net::frame::FrameError;
@@ -19,7 +21,7 @@ use vfq_net::proofs::ProofChunk;
 use vfq_net::protocol::{ClientMessage, Request, RequestError, RequestId, Response, ServerMessage};
 use vfq_net::{
     ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Refusal,
-    Responder, connect, serve_requests,
+    RegistryClient, Responder, connect, serve_requests,
 };
 
 const SERVER: u8 = 1;
@@ -213,4 +215,31 @@ async fn server_refuses_requests_beyond_its_limit() {
     assert!(
         matches!(message, ServerMessage::Final(id, Err(RequestError::Overloaded(_))) if id.0 == limit)
     );
+}
+
+#[tokio::test]
+async fn one_request_searches_for_the_leader_while_the_others_wait() {
+    const ELECTION_ATTEMPT_COUNT: usize = 10;
+    let [(first, first_endpoint), (second, second_endpoint)] = [(); 2].map(|()| start_listener());
+    let (attempt_counts, has_leader) = (RefCell::new([0; 256]), Cell::new(false));
+    let serve_node = async |mut listener: Listener<()>, wins_election: bool| {
+        let handle_request = |request, _| {
+            let Request::SealNonces(Hash([id, ..])) = request else { unreachable!() };
+            let count = &mut attempt_counts.borrow_mut()[usize::from(id)];
+            *count += 1;
+            has_leader.set(has_leader.get() || *count >= ELECTION_ATTEMPT_COUNT);
+            let response = (wins_election && has_leader.get()).then_some(Response::Done);
+            std::future::ready(response.ok_or(RequestError::NotLeader { leader: None }))
+        };
+        serve_requests(listener.accept().await.0, handle_request).await
+    };
+    let client = RegistryClient::new(&[first_endpoint, second_endpoint], &build_key(CLIENT));
+    let calls = (0..=u8::MAX).map(|id| client.call(Request::SealNonces(Hash([id; 32]))));
+    tokio::select! {
+        results = join_all(calls) => assert!(results.iter().all(Result::is_ok)),
+        error = serve_node(first, false) => panic!("{error}"),
+        error = serve_node(second, true) => panic!("{error}"),
+    }
+    // Each of the others asks the previous leader once, and then the new one.
+    assert_eq!(attempt_counts.borrow().iter().filter(|&&count| count > 2).count(), 1);
 }

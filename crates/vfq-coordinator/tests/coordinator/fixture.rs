@@ -246,8 +246,10 @@ async fn handle_request(
     responder: Responder,
 ) -> Result<Response, RequestError> {
     wait_until(|| registry.lock().faults[index] != Some(NodeFault::Silent)).await;
-    if matches!(request, Request::Follow | Request::FollowFrom(_)) {
-        stream_log(&registry, index, &responder).await;
+    match request {
+        Request::Follow => stream_log(&registry, index, None, &responder).await,
+        Request::FollowFrom(size) => stream_log(&registry, index, Some(size), &responder).await,
+        _ => {}
     }
     let mut registry = registry.lock();
     match request {
@@ -268,7 +270,12 @@ async fn handle_request(
     }
 }
 
-async fn stream_log(registry: &Mutex<MockRegistry>, index: usize, responder: &Responder) -> ! {
+async fn stream_log(
+    registry: &Mutex<MockRegistry>,
+    index: usize,
+    known_size: Option<u64>,
+    responder: &Responder,
+) -> ! {
     let mut sent_count = {
         let MockRegistry { log, faults, followed_indexes, .. } = &mut *registry.lock();
         followed_indexes.push(index);
@@ -278,8 +285,14 @@ async fn stream_log(registry: &Mutex<MockRegistry>, index: usize, responder: &Re
             *state = TestRegistry::new(owner_count + 1).state().clone();
         }
         let checkpoint = Box::new(log.sealed().checkpoint.clone());
-        responder.send(Response::Snapshot { checkpoint, state, frontier: log.log().frontier() });
-        log.leaves().len()
+        if known_size.is_none() {
+            responder.send(Response::Snapshot {
+                checkpoint,
+                state,
+                frontier: log.log().frontier(),
+            });
+        }
+        known_size.map_or(log.leaves().len(), |size| size as usize)
     };
     let mut backlog = std::collections::VecDeque::new();
     for poll_count in 1u64.. {

@@ -85,6 +85,25 @@ async fn feed_replays_to_each_checkpoint_and_includes_nonce_roots() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_node_resumes_a_feed_without_a_snapshot() {
+    let mut cluster = Cluster::start(3).await;
+    let client = cluster.connect_client("coordinator");
+    cluster.publish_roots(1).await;
+    let Ok(Response::Snapshot { frontier, .. }) = client.call(Request::Follow).await else {
+        panic!("the feed starts with a snapshot");
+    };
+    cluster.publish_roots(OWNER_COUNT).await;
+    for link in client.links() {
+        link.wait_until_connected().await;
+        let response = link.call(Request::FollowFrom(frontier.size())).await;
+        let Ok(Response::Entries { leaves, checkpoint }) = response else { panic!("{response:?}") };
+        let mut frontier = frontier.clone();
+        leaves.iter().for_each(|leaf| frontier.push(LogHasher::hash_leaf(leaf)));
+        assert_eq!(frontier.root(), checkpoint.body.root);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn serves_only_the_steward_and_unrevoked_coordinators() {
     let mut cluster = Cluster::start(1).await;
     let coordinator = cluster.connect_client("coordinator");
