@@ -161,6 +161,11 @@ impl Coordinator {
         self.backend.mirror.get_age()
     }
 
+    /// Returns whether it has admitted connections for [`limits::WARM_UP_TIME`].
+    pub fn is_warmed_up(&self) -> bool {
+        self.backend.mirror.get_uptime() >= limits::WARM_UP_TIME
+    }
+
     /// Refuses new requests, which sends their callers to other coordinators, and gives the open
     /// ones up to [`limits::DRAIN_TIMEOUT`] to finish.
     pub async fn drain_requests(&self) {

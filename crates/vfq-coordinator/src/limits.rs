@@ -70,6 +70,9 @@ pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
 /// The memory for recent answers to audit challenges.
 pub const MAX_CHALLENGE_ANSWER_BYTES: usize = 16 << 20;
 
+/// The time within which every owner redials a coordinator that has started. Stopping another
+/// coordinator sooner could leave an owner without a connection.
+pub const WARM_UP_TIME: Duration = vfq_net::limits::MAX_RECONNECT_DELAY.saturating_mul(2);
 /// The longest time that a shutdown waits for open requests.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that their last responses then get to leave the sockets.

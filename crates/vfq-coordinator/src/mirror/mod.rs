@@ -3,7 +3,7 @@
 mod follower;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 pub use follower::{follow_key_set, follow_registry};
@@ -25,6 +25,7 @@ const SUBSCRIPTION_CAPACITY: usize = 16;
 pub struct Mirror {
     latest: watch::Sender<Option<Arc<SealedState>>>,
     checkpoints: broadcast::Sender<Arc<SealedState>>,
+    first_update_time: OnceLock<Instant>,
     updated_at: Mutex<Instant>,
     log: RwLock<MerkleWindow<LogHasher>>,
     challenge_answers: Mutex<ChallengeAnswers>,
@@ -43,6 +44,7 @@ impl Mirror {
         Self {
             latest: watch::Sender::new(None),
             checkpoints: broadcast::Sender::new(SUBSCRIPTION_CAPACITY),
+            first_update_time: OnceLock::new(),
             updated_at: Mutex::new(Instant::now()),
             log: RwLock::default(),
             challenge_answers: Mutex::default(),
@@ -57,6 +59,11 @@ impl Mirror {
     /// Returns the time since the latest checkpoint arrived.
     pub fn get_age(&self) -> Duration {
         self.updated_at.lock().elapsed()
+    }
+
+    /// Returns the time since the first checkpoint arrived, or zero.
+    pub fn get_uptime(&self) -> Duration {
+        self.first_update_time.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 
     /// Returns the latest checkpoint once it has at least `size` leaves. Cancel safe.
@@ -123,6 +130,7 @@ impl Mirror {
         drop(log);
 
         let sealed = Arc::new(sealed);
+        self.first_update_time.get_or_init(Instant::now);
         *self.updated_at.lock() = Instant::now();
         self.latest.send_replace(Some(sealed.clone()));
         // Sending fails if no nonce batch is waiting.

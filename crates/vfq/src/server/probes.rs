@@ -74,7 +74,9 @@ impl Probe for Registry {
 
 impl Probe for Coordinator {
     fn check_readiness(&self) -> anyhow::Result<()> {
-        check_checkpoint(self.get_status().checkpoint_size, self.get_checkpoint_age())
+        check_checkpoint(self.get_status().checkpoint_size, self.get_checkpoint_age())?;
+        ensure!(self.is_warmed_up(), "owners may still be reconnecting");
+        Ok(())
     }
 
     fn read_gauges(&self) -> Vec<Gauge> {
