@@ -86,8 +86,8 @@ pub struct CoordinatorStatus {
     pub serving_owner_count: usize,
     /// The number of admitted targets that have no final outcome yet.
     pub pending_target_count: usize,
-    /// The number of requests that are queued at a typical owner. See [`limits::SHEDDING_BACKLOG`].
-    pub backlog: usize,
+    /// The time for which requests queue at a typical owner. See [`limits::SHEDDING_BACKLOG`].
+    pub backlog: Duration,
 }
 
 /// A running coordinator. Dropping it stops the coordinator.

@@ -21,10 +21,13 @@ pub const RECORDS_PER_REQUEST: usize = 50;
 pub const MAX_PENDING_TARGETS: usize = 1 << 18;
 /// An analyst is refused once its pending targets, times this factor, reach the free capacity.
 pub const FAIR_SHARE_FACTOR: usize = 4;
-/// Queries are refused once more requests than this are queued at a typical owner.
-pub const SHEDDING_BACKLOG: usize = 96;
-/// The refused fraction grows linearly, and is 1 at this number of queued requests.
-pub const MAX_BACKLOG: usize = 320;
+/// Queries are refused once requests queue for longer than this at a typical owner.
+pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(200);
+/// The refused fraction grows linearly, and is 1 at this backlog. It is well below
+/// [`MAX_LATE_AGE`], at which clients would request every proof a second time.
+pub const MAX_BACKLOG: Duration = Duration::from_millis(600);
+/// An owner with fewer unanswered requests has no backlog, since load is not what delays it.
+pub const MIN_BACKLOG_REQUESTS: usize = 48;
 /// The period with which refusals rotate through the analysts.
 pub const SHEDDING_PERIOD_MS: u64 = 10_000;
 /// While several analysts query, the scans and proofs of one may take this many bytes a second for

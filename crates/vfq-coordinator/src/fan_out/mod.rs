@@ -112,8 +112,8 @@ impl FanOut {
     }
 
     /// Returns the greatest backlog of any shard.
-    pub fn get_backlog(&self) -> usize {
-        self.backlogs.iter().map(Backlog::get).max().unwrap_or(0)
+    pub fn get_backlog(&self) -> Duration {
+        self.backlogs.iter().map(Backlog::get).max().unwrap_or_default()
     }
 
     pub fn count_pending_targets(&self) -> usize {

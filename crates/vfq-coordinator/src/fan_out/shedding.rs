@@ -5,8 +5,9 @@
 //! way, and each refuses those at the front. The order rotates, so refusals are spread evenly.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use vfq_core::ids::MemberId;
 use vfq_net::protocol::RequestError;
@@ -18,30 +19,30 @@ use crate::limits::{MAX_BACKLOG, SHEDDING_BACKLOG, SHEDDING_PERIOD_MS};
 const ANALYST_STRIDE_MS: u64 = SHEDDING_PERIOD_MS * 618 / 1000 + 1;
 
 /// The backlog is averaged over about this many samples, which span several batches.
-const SMOOTHING_SAMPLE_COUNT: usize = 8;
+const SMOOTHING_SAMPLE_COUNT: u32 = 8;
 
-/// The number of queued requests at a typical owner of one shard. Clones share the value.
+/// The time for which requests queue at a typical owner of one shard. Clones share the value.
 #[derive(Clone, Default)]
 pub struct Backlog {
-    /// The mean multiplied by [`SMOOTHING_SAMPLE_COUNT`].
-    scaled_mean: Arc<AtomicUsize>,
+    mean_microseconds: Arc<AtomicU64>,
 }
 
 impl Backlog {
-    pub fn get(&self) -> usize {
-        self.scaled_mean.load(Relaxed) / SMOOTHING_SAMPLE_COUNT
+    pub fn get(&self) -> Duration {
+        Duration::from_micros(self.mean_microseconds.load(Relaxed))
     }
 
-    /// Adds the upper quartile of `queued_counts`, which has one item for each connection.
+    /// Adds the upper quartile of `backlogs`, which has one item for each connection.
     ///
     /// Half of the connections only serve retries, so this is the median of the others. Slow or
     /// dishonest owners cannot cause refusals unless they are that many.
-    pub fn add_sample(&self, mut queued_counts: Vec<usize>) {
-        let sample = match queued_counts.len() {
-            0 => 0,
-            length => *queued_counts.select_nth_unstable(length * 3 / 4).1,
+    pub fn add_sample(&self, mut backlogs: Vec<Duration>) {
+        let sample = match backlogs.len() {
+            0 => Duration::ZERO,
+            length => *backlogs.select_nth_unstable(length * 3 / 4).1,
         };
-        self.scaled_mean.store(self.scaled_mean.load(Relaxed) - self.get() + sample, Relaxed);
+        let mean = (self.get() * (SMOOTHING_SAMPLE_COUNT - 1) + sample) / SMOOTHING_SAMPLE_COUNT;
+        self.mean_microseconds.store(mean.as_micros() as u64, Relaxed);
     }
 }
 
@@ -49,14 +50,15 @@ impl Backlog {
 /// coordinators share without synchronized clocks.
 pub fn admit_query(
     analyst: MemberId,
-    backlog: usize,
+    backlog: Duration,
     timestamp_ms: u64,
 ) -> Result<(), RequestError> {
     let offset_ms = u64::from(analyst.0) * ANALYST_STRIDE_MS;
     let rank = (offset_ms + timestamp_ms % SHEDDING_PERIOD_MS) % SHEDDING_PERIOD_MS;
-    let excess = backlog.saturating_sub(SHEDDING_BACKLOG) as u64;
-    if rank < excess * SHEDDING_PERIOD_MS / (MAX_BACKLOG - SHEDDING_BACKLOG) as u64 {
-        let reason = format!("{backlog} requests are queued at a typical owner");
+    let excess = backlog.saturating_sub(SHEDDING_BACKLOG);
+    let refused_fraction = excess.div_duration_f64(MAX_BACKLOG - SHEDDING_BACKLOG);
+    if (rank as f64) < refused_fraction * SHEDDING_PERIOD_MS as f64 {
+        let reason = format!("requests queue for {} ms at a typical owner", backlog.as_millis());
         return Err(RequestError::Overloaded(reason));
     }
     Ok(())
@@ -68,16 +70,16 @@ mod tests {
 
     use super::*;
 
-    const HALF_BACKLOG: usize = SHEDDING_BACKLOG.midpoint(MAX_BACKLOG);
+    const HALF_BACKLOG: Duration = Duration::from_millis(400);
 
-    fn list_refused(backlog: usize, timestamp_ms: u64) -> BTreeSet<u32> {
+    fn list_refused(backlog: Duration, timestamp_ms: u64) -> BTreeSet<u32> {
         (0..800).filter(|&id| admit_query(MemberId(id), backlog, timestamp_ms).is_err()).collect()
     }
 
     #[test]
     fn refused_fraction_grows_with_the_backlog_and_includes_earlier_refusals() {
         let [none, half, more, all] =
-            [SHEDDING_BACKLOG, HALF_BACKLOG, HALF_BACKLOG + 9, MAX_BACKLOG]
+            [SHEDDING_BACKLOG, HALF_BACKLOG, HALF_BACKLOG * 21 / 20, MAX_BACKLOG]
                 .map(|backlog| list_refused(backlog, u64::MAX));
         assert_eq!((none.len(), all.len()), (0, 800));
         assert!(half.len().abs_diff(400) <= 8, "{}", half.len());
@@ -98,11 +100,11 @@ mod tests {
     #[test]
     fn backlog_follows_most_busy_connections_but_not_a_few() {
         let backlog = Backlog::default();
-        for (slow_count, expected) in [(20, 0), (40, 500), (0, 0)] {
-            let counts =
-                Vec::from_iter((0..100).map(|index| if index < slow_count { 500 } else { 0 }));
-            (0..100).for_each(|_| backlog.add_sample(counts.clone()));
-            assert_eq!(backlog.get(), expected);
+        for (slow_count, expected_ms) in [(20, 0), (40, 500), (0, 0)] {
+            let get_backlog =
+                |index| Duration::from_millis(if index < slow_count { 500 } else { 0 });
+            (0..100).for_each(|_| backlog.add_sample((0..100).map(get_backlog).collect()));
+            assert!(backlog.get().as_millis().abs_diff(expected_ms) <= 1, "{:?}", backlog.get());
         }
     }
 }

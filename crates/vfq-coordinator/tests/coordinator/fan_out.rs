@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use vfq_coordinator::limits::{MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, SHEDDING_BACKLOG};
+use vfq_coordinator::limits::{MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, MIN_BACKLOG_REQUESTS};
 use vfq_core::testing::derive_key;
 use vfq_net::frame::{FrameReader, FrameWriter};
 use vfq_net::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
@@ -230,7 +230,8 @@ async fn refuses_queries_while_owners_have_a_backlog_and_answers_the_admitted_on
     assert_eq!(run_query().await, expected);
 
     owners.iter().for_each(|owner| owner.set_stalled(true));
-    let mut queries: FuturesUnordered<_> = (0..2 * MAX_BACKLOG).map(|_| run_query()).collect();
+    let mut queries: FuturesUnordered<_> =
+        (0..2 * MIN_BACKLOG_REQUESTS).map(|_| run_query()).collect();
     let refusal = tokio::select! {
         Some(result) = queries.next() => result,
         () = wait_until(|| coordinator.get_status().backlog >= MAX_BACKLOG) => run_query().await,
@@ -240,8 +241,8 @@ async fn refuses_queries_while_owners_have_a_backlog_and_answers_the_admitted_on
     owners.iter().for_each(|owner| owner.set_stalled(false));
     let results: Vec<_> = queries.collect().await;
     assert!(results.iter().all(|result| is_refused(result) || *result == expected));
-    assert!(results.iter().filter(|result| result.is_ok()).count() > SHEDDING_BACKLOG);
-    wait_until(|| coordinator.get_status().backlog == 0).await;
+    assert!(results.iter().filter(|result| result.is_ok()).count() >= MIN_BACKLOG_REQUESTS);
+    wait_until(|| coordinator.get_status().backlog.is_zero()).await;
     assert_eq!(run_query().await, expected);
 }
 

@@ -95,9 +95,9 @@ impl Probe for Coordinator {
                 status.pending_target_count as f64,
             ),
             (
-                "vfq_coordinator_backlog",
-                "The requests that are queued at a typical owner. It decides load shedding.",
-                status.backlog as f64,
+                "vfq_coordinator_backlog_seconds",
+                "The time for which requests queue at a typical owner.",
+                status.backlog.as_secs_f64(),
             ),
         ]
     }

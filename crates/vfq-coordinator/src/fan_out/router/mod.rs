@@ -29,7 +29,7 @@ use super::shedding::Backlog;
 use super::timing::{
     QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
 };
-use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE};
+use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE, MIN_BACKLOG_REQUESTS};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
 /// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
@@ -261,7 +261,7 @@ impl Router {
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
         let connections = self.connections.iter();
-        self.backlog.add_sample(connections.map(|(_, other)| other.count_queued(now)).collect());
+        self.backlog.add_sample(connections.map(|(_, other)| other.measure_backlog(now)).collect());
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
             let oldest = connection.pending.front()?;
@@ -320,9 +320,12 @@ impl Router {
 }
 
 impl OwnerConnection {
-    /// Returns the number of requests that the shortest round trip would have answered by `now`.
-    fn count_queued(&self, now: Duration) -> usize {
-        self.pending.partition_point(|request| now - request.sent_at > self.min_round_trip)
+    /// Returns the time by which the oldest of many requests exceeds the shortest round trip.
+    fn measure_backlog(&self, now: Duration) -> Duration {
+        if self.pending.len() < MIN_BACKLOG_REQUESTS {
+            return Duration::ZERO;
+        }
+        (now - self.pending[0].sent_at).saturating_sub(self.min_round_trip)
     }
 
     fn wake_task(&mut self) {

@@ -178,14 +178,14 @@ fn owners_that_are_slow_together_get_the_longest_timeouts() {
 }
 
 #[test]
-fn backlog_counts_only_requests_that_are_older_than_the_round_trip() {
+fn backlog_is_the_wait_of_many_requests_beyond_the_round_trip() {
     let mut simulation = Simulation::new(|_| 200);
-    for _ in 0..30 {
-        simulation.start_query(b"scan");
-        simulation.advance_time(10);
+    for (query_count, expected_ms) in [(MIN_BACKLOG_REQUESTS - 1, 0), (1, 400)] {
+        (0..query_count).for_each(|_| _ = simulation.start_query(b"scan"));
+        simulation.advance_time(300);
+        (0..100).for_each(|_| simulation.advance_time(0));
+        assert!(simulation.router.backlog.get().as_millis().abs_diff(expected_ms) <= 1);
     }
-    (0..100).for_each(|_| simulation.advance_time(0));
-    assert_eq!(simulation.router.backlog.get(), 10);
 }
 
 #[test]
