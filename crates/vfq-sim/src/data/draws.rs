@@ -109,6 +109,7 @@ pub(super) fn combine_columns<L: Copy, R: Copy, T: Copy + Default>(
     right: &[R],
     combine: impl Fn(L, R) -> T,
 ) -> Vec<T> {
+    // With `collect`, rows take 3 to 4 times as long to generate.
     let mut results = vec![T::default(); left.len()];
     for ((result, &left), &right) in results.iter_mut().zip(left).zip(right) {
         *result = combine(left, right);

@@ -29,6 +29,8 @@ const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// A tree is built from unpacked cells. Trees whose cells take more than this are built one by one.
 const MAX_PARALLEL_CELL_BYTES: usize = 48 << 20;
+/// The memory of one key in a dimension's dictionary, which also holds the keys of other views' rows.
+const KEY_BYTES: usize = 48;
 /// After this many views have not fit, the others are deferred without being tried.
 const MAX_RESERVATION_FAILURES: usize = 8;
 /// Below this product of rows and views, waking other threads costs more than it saves.
@@ -236,6 +238,11 @@ impl BuildPass {
         let advance_task = |state: &mut TaskState| {
             let admission = memory.lock().reserve(0);
             let result = admission.and_then(|()| {
+                let key_count: usize =
+                    input.segment.list_key_counts(&state.task.base.view().definition).sum();
+                if state.task.is_optional && key_count * KEY_BYTES > self.max_bytes {
+                    return Err(BuildError::TooLarge);
+                }
                 let added = input.group_rows(state);
                 let size_bytes = process(state, added)?;
                 memory.lock().reserve(size_bytes)

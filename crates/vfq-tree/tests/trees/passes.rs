@@ -116,3 +116,15 @@ fn attribute_can_have_more_values_than_a_segment_numbers() {
     let view = build_view(&[(DISPENSE_AMOUNT, Level::Bucket(500))], &[DISPENSE_AMOUNT], filter);
     assert_cells(ViewTree::empty(view).append_rows(&rows), rows);
 }
+
+#[test]
+fn keys_of_rows_that_only_another_view_selects_count_toward_the_limit() {
+    let tasks =
+        [(SEX, Predicate::TRUE), (DISPENSE_AMOUNT, Predicate::FALSE)].map(|(attribute, filter)| {
+            let base = ViewTree::empty(build_view(&[(attribute, Level::Exact)], &[], filter));
+            BuildTask { base, rows: 0..3_000, is_optional: true }
+        });
+    let results = run_pass(tasks.into(), &Generator::new(3).generate_rows(3_000), 1_000);
+    let errors: Vec<_> = results.into_iter().map(Result::err).collect();
+    assert_eq!(errors, [None, Some(BuildError::TooLarge)]);
+}
