@@ -18,9 +18,6 @@ use crate::downlink::Downlink;
 /// How long a coordinator that trailed the others is asked second.
 const DEMOTION_PERIOD: Duration = Duration::from_secs(5);
 
-/// How long hedges are delayed after one that was unnecessary.
-const HEDGE_BACKOFF_PERIOD: Duration = Duration::from_secs(30);
-
 /// A proof of this size takes 3 ms on an uplink of 20 Mbit/s.
 const LARGE_PROOF_BYTES: usize = 8 << 10;
 
@@ -63,7 +60,6 @@ pub(crate) struct RoutingTable {
     routes: Vec<Route>,
     /// The owners that were offline or stalled when they were last asked.
     pub unavailable_owners: Mutex<BTreeSet<OwnerId>>,
-    hedge_backoff_until: Mutex<Option<Instant>>,
 }
 
 /// One coordinator.
@@ -150,15 +146,6 @@ impl Coordinators {
 }
 
 impl RoutingTable {
-    pub fn is_in_hedge_backoff(&self) -> bool {
-        self.hedge_backoff_until.lock().is_some_and(|end| Instant::now() < end)
-    }
-
-    /// Delays hedges for [`HEDGE_BACKOFF_PERIOD`]. Under congestion they would add to the load.
-    pub fn start_hedge_backoff(&self) {
-        *self.hedge_backoff_until.lock() = Some(Instant::now() + HEDGE_BACKOFF_PERIOD);
-    }
-
     /// Returns each owner's route, in the order of `preference` unless only its first is unhealthy.
     pub fn get_routes(&self, preference: Preference) -> Cow<'_, [Route]> {
         let is_healthy: Vec<_> = self.peers.iter().map(|peer| peer.is_healthy()).collect();

@@ -82,9 +82,6 @@ pub(super) async fn fetch_proofs(
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
         Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
-    if table.is_in_hedge_backoff() {
-        scatter.delay_hedges();
-    }
     let mut fetch = Fetch {
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
@@ -195,9 +192,6 @@ impl Fetch<'_> {
         use ReportedReason::{Offline, Stalled};
         for coordinator in self.scatter.list_slow_coordinators() {
             self.table.peers[usize::from(coordinator)].demote();
-        }
-        if self.scatter.has_unnecessary_hedge() {
-            self.table.start_hedge_backoff();
         }
         let mut unavailable_owners = self.table.unavailable_owners.lock();
         for scan in self.verifier.scans() {

@@ -17,7 +17,7 @@ use vfq_verify::answer::ReportedReason;
 
 use self::target::{Attempt, Phase, Target};
 pub(super) use self::timeouts::Step;
-use self::timeouts::{Latencies, MIN_HEDGE_DELAY, REFUSAL_PAUSE};
+use self::timeouts::{Latencies, REFUSAL_PAUSE};
 use crate::coordinators::Route;
 
 /// 2^32 divided by the golden ratio. Sorting ids by their product with it separates neighbors.
@@ -48,7 +48,6 @@ struct Request {
     is_retry: bool,
     /// Whether 90% of the proofs are verified.
     is_served: bool,
-    /// Whether it was hedged before it was served.
     is_hedged: bool,
     /// Missing contributions about which the coordinator has sent nothing.
     pending_count: usize,
@@ -61,7 +60,6 @@ struct Request {
 pub(super) struct Scatter<'a> {
     routes: &'a [Route],
     grace_period: Duration,
-    min_hedge_delay: Duration,
     /// Indexed by scan, then by owner id.
     targets: Vec<Vec<Target>>,
     /// How many targets are in each [`Phase`].
@@ -101,7 +99,6 @@ impl<'a> Scatter<'a> {
         let mut scatter = Self {
             routes,
             grace_period,
-            min_hedge_delay: MIN_HEDGE_DELAY,
             targets: Vec::new(),
             phase_counts: [0; 4],
             shares: VecDeque::new(),
@@ -245,6 +242,15 @@ impl<'a> Scatter<'a> {
             }
         }
         failures
+    }
+
+    /// Returns the coordinators that stayed silent about most of a hedged slice.
+    pub fn list_slow_coordinators(&self) -> impl Iterator<Item = u16> {
+        let hedged = self.requests.iter().filter(|request| !request.is_retry && request.is_hedged);
+        hedged.filter_map(|Request { share, pending_count, superseded_count, .. }| {
+            ((pending_count + superseded_count) * 2 > share.owners.len())
+                .then_some(share.coordinator)
+        })
     }
 
     fn add_scan(&mut self, owners: impl IntoIterator<Item = OwnerId>, unavailable: &[OwnerId]) {

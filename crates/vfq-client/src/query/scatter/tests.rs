@@ -88,21 +88,6 @@ fn hedges_a_slow_coordinator_even_if_it_progresses_and_coverage_is_met() {
     assert_eq!(scatter.poll(ms(300), || true), Step::Finish);
     assert_eq!(scatter.list_failures(), []);
     assert_eq!(scatter.list_slow_coordinators().collect::<Vec<_>>(), [0]);
-    assert!(!scatter.has_unnecessary_hedge());
-}
-
-#[test]
-fn delayed_hedge_is_still_sent_and_is_unnecessary_if_the_first_request_delivers() {
-    let routes = build_routes(40);
-    let (mut scatter, [even, odd]) = start_fetch(&routes);
-    scatter.delay_hedges();
-    deliver_except(&mut scatter, odd, &[], ms(100));
-    assert_eq!(scatter.poll(ms(200), || true), Step::WaitUntil(ms(1_100)));
-    scatter.poll(ms(1_100), || true);
-    assert!(scatter.pop_retry(ms(1_100)).is_some());
-    deliver_except(&mut scatter, even, &[], ms(1_150));
-    assert!(scatter.has_unnecessary_hedge());
-    assert_eq!(scatter.list_slow_coordinators().count(), 0);
 }
 
 #[test]

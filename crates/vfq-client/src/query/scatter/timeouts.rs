@@ -7,7 +7,7 @@ use super::target::Phase;
 use super::{Request, RequestId, Scatter};
 
 /// Shortest time by which a request must exceed the median latency before it is hedged.
-pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 /// Idle time of the whole link after which requests are hedged although no coordinator is ahead.
 pub(super) const IDLE_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The age at which any request is hedged, even if its proofs keep arriving one by one.
@@ -98,30 +98,6 @@ impl Scatter<'_> {
         self.last_link_activity = now;
     }
 
-    /// Makes a request trail the median by [`IDLE_HEDGE_DELAY`] before it is hedged as a whole.
-    pub fn delay_hedges(&mut self) {
-        self.min_hedge_delay = IDLE_HEDGE_DELAY;
-    }
-
-    /// Returns whether a hedged slice delivered most of its proofs before its hedge did.
-    pub fn has_unnecessary_hedge(&self) -> bool {
-        self.list_hedged_slices().any(|slice| slice.verified_count * 2 > slice.share.owners.len())
-    }
-
-    /// Returns the coordinators that stayed silent about most of a hedged slice.
-    pub fn list_slow_coordinators(&self) -> impl Iterator<Item = u16> {
-        self.list_hedged_slices().filter_map(
-            |Request { share, pending_count, superseded_count, .. }| {
-                ((pending_count + superseded_count) * 2 > share.owners.len())
-                    .then_some(share.coordinator)
-            },
-        )
-    }
-
-    fn list_hedged_slices(&self) -> impl Iterator<Item = &Request> {
-        self.requests.iter().filter(|request| !request.is_retry && request.is_hedged)
-    }
-
     /// Returns when the fetch ends if coverage is met. It waits longer if it was slow for everyone,
     /// or if giving up would cost a noticeable part of the answer.
     ///
@@ -172,15 +148,13 @@ impl Scatter<'_> {
     /// The median coordinator is the reference, so a slow link or a large answer causes no hedge.
     fn compute_hedge_time(&self, request: &Request) -> Duration {
         let median = self.latencies[request.share.scan_index].median;
-        // Hedging the last few owners of a request costs little.
-        let min_delay = if request.is_served { MIN_HEDGE_DELAY } else { self.min_hedge_delay };
-        let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(min_delay));
+        let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
         let idle_since = self.last_progress.max(self.last_link_activity);
         (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY)
     }
 
     fn hedge_request(&mut self, id: RequestId) {
-        self.requests[id.index()].is_hedged = !self.requests[id.index()].is_served;
+        self.requests[id.index()].is_hedged = true;
         let scan_index = self.get_request(id).scan_index;
         for index in 0..self.get_request(id).owners.len() {
             let owner = self.get_request(id).owners[index];
