@@ -24,8 +24,10 @@ const FILTERED_ROWS_PER_COST: u64 = 6;
 const BUILT_BYTE_COST: u64 = 20;
 /// The cost of replacing the nodes on one appended row's path through a large tree.
 const PATH_COST: u64 = 1_500;
-/// The first snapshot is due at this fraction of the usual cost, because it is written only once.
-const FIRST_SNAPSHOT_DIVISOR: u64 = 16;
+/// No snapshot is due below this fraction of the greatest replay cost.
+const MIN_COST_DIVISOR: u64 = 16;
+/// Small views are cheap to write, so their snapshot is due at this replay cost for each byte.
+const DUE_COST_PER_BYTE: u64 = 160;
 
 /// The state of one owner's snapshots.
 #[derive(Default)]
@@ -87,8 +89,9 @@ impl SnapshotSchedule {
     /// much. A shutdown waits for it.
     pub fn write_snapshot_if_due(&mut self, context: &Arc<Context>, version: &Arc<Version>) {
         self.collect_write_job(context);
-        let divisor = if self.has_snapshot { 1 } else { FIRST_SNAPSHOT_DIVISOR };
-        if self.write_job.is_some() || self.replay_cost < context.options.max_replay_cost / divisor
+        let view_bytes = version.views.iter().map(|tree| tree.size_bytes() as u64).sum();
+        if self.write_job.is_some()
+            || self.replay_cost < self.compute_due_cost(view_bytes, context.options.max_replay_cost)
         {
             return;
         }
@@ -113,6 +116,12 @@ impl SnapshotSchedule {
         }
     }
 
+    /// Returns the replay cost at which a snapshot is due. The first is early, since it is written once.
+    fn compute_due_cost(&self, view_bytes: u64, max_cost: u64) -> u64 {
+        let cost = if self.has_snapshot { view_bytes * DUE_COST_PER_BYTE } else { 0 };
+        cost.clamp(max_cost / MIN_COST_DIVISOR, max_cost)
+    }
+
     fn collect_write_job(&mut self, context: &Context) {
         let finished_job = self.write_job.take_if(|job| job.is_finished());
         match finished_job.and_then(FutureExt::now_or_never) {
@@ -134,4 +143,19 @@ fn spawn_job<T: Send + 'static>(
     let job = context
         .run_job(queue, |context| job(context).inspect_err(|error| context.report_error(error)));
     context.spawn_to_completion(job.map(Result::ok))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_and_small_snapshots_are_due_early() {
+        let list_costs = |has_snapshot| {
+            let schedule = SnapshotSchedule { has_snapshot, ..SnapshotSchedule::default() };
+            [1, 50, 1_000].map(|view_bytes| schedule.compute_due_cost(view_bytes, 16_000))
+        };
+        assert_eq!(list_costs(false), [1_000; 3]);
+        assert_eq!(list_costs(true), [1_000, 8_000, 16_000]);
+    }
 }
