@@ -92,31 +92,19 @@ impl RegistryClient {
         let node_count = self.links.len();
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut attempts = FuturesUnordered::new();
-        let mut is_pending = vec![false; node_count];
         let needs_leader = matches!(request, Request::Submit(_) | Request::SealNonces(_));
         let mut successes = self.last_leader_index.subscribe();
-        let mut next_index = *successes.borrow();
+        let mut selector = NodeSelector::new(node_count, *successes.borrow());
         let mut search_guard = None;
-        let mut leader_index = None;
-        let mut known_leader_index = Some(next_index);
         let mut next_attempt_time = Instant::now();
         let mut failure_count = 0;
         let mut last_error = None;
         while Instant::now() < deadline {
             let is_due = Instant::now() >= next_attempt_time;
             let may_search = !needs_leader || search_guard.is_some();
-            let is_blocked = is_due && !may_search && known_leader_index.is_none();
+            let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
-                let index = known_leader_index.take().or_else(|| {
-                    leader_index.take().filter(|&index: &usize| !is_pending[index]).or_else(|| {
-                        let mut rotation =
-                            (1..=node_count).map(|offset| (next_index + offset) % node_count);
-                        next_index = rotation.find(|&index| !is_pending[index])?;
-                        Some(next_index)
-                    })
-                });
-                if let Some(index) = index.filter(|&index| !is_pending[index]) {
-                    is_pending[index] = true;
+                if let Some(index) = selector.select_node() {
                     let call = self.links[index].call(request.clone());
                     attempts.push(call.map(move |result| (index, result)));
                 }
@@ -127,7 +115,7 @@ impl RegistryClient {
                 biased;
                 Some(attempt) = attempts.next() => attempt,
                 _ = successes.changed(), if is_blocked => {
-                    known_leader_index = Some(*successes.borrow()).filter(|&index| !is_pending[index]);
+                    selector.known_leader_index = Some(*successes.borrow()).filter(|&index| !selector.is_pending[index]);
                     continue;
                 }
                 guard = self.search_lock.lock(), if is_blocked => {
@@ -145,7 +133,7 @@ impl RegistryClient {
                     return Ok(response);
                 }
                 Err(LinkError::Request(RequestError::NotLeader { leader })) => {
-                    leader_index = leader.and_then(|key| self.find_node(&key));
+                    selector.redirect_index = leader.and_then(|key| self.find_node(&key));
                 }
                 Err(LinkError::Request(error))
                     if !matches!(error, RequestError::Unavailable(_)) =>
@@ -154,7 +142,7 @@ impl RegistryClient {
                 }
                 Err(error) => last_error = Some(error),
             }
-            is_pending[index] = false;
+            selector.is_pending[index] = false;
             failure_count += 1;
             let delay = if failure_count % node_count == 0 { RETRY_DELAY } else { Duration::ZERO };
             next_attempt_time = Instant::now() + delay;
@@ -168,5 +156,42 @@ impl RegistryClient {
 
     fn find_node(&self, key: &PublicKey) -> Option<usize> {
         self.links.iter().position(|link| link.endpoint().public_key == *key)
+    }
+}
+
+/// The order in which one request tries the nodes.
+struct NodeSelector {
+    is_pending: Vec<bool>,
+    /// Where another request has succeeded. Asking that node is no search.
+    known_leader_index: Option<usize>,
+    /// The leader that a node has named.
+    redirect_index: Option<usize>,
+    rotation_index: usize,
+}
+
+impl NodeSelector {
+    fn new(node_count: usize, leader_index: usize) -> Self {
+        Self {
+            is_pending: vec![false; node_count],
+            known_leader_index: Some(leader_index),
+            redirect_index: None,
+            rotation_index: leader_index,
+        }
+    }
+
+    /// Returns the next node that has no pending attempt, and records that it has one.
+    fn select_node(&mut self) -> Option<usize> {
+        let (node_count, is_idle) =
+            (self.is_pending.len(), |&index: &usize| !self.is_pending[index]);
+        let hint =
+            self.known_leader_index.take().or_else(|| self.redirect_index.take()).filter(is_idle);
+        if hint.is_none() {
+            let mut rotation =
+                (1..=node_count).map(|offset| (self.rotation_index + offset) % node_count);
+            self.rotation_index = rotation.find(is_idle)?;
+        }
+        let index = hint.unwrap_or(self.rotation_index);
+        self.is_pending[index] = true;
+        Some(index)
     }
 }
