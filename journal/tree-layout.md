@@ -128,6 +128,5 @@ to verify, such as reusing the verified contributions of owners that have not ch
 - Aggregation is bound by cache misses, because 41 builders take turns on each batch. Batches of 131,072 rows instead
   of 16,384 took 0.74 s instead of 0.99, and one view at a time took 0.59 s. Views also map the same columns to keys
   separately.
-- Splits follow the dimension order strictly, so a filter on a late dimension opens every leaf: the wide queries that
-  standing views can serve average 63 KB. The format allows interleaved splits, but appends assume lexicographic order.
+- Interleaved splits and a denser layout in memory were [measured later](tree-memory.md).
 - Optimal alphabetic trees would save an estimated 6 to 9 bytes over median splits.
