@@ -21,7 +21,7 @@ pub const RECORDS_PER_REQUEST: usize = 50;
 pub const MAX_PENDING_TARGETS: usize = 1 << 18;
 /// An analyst is refused once its pending targets, times this factor, reach the free capacity.
 pub const FAIR_SHARE_FACTOR: usize = 4;
-/// Queries are refused once requests queue for longer than this at a typical owner.
+/// Queries are refused once requests queue for longer than this at owners.
 pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(200);
 /// The refused fraction grows linearly, and is 1 at this backlog. It is well below
 /// [`MAX_LATE_AGE`], at which clients would request every proof a second time.

@@ -21,7 +21,14 @@ const ANALYST_STRIDE_MS: u64 = SHEDDING_PERIOD_MS * 618 / 1000 + 1;
 /// The backlog is averaged over about this many samples, which span several batches.
 const SMOOTHING_SAMPLE_COUNT: u32 = 8;
 
-/// The time for which requests queue at a typical owner of one shard. Clones share the value.
+/// The slowest one in this many connections is ignored. That exceeds the 5% of owners that default
+/// coverage can omit, so owners cause refusals only if queries would fail without them.
+const OUTLIER_DIVISOR: usize = 16;
+
+/// A small shard ignores up to this many connections, but at most a quarter.
+const SMALL_SHARD_OUTLIER_COUNT: usize = 16;
+
+/// The time for which requests queue at the owners of one shard. Clones share the value.
 #[derive(Clone, Default)]
 pub struct Backlog {
     mean_microseconds: Arc<AtomicU64>,
@@ -32,15 +39,12 @@ impl Backlog {
         Duration::from_micros(self.mean_microseconds.load(Relaxed))
     }
 
-    /// Adds the upper quartile of `backlogs`, which has one item for each connection.
-    ///
-    /// Half of the connections only serve retries, so this is the median of the others. Slow or
-    /// dishonest owners cannot cause refusals unless they are that many.
+    /// Adds the greatest of `backlogs`, which has one item for each connection, apart from outliers.
     pub fn add_sample(&self, mut backlogs: Vec<Duration>) {
-        let sample = match backlogs.len() {
-            0 => Duration::ZERO,
-            length => *backlogs.select_nth_unstable(length * 3 / 4).1,
-        };
+        let length = backlogs.len();
+        let outlier_count = SMALL_SHARD_OUTLIER_COUNT.clamp(length / OUTLIER_DIVISOR, length / 4);
+        let index = length.checked_sub(outlier_count + 1);
+        let sample = index.map_or(Duration::ZERO, |index| *backlogs.select_nth_unstable(index).1);
         let mean = (self.get() * (SMOOTHING_SAMPLE_COUNT - 1) + sample) / SMOOTHING_SAMPLE_COUNT;
         self.mean_microseconds.store(mean.as_micros() as u64, Relaxed);
     }
@@ -58,7 +62,7 @@ pub fn admit_query(
     let excess = backlog.saturating_sub(SHEDDING_BACKLOG);
     let refused_fraction = excess.div_duration_f64(MAX_BACKLOG - SHEDDING_BACKLOG);
     if (rank as f64) < refused_fraction * SHEDDING_PERIOD_MS as f64 {
-        let reason = format!("requests queue for {} ms at a typical owner", backlog.as_millis());
+        let reason = format!("requests queue for {} ms at owners", backlog.as_millis());
         return Err(RequestError::Overloaded(reason));
     }
     Ok(())
@@ -98,12 +102,14 @@ mod tests {
     }
 
     #[test]
-    fn backlog_follows_most_busy_connections_but_not_a_few() {
+    fn backlog_ignores_a_bounded_share_of_slow_connections() {
         let backlog = Backlog::default();
-        for (slow_count, expected_ms) in [(20, 0), (40, 500), (0, 0)] {
+        for (count, slow_count, expected_ms) in
+            [(320, 20, 0), (320, 21, 500), (24, 6, 0), (24, 7, 500), (0, 0, 0)]
+        {
             let get_backlog =
                 |index| Duration::from_millis(if index < slow_count { 500 } else { 0 });
-            (0..100).for_each(|_| backlog.add_sample((0..100).map(get_backlog).collect()));
+            (0..100).for_each(|_| backlog.add_sample((0..count).map(get_backlog).collect()));
             assert!(backlog.get().as_millis().abs_diff(expected_ms) <= 1, "{:?}", backlog.get());
         }
     }

@@ -96,7 +96,7 @@ impl Probe for Coordinator {
             ),
             (
                 "vfq_coordinator_backlog_seconds",
-                "The time for which requests queue at a typical owner.",
+                "The time for which requests queue at owners.",
                 status.backlog.as_secs_f64(),
             ),
         ]
