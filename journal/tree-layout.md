@@ -122,6 +122,7 @@ rows, 600 queries, and the fastest of 60 rounds, with the variants running side 
 The last one saves about 0.5 ms of CPU in an answer and adds 4 to 6 ms of transfer at 100 Mbit/s. The profile is flat:
 inner nodes take a third, leaf decoding a third, selection a sixth and hashing an eighth. A large gain needs fewer proofs
 to verify, such as reusing the verified contributions of owners that have not changed.
+[A third attempt](verification-speed.md) changed the format.
 
 ## Not done
 

@@ -19,7 +19,8 @@ Sizes are arithmetic for 41 views and 4,000 owners. Only the chosen option was b
 
 A session downloads a root when it changes, an estimated 190 roots a query, but checks a path for each of 4,000 owners.
 So a byte in the root costs a twentieth of a byte in a proof. Sixteen slots cost about 0.09 MB of state sync a query.
-Doubling them would cost 0.1 MB more and save about as much, so 16 is near the optimum.
+Doubling them would cost 0.1 MB more and save about as much, so 16 seemed near the optimum.
+[A later measurement](verification-speed.md) raised it to 21.
 
 ## One position for each view
 
