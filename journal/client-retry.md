@@ -9,6 +9,7 @@ client must also give up, yet exclude at most 0.1% of healthy owners.
 Unless stated, figures are from `crates/vfq-client/examples/query_cost.rs`: a count of one code
 over 400 simulated owners, 6 of them down. All machines were shared with other work, so only
 figures in one table are comparable. Rejected options were temporary patches.
+[A later entry](tail-latency.md) revises the grace period, the wait for a silent coordinator and the retries of offline owners.
 
 ## Retry at once
 
