@@ -7,7 +7,8 @@ disk no longer holds what it committed to. The same code has to run as one 50M-r
 restart in 10 s, 1 GB) and as 500 owners in a simulator process that write almost nothing.
 
 Unless marked otherwise, figures are from 4 pinned cores of an AMD EPYC VM, with the 41 default views and a 2.6 GB CSV
-of 50M synthetic rows in the page cache. Each is a single run; repeated runs differed by up to 25%.
+of 50M synthetic rows in the page cache. Each is a single run; repeated runs differed by up to 25%. The builder, the snapshot
+costs and the priority of builds have changed since: see [From rows to cells](aggregation.md).
 
 ## Layout
 
