@@ -30,6 +30,8 @@ Only the chosen options were built. The others were rejected by these arguments.
   then take owners out and add to it.
 - **A restored owner could not connect.** In the runbook's first run, one of its configured coordinators had been removed
   and the other had a new key, and the backup lacked the stored list. The restore now includes a `join`.
+- **A coordinator was ready too early.** Revoking the old coordinator as soon as the new one had a checkpoint left half of
+  six owners without a connection for 0.2 s, because they were still in their reconnection delay. Readiness now waits 4 s.
 - **A revoked analyst can get exit code 5 instead of 1.** A denial counts only if every known coordinator gives it. A
   session now forgets removed coordinators, but an analyst that was revoked before a coordinator's rotation cannot.
 

@@ -37,7 +37,7 @@ owners. Other jobs ran on both machines; the 32-core one had load averages of 13
   that it was returning memory and faulting it in again. Delaying that changed nothing, so it is probably first use.
 - p99 at 5,000/s is more than twice that at 70/s. I suspect compaction, which blocks the consensus thread on all five
   nodes at the same entry, on one disk. Early writeback cut an isolated 16 MiB sync from 9 ms to 0.8 ms, but the
-  end-to-end difference was within the noise. The cause is not established. Next I would stagger compaction across nodes.
+  end-to-end difference was within the noise. [Later runs](registry-scale.md) traced it to the snapshot.
 - Capacity needs about 4.5 free cores for the five nodes. At 20,000/s offered, runs that competed for CPU completed
   11,900/s (32 cores, load rising from 46 to 90) and 5,700 to 11,900/s (8 cores, load up to 160).
 

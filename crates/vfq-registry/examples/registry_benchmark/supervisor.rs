@@ -22,7 +22,7 @@ pub struct Arguments {
     /// The vfq program
     #[arg(long, default_value = "vfq")]
     binary: PathBuf,
-    /// The node's directory. It grows by about 1.3 kB a write
+    /// The node's directory. It grows by about 1.5 kB a write
     #[arg(long)]
     dir: PathBuf,
     /// The index of the node
