@@ -1,12 +1,13 @@
 //! Runs a request that any coordinator can serve, so that no single coordinator can block it.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use vfq_net::protocol::RequestError;
 use vfq_net::{Link, LinkError, Refusal};
 
@@ -17,6 +18,11 @@ use crate::coordinators::RoutingTable;
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// The delay before a coordinator that failed is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Time limits are this many times longer while a reply is arriving. The whole state takes seconds
+/// on a slow link, and a hedged or repeated request would only divide that link.
+const TRANSFER_TIME_FACTOR: u32 = 4;
+/// The delay between two tests of whether a reply is arriving.
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The time limits of one request.
 #[derive(Clone, Copy)]
@@ -39,13 +45,14 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
     let start = Instant::now();
-    let deadline = start + timeouts.total;
+    let is_receiving = || table.peers.iter().any(|peer| peer.link.is_receiving());
+    let mut deadline = pin!(sleep_longer_while(timeouts.total, is_receiving));
     let mut queue: VecDeque<_> = order_peers(table).map(|index| (index, start)).collect();
     let mut errors: Vec<Option<QueryError>> = table.peers.iter().map(|_| None).collect();
     let mut attempts = FuturesUnordered::new();
     let attempt = &attempt;
 
-    while Instant::now() < deadline && !is_refusal_confirmed(&errors) {
+    while !is_refusal_confirmed(&errors) {
         if attempts.len() < MAX_CONCURRENT_ATTEMPTS
             && let Some((index, not_before)) = queue.pop_front()
         {
@@ -53,21 +60,31 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
                 if not_before > Instant::now() {
                     sleep_until(not_before).await;
                 }
-                let result = timeout(timeouts.total / 2, attempt(table.peers[index].link.clone()));
-                (index, result.await.unwrap_or(Err(QueryError::Unavailable("no reply".into()))))
+                let link = &table.peers[index].link;
+                tokio::select! {
+                    biased;
+                    result = attempt(link.clone()) => (index, result),
+                    () = sleep_longer_while(timeouts.total / 2, || link.is_receiving()) => {
+                        (index, Err(QueryError::Unavailable("no reply".into())))
+                    }
+                }
             });
         }
-        let hedge_time = deadline.min(Instant::now() + timeouts.hedge_delay);
-        match timeout_at(hedge_time, attempts.next()).await {
-            Ok(Some((index, Err(error))))
+        let completed = tokio::select! {
+            biased;
+            completed = attempts.next() => completed,
+            () = &mut deadline => break,
+            () = sleep_longer_while(timeouts.hedge_delay, is_receiving) => continue,
+        };
+        match completed {
+            Some((index, Err(error)))
                 if is_refusal(&error) || matches!(error, QueryError::Unavailable(_)) =>
             {
                 errors[index] = Some(error);
                 queue.push_back((index, Instant::now() + RETRY_DELAY));
             }
-            Ok(Some((_, result))) => return result,
-            Ok(None) => break,
-            Err(_) => {}
+            Some((_, result)) => return result,
+            None => break,
         }
     }
 
@@ -103,6 +120,18 @@ impl From<LinkError> for QueryError {
     }
 }
 
+/// Sleeps for `duration`, of which any part during which `is_receiving` holds takes
+/// [`TRANSFER_TIME_FACTOR`] times as long.
+async fn sleep_longer_while(duration: Duration, is_receiving: impl Fn() -> bool) {
+    let mut remaining = duration;
+    while !remaining.is_zero() {
+        let (start, factor) =
+            (Instant::now(), if is_receiving() { TRANSFER_TIME_FACTOR } else { 1 });
+        sleep(remaining.saturating_mul(factor).min(TRANSFER_POLL_INTERVAL)).await;
+        remaining = remaining.saturating_sub(start.elapsed() / factor);
+    }
+}
+
 /// Returns the indexes of the peers, healthy ones first. The order is random to spread the load.
 fn order_peers(table: &RoutingTable) -> impl Iterator<Item = usize> {
     let mut indexes: Vec<_> = (0..table.peers.len()).collect();
@@ -135,6 +164,16 @@ fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn arriving_reply_extends_a_timeout_by_a_bounded_factor() {
+        for (transfer_ms, expected_ms) in [(0, 1_000), (2_000, 2_500), (u128::MAX, 4_000)] {
+            let start = Instant::now();
+            let is_receiving = || start.elapsed().as_millis() < transfer_ms;
+            sleep_longer_while(Duration::from_secs(1), is_receiving).await;
+            assert_eq!(start.elapsed().as_millis(), expected_ms);
+        }
+    }
 
     #[test]
     fn denial_needs_every_coordinator() {

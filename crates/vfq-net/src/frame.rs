@@ -104,6 +104,11 @@ impl FrameReader {
     pub fn take_progress(&mut self) -> bool {
         std::mem::take(&mut self.has_progress)
     }
+
+    /// Returns whether a frame has begun to arrive and is not complete.
+    pub fn has_partial_frame(&self) -> bool {
+        self.header_length > 0
+    }
 }
 
 /// The sending half of a connection.

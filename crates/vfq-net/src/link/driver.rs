@@ -37,6 +37,7 @@ pub struct Driver {
     pub status: watch::Sender<LinkStatus>,
     pub state_changes: watch::Sender<u64>,
     pub additional_keys: watch::Sender<Vec<PublicKey>>,
+    pub is_receiving: watch::Sender<bool>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -54,6 +55,7 @@ impl Driver {
             status: watch::Sender::new(LinkStatus::Connecting),
             state_changes: watch::Sender::new(0),
             additional_keys: watch::Sender::default(),
+            is_receiving: watch::Sender::default(),
             endpoint,
             options,
             commands,
@@ -81,6 +83,7 @@ impl Driver {
                 Ok(connection) => {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
+                    self.is_receiving.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                     }
@@ -155,7 +158,9 @@ impl Driver {
                     heartbeat.send_silence = Duration::ZERO;
                 }
                 () = &mut timer => {
-                    if heartbeat.advance(reader.take_progress(), !self.open_requests.is_empty())? {
+                    let has_received = reader.take_progress();
+                    self.is_receiving.send_replace(has_received && reader.has_partial_frame());
+                    if heartbeat.advance(has_received, !self.open_requests.is_empty())? {
                         writer.queue_message(&ClientMessage::Ping);
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);

@@ -89,6 +89,7 @@ struct Shared {
     status: watch::Receiver<LinkStatus>,
     state_changes: watch::Sender<u64>,
     additional_keys: watch::Sender<Vec<PublicKey>>,
+    is_receiving: watch::Receiver<bool>,
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
 }
@@ -107,6 +108,7 @@ impl Link {
             status: driver.status.subscribe(),
             state_changes: driver.state_changes.clone(),
             additional_keys: driver.additional_keys.clone(),
+            is_receiving: driver.is_receiving.subscribe(),
             is_stalled,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver.run(key, stall_receiver))),
         }))
@@ -120,6 +122,11 @@ impl Link {
     /// Returns whether requests currently fail at once.
     pub fn is_disconnected(&self) -> bool {
         matches!(*self.0.status.borrow(), LinkStatus::Disconnected(_))
+    }
+
+    /// Returns whether bytes of an incomplete frame were arriving at the latest heartbeat.
+    pub fn is_receiving(&self) -> bool {
+        *self.0.is_receiving.borrow()
     }
 
     /// Returns a receiver of the connection's state.
