@@ -89,7 +89,7 @@ impl OccurrenceCounts {
         let unequal_count = earlier.sample.len() - equal_count;
         let is_subset =
             current.sample.iter().all(|(hash, count)| earlier.sample.get(hash) == Some(count));
-        if is_conclusive_sample(equal_count, earlier.sample.len())
+        if equal_count >= MIN_CONCLUSIVE_SCORE + 2 * unequal_count
             || earlier.runs.iter().any(|run| run.is_distinctive && contains_run(run))
             || is_subset && current.is_distinctive()
         {
@@ -104,9 +104,4 @@ impl OccurrenceCounts {
             Evidence::None
         }
     }
-}
-
-/// Whether a sample, of which `equal_count` rows occur equally often on both sides, is conclusive.
-pub(super) fn is_conclusive_sample(equal_count: usize, sample_size: usize) -> bool {
-    equal_count >= MIN_CONCLUSIVE_SCORE + 2 * (sample_size - equal_count)
 }

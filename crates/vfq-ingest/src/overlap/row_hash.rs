@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 
@@ -55,6 +56,18 @@ pub fn hash_rows(batch: &RowBatch, attributes: &BTreeSet<AttributeId>) -> Vec<u6
         }
     }
     sums.into_iter().map(mix_bits).collect()
+}
+
+/// Returns the date of each row, which is [`NULL_INTEGER`] unless it is one of the `attributes`.
+pub fn list_dates(
+    batch: &RowBatch,
+    attributes: &BTreeSet<AttributeId>,
+) -> impl Iterator<Item = i64> {
+    let dates = match batch.columns.get(&SERVICE_DATE) {
+        Some(Column::Integers(dates)) if attributes.contains(&SERVICE_DATE) => &dates[..],
+        _ => &[],
+    };
+    (0..batch.row_count).map(|index| dates.get(index).copied().unwrap_or(NULL_INTEGER))
 }
 
 /// The finalizer of SplitMix64, a bijection.

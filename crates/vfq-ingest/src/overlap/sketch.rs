@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
+use vfq_core::rows::{NULL_INTEGER, RowBatch};
 use vfq_core::value::Value;
 
-use super::row_hash::{RUN_ROW_COUNT, RunHasher, hash_rows};
+use super::row_hash::{RUN_ROW_COUNT, RunHasher, hash_rows, list_dates};
 
 /// The number of distinct rows in a sample.
 const SAMPLE_ROW_COUNT: usize = 64;
@@ -22,6 +23,9 @@ pub struct FileSketch {
     pub attributes: BTreeSet<AttributeId>,
     /// The number of rows.
     pub row_count: u64,
+    /// The earliest and the latest date.
+    date_bounds: Option<(i64, i64)>,
+    has_undated_rows: bool,
     /// The least row hashes, each with the number of rows that have it.
     pub(super) sample: BTreeMap<u64, u64>,
     /// The first rows and the last rows.
@@ -47,6 +51,21 @@ pub struct SketchBuilder {
 }
 
 impl FileSketch {
+    /// Whether the dates of the two files allow any of their rows to be equal in `attributes`.
+    pub fn may_share_rows(&self, other: &Self, attributes: &BTreeSet<AttributeId>) -> bool {
+        !attributes.contains(&SERVICE_DATE)
+            || self.has_undated_rows && other.has_undated_rows
+            || (self.date_bounds.zip(other.date_bounds)).is_some_and(
+                |((min, max), (other_min, other_max))| min <= other_max && other_min <= max,
+            )
+    }
+
+    /// Whether the file can have a row of `date`, which may be [`NULL_INTEGER`].
+    pub(super) fn covers_date(&self, date: i64) -> bool {
+        self.date_bounds.is_some_and(|(min, max)| (min..=max).contains(&date))
+            || self.has_undated_rows && date == NULL_INTEGER
+    }
+
     /// Whether the rows have too many distinct values to recur together by chance.
     pub(super) fn is_distinctive(&self) -> bool {
         self.runs.iter().any(|run| run.is_distinctive)
@@ -56,13 +75,22 @@ impl FileSketch {
 impl SketchBuilder {
     /// Adds the next rows of the file.
     pub fn add_batch(&mut self, batch: &RowBatch) {
-        let FileSketch { attributes, row_count, sample, .. } = &mut self.sketch;
+        let FileSketch { attributes, row_count, date_bounds, has_undated_rows, sample, .. } =
+            &mut self.sketch;
         for (&id, column) in &batch.columns {
             if (0..batch.row_count).any(|index| !column.get_value(index).is_null()) {
                 attributes.insert(id);
             }
         }
         *row_count += batch.row_count as u64;
+        for date in list_dates(batch, attributes) {
+            if date == NULL_INTEGER {
+                *has_undated_rows = true;
+            } else {
+                let (min, max) = date_bounds.unwrap_or((date, date));
+                *date_bounds = Some((min.min(date), max.max(date)));
+            }
+        }
         let hashes = hash_rows(batch, attributes);
         let mut max_hash = u64::MAX;
         for &hash in &hashes {

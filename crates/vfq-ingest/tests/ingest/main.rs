@@ -5,5 +5,6 @@ mod formats;
 mod json_lines;
 mod overlap;
 mod parquet;
+mod row_comparison;
 mod support;
 mod totals;

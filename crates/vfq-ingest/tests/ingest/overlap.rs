@@ -7,8 +7,7 @@ use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_ingest::overlap::{
-    Evidence, FileSketch, KnownRowsBuilder, OverlapDetector, SketchBuilder, StoredRowProbe,
-    estimate_collision_probability,
+    Evidence, FileSketch, KnownRowsBuilder, OverlapDetector, RowComparison, SketchBuilder,
 };
 
 fn build_batch(amounts: &[i64]) -> RowBatch {
@@ -33,11 +32,12 @@ fn compare_files(earlier: &[i64], current: &RowBatch) -> Evidence {
     detector.finish().1[0]
 }
 
-fn probe_rows(stored: &[i64], current: &[i64]) -> bool {
+fn compare_rows(stored: &[i64], current: &[i64]) -> bool {
     let sketch = build_sketch(current, 100);
-    let mut probe = StoredRowProbe::new(&sketch);
-    probe.add_batch(&build_batch(stored));
-    probe.is_conclusive(estimate_collision_probability(&build_batch(current)))
+    let mut comparison = RowComparison::new(&sketch, &sketch.attributes);
+    comparison.add_file_batch(&build_batch(current));
+    comparison.add_stored_batch(&build_batch(stored));
+    comparison.detect_repetition()
 }
 
 fn generate_amounts(random: &mut ChaCha8Rng, row_count: usize, distinct_count: i64) -> Vec<i64> {
@@ -75,7 +75,7 @@ fn independent_files_are_never_conclusive_however_many_rows_they_share() {
         for row_count in [1, 5, 16, 20, 64, 300, 3_000].repeat(40) {
             let [old, new] =
                 [(); 2].map(|()| generate_amounts(&mut random, row_count, distinct_count));
-            assert!(!probe_rows(&old, &new), "{old:?} {new:?}");
+            assert!(!compare_rows(&old, &new), "{old:?} {new:?}");
             assert_ne!(
                 compare_files(&old, &build_batch(&new)),
                 Evidence::Conclusive,
@@ -86,10 +86,12 @@ fn independent_files_are_never_conclusive_however_many_rows_they_share() {
 }
 
 #[test]
-fn probe_finds_excerpts_but_not_the_common_rows_of_independent_files() {
+fn comparison_finds_undated_excerpts_but_not_the_common_rows_of_independent_files() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let [old, new] = [1_000, 200].map(|count| generate_amounts(&mut random, count, 10_000_000));
-    assert!(probe_rows(&old, &old[500..530]) && probe_rows(&old, &[&old[500..700], &new].concat()));
+    assert!(
+        compare_rows(&old, &old[500..530]) && compare_rows(&old, &[&old[500..700], &new].concat())
+    );
     for exponent in [2.0, 5.0, 8.0, 11.0, 16.0, 24.0] {
         for (stored_count, row_count) in
             [(3, 3), (30, 30), (300, 300), (5_000, 10), (5_000, 500)].repeat(20)
@@ -100,7 +102,7 @@ fn probe_finds_excerpts_but_not_the_common_rows_of_independent_files() {
                     (0..count).map(|_| f64::exp2(random.random_range(0.0..exponent)) as i64),
                 )
             });
-            assert!(!probe_rows(&old, &new), "{exponent} {stored_count} {row_count}");
+            assert!(!compare_rows(&old, &new), "{exponent} {stored_count} {row_count}");
         }
     }
 }
@@ -145,7 +147,7 @@ fn sketch_matches_its_test_vector() {
     builder.add_batch(&batch);
     assert_eq!(
         hex::encode(encode(&builder.finish())),
-        "0203060202ceda9286affbd6adcb0101eccabd98c0bdedb2cf0101aa9e81dba8d0dde9ad0100aa9e81dba8d0\
-         dde9ad0100"
+        "02030602000102ceda9286affbd6adcb0101eccabd98c0bdedb2cf0101aa9e81dba8d0dde9ad0100aa9e81db\
+         a8d0dde9ad0100"
     );
 }

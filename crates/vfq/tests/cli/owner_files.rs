@@ -2,7 +2,10 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::Range;
 use std::process::{Child, Command, Stdio};
+
+use chrono::NaiveDate;
 
 use crate::harness::wait_until;
 use crate::owner::{Clinic, TOTALS_SQL};
@@ -114,6 +117,28 @@ fn excerpts_unions_of_tiny_files_and_truncated_pipes_add_nothing() {
     assert_eq!(command.0.wait().unwrap().code(), Some(2));
     clinic.wait_for_log("it ends inside a line");
     clinic.assert_visits(10_000);
+}
+
+#[test]
+fn export_that_repeats_two_dates_is_refused_even_with_a_new_column() {
+    // Ten visits a day, ordered by patient.
+    let format_export = |days: Range<u64>| {
+        let visits = (0..10).flat_map(|patient| days.clone().map(move |day| day * 10 + patient));
+        let rows = visits.map(|visit| {
+            let date = NaiveDate::from_yo_opt(2025, visit as u32 / 10 + 1).unwrap();
+            format!("{date},{},{visit}\n", visit % 10)
+        });
+        format!("service_date,age,dispense_amount\n{}", String::from_iter(rows))
+    };
+    let clinic = Clinic::start();
+    clinic.assert_load("a.csv", &format_export(0..90).replace("age", "years"), "loaded 900 rows");
+    for days in [88..180, 178..270] {
+        let export = format_export(days);
+        clinic.ingest_text("", &export).assert_failure(2, "it repeats 20 rows");
+        clinic.ingest_text("--repeated-rows skip", &export).assert_success();
+    }
+    clinic.assert_load("b.csv", &format_export(270..360), "loaded 900 rows");
+    clinic.assert_visits(3_600);
 }
 
 #[test]

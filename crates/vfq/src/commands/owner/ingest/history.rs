@@ -2,31 +2,25 @@
 //!
 //! A file's summary is part of the record that commits its rows, so no crash separates the two.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::{anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_files::FileFormat;
 use vfq_ingest::overlap::{
-    Evidence, FileSketch, KnownRows, KnownRowsBuilder, OverlapDetector, StoredRowProbe,
-    estimate_collision_probability,
+    Evidence, FileSketch, KnownRows, KnownRowsBuilder, OverlapDetector, RowComparison,
 };
 use vfq_owner::{ControlClient, LoadDescription, LoadId};
 
-use super::input::{Content, Input, Schema};
+use super::input::{Content, Input, ReadReport, Schema};
 use crate::commands::owner::classify_error;
 use crate::exit::CommandResult;
 
-const SUMMARY_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 1 };
+const SUMMARY_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 2 };
 /// The most earlier files whose bytes are compared with the start of a new one.
 const MAX_PREFIX_COMPARISONS: usize = 16;
-/// Stored rows are searched for a new file's sample up to this multiple of its own row count,
-const PROBED_ROWS_PER_ROW: u64 = 200;
-/// or up to this number if it is greater,
-const MIN_PROBED_ROW_COUNT: u64 = 1_000_000;
-/// in at most this many files.
-const MAX_PROBED_FILE_COUNT: usize = 2_000;
 
 /// The earlier files, in the order of their loads.
 pub struct FileHistory(Vec<(LoadDescription, FileSummary)>);
@@ -74,7 +68,7 @@ impl FileHistory {
         Ok(Self(files))
     }
 
-    /// Reads `input` once, and returns the stored rows of the files that it repeats.
+    /// Returns the stored rows of the files that `input` repeats.
     pub async fn find_repetition(
         &self,
         client: &mut ControlClient,
@@ -86,13 +80,7 @@ impl FileHistory {
         }
         let mut detector =
             OverlapDetector::new(self.0.iter().map(|(_, file)| &file.sketch).collect());
-        let mut collision_probability = None;
-        let reading = input.read_batches(schema, async |batch| {
-            detector.add_batch(&batch);
-            collision_probability.get_or_insert_with(|| estimate_collision_probability(&batch));
-            // The owner aborts the load of a silent client.
-            client.get_status().await.map(drop).map_err(classify_error)
-        });
+        let reading = scan_input(client, input, schema, |batch| detector.add_batch(batch));
         let has_unmapped_columns = reading.await?.has_unmapped_columns;
         let (sketch, evidence) = detector.finish();
         let (mut indexes, doubtful_indexes) =
@@ -107,16 +95,24 @@ impl FileHistory {
         })
         .await?;
 
-        let probed_indexes = self.select_probed_files(sketch.row_count, &indexes);
-        let mut probe = StoredRowProbe::new(&sketch);
-        self.read_rows(client, &probed_indexes, |_, batch| probe.add_batch(batch)).await?;
-        if collision_probability.is_some_and(|probability| probe.is_conclusive(probability)) {
-            // The sample is too small to tell which of these files hold the other rows.
-            self.read_rows(client, &probed_indexes, |_, batch| {
-                known_rows.add_batch(batch, &sketch.attributes)
+        for (attributes, mut compared_indexes) in self.plan_comparisons(&sketch) {
+            compared_indexes.retain(|index| !indexes.contains(index));
+            if compared_indexes.is_empty() {
+                continue;
+            }
+            let mut comparison = RowComparison::new(&sketch, attributes);
+            scan_input(client, input, schema, |batch| comparison.add_file_batch(batch)).await?;
+            self.read_rows(client, &compared_indexes, |_, batch| {
+                comparison.add_stored_batch(batch)
             })
             .await?;
-            indexes.extend(probed_indexes);
+            if comparison.detect_repetition() {
+                self.read_rows(client, &compared_indexes, |_, batch| {
+                    known_rows.add_batch(batch, attributes)
+                })
+                .await?;
+                indexes.extend(compared_indexes);
+            }
         }
 
         let repeated_loads = self.add_repeated_files(&mut indexes);
@@ -136,22 +132,25 @@ impl FileHistory {
         }))
     }
 
-    /// Returns the latest files outside `known_indexes` that fit the budget of a file of `row_count` rows.
-    fn select_probed_files(
-        &self,
-        row_count: u64,
-        known_indexes: &BTreeSet<usize>,
-    ) -> BTreeSet<usize> {
-        let mut free_row_count = MIN_PROBED_ROW_COUNT.max(PROBED_ROWS_PER_ROW * row_count);
-        let reserve_rows = |&index: &usize| {
-            let rows = &self.0[index].0.stored.rows;
-            free_row_count
-                .checked_sub(rows.end - rows.start)
-                .map(|count| free_row_count = count)
-                .is_some()
-        };
-        let indexes = (0..self.0.len()).rev().filter(|index| !known_indexes.contains(index));
-        indexes.filter(reserve_rows).take(MAX_PROBED_FILE_COUNT).collect()
+    /// Returns the attributes in which to compare the file with `sketch`, each with the indexes of
+    /// the files whose rows it may repeat. Files that had only some of its attributes come first.
+    fn plan_comparisons<'a>(
+        &'a self,
+        sketch: &'a FileSketch,
+    ) -> Vec<(&'a BTreeSet<AttributeId>, BTreeSet<usize>)> {
+        let mut indexes_by_attributes = BTreeMap::<_, BTreeSet<usize>>::new();
+        for (index, (_, FileSummary { sketch: earlier, .. })) in self.0.iter().enumerate() {
+            for attributes in [&earlier.attributes, &sketch.attributes] {
+                if attributes.is_subset(&sketch.attributes)
+                    && sketch.may_share_rows(earlier, attributes)
+                {
+                    indexes_by_attributes.entry(attributes).or_default().insert(index);
+                }
+            }
+        }
+        let mut comparisons = Vec::from_iter(indexes_by_attributes);
+        comparisons.sort_by_key(|(attributes, _)| attributes.len());
+        comparisons
     }
 
     /// Passes the stored rows of the files with `indexes` to `visit`.
@@ -225,6 +224,21 @@ impl FileHistory {
         }
         root_ids
     }
+}
+
+/// Passes the rows of `input` to `visit` without storing them.
+async fn scan_input(
+    client: &mut ControlClient,
+    input: &Input,
+    schema: &Schema,
+    mut visit: impl FnMut(&RowBatch),
+) -> CommandResult<ReadReport> {
+    let reading = input.read_batches(schema, async |batch| {
+        visit(&batch);
+        // The owner aborts the load of a silent client.
+        client.get_status().await.map(drop).map_err(classify_error)
+    });
+    reading.await
 }
 
 impl Repetition {
