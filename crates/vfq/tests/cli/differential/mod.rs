@@ -40,6 +40,7 @@ struct Observation {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "needs DuckDB; scripts/test runs it"]
 async fn random_statements_match_duckdb() {
     let read_setting = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let seed = read_setting("VFQ_TEST_SEED").unwrap_or(1);

@@ -22,10 +22,21 @@ use self::page::{Step, find_missing_line, parse_page};
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const PAGE_TIMEOUT: Duration = Duration::from_secs(900);
 const CONCURRENT_PAGE_COUNT: usize = 3;
+const INTERFACE_PAGES: [&str; 2] = ["docs/proxy.md", "docs/python.md"];
 
 #[test]
-fn every_example_in_the_documentation_runs() {
-    let (pages, failures) = (Mutex::new(list_pages()), Mutex::new(Vec::new()));
+fn every_example_of_the_program_runs() {
+    run_pages(list_pages().into_iter().filter(|page| !INTERFACE_PAGES.contains(&page.as_str())));
+}
+
+#[test]
+#[ignore = "needs the Python package, psql and R; scripts/test runs it"]
+fn every_example_of_the_interfaces_runs() {
+    run_pages(list_pages().into_iter().filter(|page| INTERFACE_PAGES.contains(&page.as_str())));
+}
+
+fn run_pages(pages: impl Iterator<Item = String>) {
+    let (pages, failures) = (Mutex::new(Vec::from_iter(pages)), Mutex::new(Vec::new()));
     let take_page = || pages.lock().unwrap().pop();
     std::thread::scope(|scope| {
         for _ in 0..CONCURRENT_PAGE_COUNT {
