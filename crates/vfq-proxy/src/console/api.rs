@@ -96,9 +96,10 @@ impl Console {
                 .map_err(QueryError::InvalidAnswer)?
                 .verify(&trust)
         };
-        let outcome = match run_blocking(verify_answer).await? {
-            Ok(answer) => {
-                let discredited = answer.report_discredited_owners(&self.backend.session.state());
+        let result = run_blocking(verify_answer).await?;
+        let outcome = match async { Ok((result?, self.backend.session.sync().await?)) }.await {
+            Ok((answer, current_state)) => {
+                let discredited = answer.report_discredited_owners(&current_state);
                 let error =
                     discredited.first().map(|owner| ErrorView::new(ErrorKind::Verification, owner));
                 let mut reports = answer.build_reports(min_cell_count);

@@ -17,7 +17,7 @@ use crate::dishonest::audit_owner;
 use crate::network::{CATEGORY_VIEW, Network, OWNER, wait_for};
 use crate::owners::Forger;
 
-const QUERY: &str =
+pub const QUERY: &str =
     "query --config analyst.toml --format json --save answer -- SELECT COUNT(*) FROM records";
 
 /// Runs `vfq` in the network's directory, checks its exit code and returns its output.

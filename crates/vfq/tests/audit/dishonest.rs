@@ -36,7 +36,7 @@ pub async fn audit_owner(auditor: &Auditor) -> AuditReport {
     .await
 }
 
-async fn assert_suspended(network: &Network, report: AuditReport) -> FraudProof {
+pub async fn assert_suspended(network: &Network, report: AuditReport) -> FraudProof {
     let Verdict::Fraud { proof, submission, .. } = report.verdict else {
         panic!("expected fraud, got {report:?}")
     };

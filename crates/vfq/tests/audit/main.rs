@@ -4,5 +4,6 @@ mod commands;
 mod cross_check;
 mod dishonest;
 mod framing;
+mod interfaces;
 mod network;
 mod owners;
