@@ -146,8 +146,10 @@ async fn store_new_rows(
     let Some(Repetition { known_rows, latest_load, .. }) = repetition else {
         return Ok((stored, format!("loaded {row_count} rows from {name}")));
     };
-    let repeated =
-        format!("{} rows that repeat {}", known_rows.matched_row_count, latest_load.name);
+    let repeated = format!(
+        "{} rows that repeat {} or earlier files",
+        known_rows.matched_row_count, latest_load.name
+    );
     Ok(match row_count {
         0 => (
             latest_load.stored,
