@@ -2,6 +2,7 @@
 //!
 //! With `--nocapture` the test prints its measurements, scaled to 4,000 owners.
 
+use rayon::prelude::*;
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::default_catalog::CatalogSize;
 use vfq_core::hash::Hash;
@@ -213,11 +214,12 @@ impl Network {
             let estimate = self.scale_to_network(estimated_bytes as usize);
             if estimate * 1e6 <= MAX_IMMEDIATE_BYTES as f64 {
                 let size = self.measure_plan(query, &plan).unwrap();
-                let records = self.registry.state().catalog().views().iter();
+                let records = self.registry.state().catalog().views().par_iter();
                 let plans =
                     records.map(|record| Plan { views: vec![record.view.id; plan.views.len()] });
-                optimal_total +=
-                    plans.filter_map(|plan| self.measure_plan(query, &plan)).fold(size, f64::min);
+                optimal_total += plans
+                    .filter_map(|plan| self.measure_plan(query, &plan))
+                    .reduce(|| size, f64::min);
                 sizes.push(size);
                 ratios.push(estimate / size);
             }

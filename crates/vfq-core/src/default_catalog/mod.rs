@@ -41,9 +41,9 @@ use crate::view::{Dimension, ViewDefinition};
 pub enum CatalogSize {
     /// Counts, sums, trends, cohorts and histograms of one code or category, and tables of codes.
     Basic,
-    /// Also the mixes of up to four attributes that fit 15 MB at an owner of a million rows.
+    /// Also the mixes of up to four attributes that fit 15 MB at a mean owner of a million rows.
     Compact,
-    /// Also the mixes of up to four attributes that fit 50 MB at an owner of 3 million rows.
+    /// Also the mixes of up to four attributes that fit 50 MB at a mean owner of 3 million rows.
     #[default]
     Full,
 }
