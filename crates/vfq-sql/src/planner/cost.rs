@@ -127,6 +127,10 @@ impl<'a> CostModel<'a> {
 impl TreeModel<'_> {
     /// Estimates the proof of `row_count` rows that share their keys on the axes before `index`.
     fn estimate_subtree_bytes(&self, index: usize, row_count: f64) -> f64 {
+        // The size of a cell is undefined without rows, as under a filter that is always false.
+        if row_count == 0.0 {
+            return 0.0;
+        }
         let (count_bytes, measure_bytes) = self.estimate_opened_bytes(index, row_count);
         let opened_bytes = count_bytes + measure_bytes;
         let Some(axis) = self.axes.get(index) else { return opened_bytes.min(self.node_bytes) };

@@ -88,6 +88,13 @@ fn owner_conditions_select_owners_and_their_scans() {
 }
 
 #[test]
+fn plans_fine_groups_under_a_filter_that_is_always_false() {
+    let sql = "SELECT COUNT(*), FLOOR(dispense_amount / 0.25) * 0.25, LEFT(drug_code, 4), \
+               DATE_TRUNC('year', service_date) FROM records WHERE 1 = 0 GROUP BY ALL";
+    assert!(Network::new(4).plan_query(sql).unwrap().estimated_bytes < 10_000);
+}
+
+#[test]
 fn limits_the_number_of_owner_classes() {
     let network = Network::new(MAX_OWNER_CLASSES as u32 + 1);
     let terms: Vec<_> =
