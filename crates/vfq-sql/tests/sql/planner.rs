@@ -125,7 +125,7 @@ fn one_use_of_a_code_set_prepares_its_counts_sums_trends_and_cohorts() {
 }
 
 #[test]
-fn single_use_views_do_not_evict_the_views_of_a_code_set() {
+fn single_use_views_neither_evict_nor_share_a_slot_with_the_views_of_a_code_set() {
     let limits = Limits { max_on_demand_views: 4, ..Limits::default() };
     let (mut network, sql) = (Network::with_limits(2, limits), format_count(CODE_SET));
     for request in network.plan_query(&sql).unwrap().views_to_learn {
@@ -136,6 +136,9 @@ fn single_use_views_do_not_evict_the_views_of_a_code_set() {
         network.declare_view(&format!("WHERE age = {age}"));
     }
     assert_eq!(network.plan_query(&sql).unwrap().views_to_learn, []);
+    let [code_set @ .., single_use] =
+        network.registry.state().catalog().views().last_chunk::<4>().unwrap();
+    assert!(code_set.iter().all(|record| record.view.slot > single_use.view.slot));
 }
 
 #[test]
