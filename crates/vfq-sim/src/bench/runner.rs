@@ -133,14 +133,15 @@ impl Bench {
             let mut options = self.options.query.clone();
             options.min_coverage = query.min_coverage.unwrap_or(options.min_coverage);
             sleep_until(scheduled).await;
-            tasks.spawn(measure_query(
+            // A finished task keeps its allocation until the run ends. Boxing frees the future earlier.
+            tasks.spawn(Box::pin(measure_query(
                 session,
                 query,
                 options,
                 scheduled,
                 checked_indexes.contains(&index),
                 outages.clone(),
-            ));
+            )));
         }
         tasks
     }
