@@ -9,7 +9,7 @@ need about 4 MB. The question was how to spend the rest on the wide class, whose
 The generator's wide queries filter or group by 2 to 4 of all nine attributes, chosen uniformly, and a quarter of them sum
 the amount. That is thousands of shapes. Below, a query is *served* if some view answers it within 64 MB over 4,000 owners.
 
-The first round, up to "Cost model", reached 66%. [The second](#second-round) has the current catalogs.
+The first search reached 66%. [The later catalogs](#denser-trees-and-two-budgets) are the current ones.
 
 ## First attempt: few large views, chosen by reasoning
 
@@ -65,7 +65,7 @@ best. They matter at the thresholds: servable queries estimated above 64 MB fell
 estimate for a code set on standing views fell from 2.5 to 1.3 times its size. The planner's threshold for waiting is 80 MB
 to offset the remaining bias, and it then runs 65.7% at once.
 
-## Second round
+## Denser trees and two budgets
 
 At peak, the unserved third declared about 7 single-use views a second, which [overloaded the network](baseline.md). The
 roofline is the last row of the table above: 98% with every view. Each change below is measured by itself, on one catalog
@@ -118,8 +118,8 @@ size limit, which a test caught. Both terms are in the model now, with estimated
 
 An audit downloaded all standing views of one version within 50 s. The full catalog of 3 million rows took most of that
 over a 20 Mbit/s uplink, so a larger honest owner would have been reported as incomplete. Audits now divide such a catalog
-into groups of about 25 MB, each with the basic views. The price is that two added views are compared only when they fall
-in one group.
+into groups of about 25 MB (40 MB by the auditor's estimate), each with the basic views. The price is that two added
+views are compared only when they fall in one group.
 
 ## Not tried
 

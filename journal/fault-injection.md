@@ -23,13 +23,13 @@ Most ran on a 32-core machine shared with builds, at a load average of 100 to 33
 ## Mistakes in the harness
 
 - My first response to the slow restarts and exclusions weakened the runs: 24 appends/s instead of 40, half the scanned
-  rows, and a 3 s grace period in tests. The independent review rejected that. All three are restored.
+  rows, and a 3 s grace period in tests. That hid the faults instead of fixing them. All three are restored.
 - "Acknowledged without a majority" was a repeated announcement, answered with its old receipt. A change of load had
   restarted the numbering of attributes. Names are now unique.
 - One P3 violation was an owner that proved version 50 instead of 51 when both had the same rows, so its proof was
   correct. The dishonest owner now goes back until the proof differs.
 - With a silent coordinator and a forging owner, a query that needs that owner is unavailable, not refused. The checker
-  was wrong to reject that. It now accepts it only if the healthy owners miss the threshold; the independent review agreed.
+  was wrong to reject that. It now accepts it only if the healthy owners miss the threshold.
 
 ## Results after these changes
 

@@ -35,7 +35,7 @@ Fencing a process for good once it sees another's root was rejected: if the dupl
 the original would never answer again. A process with the right rows takes over after 5 s instead.
 
 A plain directory lock was not enough. `ingest` runs a temporary owner when none is running, so after a crash a
-continuous feed held the lock and `run` exited. The independent promise check found this. `run` now waits, with priority.
+continuous feed held the lock and `run` exited. The [promise check](promise-check.md) found this. `run` now waits, with priority.
 
 ## Row log hashing
 

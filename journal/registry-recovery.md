@@ -22,7 +22,7 @@ measures them.
 | What follows a failed write? | The node drops its memory, reloads, and rewrites its write-ahead log | Retrying the write: after a failed sync, the page cache can hold data that the disk lacks |
 | How are abandoned nodes fenced? | Disaster recovery raises the high 32 bits of the term, and a node that sees this recovers | A plain higher term. A returning follower with a higher commit index acknowledges the new leader's appends without comparing them |
 
-## Additions to the original design
+## Gaps in the first design
 
 - **Two rounds.** One report from every node is not enough. Let an entry be on X, A and B. X loses its disk and hears from
   C and D. A loses its disk, reports nothing, and recovers from B. B then does the same. X has now heard from everyone and

@@ -34,7 +34,7 @@ Considered and not built:
 Sending whole records was a wrong guess: announcements are in the record, so schema growth made every
 update larger. An append changes all 16 view slots in this measurement, so a patch saves little there.
 It matters for the burst after a view declaration. An owner that changed twice since the party's
-checkpoint was at first sent whole; [the second round](#second-round) changed that.
+checkpoint was at first sent whole; [a later change](#bursts-of-roots) patches it too.
 
 ## CPU
 
@@ -48,7 +48,7 @@ over 55%, BLAKE3 14% and serialization about 4%. Signatures alone, as the minimu
 | Version 5 with `--cfg curve25519_dalek_backend="avx512"` | 13.7 | Adopted later. It saves about 15% of a sync, but needs a compiler flag for every crate, which fails the build on other architectures |
 | Caching decompressed owner keys | 4.4 less (the cost of one decompression) | Adopted later. It needs our own batch verifier, and 160 bytes a key in every session |
 
-## Second round
+## Bursts of roots
 
 At peak, on-demand views raise the rate to about 470 roots a second. At 38 µs that is half a core for the
 25 sessions of one 2-core machine, in stalls of 35 ms on the threads that also verify proofs.
