@@ -120,6 +120,16 @@ impl Session {
         self.synchronizer().get_latest().expect("connect_with has synced").state
     }
 
+    /// Fails if the session has the steward's key, to which coordinators give no proofs.
+    pub fn require_analyst(&self) -> Result<(), QueryError> {
+        if self.0.key.public_key() == self.trust().steward_key {
+            return Err(QueryError::Denied(
+                "the steward's key cannot read proofs; use an analyst's configuration".into(),
+            ));
+        }
+        Ok(())
+    }
+
     /// Returns the cost of all syncs so far.
     pub fn sync_stats(&self) -> SyncStats {
         self.synchronizer().get_stats()

@@ -46,6 +46,7 @@ impl Session {
         statements: &[&str],
         options: &QueryOptions,
     ) -> Result<Answer, QueryError> {
+        self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
         timeout(options.timeout, self.run_query(statements, options)).await.unwrap_or_else(|_| {

@@ -24,7 +24,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
 pub struct AuditCommand {
-    /// The configuration file of an analyst or of the steward
+    /// The configuration file of an analyst
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Audit every view of every owner once, instead of running until SIGINT or SIGTERM
@@ -77,6 +77,7 @@ impl AuditCommand {
         };
         block_on(async {
             let session = self.connect_session(&config).await?;
+            session.require_analyst()?;
             let auditor = Auditor::new(session.clone(), options, baselines);
             let mut summary = Summary::default();
             let result = tokio::select! {
@@ -203,6 +204,10 @@ impl Summary {
                 FailureKind::Verification,
                 anyhow!("{violation_count} of {audit_count} audits failed"),
             ));
+        }
+        if is_finite && *audit_count > 0 && unfinished_count == audit_count {
+            let error = anyhow!("none of {audit_count} audits finished");
+            return Err(Failure::new(FailureKind::Unavailable, error));
         }
         Ok(())
     }
