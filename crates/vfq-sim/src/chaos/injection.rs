@@ -26,8 +26,9 @@ use crate::time::read_unix_time_ms;
 pub(super) const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 };
 pub(super) const FAULTS_EXTENSION: &str = "faults";
 const UNLOGGED_ROW_COUNT: usize = 10;
-/// About 30 appends. Runs are short, and faults should meet snapshots and journal compaction.
-const MAX_REPLAY_COST: u64 = 10_000_000;
+/// At most about 30 appends of 250 rows. Runs are short, and faults should meet replays, snapshots
+/// and journal compaction.
+const MAX_REPLAY_COST: u64 = 750_000_000;
 
 /// The faults in force in one process.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
