@@ -35,6 +35,17 @@ impl ServedVersions {
         self.versions.push_back((version, None));
     }
 
+    /// Adds the ascending `versions` that precede all served ones. They expire with the oldest.
+    pub fn prepend(&mut self, versions: Vec<Arc<Version>>) {
+        for version in versions.into_iter().rev() {
+            if let Some(&(ref oldest, expiry)) = self.versions.front()
+                && version.root().version < oldest.root().version
+            {
+                self.versions.push_front((version, expiry));
+            }
+        }
+    }
+
     /// Removes the versions numbered `first_version` and higher.
     pub fn remove_from(&mut self, first_version: u64) {
         self.versions.retain(|(version, _)| version.root().version < first_version);

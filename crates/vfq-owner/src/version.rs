@@ -35,12 +35,20 @@ pub struct Version {
 /// The result of [`restore_versions`].
 #[derive(Default)]
 pub struct RestoredVersions {
-    /// The newest journaled version and the predecessors that queries may still name, oldest first.
+    /// The newest journaled versions, oldest first. One of the last two is the logged one.
     pub versions: Vec<Arc<Version>>,
+    /// The input of [`restore_predecessors`], if queries may still name earlier versions.
+    pub predecessors: Option<Predecessors>,
     /// The version of the newest valid snapshot.
     pub snapshot_version: Option<u64>,
     /// The records from that snapshot's on, or all of them.
     pub records: Vec<VersionRecord>,
+}
+
+/// The records before those that [`restore_versions`] has replayed.
+pub struct Predecessors {
+    records: Vec<VersionRecord>,
+    first_retained: usize,
 }
 
 impl Version {
@@ -82,7 +90,7 @@ pub fn derive_views(
     Ok(aggregator.extend_trees(kept_trees.chain(added_trees), row_count)?.into_iter().collect())
 }
 
-/// Reproduces the recent versions among `records`, checking each against its signed root.
+/// Reproduces the newest versions among `records`, checking each against its signed root.
 /// Writes nothing. Fails only if the newest version cannot be reproduced.
 pub fn restore_versions(
     directory: &Path,
@@ -93,15 +101,28 @@ pub fn restore_versions(
     let replay =
         Replay { directory, catalog, aggregator, first_retained: find_first_retained(&records) };
     let (snapshot_index, mut versions) = replay.restore_segment(&records)?;
-    let mut end = snapshot_index.unwrap_or(0);
-    while end > replay.first_retained {
-        let Ok((start, older_versions)) = replay.restore_segment(&records[..end]) else { break };
-        versions.splice(..0, older_versions);
-        end = start.unwrap_or(0);
-    }
+    let earlier_records = &records[..snapshot_index.unwrap_or(0)];
+    let end = replay.prepend_versions(earlier_records, &mut versions, 2);
+    let Replay { first_retained, .. } = replay;
     let snapshot_version = snapshot_index.map(|index| records[index].root().version);
-    records.drain(..snapshot_index.unwrap_or(0));
-    Ok(RestoredVersions { versions, snapshot_version, records })
+    let earlier_records = records.drain(..snapshot_index.unwrap_or(0)).take(end).collect();
+    let predecessors =
+        (end > first_retained).then_some(Predecessors { records: earlier_records, first_retained });
+    Ok(RestoredVersions { versions, predecessors, snapshot_version, records })
+}
+
+/// Reproduces the versions that [`restore_versions`] has left out, oldest first. That needs another
+/// snapshot and a longer replay, so an owner starts to serve without them.
+pub fn restore_predecessors(
+    directory: &Path,
+    catalog: &Catalog,
+    aggregator: &Aggregator,
+    Predecessors { records, first_retained }: Predecessors,
+) -> Vec<Arc<Version>> {
+    let (replay, mut versions) =
+        (Replay { directory, catalog, aggregator, first_retained }, Vec::new());
+    replay.prepend_versions(&records, &mut versions, usize::MAX);
+    versions
 }
 
 /// A version was superseded before the version after its successor was created, because only one
@@ -123,6 +144,25 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    /// Prepends retained versions from the end of `records` until `versions` has `min_count`, and
+    /// returns the number of records that remain. None remain after a failure.
+    fn prepend_versions(
+        &self,
+        records: &[VersionRecord],
+        versions: &mut Vec<Arc<Version>>,
+        min_count: usize,
+    ) -> usize {
+        let mut end = records.len();
+        while end > self.first_retained && versions.len() < min_count {
+            let Ok((start, older_versions)) = self.restore_segment(&records[..end]) else {
+                return 0;
+            };
+            versions.splice(..0, older_versions);
+            end = start.unwrap_or(0);
+        }
+        end
+    }
+
     /// Restores the retained versions from the newest valid snapshot among `records` on, and
     /// returns them with the index of that snapshot's record.
     fn restore_segment(

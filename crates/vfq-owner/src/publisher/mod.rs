@@ -32,7 +32,7 @@ use crate::error::OwnerError;
 use crate::status::Publication;
 use crate::storage::journal::{VersionRecord, read_journal};
 use crate::storage::row_store::RowStore;
-use crate::version::{Version, restore_versions};
+use crate::version::{Version, restore_predecessors, restore_versions};
 use crate::workers::Queue;
 
 /// The delay after a failed disk operation.
@@ -52,6 +52,10 @@ pub struct Publisher {
     next_root: NextRoot,
     head: Option<Head>,
     is_restored: bool,
+    /// The newest version that a restart restored, or 0.
+    restored_version: u64,
+    /// Yields its recent predecessors. The owner serves meanwhile, but does not report it as ready.
+    predecessors_job: Fuse<BoxFuture<'static, Vec<Arc<Version>>>>,
     /// No version is created before this time.
     earliest_version_time: Instant,
     /// The time at which a worker started the last backfill.
@@ -85,6 +89,8 @@ impl Publisher {
             context,
             head: None,
             is_restored: false,
+            restored_version: 0,
+            predecessors_job: Fuse::terminated(),
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
             last_challenge_index: None,
@@ -149,7 +155,7 @@ impl Publisher {
 
     async fn wait_for_event(&mut self, wake_time: Option<Instant>) -> Result<(), OwnerError> {
         let wake_time = wake_time.into_iter().chain(self.expire_versions()).min();
-        let Self { context, head, next_root, last_backfill_time, .. } = self;
+        let Self { context, head, next_root, last_backfill_time, predecessors_job, .. } = self;
         let other_event = async {
             tokio::select! {
                 () = context.rows_changed.notified() => {}
@@ -162,6 +168,7 @@ impl Publisher {
         };
         tokio::select! {
             () = other_event => {}
+            versions = predecessors_job => context.handler.served.write().prepend(versions),
             result = &mut head.backfill_job => {
                 let (start_time, backfill) = result?;
                 (*last_backfill_time, head.backfill) = (Some(start_time), Some(backfill));
@@ -233,7 +240,18 @@ impl Publisher {
             served.declined_views = declined_views;
             restored.versions.iter().for_each(|version| served.insert(version.clone()));
             drop(served);
+            self.restored_version = version.root().version;
             self.set_head(version.clone());
+        }
+        if let Some(predecessors) = restored.predecessors {
+            let catalog = state.catalog().clone();
+            let job = self.context.run_job(Queue::Background, move |context| {
+                let rows = context.access_rows(|store| store.select_rows(0..row_count));
+                let (directory, aggregator) =
+                    (&context.config.data_directory, context.create_aggregator(&rows));
+                Ok(restore_predecessors(directory, &catalog, &aggregator, predecessors))
+            });
+            self.predecessors_job = job.map(Result::unwrap_or_default).boxed().fuse();
         }
         Ok(())
     }
@@ -270,6 +288,7 @@ impl Publisher {
 
     /// Stops serving. The next version will be built from the rows alone.
     fn discard_head(&mut self) {
+        self.predecessors_job = Fuse::terminated();
         if let Some(head) = self.head.take().filter(|head| head.publication.is_none()) {
             self.context.handler.served.write().remove_from(head.version.root().version);
         }
@@ -280,6 +299,11 @@ impl Publisher {
     /// Acknowledges the loads in the head, whose confirmation the row store has just recorded.
     fn report_publication(&self) {
         let Some(Head { publication: Some(publication), .. }) = &self.head else { return };
+        if publication.root().version == self.restored_version
+            && !self.predecessors_job.is_terminated()
+        {
+            return;
+        }
         self.context.progress.send_if_modified(|progress| {
             let is_new = progress.publication.as_ref() != Some(publication);
             if is_new {
@@ -383,7 +407,9 @@ impl Publisher {
             // Freeing their nodes takes milliseconds, and this thread also serves proofs.
             tokio::task::spawn_blocking(move || drop(expired_versions));
         }
-        self.snapshots.compact_journal_if_due(&self.context, oldest_version);
+        if self.predecessors_job.is_terminated() {
+            self.snapshots.compact_journal_if_due(&self.context, oldest_version);
+        }
         next_expiry
     }
 
