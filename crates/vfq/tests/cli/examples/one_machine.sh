@@ -19,15 +19,15 @@ vfq() {
       command vfq "$@" | tee created.txt
       NETWORK_ID=$(awk '/^Network ID/ { print $3 }' created.txt)
       ;;
-    "owner run")
-      sed -i "s/127.0.0.1:7202/127.0.0.1:$((first_port + 29))/" "$4"
-      exec vfq "$@"
+    "party join")
+      command vfq "$@" || return
+      [[ ! -f $4/owner.toml ]] || sed -i "s/127.0.0.1:7202/127.0.0.1:$((first_port + 29))/" "$4/owner.toml"
       ;;
     "registry run")
       grep -q mark_directory "$4" || sed -i '1i mark_directory = "mark"' "$4"
       exec vfq "$@"
       ;;
-    "coordinator run") exec vfq "$@" ;;
+    "coordinator run" | "owner run") exec vfq "$@" ;;
     *) command vfq "$@" ;;
   esac
 }
