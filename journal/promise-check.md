@@ -1,9 +1,11 @@
 # Independent promise check
 
-A model that wrote none of the product's code recorded what analysts and owners sent and received while nodes failed
-under load, and checked the record against each promise. No run broke P1 to P5 or returned a wrong value. Three liveness
-bugs and one bug in the local launcher were found and fixed. The last commit checked is 9b9d10e. Two of its five runs each
-reported one liveness violation. Both point to the test harnesses, and both are open (findings 7 and 8).
+Models that wrote none of the product's code recorded what analysts and owners sent and received while nodes failed
+under load, and checked the record against each promise. No fault run broke P1 to P6 or returned a wrong value. Ordinary
+use did: overlapping files were counted twice, and a truncated pipe was stored (findings 10 and 11, both fixed).
+
+The last commit checked is b59fb2a. **It fails one liveness check:** after a power loss, 24 busy owners that share 4 cores
+needed 16.0 s to answer, against a limit of 10 s (finding 14). Its 43,695 answers all had true values.
 
 ## Promises and checks
 
@@ -20,83 +22,83 @@ reported one liveness violation. Both point to the test harnesses, and both are 
 | A node with an old, empty or damaged disk catches up first; no decision uses a wall clock | All of the above, under those faults |
 | An owner that lost rows says so, and answers nothing until they are reloaded | The value check, and its error messages |
 | Anyone can audit the log | A separate C2SP reader accepts the entry bundles and leaf hash tiles. `vfq monitor` accepts the log and sampled saved answers |
+| P6: a revoked or replaced key is refused within 10 s | The time of the last answer to an open Python session, a proxy and the command line. Answers saved before a rotation verify with the new trust file |
+| Servers rotate, join, leave and restart one at a time without an outage | No request fails and no owner is excluded meanwhile |
+| Python and the proxy give the same verified answers | P2 to P5 on their answers. Without a majority, they may answer from their last checkpoint for at most 10 s |
+| A file is loaded completely or not at all, and no record twice | The user checks and file sequences below |
+| Exports load; SQL equals DuckDB's; the schema grows live; owners' limits hold; unmapped columns are not stored; the proxy needs its token | The user checks |
 
 ## Method
 
-The recorder and checker are throwaway Python scripts that share no code with the product. They use only the command
-line and the HTTP log, with their own RFC 6962 hashing and decoding of root updates.
+The recorder and checker are throwaway Python scripts that share no code with the product. They use only its public
+interfaces, with their own RFC 6962 hashing and decoding of root updates.
 
 The network has 5 registry nodes, 2 coordinators, the auditor, 24 simulated owners (24 appends/s) and 6 standalone owners
-that ingest generated files in a loop. Six `vfq query --save` loops share three session files. Two thirds of their
-statements select the standalone owners and are compared with SQLite on the generated rows. The rest count all owners'
-rows and are compared with the log. `vfq chaos record` adds 20 queries/s, which `vfq chaos check` judges.
+that ingest CSV files, JSON Lines files and pipes in a loop. Six `vfq query --save` loops share three session files. Two
+Python sessions and a proxy repeat recent statements, which exercises their proof caches. Three quarters of the statements
+select the standalone owners and are compared with SQLite on the generated rows. The rest count all owners' rows and are
+compared with the log. `vfq chaos record` adds 20 queries/s, which `vfq chaos check` judges.
 
 To show that the checks can fail, the checker alters each record in 18 ways, such as a count off by one, a stale answer
-or a write without a majority. It detected all 18 in every run from 694277b on.
+or a write without a majority. It detected all 18 in each run below, except for two [script errors](#errors-in-the-scripts).
 
 | Setup | Faults |
 | --- | --- |
 | Nine VMs | Real symmetric, one-way and three-way partitions. Power loss, which drops unsynced writes and the restart mark, on one node and on all servers and owners. An old backup while the newest nodes are cut off. Kills and pauses of the leader, a coordinator and owners. A paused majority, two empty disks, flipped bits, full disks, an owner's old backup, and clock jumps of an hour on all machines, the analysts' too |
-| One 8-core VM | The same, with partitions through relays, and kills instead of power loss and the three-way partition |
+| Sequential, one VM | The same, with partitions through relays, and kills instead of power loss and the three-way partition |
 | Overlapping, one VM | Three sequences of 20 random faults about 1 s apart, in which at most two nodes lose data. A restart on a full disk |
+| Membership, one machine | A network from `vfq steward` and `vfq party`, with only the standalone owners. Revocations; key rotations of an analyst, owners, a coordinator, the leader, and a node while another is down; both coordinators replaced; a node replaced; a rolling restart; a majority and then everything killed |
+| User checks | 34 checks on six owners of 200,000 to 400,000 rows: 154 statements against DuckDB, mostly most-frequent-code tables; three public exports; Go's log checker; 18 kills during loads in three formats; 12 kills around a watched directory; disk, upload and disclosure limits; the console's API |
+| File sequences | Up to 50 sequences of overlapping or independent files. Each must give the true count or exit code 2 |
 
 ## Runs
 
 | Commit | Setup | Seed | Answers | Acknowledged writes | Slowest resumption | Result |
 | --- | --- | --- | --- | --- | --- | --- |
-| 3dd91b9 | Nine VMs | 7101 | 4,302 | 4,586 | Never | Findings 2, 3, 4 |
-| 3dd91b9 | One VM | 7102 | 2,354 | 2,372 | Never | Findings 2, 3, 4 |
-| 694277b | Overlapping | 7202 | 1,542 | 1,663 | Never | Finding 2 |
-| f1a2a41 | Nine VMs | 7101 | 6,005 | 4,630 | 9.0 s | Pass |
-| f1a2a41 | One VM | 7102 | 5,935 | 4,434 | 4.9 s | Pass |
-| f1a2a41 | Overlapping | 7202, 7203 | 4,670 | 3,565 | 3.8 s | Pass |
-| 38a4ce7 | Nine VMs | 8301 | 5,985 | 4,444 | 6.5 s | Pass; see below |
-| 38a4ce7 | One VM | 8302 | 6,212 | 4,475 | 3.5 s | Pass |
-| 38a4ce7 | Overlapping | 8303 | 1,281 | 1,051 | 19.9 s | Finding 6 |
-| 38a4ce7 | Overlapping, SIGHUP ignored | 8303 | 2,162 | 1,628 | 3.3 s | Pass |
+| da6f7d8 | Sequential | 51101 | 11,208 | 3,613 | 6.1 s | Pass |
+| da6f7d8 | Overlapping | 51102 | 4,892 | 1,478 | 3.2 s | Pass |
+| da6f7d8 | Membership | 51103 | 10,173 | 3,075 | 8.6 s | Findings 12, 13 |
+| adcc1e2 | Nine VMs, without partitions or power loss | 52101 | 14,505 | 4,910 | 2.8 s | Pass |
+| 7764801 | Nine VMs | 53101 | 19,790 | 4,696 | 12.0 s | Fail: finding 14 |
+| f0161b4 | Overlapping | 54102 | 4,896 | 1,367 | 3.8 s | Pass |
+| f0161b4 | Membership | 54103 | 10,653 | 2,768 | 3.1 s | Pass |
+| b59fb2a | Nine VMs | 53101 | 27,770 | 6,588 | 16.0 s | Fail: finding 14 |
+| b59fb2a | Overlapping | 55102 | 4,801 | 1,362 | 4.4 s | Pass |
+| b59fb2a | Membership | 55103 | 11,124 | 2,523 | 1.8 s | Pass |
 
-On 38a4ce7, 5,181 of the answers are cohorts grouped on two or three columns. Under a minority fault, the longest gap
-between answers was 1.9 s.
+da6f7d8 did not compile, and was built with the two files that 8475a5e added. A sequential run on f0161b4 was stopped
+unchecked after two minutes, to free its VM for b59fb2a.
 
-In run 8301, recording began before the last owners were enrolled. `vfq chaos check` therefore reported 7 liveness
-violations, all for owners without a first root, in the first 3 s and before any fault. The Python checker crashed on the
-same queries, and was corrected to take the owner set from the log. The record was checked again, not rerun.
+The second run of seed 53101 differs from the first, because the fault injection was unavailable for several minutes. It
+lacks the three-way partition and the registry's old backup, and one minority partition lasted about 4 minutes. The power
+loss came later, with more rows, and lasted seconds instead of 4 minutes.
 
-The product's `vfq chaos`, with seeds that its authors had not chosen:
+A session whose proofs are all cached answered for up to 4.8 s after its key was revoked. The command line stopped at once.
 
-| Commit | Seeds | Options | Answers and refusals | Result |
-| --- | --- | --- | --- | --- |
-| bfeb63b | 90212 | `--concurrency 4` | | Finding 1 |
-| bfeb63b, f1a2a41 | 90211, 90215 | As in their later rows | | Aborted: finding 5 |
-| 3dd91b9 | 90211, 90213 | All faults, concurrency 1 and 4, `--update-rate 40` | 18,086 | Pass |
-| 694277b | 12 seeds | Dishonest owners and coordinator, killed clients | 12,976 | Pass |
-| f1a2a41 | 90212 | `--concurrency 4` | 5,899 | Pass |
-| f1a2a41 | 90215 | `--owners 200 --update-rate 70 --rate 60 --concurrency 4` | 30,751 | Pass |
-| 38a4ce7 | 93001 to 93004 | All 29 faults, at concurrency 4 and one at a time | 17,567 | Pass |
-
-A bug in the Python recorder voided the first attempt at 7101 and 7102. Restarting the machines' programs also cut short
-one attempt at 90211 and 90213.
-
-## Repeat after the last fixes
-
-A second model that wrote none of the code ran the same scripts on 9b9d10e, which includes the view wait fix (58d6750)
-and the launcher fix. The fault schedules were not shortened, and no run was repeated.
-
-| Setup | Seed | Answers | Acknowledged writes | Slowest resumption | Result |
-| --- | --- | --- | --- | --- | --- |
-| Overlapping, without `nohup` | 8303 | 2,319 | 1,777 | 2.9 s | Pass |
-| Overlapping, without `nohup` | 9403 | 2,224 | 1,663 | 2.6 s | Pass |
-| Nine VMs | 9401 | 5,997 | 4,639 | 6.8 s | One liveness violation: finding 8 |
-
-All 10,540 answers had true values, and P1 to P5 held. In each run, the checker detected all 18 alterations, and
-`vfq chaos check` and `vfq monitor` passed.
-
-| `vfq chaos --concurrency 4`, seed | P1 to P5 and value violations | Liveness violations | Result |
+| Commit | `vfq chaos` seeds, all faults | User checks | File sequences |
 | --- | --- | --- | --- |
-| 94001 | 0 | 1 of 23,889 assertions | Fail: finding 7 |
-| 94002 | 0 | 0 of 22,120 assertions | Pass |
+| e78a41a | | | 7 of 12 wrong, and a truncated pipe stored |
+| da6f7d8 | 51201: pass | 33 of 34 | |
+| 997762d | 51202, 51203: pass | | 45, none wrong |
+| 7764801 | 53201, 53202: pass | 33 of 34 | 45, none wrong |
+| f0161b4 | | 34 of 34 | 50, none wrong |
+| b59fb2a | 55201, 55202: pass | 33 of 34 | 50, none wrong |
 
-The sequential run on one VM was not repeated. No run slowed the network, the condition that the view wait fix addresses.
+Seeds that end in 202 ran one fault at a time, and the others `--concurrency 4`. The three failed user checks are explained
+below. Four sequences of independent files with very few distinct values are refused until `--repeated-rows` decides.
+
+### Earlier rounds
+
+These used only the command line and CSV files.
+
+| Commit | Runs | Answers | Slowest resumption | Result |
+| --- | --- | --- | --- | --- |
+| 3dd91b9, 694277b | 3 | 8,198 | Never | Findings 2, 3, 4 |
+| f1a2a41 | 4 | 16,610 | 9.0 s | Pass |
+| 38a4ce7 | 4 | 15,640 | 19.9 s | Finding 6. One recording began before the last enrollment, so `vfq chaos check` reported 7 liveness violations before any fault |
+| 9b9d10e | 3 | 10,540 | 6.8 s | Finding 8 |
+
+`vfq chaos` with over 20 new seeds gave findings 1, 5 and 7.
 
 ## Findings
 
@@ -109,7 +111,26 @@ The sequential run on one VM was not repeated. No run slowed the network, the co
 | 5 | Local clusters chose ports inside some machines' ephemeral range, so a node could fail to listen | Fixed: a5dbfb1 |
 | 6 | If a process is paused while its `vfq cluster start` still waits, the kernel kills it with SIGHUP when that command exits, because its process group becomes orphaned. The other nodes correctly reported `needs_operator` | Fixed: 9b9d10e starts each process in its own session. Seed 8303 now passes without `nohup` |
 | 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Fixed, in the checker. The authors' reading of the history agrees: a process sends one write at a time for an owner, and the surviving process kept writing for this one, so the unreturned write was the killed duplicate's. Its rows had already been acknowledged. Events now name their process and the injector records the kill, so only the death of a write's own process excuses it. Before, the start of a duplicate also excused a write of the original |
-| 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of the full-disk fault. That machine's injector ran 0.30 s ahead of the recorder's, and the Python checker allows 0.2 s | Open, in the throwaway scripts. The tolerance was not changed |
+| 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of that fault. That machine's injector ran 0.30 s ahead of the recorder's | Fixed in the scripts: injectors start at one absolute time. The tolerance is unchanged |
+| 9 | The proof cache is on by default, but was off in every fault test | Fixed: f58371e |
+| 10 | Rows counted twice, with exit code 0: a month out of a loaded year, a sliding window ordered by patient, the union of small daily files, and a file with one column fewer | Fixed: 1a3578f, 7454367. Records have no identifier, so [a few scattered repetitions](../docs/ingest.md#repeated-files-and-rows) still count twice |
+| 11 | A pipe that ended inside its last value stored 46 for 468.89, and the complete retry was refused | Fixed: 1a3578f |
+| 12 | An owner replayed up to 1,300 small appends at a restart. Six owners of 2,200 rows needed 8.6 s | Fixed: 65dcd95. 3.1 s at f0161b4 |
+| 13 | A new coordinator reported ready before owners had dialed it. Revoking the old one at once excluded healthy owners for 0.2 s | Fixed: 547d011 |
+| 14 | After power loss, 24 busy owners on 4 cores needed 12.0 s to answer, and `vfq chaos check` reported 26 liveness violations. Each restored its last 15 s of versions before it served any. The first guess, that finding 15 was the cause, was wrong: in a local comparison, default options were slower, at 10.8 to 11.8 s against 7.6 s | **Open.** b59fb2a serves the newest versions first, which cut that local restart to 5.3 to 6.2 s. But the repeat on nine VMs took 16.0 s, with 90 violations. It had an estimated 125,000 rows for each owner instead of 70,000, and the longer replays of 225d3b4, so the two runs are not comparable. The registry needed 1.5 s and the small standalone owners 3.0 s |
+| 15 | After the unit of the replay cost changed, owners under `vfq chaos` wrote a snapshot at nearly every version, so crashes rarely met a replay | Fixed: 225d3b4 |
+| 16 | After a failed attempt, `vfq owner watch` loads a later file first. A reload after a restore needs that order, and only the log of `watch` has it | The wrong order is refused, and the logged order restored the exact totals. Keep that log |
+
+### Errors in the scripts
+
+- In run 51103 the checker looked up signers under the wrong names, which also hid one alteration. With the right names,
+  all 6,911 recorded checkpoints have three valid signatures.
+- In runs 51103 and 54103, one alteration went undetected. It was placed at the boundary between two checked intervals, and has been moved.
+- The check that a code set is learned failed twice: after the script had used up the quota for background views, and when
+  it counted the bytes of the first answer's cross-check. Later answers took 1.2 kB instead of 27 kB.
+- On b59fb2a the script reloaded files in the order of their names: finding 16.
+- In the second run of 53101, both checkers first ran before the owners' records had been copied, and failed. The same
+  record was checked again once it was complete.
 
 ## Changes to fault tests
 
@@ -122,6 +143,11 @@ The sequential run on one VM was not repeated. No run slowed the network, the co
 | 217ab14 | Fewer rows in the test of separate hosts | No fault depends on the row count |
 | eff6974, 51537e4 | Snapshot thresholds in owner recovery tests | As strict: the snapshot is now forced |
 | 8afd854, 36bda37, b89c720 | Unit tests follow the new grace period, and time a quota from its declaration | As strict |
+| c883e7d | Ties each write to its process, for finding 7 | Accepted. The only new excuse is the recorded kill of the write's own process before its deadline. A duplicate's start or acknowledgment no longer counts for the original. Tests show both |
+| b81f0e9 | Turns the proof cache off in `vfq chaos` and the audit tests | The same checks, but not on the default path. f58371e adds a session with the cache to `vfq chaos` |
+| 792d2d6 | Changes the unit of the replay cost, and so the workload, without touching a test | Less strict, and missed in the review of diffs. Restored in 225d3b4, which is accepted |
+| 688d219, 7bb1a8e, bed6642 | Tests follow the new grace period, shedding by queueing time, and the removed hedge backoff | Accepted: they follow deliberate changes of the product |
+| f0e5233 | The upload limit test expects over 0 bytes before the refusal, instead of over 500 | Slightly less strict. The upper bound, which is the promise, is unchanged |
 
 ## Not covered
 
@@ -130,14 +156,14 @@ Every required fault has a test, but these are outside `vfq chaos`, and so not t
 - 4,000 owners reconnecting at once, and endless replies: coordinator tests only.
 - One view committed twice: a verifier test only.
 - The loss of unsynced writes, and a wrong clock on a client: simulations, unit tests and the runs above.
-- Node replacement and disaster recovery: the simulation and command-line tests.
-- Standalone owners: their own tests and the runs above.
+- Revocation, rotation, node replacement and standalone owners: their own tests and the runs above.
 
 This check did not cover:
 
-- Faults with more than 200 owners, or with millions of rows in one. Owner restart has the least slack against 10 s, and
-  slows with the number of owners on a machine.
-- A real suspend, key rotation, and the audit's detection of false views.
+- Faults with more than 30 owners (200 in earlier rounds), overload and load shedding, or a slow network. So it says
+  nothing about the targets at 4,000 owners.
+- A real suspend, disaster recovery, R, the console in a browser, and the audit's detection of false views.
 - Independent dishonest parties. Those runs use the product's own injector and checker, and a flipped bit in a saved answer
   tests only its checksum.
-- The 10,000 simulation seeds and the fuzzers, which were not rerun.
+- The product's test suite, the 10,000 statements against DuckDB, the 10,000 simulation seeds and the fuzzers, which were
+  not rerun.
