@@ -11,4 +11,4 @@ are those of its time. [Benchmarks](../docs/benchmarks.md) has the current ones.
 | Owners | [Storage](owner-storage.md), [reading files](ingest.md), [repeated rows](repeated-rows.md), [aggregation](aggregation.md) |
 | Registry | [Consensus](registry-consensus.md), [recovery](registry-recovery.md), [scale](registry-scale.md) |
 | Operation and tools | [Audits](audit.md), [deployment](deployment.md), [analysts' interfaces](analyst-interfaces.md) |
-| Whole system | [Fault injection](fault-injection.md), [promise check](promise-check.md), [baseline](baseline.md) |
+| Whole system | [Fault injection](fault-injection.md), [promise check](promise-check.md), [baseline](baseline.md), [peak load](peak-load.md) |

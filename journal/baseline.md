@@ -5,13 +5,15 @@ The tag `baseline` is commit `38a4ce7fde0d73da70048d3a0be188a1ef68050b`. Later s
 ## Figures
 
 One machine with 32 cores, 4,000 owners of 1M rows, 70 updates/s, 1.5% offline, 800 sessions, standard class, seed 778.
-[The benchmarks](../docs/benchmarks.md) have the commands.
+The commands were `vfq cluster up --owners 4000 --rows 1000000..1000000 --update-rate 70 --offline 0.015` and
+`vfq bench --classes standard --find-max-rate --rate 200 --warm-up 3 --seconds 15`.
 
 | Highest sustained rate | p50 | p99 | Proofs | Verification | Sync for each query | Coverage |
 | --- | --- | --- | --- | --- | --- | --- |
 | 350 queries/s | 179 ms | 308 ms | 1.80 MB | 11.6 ms | 0.07 MB, 7.5 ms | 98.50% |
 
-The goals for a first version were 100 queries/s, 3 MB and 10 ms. **Verification misses by 16%.**
+The goals for a first version were 100 queries/s, 3 MB and 10 ms. **Verification misses by 16%.** The tag stays
+on this commit, so that it measures the work since. [A new record format](verification-speed.md) later met the limit.
 
 ## Verification time in a running cluster
 

@@ -53,3 +53,21 @@ Peak load still declares an estimated 7 single-use views a second: 34% of 21 wid
 - Its next 7 failures in 3,000 were errors of the test. It assumed that naming an announced attribute excludes the owners
   without it, but a condition that folds to a constant needs no attribute. It now follows the answer's exclusions, and
   checks that only owners without the attribute are among them.
+
+## Who cross-checks a learned view
+
+Each session used to check its own first answer from a view, for up to 8 MB. With 800 sessions and 300 views of code sets,
+nearly every answer at peak load is a session's first, so the learned views would have saved little (by arithmetic).
+
+| Option | Result |
+| --- | --- |
+| Each session checks a sample of the owners | Not built. `basis` could no longer say what was checked |
+| Skip the check once three analysts have reported a pass | Not built. It resists one colluding analyst, but triples the checks |
+| **Skip it once the log has one report of a pass** | Code-set answers take 1.70 MB at peak load. This was not measured by itself |
+
+A report is only an analyst's word. So a query that waited for the view, a saved answer and `--cross-check` always check,
+and a reported failure overrides every pass.
+
+Code sets also got three of the four on-demand slots to themselves. Their paths no longer grow with single-use views, and
+their slot hashes stay the same, which the proof cache needs. A session's waiting queries now share one sync every 0.8 s
+instead of each making five a second. Neither was measured by itself.

@@ -89,3 +89,4 @@ figure is the longest time without a checkpoint at four of the coordinators.
 | The leader is killed, and the others pause for 2 s | 3.08, 3.96 s, with one extra election | 2.60, 3.14 s |
 
 That test did not reproduce the 25 s, perhaps because its coordinators lacked the CPU to overload the nodes.
+[Two later kills at full size](peak-load.md#what-only-the-full-size-showed) failed no query.
