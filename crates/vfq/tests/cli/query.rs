@@ -151,11 +151,14 @@ fn learns_a_code_set_in_the_background_and_checks_it_exactly() {
     let standing = run_query(&[]);
     assert_eq!(standing["basis"], "standing");
     wait_until("the learned view is used", || run_query(&[])["basis"] == "on_demand_exact");
-    let learned = run_query(&[]);
-    assert_eq!((&learned["basis"], &learned["rows"]), (&json!("on_demand"), &standing["rows"]));
-    let [before, after] =
-        [standing, learned].map(|report| report["stats"]["answer_bytes"].as_u64());
-    assert!(after.unwrap() * 4 < before.unwrap(), "{before:?} bytes, then {after:?}");
+    // A code set has three views. They appear in any order, and each is checked at its first use.
+    let get_size = |report: &serde_json::Value| report["stats"]["answer_bytes"].as_u64().unwrap();
+    wait_until("an answer without a cross-check takes a quarter of the bytes", || {
+        let learned = run_query(&[]);
+        assert_eq!(learned["rows"], standing["rows"]);
+        assert_ne!(learned["basis"], "on_demand_bounded");
+        learned["basis"] == "on_demand" && get_size(&learned) * 4 < get_size(&standing)
+    });
 }
 
 #[test]
