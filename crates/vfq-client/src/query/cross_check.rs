@@ -8,12 +8,10 @@ use vfq_core::ids::AttributeId;
 use vfq_core::plan::{BoundPlan, Quantity, bind_plan};
 use vfq_core::query::Query;
 use vfq_core::state::{CrossCheckStatus, ViewKind, ViewRecord};
-use vfq_core::view::ViewDefinition;
+use vfq_core::view::{View, ViewDefinition};
 use vfq_sql::estimate_proof_bytes;
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::{
-    AnswerSummary, BoundCrossCheck, CrossCheck, ExclusionReason, Statement, StatementSummary,
-};
+use vfq_verify::answer::{AnswerSummary, BoundCrossCheck, CrossCheck, Statement};
 
 use super::CrossCheckMode;
 use crate::Session;
@@ -24,8 +22,8 @@ const FIRST_USE_BUDGET_BYTES: u64 = 8_000_000;
 const FULL_BUDGET_BYTES: u64 = 64_000_000;
 /// The estimated bytes that one owner may be asked for, however few owners there are.
 const MAX_OWNER_BYTES: u64 = 64_000;
-/// A passed check is reported to the log only if it included this share of the active owners.
-const MIN_REPORTED_OWNER_PERCENT: usize = 90;
+/// A pass spares later queries the check only if it covered this share of the view's holders.
+const MIN_CHECKED_PERCENT: usize = 90;
 /// The most standing views for one scan.
 const MAX_VIEWS_PER_SCAN: usize = 4;
 
@@ -75,37 +73,37 @@ pub(super) fn add_cross_checks(
     estimated_bytes
 }
 
-/// Records whether the on-demand views of `summary` have passed their cross-checks: in the session,
-/// and in the log if that tells other analysts something new.
-pub(super) fn record_cross_checks(session: &Session, summary: &AnswerSummary, is_answered: bool) {
+/// Records whether the views that `summary` checked have passed: in the session, and in the log if
+/// that tells other analysts something new.
+pub(super) fn record_cross_checks(session: &Session, summary: &AnswerSummary) {
     let catalog = summary.state.catalog();
-    for other in summary.statements.iter().filter(|other| !other.statement.cross_checks.is_empty())
-    {
-        let mut reasons = other.owners.excluded.iter().map(|exclusion| exclusion.reason);
-        let has_passed = reasons.all(|reason| reason != ExclusionReason::CrossCheckFailed);
-        if has_passed && !is_answered {
+    let views: BTreeSet<_> = summary.cross_checks.iter().map(|result| result.view).collect();
+    for record in views.into_iter().filter_map(|id| catalog.get_view(id)) {
+        let view = &record.view;
+        let mut results = summary.cross_checks.iter().filter(|result| result.view == view.id);
+        let has_passed = results.clone().all(|result| result.failed_owners.is_empty());
+        let min_count = (count_holders(view, &summary.state) * MIN_CHECKED_PERCENT).div_ceil(100);
+        if has_passed && results.all(|result| result.checked_owner_count < min_count) {
             continue;
         }
-        let records = other.statement.plan.views.iter().filter_map(|&id| catalog.get_view(id));
-        for record in records.filter(|record| record.kind == ViewKind::OnDemand) {
-            session.view_usage().record_cross_check(&record.view, has_passed, catalog);
-            let is_news = match record.cross_check_status {
-                CrossCheckStatus::Unchecked => !has_passed || covers_network(other, &summary.state),
-                CrossCheckStatus::Passed => !has_passed,
-                CrossCheckStatus::Failed => false,
-            };
-            if is_news {
-                let report = Action::ReportCrossCheck { view: record.view.id, has_passed };
-                session.submit_in_background(report, catalog);
-            }
+        session.view_usage().record_cross_check(view, has_passed, catalog);
+        let changes_status = match record.cross_check_status {
+            CrossCheckStatus::Unchecked => true,
+            CrossCheckStatus::Passed => !has_passed,
+            CrossCheckStatus::Failed => false,
+        };
+        if changes_status {
+            let report = Action::ReportCrossCheck { view: view.id, has_passed };
+            session.submit_in_background(report, catalog);
         }
     }
 }
 
-/// Returns whether `statement` checked enough owners to spare other analysts the check.
-fn covers_network(statement: &StatementSummary, state: &VerifiedState) -> bool {
-    let owners = state.owners().filter(|owner| owner.active_root().is_some());
-    statement.owners.included.len() * 100 >= owners.count() * MIN_REPORTED_OWNER_PERCENT
+/// Returns the number of active owners that hold the attributes of `view`.
+fn count_holders(view: &View, state: &VerifiedState) -> usize {
+    let attributes = view.definition.attributes();
+    let active = state.owners().filter(|owner| owner.active_root().is_some());
+    active.filter(|owner| attributes.iter().all(|&id| owner.has_attribute(id))).count()
 }
 
 /// Returns one view that determines the scan if the budget allows it, or else the tightest views.

@@ -99,7 +99,7 @@ impl Session {
                 Err(AnswerError::Refused(summary)) => summary,
                 Err(error) => return Err(QueryError::InvalidRequest(error.clone())),
             };
-            cross_check::record_cross_checks(self, summary, result.is_ok());
+            cross_check::record_cross_checks(self, summary);
             // This is the moment of acceptance. The process may have been suspended since the
             // first test, which only avoids discarding proofs.
             synchronizer.check_history()?;

@@ -29,8 +29,8 @@ pub struct QueryOptions {
 /// When answers from an on-demand view are cross-checked.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum CrossCheckMode {
-    /// Within a small byte budget, until an answer from that view has passed in this session or,
-    /// unless the query waited for the view, in another. After a failure, every time.
+    /// Within a small byte budget, until the view has passed a check of nearly all owners in this
+    /// session or, unless the query waited for the view, in another. After a failure, every time.
     #[default]
     FirstUse,
     /// Every time, within a large byte budget. Use it for an answer that is saved or published.

@@ -93,6 +93,32 @@ async fn reported_cross_check_spares_other_sessions_until_one_fails() {
 }
 
 #[tokio::test]
+async fn check_of_a_few_owners_does_not_spare_the_session_a_check_of_all() {
+    let network = MockNetwork::start();
+    network.lock().owners[9].on_demand_rows = Some(build_rows(get_row_count(9), ["E11.9"; 3]));
+    let (session, options) = (network.connect().await, require_coverage(0.9));
+    session.query(&format!("{COUNT_BY_DAYS} AND owner_id < 3"), &options).await.unwrap();
+    let answer = session.query(COUNT_BY_DAYS, &options).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["9 cross_check_failed"]);
+}
+
+#[tokio::test]
+async fn reports_a_failure_only_for_the_view_that_failed() {
+    let network = MockNetwork::start();
+    // These rows differ only in their diagnoses, which the second statement does not read.
+    network.lock().owners[1].on_demand_rows = Some(build_rows(get_row_count(1), ["E11.9"; 3]));
+    let session = network.connect().await;
+    let statements = [COUNT_BY_DAYS, COUNT_BY_DRUG];
+    let answer = session.query_group(&statements, &require_coverage(0.9)).await.unwrap();
+    session.flush_background_writes().await;
+    let state = session.sync().await.unwrap();
+    let views = answer.summary().statements.iter().map(|other| other.statement.plan.views[0]);
+    let statuses: Vec<_> =
+        views.map(|id| state.catalog().get_view(id).unwrap().cross_check_status).collect();
+    assert_eq!(statuses, [CrossCheckStatus::Failed, CrossCheckStatus::Passed]);
+}
+
+#[tokio::test]
 async fn standing_only_neither_declares_nor_uses_an_on_demand_view() {
     let network = MockNetwork::start();
     let session = network.connect().await;

@@ -1,8 +1,8 @@
 //! Derives the scans of one statement, and its result from their verified totals.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use vfq_core::ids::OwnerId;
 use vfq_core::plan::{BoundPlan, BoundScan, bind_plan};
 use vfq_core::query::Query;
 use vfq_core::scan::GroupTotals;
@@ -10,7 +10,8 @@ use vfq_core::state::ViewKind;
 use vfq_core::table::ResultTable;
 
 use super::{
-    AnswerError, Basis, BoundCrossCheck, CodeRanking, MAX_SCANS, PrefixBound, ScanProofs, Statement,
+    AnswerError, Basis, BoundCrossCheck, CodeRanking, CrossCheckResult, MAX_SCANS, PrefixBound,
+    ScanProofs, Statement,
 };
 use crate::VerifiedState;
 
@@ -92,36 +93,55 @@ impl BoundStatement {
         }
     }
 
-    /// Returns the owners that gave every proof of some cross-check and fail it.
-    pub fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<OwnerId> {
-        let mut failed_owners = Vec::new();
-        for (check, (bound, range)) in self.statement.cross_checks.iter().zip(&self.cross_checks) {
-            let checked = &scans[self.scan_range.start + check.scan_index];
-            let standing = &scans[range.clone()];
-            let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
-            owners.retain(|&owner| standing.iter().all(|scan| scan.has_proof(owner)));
-            for batch in owners.chunks(CROSS_CHECK_BATCH_SIZE) {
-                let compute_totals = |scan: &ScanProofs| scan.compute_totals_by_owner(batch);
-                let bounds: Vec<_> = standing.iter().map(compute_totals).collect();
-                failed_owners
-                    .extend(bound.find_contradicting_owners(&compute_totals(checked), &bounds));
-            }
-        }
-        failed_owners
+    /// Returns a result for each scan that has cross-checks.
+    pub fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<CrossCheckResult> {
+        let indexes = 0..self.plan.scans.len();
+        let checked = indexes.filter(|&index| self.list_cross_checks(index).next().is_some());
+        checked.map(|index| self.check_scan(index, scans)).collect()
     }
 
     pub fn find_basis(&self, state: &VerifiedState) -> Basis {
-        let find_scan_basis = |(scan_index, scan): (usize, &BoundScan)| {
-            let checks = self.statement.cross_checks.iter().zip(&self.cross_checks);
-            let checks = checks.filter(|(check, _)| check.scan_index == scan_index);
-            match checks.map(|(_, (bound, _))| bound.is_exact).max() {
-                _ if is_standing(scan, state) => Basis::Standing,
-                Some(true) => Basis::OnDemandExact,
-                Some(false) => Basis::OnDemandBounded,
-                None => Basis::OnDemand,
-            }
+        let find_scan_basis = |(scan_index, scan): (usize, &BoundScan)| match self
+            .list_cross_checks(scan_index)
+            .map(|(bound, _)| bound.is_exact)
+            .max()
+        {
+            _ if is_standing(scan, state) => Basis::Standing,
+            Some(true) => Basis::OnDemandExact,
+            Some(false) => Basis::OnDemandBounded,
+            None => Basis::OnDemand,
         };
         self.plan.scans.iter().enumerate().map(find_scan_basis).min().unwrap_or(Basis::Standing)
+    }
+
+    /// Skips the owners that lack a proof, since the answer excludes them anyway.
+    fn check_scan(&self, scan_index: usize, scans: &[ScanProofs]) -> CrossCheckResult {
+        let checked = &scans[self.scan_range.start + scan_index];
+        let checks = self.list_cross_checks(scan_index);
+        let checks: Vec<_> = checks.map(|(bound, range)| (bound, &scans[range.clone()])).collect();
+        let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
+        for standing in checks.iter().flat_map(|(_, standing)| *standing) {
+            owners.retain(|&owner| standing.has_proof(owner));
+        }
+        let mut failed_owners = BTreeSet::new();
+        for batch in owners.chunks(CROSS_CHECK_BATCH_SIZE) {
+            let compute_totals = |scan: &ScanProofs| scan.compute_totals_by_owner(batch);
+            let totals = compute_totals(checked);
+            for (bound, standing) in &checks {
+                let bounds: Vec<_> = standing.iter().map(compute_totals).collect();
+                failed_owners.extend(bound.find_contradicting_owners(&totals, &bounds));
+            }
+        }
+        let view = self.plan.scans[scan_index].view.id;
+        CrossCheckResult { view, checked_owner_count: owners.len(), failed_owners }
+    }
+
+    fn list_cross_checks(
+        &self,
+        scan_index: usize,
+    ) -> impl Iterator<Item = &(BoundCrossCheck, Range<usize>)> {
+        let checks = self.statement.cross_checks.iter().zip(&self.cross_checks);
+        checks.filter(move |(check, _)| check.scan_index == scan_index).map(|(_, bound)| bound)
     }
 }
 

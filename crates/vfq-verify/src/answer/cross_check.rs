@@ -25,6 +25,17 @@ pub struct CrossCheck {
     pub view: ViewId,
 }
 
+/// The outcome of all cross-checks of one scan.
+#[derive(Debug, Clone)]
+pub struct CrossCheckResult {
+    /// The view that the scan reads.
+    pub view: ViewId,
+    /// The number of owners that were compared with their standing views.
+    pub checked_owner_count: usize,
+    /// Those of them that contradict a standing view.
+    pub failed_owners: BTreeSet<OwnerId>,
+}
+
 /// The scans of a standing view that bound one scan of another view.
 #[derive(Debug, Clone)]
 pub struct BoundCrossCheck {

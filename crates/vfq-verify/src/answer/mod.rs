@@ -15,7 +15,7 @@ mod verifier;
 
 pub use code_ranking::{CodeRanking, PrefixBound};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
-pub use cross_check::{BoundCrossCheck, CrossCheck};
+pub use cross_check::{BoundCrossCheck, CrossCheck, CrossCheckResult};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
 pub use scan_proofs::{ContributionError, MAX_SCAN_GROUPS, ScanContributions, ScanProofs};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};

@@ -9,7 +9,8 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::table::ResultTable;
 
 use super::{
-    Coverage, CoveragePolicy, CoverageReport, CrossCheck, Exclusion, PrefixBound, ScanContributions,
+    Coverage, CoveragePolicy, CoverageReport, CrossCheck, CrossCheckResult, Exclusion, PrefixBound,
+    ScanContributions,
 };
 use crate::{VerifiedCheckpoint, VerifiedState};
 
@@ -56,6 +57,8 @@ pub struct AnswerSummary {
     pub policy: CoveragePolicy,
     /// One or more statements. An owner that is excluded from one is included in none.
     pub statements: Vec<StatementSummary>,
+    /// One element for each scan, of any statement, that was cross-checked.
+    pub cross_checks: Vec<CrossCheckResult>,
 }
 
 /// One statement of an [`AnswerSummary`].

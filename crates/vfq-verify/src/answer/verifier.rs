@@ -160,10 +160,10 @@ impl AnswerVerifier {
             return Err(AnswerError::TooManyGroups(scan_index));
         }
         let mut participants = self.exclude_missing_owners(|_| false);
-        for statement in &self.statements {
-            for owner in statement.run_cross_checks(&self.scans) {
-                exclude_owner(&mut participants, owner, ExclusionReason::CrossCheckFailed);
-            }
+        let cross_checks: Vec<_> =
+            self.statements.iter().flat_map(|bound| bound.run_cross_checks(&self.scans)).collect();
+        for &owner in cross_checks.iter().flat_map(|result| &result.failed_owners) {
+            exclude_owner(&mut participants, owner, ExclusionReason::CrossCheckFailed);
         }
         let summarize = |bound: &BoundStatement| StatementSummary {
             statement: bound.statement.clone(),
@@ -172,7 +172,8 @@ impl AnswerVerifier {
             owners: CoverageReport::new(&bound.plan.selected_owners, &participants),
         };
         let statements = self.statements.iter().map(summarize).collect();
-        let summary = AnswerSummary { state: self.state, policy: self.policy, statements };
+        let summary =
+            AnswerSummary { state: self.state, policy: self.policy, statements, cross_checks };
         if summary.find_uncovered_statement().is_some() {
             return Err(AnswerError::Refused(Box::new(summary)));
         }
