@@ -63,6 +63,18 @@ async fn keeps_excluding_owners_whose_view_is_above_or_below_its_bounds() {
 }
 
 #[tokio::test]
+async fn excludes_an_owner_that_moves_a_row_between_groups_of_a_standing_view() {
+    let network = MockNetwork::start();
+    // Each code moves to the next day. Its total is unchanged, but one row leaves January.
+    let rows = build_rows(get_row_count(5), ["J45.909", "E11.9", "I10"]);
+    network.lock().owners[5].on_demand_rows = Some(rows);
+    let sql =
+        "SELECT service_date, COUNT(*) FROM records WHERE diagnosis_code LIKE 'E11%' GROUP BY 1";
+    let answer = network.connect().await.query(sql, &require_coverage(0.9)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["5 cross_check_failed"]);
+}
+
+#[tokio::test]
 async fn reported_cross_check_spares_other_sessions_until_one_fails() {
     let network = MockNetwork::start();
     let query_in_new_session = async |sql: &str, cross_check| {

@@ -1,6 +1,5 @@
 //! Derives the scans of one statement, and its result from their verified totals.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use vfq_core::plan::{BoundPlan, BoundScan, bind_plan};
@@ -9,14 +8,12 @@ use vfq_core::scan::GroupTotals;
 use vfq_core::state::ViewKind;
 use vfq_core::table::ResultTable;
 
+use super::comparison::compare_owners;
 use super::{
     AnswerError, Basis, BoundCrossCheck, CodeRanking, CrossCheckResult, MAX_SCANS, PrefixBound,
     ScanProofs, Statement,
 };
 use crate::VerifiedState;
-
-/// The number of owners whose separate totals a cross-check holds in memory at one time.
-const CROSS_CHECK_BATCH_SIZE: usize = 16;
 
 /// A statement whose ranges are indexes into the scans of the whole answer.
 pub(super) struct BoundStatement {
@@ -95,9 +92,13 @@ impl BoundStatement {
 
     /// Returns a result for each scan that has cross-checks.
     pub fn run_cross_checks(&self, scans: &[ScanProofs]) -> Vec<CrossCheckResult> {
-        let indexes = 0..self.plan.scans.len();
-        let checked = indexes.filter(|&index| self.list_cross_checks(index).next().is_some());
-        checked.map(|index| self.check_scan(index, scans)).collect()
+        let check_scan = |(scan_index, checked)| {
+            let checks = self.list_cross_checks(scan_index);
+            let checks: Vec<_> =
+                checks.map(|(bound, range)| (bound, &scans[range.clone()])).collect();
+            (!checks.is_empty()).then(|| compare_owners(checked, &checks))
+        };
+        scans[self.scan_range.clone()].iter().enumerate().filter_map(check_scan).collect()
     }
 
     pub fn find_basis(&self, state: &VerifiedState) -> Basis {
@@ -112,28 +113,6 @@ impl BoundStatement {
             None => Basis::OnDemand,
         };
         self.plan.scans.iter().enumerate().map(find_scan_basis).min().unwrap_or(Basis::Standing)
-    }
-
-    /// Skips the owners that lack a proof, since the answer excludes them anyway.
-    fn check_scan(&self, scan_index: usize, scans: &[ScanProofs]) -> CrossCheckResult {
-        let checked = &scans[self.scan_range.start + scan_index];
-        let checks = self.list_cross_checks(scan_index);
-        let checks: Vec<_> = checks.map(|(bound, range)| (bound, &scans[range.clone()])).collect();
-        let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
-        for standing in checks.iter().flat_map(|(_, standing)| *standing) {
-            owners.retain(|&owner| standing.has_proof(owner));
-        }
-        let mut failed_owners = BTreeSet::new();
-        for batch in owners.chunks(CROSS_CHECK_BATCH_SIZE) {
-            let compute_totals = |scan: &ScanProofs| scan.compute_totals_by_owner(batch);
-            let totals = compute_totals(checked);
-            for (bound, standing) in &checks {
-                let bounds: Vec<_> = standing.iter().map(compute_totals).collect();
-                failed_owners.extend(bound.find_contradicting_owners(&totals, &bounds));
-            }
-        }
-        let view = self.plan.scans[scan_index].view.id;
-        CrossCheckResult { view, checked_owner_count: owners.len(), failed_owners }
     }
 
     fn list_cross_checks(

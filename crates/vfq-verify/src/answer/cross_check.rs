@@ -1,19 +1,18 @@
-//! Compares an on-demand view's contributions with what the same owners' standing views imply.
+//! Derives the scans of a standing view that bound a scan of an on-demand view.
 //!
 //! An owner commits to an on-demand view after the question is known. Its standing views bound
 //! each result group from both sides, and determine it where the two bounds coincide.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::aggregate::Aggregate;
-use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::bounds::{Bound, bound_filter};
+use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::plan::{BoundPlan, Quantity, ScanRole};
-use vfq_core::scan::{GroupKey, GroupTotals, Grouping, Scan};
+use vfq_core::scan::{Grouping, Scan};
 use vfq_core::state::{Catalog, ViewKind};
+use vfq_core::value::Value;
 use vfq_core::view::View;
 
 /// Selects a standing view against which one scan of a plan is checked.
@@ -23,17 +22,6 @@ pub struct CrossCheck {
     pub scan_index: usize,
     /// The standing view.
     pub view: ViewId,
-}
-
-/// The outcome of all cross-checks of one scan.
-#[derive(Debug, Clone)]
-pub struct CrossCheckResult {
-    /// The view that the scan reads.
-    pub view: ViewId,
-    /// The number of owners that were compared with their standing views.
-    pub checked_owner_count: usize,
-    /// Those of them that contradict a standing view.
-    pub failed_owners: BTreeSet<OwnerId>,
 }
 
 /// The scans of a standing view that bound one scan of another view.
@@ -46,9 +34,8 @@ pub struct BoundCrossCheck {
     pub standing_view: Arc<View>,
     /// Whether the standing view determines every total that the query uses.
     pub is_exact: bool,
-    checked_view: Arc<View>,
     /// The index into `scans` of the lower bound, unless that bound is zero.
-    lower_index: Option<usize>,
+    pub(super) lower_index: Option<usize>,
     shared_groups: Vec<SharedGroup>,
 }
 
@@ -101,54 +88,16 @@ impl BoundCrossCheck {
             scans: filters.into_iter().map(build_scan).collect(),
             standing_view: view.clone(),
             is_exact,
-            checked_view: checked.view.clone(),
             lower_index,
             shared_groups,
         })
     }
 
-    /// Returns the owners whose totals in `checked` lie outside their bounds. `standing` has the
-    /// totals of each of [`Self::scans`]. All totals are partitioned by owner id.
-    pub(super) fn find_contradicting_owners(
-        &self,
-        checked: &GroupTotals,
-        standing: &[GroupTotals],
-    ) -> BTreeSet<OwnerId> {
-        let checked = (&self.coarsen_totals(checked), &*self.checked_view);
-        let get_bound = |index: usize| (&standing[index], &*self.standing_view);
-        let mut owners: BTreeSet<_> = list_violations(checked, get_bound(0)).collect();
-        if let Some(index) = self.lower_index {
-            owners.extend(list_violations(get_bound(index), checked));
-        }
-        owners
+    /// Converts a group key of the checked scan to one of [`Self::scans`].
+    pub(super) fn coarsen_key(&self, values: &[Value]) -> Vec<Value> {
+        let coarsen_value = |group: &SharedGroup| {
+            group.key_level.coarsen(&values[group.key_index], group.standing.level)
+        };
+        self.shared_groups.iter().map(coarsen_value).collect()
     }
-
-    fn coarsen_totals(&self, totals: &GroupTotals) -> GroupTotals {
-        let mut coarsened = GroupTotals::new();
-        for (key, aggregate) in totals {
-            let values = self.shared_groups.iter().map(|group| {
-                group.key_level.coarsen(&key.values[group.key_index], group.standing.level)
-            });
-            coarsened
-                .entry(GroupKey { partition: key.partition, values: values.collect() })
-                .and_modify(|total| {
-                    *total = total.checked_add(aggregate).expect("one owner's totals are bounded");
-                })
-                .or_insert_with(|| aggregate.clone());
-        }
-        coarsened
-    }
-}
-
-/// Yields the owner of each group whose rows in the first totals cannot be among the second's.
-fn list_violations(
-    (subsets, subset_view): (&GroupTotals, &View),
-    (supersets, superset_view): (&GroupTotals, &View),
-) -> impl Iterator<Item = OwnerId> {
-    let empty = Aggregate::zero(superset_view.definition.measures.len());
-    subsets.iter().filter_map(move |(key, subset)| {
-        let superset = supersets.get(key).unwrap_or(&empty);
-        let is_valid = is_valid_subset(subset, subset_view, superset, superset_view);
-        (!is_valid).then_some(OwnerId(key.partition))
-    })
 }

@@ -6,6 +6,7 @@
 
 mod bound_statement;
 mod code_ranking;
+mod comparison;
 mod coverage;
 mod cross_check;
 mod exclusion;
@@ -14,8 +15,9 @@ mod verified;
 mod verifier;
 
 pub use code_ranking::{CodeRanking, PrefixBound};
+pub use comparison::CrossCheckResult;
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
-pub use cross_check::{BoundCrossCheck, CrossCheck, CrossCheckResult};
+pub use cross_check::{BoundCrossCheck, CrossCheck};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
 pub use scan_proofs::{ContributionError, MAX_SCAN_GROUPS, ScanContributions, ScanProofs};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundScan;
 use vfq_core::scan::{GroupTotals, ScanError};
@@ -152,10 +153,20 @@ impl ScanProofs {
         })
     }
 
-    /// Returns the totals of `owners`, which all have proofs, with each owner's id as its
-    /// partition. This verifies the proofs a second time.
-    pub(super) fn compute_totals_by_owner(&self, owners: &[OwnerId]) -> GroupTotals {
-        self.recompute_totals(owners.iter().copied(), |owner, _| owner.0)
+    /// Returns a verifier for this scan that has no totals yet.
+    pub(super) fn create_verifier(&self) -> ScanVerifier {
+        ScanVerifier::new(&self.bound.view, &self.bound.scan)
+            .expect("ScanProofs::new accepted the scan")
+    }
+
+    /// Applies [`ScanVerifier::read_accepted_proof`] to the proof of `owner`, which must have one.
+    pub(super) fn read_owner_totals(
+        &self,
+        reader: &mut ScanVerifier,
+        owner: OwnerId,
+    ) -> Vec<(usize, Aggregate)> {
+        let (commitment, _, proof) = build_input(&self.slots, self.commitments(), owner);
+        reader.read_accepted_proof(proof, commitment.row_count)
     }
 
     /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
@@ -168,10 +179,7 @@ impl ScanProofs {
         } else {
             // This is rare enough that verifying again is better than a way to subtract totals.
             let owners = self.list_proofs().map(|(owner, _)| owner);
-            self.recompute_totals(
-                owners.filter(|owner| !counted.contains(owner)),
-                |_, partition| partition,
-            )
+            self.recompute_totals(owners.filter(|owner| !counted.contains(owner)))
         };
         let mut proofs = Vec::with_capacity(self.bound.targets.len());
         for (id, slot) in (0..).zip(self.slots) {
@@ -182,18 +190,9 @@ impl ScanProofs {
         (totals, ScanContributions { proofs, failures })
     }
 
-    fn recompute_totals(
-        &self,
-        owners: impl Iterator<Item = OwnerId>,
-        get_partition: fn(OwnerId, u32) -> u32,
-    ) -> GroupTotals {
-        let inputs = owners.map(|owner| {
-            let (commitment, partition, proof) =
-                build_input(&self.slots, self.commitments(), owner);
-            (commitment, get_partition(owner, partition), proof)
-        });
-        let mut verifier = ScanVerifier::new(&self.bound.view, &self.bound.scan)
-            .expect("ScanProofs::new accepted the scan");
+    fn recompute_totals(&self, owners: impl Iterator<Item = OwnerId>) -> GroupTotals {
+        let inputs = owners.map(|owner| build_input(&self.slots, self.commitments(), owner));
+        let mut verifier = self.create_verifier();
         let results = verifier.verify_committed(&inputs.collect::<Vec<_>>());
         assert!(results.iter().all(Result::is_ok), "proof verification is deterministic");
         verifier.finish()

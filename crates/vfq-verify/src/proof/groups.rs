@@ -38,8 +38,8 @@ impl GroupTable {
         }
     }
 
-    pub fn group_count(&self) -> usize {
-        self.keys.len()
+    pub fn keys(&self) -> &[GroupKey] {
+        &self.keys
     }
 
     /// Adds the whole `range` of `contributions`, or nothing if one has an invalid group.
@@ -63,17 +63,21 @@ impl GroupTable {
         Ok(())
     }
 
+    /// Returns and resets the totals of each group, by its index, that the last
+    /// `contribution_count` contributions added to.
+    pub fn take_last_totals(&mut self, contribution_count: usize) -> Vec<(usize, Aggregate)> {
+        let mut totals = Vec::with_capacity(contribution_count.min(self.keys.len()));
+        for &index in &self.group_indexes[..contribution_count] {
+            if self.columns[0][index] > 0 {
+                totals.push((index, build_aggregate(&self.columns, index)));
+                self.columns.iter_mut().for_each(|column| column[index] = 0);
+            }
+        }
+        totals
+    }
+
     pub fn finish(self) -> GroupTotals {
-        let convert_count = |count| u64::try_from(count).expect("there are fewer than 2^34 owners");
-        let aggregates = (0..self.keys.len()).map(|index| {
-            let measures = self.columns[1..].as_chunks().0.iter().map(|[non_null_counts, sums]| {
-                MeasureTotal {
-                    non_null_count: convert_count(non_null_counts[index]),
-                    sum: sums[index],
-                }
-            });
-            Aggregate { count: convert_count(self.columns[0][index]), measures: measures.collect() }
-        });
+        let aggregates = (0..).map(|index| build_aggregate(&self.columns, index));
         self.keys.into_iter().zip(aggregates).collect()
     }
 
@@ -100,4 +104,13 @@ impl GroupTable {
         let partition = self.layout.partition.get(tuple) as u32;
         Ok(GroupKey { partition, values: values.collect::<Result<_, _>>()? })
     }
+}
+
+fn build_aggregate(columns: &[Vec<i128>], index: usize) -> Aggregate {
+    let convert_count = |count| u64::try_from(count).expect("there are fewer than 2^34 owners");
+    let measures = columns[1..].as_chunks().0.iter().map(|[non_null_counts, sums]| MeasureTotal {
+        non_null_count: convert_count(non_null_counts[index]),
+        sum: sums[index],
+    });
+    Aggregate { count: convert_count(columns[0][index]), measures: measures.collect() }
 }

@@ -26,10 +26,11 @@ mod spine;
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use vfq_core::aggregate::Aggregate;
 use vfq_core::batch_hash::ForestHasher;
 use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
-use vfq_core::scan::{GroupTotals, Scan, ScanError};
+use vfq_core::scan::{GroupKey, GroupTotals, Scan, ScanError};
 use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector, TREE_HASH_KEY};
 use vfq_core::view::View;
 
@@ -164,7 +165,30 @@ impl ScanVerifier {
 
     /// Returns the number of groups so far.
     pub fn group_count(&self) -> usize {
-        self.groups.group_count()
+        self.group_keys().len()
+    }
+
+    /// Returns the totals of one proof, each with its index into [`Self::group_keys`].
+    ///
+    /// Another verifier of the same scan must have accepted `proof`, because it is not hashed again.
+    /// This one must have no totals, and has none afterwards.
+    pub(crate) fn read_accepted_proof(
+        &mut self,
+        proof: &[u8],
+        row_count: u64,
+    ) -> Vec<(usize, Aggregate)> {
+        self.parser.clear();
+        let parsed = self.parser.parse_proof(proof, row_count, 0);
+        let contributions = &self.parser.contributions;
+        parsed
+            .and_then(|parsed| self.groups.add_contributions(contributions, parsed.contributions))
+            .expect("proof verification is deterministic");
+        self.groups.take_last_totals(contributions.len())
+    }
+
+    /// Returns the keys of the groups so far, in the order of their first occurrence.
+    pub(crate) fn group_keys(&self) -> &[GroupKey] {
+        self.groups.keys()
     }
 
     /// Returns the totals of all valid proofs.
