@@ -3,9 +3,11 @@
 use std::io;
 use std::process::ExitCode;
 
+use vfq_admin::AdminError;
 use vfq_client::{ErrorKind, QueryError};
+use vfq_files::FileError;
 
-use crate::output::escape_for_terminal;
+use crate::output::print_diagnostic;
 
 pub const EXIT_CODE_HELP: &str = "Exit codes: 0 success, 1 other error, 2 bad usage, SQL or input \
     file, 3 refused for coverage, 4 verification failed, 5 unavailable.";
@@ -22,8 +24,8 @@ pub enum FailureKind {
     Unavailable = 5,
 }
 
-/// A command's error. The `?` operator keeps the kind of a [`QueryError`], and converts any other
-/// error to [`FailureKind::Other`].
+/// A command's error. The `?` operator derives the kind of a [`QueryError`] or an [`AdminError`],
+/// and converts any other error to [`FailureKind::Other`].
 #[derive(Debug)]
 pub struct Failure {
     kind: FailureKind,
@@ -45,10 +47,7 @@ impl Failure {
         // A reader such as `head` closes the pipe on purpose, which needs no message.
         let io_error_kind = self.error.downcast_ref().map(io::Error::kind);
         if io_error_kind != Some(io::ErrorKind::BrokenPipe) {
-            // Messages can quote text from coordinators and from files.
-            for line in format!("error: {:#}", self.error).lines() {
-                eprintln!("{}", escape_for_terminal(line));
-            }
+            print_diagnostic(format!("error: {:#}", self.error));
         }
         ExitCode::from(self.kind as u8)
     }
@@ -57,13 +56,31 @@ impl Failure {
 impl<E: Into<anyhow::Error>> From<E> for Failure {
     fn from(error: E) -> Self {
         let error = error.into();
-        let kind = match error.downcast_ref().map(QueryError::kind) {
-            Some(ErrorKind::Usage) => FailureKind::Usage,
-            Some(ErrorKind::Refused) => FailureKind::Coverage,
-            Some(ErrorKind::Verification) => FailureKind::Verification,
-            Some(ErrorKind::Unavailable) => FailureKind::Unavailable,
-            Some(ErrorKind::Other) | None => FailureKind::Other,
-        };
+        let kind = (error.downcast_ref().map(classify_query_error))
+            .or_else(|| error.downcast_ref().map(classify_admin_error))
+            .unwrap_or(FailureKind::Other);
         Self { kind, error }
+    }
+}
+
+fn classify_query_error(error: &QueryError) -> FailureKind {
+    match error.kind() {
+        ErrorKind::Usage => FailureKind::Usage,
+        ErrorKind::Refused => FailureKind::Coverage,
+        ErrorKind::Verification => FailureKind::Verification,
+        ErrorKind::Unavailable => FailureKind::Unavailable,
+        ErrorKind::Other => FailureKind::Other,
+    }
+}
+
+fn classify_admin_error(error: &AdminError) -> FailureKind {
+    match error {
+        AdminError::File(error @ FileError::Io { .. }) if !error.is_not_found() => {
+            FailureKind::Other
+        }
+        AdminError::Registry(_) => FailureKind::Other,
+        AdminError::WrongNetwork(_) | AdminError::RolledBack { .. } => FailureKind::Verification,
+        AdminError::Unavailable(_) => FailureKind::Unavailable,
+        _ => FailureKind::Usage,
     }
 }

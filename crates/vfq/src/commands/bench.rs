@@ -15,14 +15,15 @@ use vfq_sim::workload::{
     write_workload,
 };
 
+use super::cluster::DirectoryArgument;
 use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::{ReportFormat, print_diagnostic};
 use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct BenchCommand {
-    /// The cluster's directory
-    #[arg(long)]
-    dir: PathBuf,
+    #[command(flatten)]
+    directory: DirectoryArgument,
     /// Send the queries in this JSON Lines file instead of generated ones
     #[arg(long, value_name = "FILE")]
     workload: Option<PathBuf>,
@@ -65,7 +66,8 @@ pub struct BenchCommand {
     /// Print the generated workload instead of running it
     #[arg(long, conflicts_with = "workload")]
     print_workload: bool,
-    #[arg(long, value_enum, default_value_t = ReportFormat::Table)]
+    /// The output format
+    #[arg(long, value_enum, default_value_t)]
     format: ReportFormat,
     #[command(flatten)]
     generators: GeneratorArguments,
@@ -91,15 +93,9 @@ struct GeneratorArguments {
     merge: Vec<PathBuf>,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum ReportFormat {
-    Table,
-    Json,
-}
-
 impl BenchCommand {
     pub fn run(self) -> CommandResult {
-        let cluster = ClusterDirectory::open(&self.dir).map_err(Failure::usage)?;
+        let cluster = self.directory.open()?;
         if self.print_workload {
             return Ok(write_workload(
                 &self.generate_queries(&cluster, &self.rate, self.run),
@@ -120,13 +116,7 @@ impl BenchCommand {
             Failure::new(FailureKind::Verification, error.context("the run is void"))
         })?;
         let report = Report::new(&record, self.interval);
-        match self.format {
-            ReportFormat::Table => writeln!(io::stdout(), "{report}")?,
-            ReportFormat::Json => {
-                writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?
-            }
-        }
-        Ok(())
+        Ok(self.format.print_report(&report, &report)?)
     }
 
     async fn measure_cluster(&self, cluster: &ClusterDirectory) -> CommandResult<RunRecord> {
@@ -175,10 +165,10 @@ impl BenchCommand {
             let report = Report::new(&record, self.interval);
             let (total, is_sustained) = (&report.total, report.is_sustained(self.max_p99_ms));
             let verdict = if is_sustained { "sustained" } else { "not sustained" };
-            eprintln!(
+            print_diagnostic(format!(
                 "{rate:.0} queries/s {verdict}: {} of {} verified, p99 {:.0} ms",
                 total.verified, total.sent, total.p99_ms
-            );
+            ));
             best_record = is_sustained.then_some(record).or(best_record);
             next_rate = search.record_run(rate, is_sustained);
         }

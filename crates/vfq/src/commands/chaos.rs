@@ -15,8 +15,9 @@ use vfq_sim::chaos::{
     ChaosConfig, Fault, Recorder, RecorderConfig, Report, check_history, run_chaos,
 };
 
-use super::cluster::{DirectoryArgument, StatusFormat};
+use super::cluster::DirectoryArgument;
 use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::{ReportFormat, print_diagnostic};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
 #[derive(clap::Args)]
@@ -56,8 +57,8 @@ enum Step {
         #[arg(long, value_name = "START..END", value_parser = parse_period_ms)]
         outage: Vec<Range<u64>>,
         /// The output format
-        #[arg(long, default_value = "table")]
-        format: StatusFormat,
+        #[arg(long, value_enum, default_value_t)]
+        format: ReportFormat,
     },
 }
 
@@ -81,8 +82,8 @@ struct RunArguments {
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     /// The output format
-    #[arg(long, default_value = "table")]
-    format: StatusFormat,
+    #[arg(long, value_enum, default_value_t)]
+    format: ReportFormat,
 }
 
 #[derive(clap::Args)]
@@ -167,27 +168,28 @@ fn run_faults(arguments: RunArguments) -> CommandResult {
     let start_time = Instant::now();
     let report = run_chaos(&path, &config, runtime.handle(), &cancellation, |faults| {
         let names: Vec<&str> = faults.iter().map(|fault| fault.name()).collect();
-        eprintln!("[{:>4} s] {}", start_time.elapsed().as_secs(), names.join(" + "));
+        print_diagnostic(format!(
+            "[{:>4} s] {}",
+            start_time.elapsed().as_secs(),
+            names.join(" + ")
+        ));
     });
     let outcome =
         report.map_err(Failure::from).and_then(|report| print_report(&report, arguments.format));
     if outcome.is_ok() && arguments.dir.is_none() {
         std::fs::remove_dir_all(&path)?;
     } else {
-        eprintln!(
+        print_diagnostic(format!(
             "seed {}: the history and the logs are in {}",
             arguments.load.seed,
             path.display()
-        );
+        ));
     }
     outcome
 }
 
-fn print_report(report: &Report, format: StatusFormat) -> CommandResult {
-    match format {
-        StatusFormat::Table => write!(io::stdout(), "{report}")?,
-        StatusFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(report)?)?,
-    }
+fn print_report(report: &Report, format: ReportFormat) -> CommandResult {
+    format.print_report(report, report)?;
     let failed: Vec<String> = report.list_failed_checks().iter().map(ToString::to_string).collect();
     if failed.is_empty() {
         return Ok(());

@@ -22,17 +22,14 @@ impl CoordinatorCommand {
     pub fn run(self) -> CommandResult {
         let Self::Run { config } = self;
         let config = CoordinatorConfig::load(&config).map_err(Failure::usage)?;
-        block_on(run_coordinator(config, CoordinatorOptions::default()))
+        block_on(run_coordinator(config))
     }
 }
 
-/// Runs a coordinator until the process is asked to stop.
-pub async fn run_coordinator(
-    config: CoordinatorConfig,
-    options: CoordinatorOptions,
-) -> CommandResult {
+async fn run_coordinator(config: CoordinatorConfig) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
-    let coordinator = Coordinator::start(config, options).await.map_err(|error| match error {
+    let result = Coordinator::start(config, CoordinatorOptions::default()).await;
+    let coordinator = result.map_err(|error| match error {
         CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;

@@ -1,20 +1,16 @@
 //! `vfq attributes` and `vfq owners`: list parts of the verified registry state.
 
-use std::path::PathBuf;
-
 use vfq_client::report::{Listing, list_attributes, list_owners};
 use vfq_verify::VerifiedState;
 
-use super::query::{CONFIG_VARIABLE, open_session};
+use super::session::{ConfigArgument, fetch_state};
 use crate::exit::CommandResult;
 use crate::output::{Format, print_grid};
-use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct ListingCommand {
-    /// The analyst's configuration
-    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     pub format: Format,
@@ -34,6 +30,6 @@ impl ListingCommand {
     }
 
     pub fn fetch_state(&self) -> CommandResult<VerifiedState> {
-        block_on(async { Ok(open_session(&self.config, None).await?.state()) })
+        fetch_state(&self.config.path)
     }
 }

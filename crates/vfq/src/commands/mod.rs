@@ -17,6 +17,7 @@ mod proxy;
 mod query;
 mod ready;
 mod registry;
+mod session;
 mod steward;
 mod verify;
 mod view;

@@ -7,7 +7,6 @@ use vfq_admin::{Joined, PartyDirectory, PartyRole, format_roster};
 use vfq_core::hash::Hash;
 use vfq_core::ids::NetworkId;
 
-use super::steward::classify_error;
 use crate::exit::{CommandResult, Failure};
 
 #[derive(clap::Subcommand)]
@@ -91,10 +90,10 @@ impl PartyCommand {
             Self::Join { directory, network_id, network_file } => {
                 let joined =
                     PartyDirectory(&directory.path).join_network(&network_file, network_id);
-                return print_next_step(&joined.map_err(classify_error)?);
+                return print_next_step(&joined?);
             }
         };
-        Ok(stdout().write_all(&format_roster(&party.map_err(classify_error)?))?)
+        Ok(stdout().write_all(&format_roster(&party?))?)
     }
 }
 

@@ -7,15 +7,14 @@ use std::path::{Path, PathBuf};
 use vfq_client::{ClientConfig, QuerySettings, Session};
 use vfq_proxy::{Backend, Proxy, Token};
 
-use super::query::CONFIG_VARIABLE;
+use super::session::ConfigArgument;
 use crate::exit::{CommandResult, Failure};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
 #[derive(clap::Args)]
 pub struct ProxyCommand {
-    /// The analyst's configuration
-    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
     /// The token that clients must present, created if absent [default: the configuration's path
     /// with the extension .token]
     #[arg(long, value_name = "FILE")]
@@ -42,8 +41,9 @@ impl ProxyCommand {
         let Self { listen, min_coverage, min_cell_count, .. } = self;
         let default_settings = QuerySettings { min_coverage, min_cell_count, ..Default::default() };
         default_settings.to_options().map_err(Failure::usage)?;
-        let config = ClientConfig::read(&self.config).map_err(Failure::usage)?;
-        let token_file = self.token_file.unwrap_or_else(|| self.config.with_extension("token"));
+        let config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
+        let token_file =
+            self.token_file.unwrap_or_else(|| self.config.path.with_extension("token"));
         let token = Token::read_or_create(&token_file).map_err(Failure::usage)?;
         if !listen.is_loopback() {
             tracing::warn!(

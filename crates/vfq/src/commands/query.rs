@@ -1,31 +1,26 @@
 //! `vfq query`: asks the network and verifies the answer.
 
-use std::io::{self, IsTerminal};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
-use vfq_client::{ClientConfig, Progress, QueryOptions, QuerySettings, Session, SessionOptions};
+use vfq_client::{QueryOptions, QuerySettings, Session};
 
+use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
-use crate::output::{AnswerOutput, locate_sql_error};
+use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error};
 use crate::process::block_on;
 
-/// The environment variable that replaces `--config` in an analyst's commands.
-pub const CONFIG_VARIABLE: &str = "VFQ_CONFIG";
 /// Longer than the library's default, because a command already takes about this long to sync.
 const GRACE_PERIOD_MS: u16 = 250;
 /// How long the command stays after the answer, for view renewals and declarations.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-/// The least time between progress lines when standard error is not a terminal.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-const CLEAR_LINE: &str = "\r\x1b[K";
 
 #[derive(clap::Args)]
 pub struct QueryCommand {
-    /// The analyst's configuration
-    #[arg(long, value_name = "FILE", env = CONFIG_VARIABLE)]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
     /// Refuse an answer that covers a smaller fraction of the owners or of their rows
     #[arg(long, value_name = "FRACTION", default_value_t = QueryOptions::default().min_coverage)]
     min_coverage: f64,
@@ -64,7 +59,7 @@ impl QueryCommand {
         }
         let options = self.build_options()?;
         block_on(async {
-            let session = open_session(&self.config, Some(options.timeout)).await?;
+            let session = open_session(&self.config.path, Some(options.timeout)).await?;
             let result = self.run_query(&session, options).await;
             let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush_background_writes()).await;
             result
@@ -121,43 +116,5 @@ fn split_argument(argument: &str) -> Vec<&str> {
     match vfq_sql::split_statements(argument) {
         Ok(spans) if spans.len() > 1 => spans.into_iter().map(|span| &argument[span]).collect(),
         _ => vec![argument],
-    }
-}
-
-/// Opens a session for one command. It has just synced, so it needs no background sync.
-pub async fn open_session(config_file: &Path, timeout: Option<Duration>) -> CommandResult<Session> {
-    let config = ClientConfig::read(config_file).map_err(Failure::usage)?;
-    let mut options =
-        SessionOptions { sync_interval: None, proof_cache_bytes: 0, ..SessionOptions::default() };
-    options.request_timeout = options.request_timeout.min(timeout.unwrap_or(Duration::MAX));
-    Ok(Session::connect_with(&config, options).await?)
-}
-
-/// Writes progress to standard error. On a terminal it uses one line, and erases it when dropped.
-#[derive(Default)]
-struct ProgressDisplay {
-    last_update: Mutex<Option<Instant>>,
-}
-
-impl ProgressDisplay {
-    fn show_progress(&self, progress: Progress) {
-        let Ok(mut last_update) = self.last_update.lock() else { return };
-        if io::stderr().is_terminal() {
-            eprint!("{CLEAR_LINE}{progress}");
-        } else if last_update.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL) {
-            eprintln!("{progress}");
-        } else {
-            return;
-        }
-        *last_update = Some(Instant::now());
-    }
-}
-
-impl Drop for ProgressDisplay {
-    fn drop(&mut self) {
-        if io::stderr().is_terminal() && self.last_update.get_mut().is_ok_and(|time| time.is_some())
-        {
-            eprint!("{CLEAR_LINE}");
-        }
     }
 }

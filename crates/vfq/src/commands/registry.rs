@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use vfq_registry::{Registry, RegistryConfig, RegistryOptions, force_recovery};
 
 use crate::exit::{CommandResult, Failure};
+use crate::output::print_diagnostic;
 use crate::process::block_on;
 use crate::server::Monitoring;
 
@@ -48,6 +49,6 @@ async fn run_node(config_file: &Path) -> CommandResult {
 async fn recover_cluster(config_file: &Path, missing_nodes: Vec<usize>) -> CommandResult {
     let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
     force_recovery(&config, missing_nodes.into_iter().collect()).await?;
-    eprintln!("Recovery has started. The nodes' /readyz shows when it has finished.");
+    print_diagnostic("Recovery has started. `vfq ready` waits until it has finished.");
     Ok(())
 }

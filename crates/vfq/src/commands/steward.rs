@@ -5,15 +5,15 @@ use std::path::PathBuf;
 
 use serde_json::{Value, json};
 use vfq_admin::{
-    AdminError, Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole,
-    Problems, Roster, RosterRow, Steward,
+    Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole, Problems,
+    Roster, RosterRow, Steward,
 };
 use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::entry::Genesis;
-use vfq_files::{FileError, read_toml};
+use vfq_files::read_toml;
 
-use crate::exit::{CommandResult, Failure, FailureKind};
-use crate::output::{Format, escape_for_terminal, print_listing};
+use crate::exit::{CommandResult, Failure};
+use crate::output::{Format, escape_for_terminal, print_diagnostic, print_listing};
 use crate::process::block_on;
 
 #[derive(clap::Subcommand)]
@@ -113,8 +113,8 @@ impl StewardCommand {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
             Self::List { config, format } => block_on(async {
-                let mut steward = Steward::open(&config).map_err(classify_error)?;
-                steward.connect().await.map_err(classify_error)?;
+                let mut steward = Steward::open(&config)?;
+                steward.connect().await?;
                 print_membership(&steward.network().membership, format)
             }),
         }
@@ -130,8 +130,7 @@ impl CreateArguments {
             genesis.limits = limits.unwrap_or_default();
         };
         let network =
-            PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure);
-        let network = network.map_err(classify_error)?;
+            PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
         print_membership(&network.membership, Format::Table)?;
         writeln!(stdout(), "\nNetwork file  {}", self.directory.join(NETWORK_FILE).display())?;
         Ok(writeln!(stdout(), "Network ID    {}", network.id().0)?)
@@ -144,15 +143,15 @@ impl ChangeArguments {
         is_offline: bool,
         plan: impl FnOnce(&Membership) -> Result<Vec<Change>, Problems>,
     ) -> CommandResult {
-        let mut steward = Steward::open(&self.config).map_err(classify_error)?;
+        let mut steward = Steward::open(&self.config)?;
         let network_file = steward.get_network_file();
         let changes = block_on(async {
             if !is_offline {
-                steward.connect().await.map_err(classify_error)?;
+                steward.connect().await?;
             }
             let changes = plan(&steward.network().membership).map_err(Failure::usage)?;
             if !self.dry_run {
-                steward.apply_changes(&changes).await.map_err(classify_error)?;
+                steward.apply_changes(&changes).await?;
             }
             Ok(changes)
         })?;
@@ -187,20 +186,6 @@ impl RosterArguments {
     }
 }
 
-/// Assigns `error` its exit code.
-pub fn classify_error(error: AdminError) -> Failure {
-    let kind = match &error {
-        AdminError::File(error @ FileError::Io { .. }) if !error.is_not_found() => {
-            FailureKind::Other
-        }
-        AdminError::Registry(_) => FailureKind::Other,
-        AdminError::WrongNetwork(_) | AdminError::RolledBack { .. } => FailureKind::Verification,
-        AdminError::Unavailable(_) => FailureKind::Unavailable,
-        _ => FailureKind::Usage,
-    };
-    Failure::new(kind, error)
-}
-
 fn report_outdated_rows(membership: &Membership, rows: &[RosterRow]) {
     let invalid_keys = membership.list_invalid_keys();
     for row in rows.iter().filter(|row| invalid_keys.contains(&row.party.public_key)) {
@@ -209,7 +194,7 @@ fn report_outdated_rows(membership: &Membership, rows: &[RosterRow]) {
 }
 
 fn print_notice(notice: &str) {
-    eprintln!("note: {}", escape_for_terminal(notice));
+    print_diagnostic(format!("note: {}", escape_for_terminal(notice)));
 }
 
 fn print_membership(membership: &Membership, format: Format) -> CommandResult {

@@ -6,10 +6,9 @@ use anyhow::anyhow;
 use vfq_client::verify_saved_answer;
 use vfq_files::read_toml;
 
-use super::query::open_session;
+use super::session::fetch_state;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::AnswerOutput;
-use crate::process::block_on;
 
 #[derive(clap::Args)]
 pub struct VerifyCommand {
@@ -33,7 +32,7 @@ impl VerifyCommand {
         let mut reports = answer.build_reports(self.output.min_cell_count);
         let mut discredited = Vec::new();
         if let Some(path) = &self.config {
-            let current = block_on(async { Ok(open_session(path, None).await?.state()) })?;
+            let current = fetch_state(path)?;
             if current.network() != trust.network() {
                 return Err(Failure::usage(anyhow!("{} names another network", path.display())));
             }

@@ -13,7 +13,7 @@ use vfq_core::state::{ATTRIBUTE_VIEW_SLOT, Rejection, StandingView};
 use vfq_sql::{ViewRequest, describe_view, parse_view};
 
 use super::listing::ListingCommand;
-use super::query::open_session;
+use super::session::open_session;
 use crate::exit::{CommandResult, Failure};
 use crate::output::{locate_sql_error, print_listing};
 use crate::process::block_on;

@@ -1,7 +1,9 @@
 //! Prints answers and listings for people and for programs.
 
 mod answer;
+mod progress;
 
+use std::fmt::Display;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::anyhow;
@@ -11,10 +13,12 @@ pub use vfq_client::report::escape_for_terminal;
 use vfq_client::report::{Field, Grid};
 
 pub use self::answer::AnswerOutput;
+pub use self::progress::ProgressDisplay;
 use crate::exit::Failure;
 
 const MAX_TABLE_TEXT_CHARACTERS: usize = 240;
 
+/// The format of an answer or a listing.
 #[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
 pub enum Format {
     #[default]
@@ -30,6 +34,33 @@ impl Format {
             Some((offset, _)) if self == Self::Table => format!("{}...", &text[..offset]),
             _ => text,
         }
+    }
+}
+
+/// The format of a report whose structure does not fit CSV.
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum ReportFormat {
+    #[default]
+    Table,
+    Json,
+}
+
+impl ReportFormat {
+    /// Prints `table`, or else `json`, which has the same content.
+    pub fn print_report(self, table: impl Display, json: &impl Serialize) -> io::Result<()> {
+        let text = match self {
+            Self::Table => table.to_string(),
+            Self::Json => serde_json::to_string_pretty(json)?,
+        };
+        writeln!(io::stdout(), "{}", text.trim_end())
+    }
+}
+
+/// Prints `message`, which can quote text from coordinators and from files, to standard error.
+/// A failed write is ignored, so that it changes neither the command's result nor its exit code.
+pub fn print_diagnostic(message: impl Display) {
+    for line in message.to_string().lines() {
+        let _ = writeln!(io::stderr(), "{}", escape_for_terminal(line));
     }
 }
 

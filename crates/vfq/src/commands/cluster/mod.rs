@@ -1,6 +1,7 @@
 //! `vfq cluster`: runs a simulated network as detached processes.
 
 mod arguments;
+mod status;
 
 use std::env::current_exe;
 use std::fs::File;
@@ -11,10 +12,12 @@ use std::time::{Duration, Instant};
 
 use vfq_client::verify_saved_answer;
 use vfq_files::FileError;
-use vfq_sim::cluster::{ClusterDirectory, ClusterStatus, OWNER_REGIONS, Placement, ProcessSpec};
+use vfq_sim::cluster::{ClusterDirectory, OWNER_REGIONS, Placement, ProcessSpec};
 
 use self::arguments::{HostArguments, NetworkArguments};
+use self::status::format_status_table;
 use crate::exit::{CommandResult, Failure};
+use crate::output::{ReportFormat, print_diagnostic};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
 /// How long `start` waits. A process can depend on others that have not been started yet.
@@ -50,8 +53,8 @@ pub enum ClusterCommand {
         #[command(flatten)]
         directory: DirectoryArgument,
         /// The output format
-        #[arg(long, default_value = "table")]
-        format: StatusFormat,
+        #[arg(long, value_enum, default_value_t)]
+        format: ReportFormat,
     },
     /// Start a dead process again on its data directory
     Start {
@@ -105,12 +108,6 @@ pub struct DirectoryArgument {
     path: PathBuf,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum StatusFormat {
-    Table,
-    Json,
-}
-
 impl DirectoryArgument {
     pub fn open(&self) -> CommandResult<ClusterDirectory> {
         ClusterDirectory::open(&self.path).map_err(Failure::usage)
@@ -133,7 +130,8 @@ impl ClusterCommand {
                 .map(drop)
                 .map_err(Failure::usage),
             Self::Status { directory, format } => {
-                print_status(&directory.open()?.get_status(), format)
+                let status = directory.open()?.get_status();
+                Ok(format.print_report(format_status_table(&status), &status)?)
             }
             Self::Start { directory, name } => start_process(&directory.open()?, &name),
             Self::AddOwner { directory, name, kind, region } => {
@@ -177,7 +175,9 @@ fn wait_for_servers(cluster: &ClusterDirectory, processes: &[&ProcessSpec]) -> C
     let mut report_time = start_time;
     cluster.wait_until_ready(processes, |ready_count| {
         if report_time.elapsed() >= PROGRESS_INTERVAL {
-            eprintln!("{ready_count} of {owner_count} owners have committed their rows");
+            print_diagnostic(format!(
+                "{ready_count} of {owner_count} owners have committed their rows"
+            ));
             report_time = Instant::now();
         }
     })?;
@@ -232,28 +232,6 @@ fn export_rows(
         .open(output_file)
         .map_err(FileError::with_path(output_file))?;
     let row_count = cluster.export_rows(&answer, output)?;
-    eprintln!("wrote {row_count} rows to {}", output_file.display());
-    Ok(())
-}
-
-fn print_status(status: &ClusterStatus, format: StatusFormat) -> CommandResult {
-    let mut output = io::stdout().lock();
-    if let StatusFormat::Json = format {
-        return Ok(writeln!(output, "{}", serde_json::to_string_pretty(status)?)?);
-    }
-    writeln!(output, "{:<16} {:<12} {:<8} DETAIL", "NAME", "ROLE", "PID")?;
-    for process in &status.processes {
-        let pid = process.pid.filter(|_| process.running).map_or("-".into(), |pid| pid.to_string());
-        let detail = match (&process.node, &process.log_url, &process.host) {
-            (Some(node), Some(url), _) => {
-                format!("{:?}: {}", node.role, node.problem.as_ref().unwrap_or(url))
-            }
-            (_, _, Some(host)) if process.pid.is_none() => format!("assigned to {host}"),
-            _ if !process.running => "stopped".to_owned(),
-            _ if process.owner_ids.is_empty() => String::new(),
-            _ => format!("owner_id {} to {}", process.owner_ids.start, process.owner_ids.end - 1),
-        };
-        writeln!(output, "{:<16} {:<12} {pid:<8} {detail}", process.name, process.role)?;
-    }
+    print_diagnostic(format!("wrote {row_count} rows to {}", output_file.display()));
     Ok(())
 }

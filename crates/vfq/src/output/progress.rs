@@ -1,0 +1,45 @@
+//! Shows the progress of a long operation on standard error.
+
+use std::fmt::Display;
+use std::io::{self, IsTerminal, Write};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use super::print_diagnostic;
+
+/// The least time between progress lines when standard error is not a terminal.
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
+const CLEAR_LINE: &str = "\r\x1b[K";
+
+/// On a terminal it rewrites one line, and erases that line when it is dropped.
+#[derive(Default)]
+pub struct ProgressDisplay {
+    last_update: Mutex<Option<Instant>>,
+}
+
+impl ProgressDisplay {
+    pub fn show_progress(&self, progress: impl Display) {
+        let Ok(mut last_update) = self.last_update.lock() else { return };
+        if io::stderr().is_terminal() {
+            replace_line(progress);
+        } else if last_update.is_none_or(|time| time.elapsed() >= LINE_INTERVAL) {
+            print_diagnostic(progress);
+        } else {
+            return;
+        }
+        *last_update = Some(Instant::now());
+    }
+}
+
+impl Drop for ProgressDisplay {
+    fn drop(&mut self) {
+        if io::stderr().is_terminal() && self.last_update.get_mut().is_ok_and(|time| time.is_some())
+        {
+            replace_line("");
+        }
+    }
+}
+
+fn replace_line(text: impl Display) {
+    let _ = write!(io::stderr(), "{CLEAR_LINE}{text}");
+}
