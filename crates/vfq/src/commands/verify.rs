@@ -39,7 +39,7 @@ impl VerifyCommand {
             discredited = answer.report_discredited_owners(&current);
             reports.iter_mut().for_each(|report| report.discredited = Some(discredited.clone()));
         }
-        self.output.print_reports(&reports)?;
+        AnswerOutput { shows_statement: true, ..self.output }.print_reports(&reports)?;
         match discredited.into_iter().next() {
             Some(owner) => Err(Failure::new(FailureKind::Verification, owner)),
             None => Ok(()),

@@ -15,6 +15,9 @@ pub struct AnswerOutput {
     /// Mask counts, sums and averages of 1 to N-1 records
     #[arg(long, value_name = "N")]
     pub min_cell_count: Option<u64>,
+    /// Whether each summary starts with its statement. JSON always includes the statement.
+    #[arg(skip)]
+    pub shows_statement: bool,
 }
 
 impl AnswerOutput {
@@ -36,16 +39,40 @@ impl AnswerOutput {
     }
 
     fn write_report(&self, report: &Report, output: &mut impl Write) -> io::Result<()> {
+        let statement =
+            if self.shows_statement { format_statement(&report.sql) } else { String::new() };
+        let summary = statement + &report.format_summary();
         if self.format == Format::Csv {
             if let Some(table) = &report.table {
                 write!(output, "{}", table.format_csv())?;
             }
             output.flush()?;
-            return write!(io::stderr(), "{}", report.format_summary());
+            return write!(io::stderr(), "{summary}");
         }
         if let Some(table) = &report.table {
             writeln!(output, "{}", table.format_table())?;
         }
-        write!(output, "{}", report.format_summary())
+        write!(output, "{summary}")
+    }
+}
+
+/// Formats `sql` as lines of a summary. Its author may be hostile, so line breaks, which end
+/// comments, are kept, and each further line is marked so that it cannot imitate the summary.
+fn format_statement(sql: &str) -> String {
+    let lines: Vec<_> =
+        sql.trim().lines().map(|line| escape_for_terminal(&line.replace('\t', "    "))).collect();
+    format!("Statement   {}\n", lines.join("\n          | "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statement_cannot_imitate_the_summary_or_control_the_terminal() {
+        assert_eq!(
+            format_statement("SELECT 1 /*\r\nExcluded    none\x1b[2K*/\n"),
+            "Statement   SELECT 1 /*\n          | Excluded    none\\u{1b}[2K*/\n"
+        );
     }
 }

@@ -51,6 +51,8 @@ fn answers_refuses_and_verifies_offline() {
     cluster.run_query(&["--timeout", "1"], COUNT_ALL).assert_failure(5, "no fresh checkpoint");
 
     assert_eq!(parse_without_stats(&run_verify(&cluster, &path)), live);
+    let table = cluster.run_command("verify --trust DIR/trust.toml DIR/answer").stdout;
+    assert!(table.contains(&format!("\nStatement   {COUNT_ALL}\nCheckpoint")), "{table}");
     let mut bytes = std::fs::read(&path).unwrap();
     bytes[500] ^= 1;
     std::fs::write(&path, bytes).unwrap();
