@@ -12,7 +12,7 @@ use tokio::time::{Instant, interval_at};
 use vfq_client::audit::{AuditOptions, AuditReport, Auditor, Baselines, Verdict};
 use vfq_client::{ClientConfig, QueryError, Session};
 use vfq_core::ids::OwnerId;
-use vfq_files::FileFormat;
+use vfq_files::{FileError, FileFormat};
 
 use super::evidence::{describe_fraud, save_fraud_evidence};
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -131,7 +131,10 @@ impl AuditCommand {
                 },
                 _ = save_timer.tick() => {
                     tracing::info!(summary.audit_count, summary.violation_count, "audit progress");
-                    self.save_baselines(auditor)?;
+                    // An exit would lose the baselines in memory too.
+                    if let Err(error) = self.save_baselines(auditor) {
+                        tracing::warn!(%error, "cannot save the baselines");
+                    }
                 }
             }
         }
@@ -183,11 +186,9 @@ impl AuditCommand {
         Ok(())
     }
 
-    fn save_baselines(&self, auditor: &Auditor) -> CommandResult {
-        Ok(self
-            .state_file
-            .iter()
-            .try_for_each(|path| BASELINES_FORMAT.write(path, &auditor.get_baselines()))?)
+    fn save_baselines(&self, auditor: &Auditor) -> Result<(), FileError> {
+        let Some(path) = &self.state_file else { return Ok(()) };
+        BASELINES_FORMAT.write(path, &auditor.get_baselines())
     }
 }
 
@@ -227,13 +228,13 @@ fn describe_verdict(
     Ok(match verdict {
         Verdict::Consistent => "consistent".into(),
         Verdict::Fraud { proof, state, submission } => {
-            let path = save_fraud_evidence(evidence_directory, proof, state)?;
+            let evidence = save_fraud_evidence(evidence_directory, proof, state);
             let outcome = match submission {
                 Ok(index) => format!("suspended at log index {index}"),
                 Err(error) => format!("the report was not logged: {error}"),
             };
             let contradiction = describe_fraud(session.trust(), state.catalog(), proof)?;
-            format!("fraud: {contradiction}; {outcome}; evidence in {}", path.display())
+            format!("fraud: {contradiction}; {outcome}; {evidence}")
         }
         Verdict::ChallengeIgnored(index) => format!("ignored the challenge at log index {index}"),
         Verdict::Unreachable(reason) => format!("unreachable (reported as {reason:?})"),

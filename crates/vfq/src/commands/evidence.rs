@@ -10,7 +10,7 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_core::value::{Value, format_decimal};
-use vfq_files::{FileError, FileFormat, create_private_directory, read_toml};
+use vfq_files::{FileError, FileFormat, create_private_directory, read_toml, write_atomically};
 use vfq_verify::fraud::{AttributeRange, EvidenceError, FraudProof, Opening};
 use vfq_verify::{ForkEvidence, Trust, VerifiedOwnerState, VerifiedState};
 
@@ -33,9 +33,14 @@ impl EvidenceCommand {
         let (trust, path) = (read_toml(&self.trust).map_err(Failure::usage)?, &self.evidence_file);
         let bytes =
             std::fs::read(path).map_err(FileError::with_path(path)).map_err(Failure::usage)?;
-        let verify_evidence =
-            if bytes.starts_with(FRAUD_EVIDENCE_FORMAT.magic) { verify_fraud } else { verify_fork };
-        let finding = verify_evidence(&trust, &bytes).map_err(|error| {
+        let finding = if bytes.starts_with(FRAUD_EVIDENCE_FORMAT.magic) {
+            verify_fraud(&trust, &bytes)
+        } else if bytes.starts_with(FORK_EVIDENCE_FORMAT.magic) {
+            verify_fork(&trust, &bytes)
+        } else {
+            Err(anyhow!("it starts like neither a .fraud nor a .fork file"))
+        };
+        let finding = finding.map_err(|error| {
             Failure::new(
                 FailureKind::Verification,
                 error.context(format!("{} is not valid evidence", path.display())),
@@ -45,21 +50,22 @@ impl EvidenceCommand {
     }
 }
 
-/// Writes `proof` to a new file in `directory`. `state` must hold the proof's views.
-pub fn save_fraud_evidence(
-    directory: &Path,
-    proof: &FraudProof,
-    state: &VerifiedState,
-) -> Result<PathBuf, FileError> {
+/// Writes `proof` to a file in `directory`, and describes the outcome. `state` must hold the
+/// proof's views.
+pub fn save_fraud_evidence(directory: &Path, proof: &FraudProof, state: &VerifiedState) -> String {
     let root = &proof.superset.root.signed.body;
     let update = state
         .sealed()
         .build_update(SyncScope::Owner(root.owner), None, None)
         .expect("an audited owner is enrolled");
-    let path = directory.join(format!("owner-{}-version-{}.fraud", root.owner, root.version));
-    create_private_directory(directory)?;
-    FRAUD_EVIDENCE_FORMAT.write(&path, &(proof, update))?;
-    Ok(path)
+    let file_name = format!("owner-{}-version-{}.fraud", root.owner, root.version);
+    save_evidence(directory, &file_name, &FRAUD_EVIDENCE_FORMAT.encode(&(proof, update)))
+}
+
+/// Writes `evidence` to a file in `directory`, and describes the outcome.
+pub fn save_fork_evidence(directory: &Path, evidence: &ForkEvidence) -> String {
+    let file_name = format!("registry-{}.fork", evidence.shorter.body.size);
+    save_evidence(directory, &file_name, &FORK_EVIDENCE_FORMAT.encode(evidence))
 }
 
 /// Verifies `proof`, and describes its contradiction.
@@ -77,6 +83,15 @@ pub fn describe_fraud(
         describe_opening(catalog, &proof.subset, &fraud.subset_total),
         describe_opening(catalog, &proof.superset, &fraud.superset_total)
     ))
+}
+
+/// A failed write is part of the description, because it must not hide the finding.
+fn save_evidence(directory: &Path, file_name: &str, bytes: &[u8]) -> String {
+    let path = directory.join(file_name);
+    match create_private_directory(directory).and_then(|()| write_atomically(&path, bytes)) {
+        Ok(()) => format!("the evidence is in {}", path.display()),
+        Err(error) => format!("the evidence was not saved: {error}"),
+    }
 }
 
 fn describe_range(catalog: &Catalog, range: &AttributeRange) -> Option<String> {

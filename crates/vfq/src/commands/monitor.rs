@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vfq_client::{FORK_EVIDENCE_FORMAT, verify_saved_answer};
-use vfq_files::{FileFormat, create_private_directory, read_toml};
+use vfq_client::verify_saved_answer;
+use vfq_files::{FileFormat, read_toml};
 use vfq_monitor::{HttpSource, LogSource, Monitor, MonitorError, SourceError, Violation};
 use vfq_verify::Trust;
 
+use super::evidence::save_fork_evidence;
 use crate::exit::{CommandResult, Failure, FailureKind};
 
 const PROGRESS_FORMAT: FileFormat = FileFormat { magic: b"vfq-monitor\n", version: 1 };
@@ -117,15 +118,7 @@ impl MonitorCommand {
         };
         let mut message = violation.to_string();
         if let Violation::Fork(evidence) = &violation {
-            let path = self
-                .evidence_directory
-                .join(format!("registry-{}.fork", evidence.shorter.body.size));
-            let saved = create_private_directory(&self.evidence_directory)
-                .and_then(|()| FORK_EVIDENCE_FORMAT.write(&path, evidence));
-            message += &match saved {
-                Ok(()) => format!("; the evidence is in {}", path.display()),
-                Err(error) => format!("; the evidence was not saved: {error}"),
-            };
+            message += &format!("; {}", save_fork_evidence(&self.evidence_directory, evidence));
         }
         Err(Failure::new(FailureKind::Verification, anyhow!(message)))
     }
