@@ -63,6 +63,14 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
     }
 }
 
+/// An absent or invalid file is a usage error. Any other I/O error may be temporary.
+pub fn classify_file_error(error: &FileError) -> FailureKind {
+    match error {
+        FileError::Io { .. } if !error.is_not_found() => FailureKind::Other,
+        _ => FailureKind::Usage,
+    }
+}
+
 fn classify_query_error(error: &QueryError) -> FailureKind {
     match error.kind() {
         ErrorKind::Usage => FailureKind::Usage,
@@ -75,9 +83,7 @@ fn classify_query_error(error: &QueryError) -> FailureKind {
 
 fn classify_admin_error(error: &AdminError) -> FailureKind {
     match error {
-        AdminError::File(error @ FileError::Io { .. }) if !error.is_not_found() => {
-            FailureKind::Other
-        }
+        AdminError::File(error) => classify_file_error(error),
         AdminError::Registry(_) => FailureKind::Other,
         AdminError::WrongNetwork(_) | AdminError::RolledBack { .. } => FailureKind::Verification,
         AdminError::Unavailable(_) => FailureKind::Unavailable,

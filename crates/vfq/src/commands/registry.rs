@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use vfq_registry::{Registry, RegistryConfig, RegistryOptions, force_recovery};
+use vfq_registry::{Registry, RegistryConfig, RegistryError, RegistryOptions, force_recovery};
 
-use crate::exit::{CommandResult, Failure};
+use crate::exit::{CommandResult, Failure, FailureKind, classify_file_error};
 use crate::output::print_diagnostic;
 use crate::process::block_on;
 use crate::server::Monitoring;
@@ -40,7 +40,8 @@ impl RegistryCommand {
 async fn run_node(config_file: &Path) -> CommandResult {
     let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
-    let registry = Registry::start(config, RegistryOptions::default()).await?;
+    let registry =
+        Registry::start(config, RegistryOptions::default()).await.map_err(classify_error)?;
     monitoring.serve_until_signal(&registry).await?;
     registry.shutdown().await;
     Ok(())
@@ -48,7 +49,23 @@ async fn run_node(config_file: &Path) -> CommandResult {
 
 async fn recover_cluster(config_file: &Path, missing_nodes: Vec<usize>) -> CommandResult {
     let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
-    force_recovery(&config, missing_nodes.into_iter().collect()).await?;
+    force_recovery(&config, missing_nodes.into_iter().collect()).await.map_err(classify_error)?;
     print_diagnostic("Recovery has started. `vfq ready` waits until it has finished.");
     Ok(())
+}
+
+/// Assigns `error` its exit code. A supervisor does not restart a node after a usage error.
+fn classify_error(error: RegistryError) -> Failure {
+    let kind = match &error {
+        RegistryError::File(error) => classify_file_error(error),
+        RegistryError::InvalidGenesis(_)
+        | RegistryError::KeySet(_)
+        | RegistryError::WrongKey { .. }
+        | RegistryError::WrongPeerCount { .. }
+        | RegistryError::InvalidSignatureCount { .. }
+        | RegistryError::InvalidMarkDirectory(_)
+        | RegistryError::ExposedLog(_) => FailureKind::Usage,
+        _ => FailureKind::Other,
+    };
+    Failure::new(kind, error)
 }
