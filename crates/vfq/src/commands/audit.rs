@@ -15,6 +15,7 @@ use vfq_core::ids::OwnerId;
 use vfq_files::{FileError, FileFormat};
 
 use super::evidence::{describe_fraud, save_fraud_evidence};
+use super::session::ConfigArgument;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
@@ -24,9 +25,8 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
 pub struct AuditCommand {
-    /// The configuration file of an analyst
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigArgument,
     /// Audit every view of every owner once, instead of running until SIGINT or SIGTERM
     #[arg(long)]
     once: bool,
@@ -34,13 +34,13 @@ pub struct AuditCommand {
     #[arg(long = "owner", value_name = "OWNER_ID")]
     owners: Vec<u32>,
     /// The mean download rate [default: 1000000, or 10000000 with --once or --owner]
-    #[arg(long)]
+    #[arg(long, value_name = "BYTES")]
     bytes_per_second: Option<NonZeroU64>,
     /// The mean CPU use, in percent of one core [default: 20, or 200 with --once or --owner]
-    #[arg(long)]
+    #[arg(long, value_name = "PERCENT")]
     cpu_percent: Option<NonZeroU32>,
     /// The memory for earlier proofs, against which no count may fall
-    #[arg(long, default_value_t = AuditOptions::default().baseline_bytes)]
+    #[arg(long, value_name = "BYTES", default_value_t = AuditOptions::default().baseline_bytes)]
     baseline_bytes: usize,
     /// Keep the earlier proofs in this file between runs
     #[arg(long = "state", value_name = "FILE")]
@@ -60,7 +60,7 @@ struct Summary {
 
 impl AuditCommand {
     pub fn run(self) -> CommandResult {
-        let mut config = ClientConfig::read(&self.config).map_err(Failure::usage)?;
+        let mut config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
         config.session_file = None;
         let baselines = match self.state_file.as_deref().map(|path| BASELINES_FORMAT.read(path)) {
             Some(Ok(baselines)) => baselines,

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use serde::Serialize;
-use vfq_client::{QueryError, QueryOptions};
+use vfq_client::{QueryError, QuerySettings};
 use vfq_core::ids::ViewId;
 use vfq_core::plan::{BoundScan, bind_plan};
 use vfq_core::query::Query;
@@ -14,7 +14,7 @@ use vfq_sql::{
 };
 
 use super::listing::ListingCommand;
-use crate::exit::CommandResult;
+use crate::exit::{CommandResult, Failure};
 use crate::output::{Format, locate_sql_error, print_listing, write_json};
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct ExplainCommand {
     #[command(flatten)]
     listing: ListingCommand,
     /// Plan as `vfq query` does with this option
-    #[arg(long, value_name = "FRACTION", default_value_t = QueryOptions::default().min_coverage)]
+    #[arg(long, value_name = "FRACTION", default_value_t = QuerySettings::default().min_coverage)]
     min_coverage: f64,
     /// Plan as `vfq query` does with this option
     #[arg(long)]
@@ -64,6 +64,9 @@ enum StepAction {
 impl ExplainCommand {
     pub fn run(self) -> CommandResult {
         let Self { listing, min_coverage, standing_only, sql } = self;
+        QuerySettings { min_coverage, ..Default::default() }
+            .to_options()
+            .map_err(Failure::usage)?;
         let state = listing.fetch_state()?;
         let query = parse_query(&sql, state.catalog().attributes())
             .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;

@@ -43,13 +43,13 @@ pub enum Command {
     Owners(listing::ListingCommand),
     /// Start a network, query it, show a forgery rejected, and clean up
     Demo,
-    /// Inject seeded faults under load, and check the recorded history against the promises
-    Chaos(chaos::ChaosCommand),
     /// Run a simulated network as local processes
     #[command(subcommand)]
     Cluster(Box<cluster::ClusterCommand>),
     /// Measure a cluster under a query load
     Bench(Box<bench::BenchCommand>),
+    /// Inject seeded faults under load, and check the recorded history against the promises
+    Chaos(chaos::ChaosCommand),
     /// Create a network, and enroll, rotate and revoke its parties
     #[command(subcommand)]
     Steward(steward::StewardCommand),

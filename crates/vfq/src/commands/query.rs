@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vfq_client::{QueryOptions, QuerySettings, Session};
+use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Report, Session};
 
 use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
-use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error};
+use crate::output::{AnswerOutput, ProgressDisplay, locate_sql_error, print_diagnostic};
 use crate::process::block_on;
 
 /// Longer than the library's default, because a command already takes about this long to sync.
@@ -22,7 +22,7 @@ pub struct QueryCommand {
     #[command(flatten)]
     config: ConfigArgument,
     /// Refuse an answer that covers a smaller fraction of the owners or of their rows
-    #[arg(long, value_name = "FRACTION", default_value_t = QueryOptions::default().min_coverage)]
+    #[arg(long, value_name = "FRACTION", default_value_t = QuerySettings::default().min_coverage)]
     min_coverage: f64,
     /// Measure coverage among the owners that hold the queried attributes
     #[arg(long)]
@@ -82,9 +82,20 @@ impl QueryCommand {
             Err(error) => {
                 if let Some(reports) = error.build_refusal_reports() {
                     self.output.print_reports(&reports)?;
+                    self.suggest_holders_only(&reports);
                 }
                 Err(locate_sql_error(error))
             }
+        }
+    }
+
+    fn suggest_holders_only(&self, reports: &[Report]) {
+        let reason = ExclusionReason::MissingAttribute.to_string();
+        let mut excluded = reports.iter().flat_map(|report| &report.excluded);
+        if !self.holders_only && excluded.any(|owner| owner.reason == reason) {
+            print_diagnostic(
+                "note: --holders-only measures coverage among the owners that hold the attributes",
+            );
         }
     }
 

@@ -116,7 +116,7 @@ async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> Co
 async fn submit_change(session: &Session, action: Action) -> CommandResult {
     session.submit_action(action).await.map(drop).map_err(|error| match error {
         QueryError::Rejected(Rejection::Unauthorized(_)) => {
-            anyhow!("only the steward can declare a standing view or retire a view").into()
+            anyhow!("only the steward can retire a view, or declare one without --on-demand").into()
         }
         QueryError::Rejected(
             Rejection::Disclosure(_) | Rejection::Malformed(_) | Rejection::UnknownView(_),

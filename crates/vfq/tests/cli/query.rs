@@ -115,8 +115,9 @@ fn reports_a_new_attribute_and_keeps_its_values_text() {
     ingest_rows(&cluster, "age,ward\n1,=1+1\n2,=1+1\n3,=1+1\n");
 
     let sql = "SELECT ward, COUNT(*) AS n FROM records GROUP BY ward";
-    let refusal = cluster.run_query(&[], sql).assert_exit_code(3).parse_json();
-    assert_eq!(refusal["excluded"][1]["reason"], "missing_attribute");
+    let refusal = cluster.run_query(&[], sql);
+    refusal.assert_failure(3, "note: --holders-only");
+    assert_eq!(refusal.parse_json()["excluded"][1]["reason"], "missing_attribute");
     let report = cluster.run_query(&["--holders-only"], sql).assert_success().parse_json();
     assert_eq!(report["rows"], json!([["=1+1", 3], [null, 2]]));
     assert_eq!(report["coverage_scope"], "holders");
@@ -161,6 +162,15 @@ fn learns_a_code_set_in_the_background_and_checks_it_exactly() {
         assert_ne!(learned["basis"], "on_demand_bounded");
         learned["basis"] == "on_demand" && get_size(&learned) * 4 < get_size(&standing)
     });
+}
+
+#[test]
+fn keeps_the_exit_code_if_standard_error_is_full() {
+    let status = std::process::Command::new(env!("CARGO_BIN_EXE_vfq"))
+        .args(["query", "--config", "absent.toml", COUNT_ALL])
+        .stderr(std::fs::File::options().write(true).open("/dev/full").unwrap())
+        .status();
+    assert_eq!(status.unwrap().code(), Some(2));
 }
 
 #[test]
