@@ -334,7 +334,7 @@ impl Fetch<'_> {
     /// Records which proofs of `batch` the verifier has accepted.
     fn record_batch(&mut self, scan_index: usize, mut batch: Vec<ReceivedProof>) {
         let scan = &self.verifier.scans()[scan_index];
-        for invalid in batch.extract_if(.., |proof| !scan.has_proof(proof.owner)) {
+        for invalid in batch.extract_if(.., |proof| scan.needs_proof(proof.owner)) {
             self.scatter.record_failure(
                 invalid.request,
                 invalid.owner,

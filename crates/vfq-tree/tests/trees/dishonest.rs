@@ -284,25 +284,6 @@ fn rejects_small_proof_that_expands_to_a_flood_of_groups() {
 }
 
 #[test]
-fn bounds_the_groups_of_all_proofs_together() {
-    let view = build_amount_view();
-    let scan = build_full_scan(&view);
-    let mut verifier = ScanVerifier::new(&view, &scan).unwrap().with_max_group_count(200);
-    for (first_key, expected) in [
-        (0, Ok(())),
-        (100, Ok(())),
-        (0, Ok(())),
-        (200, Ok(())),
-        (300, Err(ProofError::TooManyGroups(200))),
-    ] {
-        let owner = commit_owner(&view, &[100], &build_flood(first_key..first_key + 100, 30));
-        let input = ProofInput { root: &owner.root, partition: 0, proof: &owner.prove_scan(&scan) };
-        assert_eq!(verifier.verify_batch(&[input]), [expected]);
-    }
-    assert_eq!(verifier.group_count(), 300);
-}
-
-#[test]
 fn neither_proves_nor_reads_an_oversized_proof() {
     let view = build_amount_view();
     // Every cell is in a box of its own, so the proof has a hash for each.

@@ -33,11 +33,11 @@ pub enum ExclusionReason {
     MissingView,
     /// The owner's on-demand view contradicts its standing views.
     CrossCheckFailed,
-    /// No valid proof arrived.
+    /// The answer lacks a proof from the owner.
     Reported(ReportedReason),
 }
 
-/// An unverifiable account, by coordinators or by the client, of why no valid proof arrived.
+/// An unverifiable account, by coordinators or by the client, of why an answer lacks a proof.
 ///
 /// Where two coordinators disagree, the lesser reason is reported. `InvalidProof` is the greatest,
 /// so one coordinator cannot make an owner look dishonest.
@@ -57,6 +57,9 @@ pub enum ReportedReason {
     OwnerError,
     /// The owner's proof exceeds the size limit.
     ProofTooLarge,
+    /// The result exceeded [`MAX_SCAN_GROUPS`](crate::proof::MAX_SCAN_GROUPS), and the owner was
+    /// among those with the most contributions to it.
+    TooManyGroups,
     /// The owner's coordinators did not reply in time.
     Timeout,
     /// The owner's coordinators could not be reached.
@@ -98,6 +101,7 @@ impl fmt::Display for ExclusionReason {
             Self::Reported(ReportedReason::DataLost) => "data_lost",
             Self::Reported(ReportedReason::OwnerError) => "owner_error",
             Self::Reported(ReportedReason::ProofTooLarge) => "proof_too_large",
+            Self::Reported(ReportedReason::TooManyGroups) => "too_many_groups",
             Self::Reported(ReportedReason::InvalidProof) => "invalid_proof",
             Self::Reported(ReportedReason::Timeout) => "timeout",
             Self::Reported(ReportedReason::Unreachable) => "unreachable",

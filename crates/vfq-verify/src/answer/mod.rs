@@ -19,6 +19,6 @@ pub use comparison::CrossCheckResult;
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use cross_check::{BoundCrossCheck, CrossCheck};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
-pub use scan_proofs::{ContributionError, MAX_SCAN_GROUPS, ScanContributions, ScanProofs};
+pub use scan_proofs::{ContributionError, ScanContributions, ScanProofs};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

@@ -13,13 +13,7 @@ use vfq_core::state::OwnerRecord;
 
 use super::ReportedReason;
 use crate::VerifiedState;
-use crate::proof::{MAX_PROOF_WORDS, ProofError, ScanVerifier, ViewCommitment};
-
-/// The most groups of one scan, over all owners. A table of 2,000 rows for each of 4,000 owners fits.
-pub const MAX_SCAN_GROUPS: usize = 8 << 20;
-
-// A group takes at least two words of a proof, so one owner can use up at most half of the limit.
-const _: () = assert!(MAX_PROOF_WORDS <= MAX_SCAN_GROUPS);
+use crate::proof::{MAX_SCAN_GROUPS, ProofError, ScanVerifier, ViewCommitment};
 
 /// The reason that a contribution is not counted.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -55,8 +49,16 @@ pub struct ScanProofs {
 #[derive(Clone)]
 enum Slot {
     Unexpected,
-    Missing { partition: u32, reason: ReportedReason },
-    Filled { partition: u32, proof: Bytes },
+    Missing {
+        partition: u32,
+        reason: ReportedReason,
+    },
+    Filled {
+        partition: u32,
+        proof: Bytes,
+    },
+    /// The proof matched its root, and was dropped to keep the scan within [`MAX_SCAN_GROUPS`].
+    Dropped,
 }
 
 impl ScanProofs {
@@ -66,8 +68,7 @@ impl ScanProofs {
         for &(owner, partition) in &bound.targets {
             slots[owner.index()] = Slot::Missing { partition, reason: ReportedReason::Timeout };
         }
-        let verifier =
-            ScanVerifier::new(&bound.view, &bound.scan)?.with_max_group_count(MAX_SCAN_GROUPS);
+        let verifier = ScanVerifier::new(&bound.view, &bound.scan)?;
         Ok(Self { state: state.clone(), bound, verifier, slots, commitments: OnceLock::new() })
     }
 
@@ -85,7 +86,7 @@ impl ScanProofs {
         })
     }
 
-    /// Verifies `contributions` as one batch, keeps the valid ones and returns the others.
+    /// Verifies `contributions` as one batch, and returns the invalid ones.
     pub(super) fn add_contributions(
         &mut self,
         contributions: impl IntoIterator<Item = (OwnerId, Bytes)>,
@@ -103,19 +104,12 @@ impl ScanProofs {
                 _ => rejections.push((owner, ContributionError::Unexpected)),
             }
         }
-        let (slots, commitments) = (&self.slots, self.commitments());
-        let inputs: Vec<_> =
-            owners.iter().map(|&owner| build_input(slots, commitments, owner)).collect();
-        let invalid: Vec<_> = (owners
-            .into_iter()
-            .zip(&inputs)
-            .zip(self.verifier.verify_committed(&inputs)))
-        .filter_map(|((owner, &(_, partition, _)), result)| Some((owner, partition, result.err()?)))
-        .collect();
-        for (owner, partition, error) in invalid {
-            let reason = ReportedReason::InvalidProof;
-            self.slots[owner.index()] = Slot::Missing { partition, reason };
-            rejections.push((owner, error.into()));
+        self.verify_slots(owners, &mut rejections);
+        // Failing the whole scan would let a few owners deny it to every analyst.
+        while self.verifier.group_count() > MAX_SCAN_GROUPS {
+            self.verifier.restart_with_lower_limit();
+            let owners = self.list_proofs().map(|(owner, _)| owner).collect();
+            self.verify_slots(owners, &mut rejections);
         }
         rejections
     }
@@ -127,12 +121,12 @@ impl ScanProofs {
         }
     }
 
-    /// Returns whether the scan exceeds [`MAX_SCAN_GROUPS`], and so rejects even valid proofs.
-    pub(super) fn has_too_many_groups(&self) -> bool {
-        self.verifier.group_count() > MAX_SCAN_GROUPS
+    /// Returns whether a proof from `owner` is still expected.
+    pub fn needs_proof(&self, owner: OwnerId) -> bool {
+        matches!(self.slots.get(owner.index()), Some(Slot::Missing { .. }))
     }
 
-    /// Returns whether `owner` has given a valid proof.
+    /// Returns whether the totals include a proof from `owner`.
     pub fn has_proof(&self, owner: OwnerId) -> bool {
         matches!(self.slots.get(owner.index()), Some(Slot::Filled { .. }))
     }
@@ -147,9 +141,15 @@ impl ScanProofs {
 
     /// Iterates over the owners whose proofs are still expected, by ascending id.
     pub fn list_missing(&self) -> impl Iterator<Item = (OwnerId, ReportedReason)> {
+        self.list_failures().filter(|&(owner, _)| self.needs_proof(owner))
+    }
+
+    /// Iterates over the targets that the totals do not include, by ascending id.
+    pub(super) fn list_failures(&self) -> impl Iterator<Item = (OwnerId, ReportedReason)> {
         self.list_owners().zip(&self.slots).filter_map(|(owner, slot)| match slot {
             Slot::Missing { reason, .. } => Some((owner, *reason)),
-            _ => None,
+            Slot::Dropped => Some((owner, ReportedReason::TooManyGroups)),
+            Slot::Unexpected | Slot::Filled { .. } => None,
         })
     }
 
@@ -171,7 +171,7 @@ impl ScanProofs {
 
     /// Returns the totals of all owners but `excluded`, and the contributions of all owners.
     pub(super) fn finish(self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
-        let failures = self.list_missing().collect();
+        let failures = self.list_failures().collect();
         let counted: BTreeSet<_> =
             excluded.iter().filter(|&&owner| self.has_proof(owner)).collect();
         let totals = if counted.is_empty() {
@@ -188,6 +188,30 @@ impl ScanProofs {
             }
         }
         (totals, ScanContributions { proofs, failures })
+    }
+
+    /// Adds the proofs in the filled slots of `owners` to the totals, or empties those slots.
+    fn verify_slots(
+        &mut self,
+        owners: Vec<OwnerId>,
+        rejections: &mut Vec<(OwnerId, ContributionError)>,
+    ) {
+        let (slots, commitments) = (&self.slots, self.commitments());
+        let inputs: Vec<_> =
+            owners.iter().map(|&owner| build_input(slots, commitments, owner)).collect();
+        for (owner, result) in owners.into_iter().zip(self.verifier.verify_committed(&inputs)) {
+            let slot = &mut self.slots[owner.index()];
+            let (Err(error), &Slot::Filled { partition, .. }) = (result, &*slot) else { continue };
+            match error {
+                // The caller restarts the verifier, and passes this owner again.
+                ProofError::TooManyGroups => {}
+                ProofError::TooManyContributions(_) => *slot = Slot::Dropped,
+                error => {
+                    *slot = Slot::Missing { partition, reason: ReportedReason::InvalidProof };
+                    rejections.push((owner, error.into()));
+                }
+            }
+        }
     }
 
     fn recompute_totals(&self, owners: impl Iterator<Item = OwnerId>) -> GroupTotals {

@@ -9,9 +9,10 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::table::ResultTable;
 
 use super::{
-    Coverage, CoveragePolicy, CoverageReport, CrossCheck, CrossCheckResult, Exclusion, PrefixBound,
-    ScanContributions,
+    Coverage, CoveragePolicy, CoverageReport, CrossCheck, CrossCheckResult, Exclusion,
+    ExclusionReason, PrefixBound, ReportedReason, ScanContributions,
 };
+use crate::proof::MAX_SCAN_GROUPS;
 use crate::{VerifiedCheckpoint, VerifiedState};
 
 /// A statement with the client's choices for answering it.
@@ -164,6 +165,17 @@ impl AnswerSummary {
         let coverage =
             self.find_uncovered_statement().map(|other| other.owners.coverage.to_string());
         let (coverage, min_coverage) = (coverage.unwrap_or_default(), self.policy.min_coverage);
-        format!("refused: the answer would cover {coverage}, below min_coverage {min_coverage}")
+        let mut message = format!(
+            "refused: the answer would cover {coverage}, below min_coverage {min_coverage}"
+        );
+        let mut exclusions = self.statements.iter().flat_map(|other| &other.owners.excluded);
+        let too_many_groups = ExclusionReason::Reported(ReportedReason::TooManyGroups);
+        if exclusions.any(|exclusion| exclusion.reason == too_many_groups) {
+            message += &format!(
+                "; with more owners it would exceed {MAX_SCAN_GROUPS} groups: use fewer or coarser \
+                 groups"
+            );
+        }
+        message
     }
 }

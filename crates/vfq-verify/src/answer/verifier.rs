@@ -12,8 +12,8 @@ use super::bound_statement::BoundStatement;
 use super::coverage::Participant;
 use super::{
     AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope, CrossCheck,
-    ExclusionReason, MAX_SCAN_GROUPS, ReportedReason, ScanContributions, ScanProofs, Statement,
-    StatementSummary, VerifiedAnswer,
+    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, Statement, StatementSummary,
+    VerifiedAnswer,
 };
 use crate::VerifiedState;
 
@@ -32,8 +32,6 @@ pub enum AnswerError {
     StatementCount(usize),
     #[error("the statements need more than {MAX_SCANS} scans")]
     TooManyScans,
-    #[error("scan {0} has more than {MAX_SCAN_GROUPS} groups")]
-    TooManyGroups(usize),
     #[error("the plan does not compute the statement: {0}")]
     Plan(PlanError),
     #[error(transparent)]
@@ -108,7 +106,7 @@ impl AnswerVerifier {
         self.participants.get(owner.index())?.map(|participant| participant.version)
     }
 
-    /// Verifies `contributions` to one scan as a batch, keeps the valid ones and returns the others.
+    /// Verifies `contributions` to one scan as a batch, and returns the invalid ones.
     pub fn add_contributions(
         &mut self,
         scan_index: usize,
@@ -136,7 +134,7 @@ impl AnswerVerifier {
                 return Err(AnswerError::Contribution { owner, error });
             }
             saved.failures.iter().for_each(|&(owner, reason)| scan.report_failure(owner, reason));
-            if !scan.list_missing().eq(saved.failures) {
+            if !scan.list_failures().eq(saved.failures) {
                 return Err(AnswerError::UnreportedExclusion(index));
             }
         }
@@ -156,9 +154,6 @@ impl AnswerVerifier {
     /// Excludes every owner that lacks a contribution or fails a cross-check, and computes the
     /// results from the others.
     pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
-        if let Some(scan_index) = self.scans.iter().position(ScanProofs::has_too_many_groups) {
-            return Err(AnswerError::TooManyGroups(scan_index));
-        }
         let mut participants = self.exclude_missing_owners(|_| false);
         let cross_checks: Vec<_> =
             self.statements.iter().flat_map(|bound| bound.run_cross_checks(&self.scans)).collect();
@@ -192,8 +187,8 @@ impl AnswerVerifier {
         is_expected: impl Fn(ReportedReason) -> bool,
     ) -> Vec<Option<Participant>> {
         let mut participants = self.participants.clone();
-        for (owner, reason) in self.scans.iter().flat_map(ScanProofs::list_missing) {
-            if !is_expected(reason) {
+        for (owner, reason) in self.scans.iter().flat_map(ScanProofs::list_failures) {
+            if reason == ReportedReason::TooManyGroups || !is_expected(reason) {
                 exclude_owner(&mut participants, owner, ExclusionReason::Reported(reason));
             }
         }

@@ -42,6 +42,12 @@ impl GroupTable {
         &self.keys
     }
 
+    /// Removes all groups, and frees their memory.
+    pub fn clear(&mut self) {
+        (self.groups, self.keys) = (GroupIndex::new(self.layout.width), Vec::new());
+        self.columns.fill_with(Vec::new);
+    }
+
     /// Adds the whole `range` of `contributions`, or nothing if one has an invalid group.
     pub fn add_contributions(
         &mut self,

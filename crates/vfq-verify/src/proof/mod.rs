@@ -42,6 +42,9 @@ use self::parser::{ParsedProof, ProofParser};
 /// A few bytes can describe a thousand cells, so the size of a proof does not bound its cost.
 pub const MAX_PROOF_WORDS: usize = 8 << 20;
 
+/// The most groups of one scan over all owners. A result of this size takes about 700 MB.
+pub const MAX_SCAN_GROUPS: usize = 1 << 20;
+
 /// Proofs are hashed once their parsed form has this size, so that it stays in the CPU's cache.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -89,9 +92,12 @@ pub enum ProofError {
     /// A group has a key that is not a value of the dimension with this index.
     #[error("a group key is not a valid value of dimension {0}")]
     InvalidGroupKey(u8),
-    /// Earlier proofs have more than this many groups together. This proof is not at fault.
-    #[error("the scan already has more than {0} groups")]
-    TooManyGroups(usize),
+    /// The proof matches its root, but has more than this many contributions to groups.
+    #[error("the proof has more than {0} contributions to groups")]
+    TooManyContributions(usize),
+    /// Earlier proofs exceed [`MAX_SCAN_GROUPS`] together. This proof is not at fault.
+    #[error("the scan already has more than {MAX_SCAN_GROUPS} groups")]
+    TooManyGroups,
 }
 
 /// Verifies proofs of one scan and adds up their contributions.
@@ -101,7 +107,9 @@ pub struct ScanVerifier {
     slot: usize,
     parser: ProofParser,
     groups: GroupTable,
-    max_group_count: usize,
+    max_contribution_count: usize,
+    /// The most contributions among the accepted proofs.
+    greatest_contribution_count: usize,
 }
 
 impl ScanVerifier {
@@ -111,13 +119,13 @@ impl ScanVerifier {
         let selector = Selector::new(&space, scan)?;
         let groups = GroupTable::new(space.clone(), &selector, scan.groups.clone());
         let parser = ProofParser::new(space, selector);
-        Ok(Self { slot: view.slot.into(), parser, groups, max_group_count: usize::MAX })
-    }
-
-    /// Bounds the memory of all proofs together: once the accepted ones have more than
-    /// `max_group_count` groups, every further proof is rejected.
-    pub fn with_max_group_count(self, max_group_count: usize) -> Self {
-        Self { max_group_count, ..self }
+        Ok(Self {
+            slot: view.slot.into(),
+            parser,
+            groups,
+            max_contribution_count: usize::MAX,
+            greatest_contribution_count: 0,
+        })
     }
 
     /// Verifies each input, and adds the contributions of the valid ones to the totals.
@@ -191,6 +199,17 @@ impl ScanVerifier {
         self.groups.keys()
     }
 
+    /// Discards the totals, and from then on rejects the largest of the proofs accepted so far.
+    ///
+    /// The new limit is the greatest power of two below their number of contributions. So a caller
+    /// that restarts whenever [`MAX_SCAN_GROUPS`] is exceeded does so at most once for each power,
+    /// and ends with the same proofs in any order of arrival.
+    pub(crate) fn restart_with_lower_limit(&mut self) {
+        let greatest_count = std::mem::take(&mut self.greatest_contribution_count);
+        self.max_contribution_count = greatest_count.next_power_of_two() / 2;
+        self.groups.clear();
+    }
+
     /// Returns the totals of all valid proofs.
     pub fn finish(self) -> GroupTotals {
         self.groups.finish()
@@ -201,11 +220,16 @@ impl ScanVerifier {
     }
 
     fn accept_proof(&mut self, slot_hash: &Hash, proof: ParsedProof) -> Result<(), ProofError> {
+        let contribution_count = proof.contributions.len();
         if self.parser.hasher.get_digest(proof.digest_offset) != *slot_hash {
             return Err(ProofError::RootMismatch);
-        } else if self.group_count() > self.max_group_count {
-            return Err(ProofError::TooManyGroups(self.max_group_count));
+        } else if contribution_count > self.max_contribution_count {
+            return Err(ProofError::TooManyContributions(self.max_contribution_count));
+        } else if self.group_count() > MAX_SCAN_GROUPS {
+            return Err(ProofError::TooManyGroups);
         }
-        self.groups.add_contributions(&self.parser.contributions, proof.contributions)
+        self.groups.add_contributions(&self.parser.contributions, proof.contributions)?;
+        self.greatest_contribution_count = self.greatest_contribution_count.max(contribution_count);
+        Ok(())
     }
 }

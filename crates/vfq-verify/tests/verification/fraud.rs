@@ -1,30 +1,15 @@
 use vfq_core::base_schema::SEX;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Accusation, Action, Genesis, Write};
+use vfq_core::entry::{Accusation, Action, Write};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
-use vfq_core::level::Level;
-use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
-use vfq_core::state::StandingView;
-use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
-use vfq_core::view::{Dimension, ViewDefinition};
-use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_verify::fraud::{
     AttributeRange, EvidenceError, FraudProof, LoggedRoot, Opening, derive_scans,
 };
-use vfq_verify::{Trust, VerifiedState, authenticate_write};
+use vfq_verify::{Trust, authenticate_write};
 
-use crate::OWNER;
-
-/// Returns a registry whose only view counts rows by sex.
-fn start_registry() -> TestRegistry {
-    let dimensions = vec![Dimension::new(SEX, Level::Exact)];
-    let definition = ViewDefinition { dimensions, measures: Vec::new(), filter: Predicate::TRUE };
-    let views = vec![StandingView { definition, slot: 0, estimated_cell_count: 3 }];
-    TestRegistry::from_genesis(Genesis { views, ..build_genesis(2) })
-}
+use crate::{OWNER, publish_values, start_registry, verify_state};
 
 fn select_female_rows() -> Vec<AttributeRange> {
     vec![AttributeRange { attribute: SEX, start: "F".into(), end: Some("M".into()) }]
@@ -33,16 +18,9 @@ fn select_female_rows() -> Vec<AttributeRange> {
 /// Publishes a root with one row for each letter of `sexes`, and opens its count of `F`.
 fn publish_rows(registry: &mut TestRegistry, owner: OwnerId, sexes: &str) -> Opening {
     let view = registry.state().catalog().views()[0].view.clone();
-    let column =
-        Column::from_values(&view.dimension_types[0], sexes.matches(|_| true).map(Into::into));
-    let mut builder = ViewBuilder::new(view.clone());
-    builder.add_rows(&RowBatch { row_count: sexes.len(), columns: [(SEX, column)].into() });
-    let (map, mut proof) = (ViewMap::from_iter([builder.finish()]), Vec::new());
-    map.prove(&derive_scans(&select_female_rows(), &view, &view)[0], &mut proof).unwrap();
-    registry.publish_root(owner, sexes.len() as u64, map.slot_hashes()).unwrap();
-    let trust = Trust::from_catalog(registry.state().catalog());
-    let state =
-        VerifiedState::advance(&trust, None, &registry.build_update(SyncScope::Full, 0)).unwrap();
+    let views = publish_values(registry, owner, sexes.matches(|_| true).map(Into::into));
+    let (state, mut proof) = (verify_state(registry), Vec::new());
+    views.prove(&derive_scans(&select_female_rows(), &view, &view)[0], &mut proof).unwrap();
     Opening { root: LoggedRoot::from_state(&state, owner).unwrap(), view: ViewId(0), proof }
 }
 
@@ -59,7 +37,7 @@ fn verify_counts(registry: &TestRegistry, proof: &FraudProof) -> Result<[u64; 2]
 
 /// Returns a registry in which `OWNER` has lowered a count from 2 to 1, and the proof of that.
 fn commit_fraud() -> (TestRegistry, FraudProof) {
-    let mut registry = start_registry();
+    let mut registry = start_registry(2, SEX);
     let [earlier, later] = ["FFM", "FMMM"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
     let proof = build_proof(&earlier, &later);
     assert_eq!(verify_counts(&registry, &proof), Ok([2, 1]));
@@ -68,7 +46,7 @@ fn commit_fraud() -> (TestRegistry, FraudProof) {
 
 #[test]
 fn honest_roots_are_no_evidence_in_any_combination() {
-    let mut registry = start_registry();
+    let mut registry = start_registry(2, SEX);
     let [earlier, later] = ["FFM", "FFMF"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
     let other_owner = ["M"; 3].map(|sexes| publish_rows(&mut registry, OwnerId(1), sexes));
     registry.submit_action(Action::ResetOwner(OWNER), &derive_key("steward", 0)).unwrap();
@@ -86,7 +64,7 @@ fn honest_roots_are_no_evidence_in_any_combination() {
 
 #[test]
 fn signed_root_that_was_never_logged_is_no_evidence() {
-    let mut registry = start_registry();
+    let mut registry = start_registry(2, SEX);
     let mut rejected = publish_rows(&mut registry.clone(), OWNER, "FF");
     let logged = publish_rows(&mut registry, OWNER, "FM");
     rejected.root = LoggedRoot { signed: rejected.root.signed, ..logged.root.clone() };

@@ -1,0 +1,85 @@
+use std::ops::Range;
+
+use bytes::Bytes;
+use vfq_core::base_schema::DISPENSE_AMOUNT;
+use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::plan::Plan;
+use vfq_core::predicate::Predicate;
+use vfq_core::scan::Scan;
+use vfq_sql::parse_query;
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, Statement, VerifiedAnswer,
+};
+use vfq_verify::proof::MAX_SCAN_GROUPS;
+
+use crate::{publish_values, start_registry, verify_state};
+
+const SQL: &str = "SELECT COUNT(*) FROM records GROUP BY dispense_amount";
+const GROUP_LIMIT: i64 = MAX_SCAN_GROUPS as i64;
+
+/// Commits one owner for each of `ranges`, with a row for each amount in it. Returns the state and
+/// each owner's proof for [`SQL`].
+fn commit_owners(ranges: &[Range<i64>]) -> (VerifiedState, Vec<(OwnerId, Bytes)>) {
+    let mut registry = start_registry(ranges.len() as u32, DISPENSE_AMOUNT);
+    let scan = Scan::select_cells(&registry.state().catalog().views()[0].view, Predicate::TRUE);
+    let mut proofs = Vec::new();
+    for (owner, amounts) in (0..).map(OwnerId).zip(ranges) {
+        let views = publish_values(&mut registry, owner, amounts.clone().map(Into::into));
+        let mut proof = Vec::new();
+        views.prove(&scan, &mut proof).unwrap();
+        proofs.push((owner, proof.into()));
+    }
+    (verify_state(&registry), proofs)
+}
+
+fn create_verifier(state: &VerifiedState, min_coverage: f64) -> AnswerVerifier {
+    let statement = Statement::new(SQL, Plan { views: vec![ViewId(0)] });
+    let query = parse_query(SQL, state.catalog().attributes()).unwrap();
+    let policy = CoveragePolicy { min_coverage, scope: CoverageScope::All };
+    AnswerVerifier::new(state, policy, vec![(statement, query)]).unwrap()
+}
+
+fn list_exclusions(answer: &VerifiedAnswer) -> Vec<String> {
+    let exclusions = answer.excluded().iter();
+    exclusions.map(|exclusion| format!("{} {}", exclusion.owner, exclusion.reason)).collect()
+}
+
+#[test]
+fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
+    let half = GROUP_LIMIT / 2;
+    // Owner 1 exceeds the limit by itself. Owners 3 and 4 do so only together with a third owner.
+    let (state, proofs) =
+        commit_owners(&[-20..0, 0..GROUP_LIMIT + 1, -30..-10, 0..half, half..GROUP_LIMIT]);
+    for (order, batch_size) in [([0, 1, 2, 3, 4], 5), ([4, 3, 2, 1, 0], 1), ([1, 3, 4, 0, 2], 2)] {
+        let mut verifier = create_verifier(&state, 0.0);
+        for batch in order.map(|index| proofs[index].clone()).chunks(batch_size) {
+            assert_eq!(verifier.add_contributions(0, batch.to_vec()), []);
+        }
+        assert_eq!(verifier.scans()[0].list_missing().count(), 0, "{order:?}");
+        let answer = verifier.finish().unwrap();
+        assert_eq!(list_exclusions(&answer), [1, 3, 4].map(|id| format!("{id} too_many_groups")));
+        let counts = answer.table().rows.iter().map(|row| row.record_counts[0]);
+        assert_eq!(Vec::from_iter(counts), [[1; 10], [2; 10], [1; 10]].concat());
+
+        let mut offline_verifier = create_verifier(&state, 0.0);
+        offline_verifier.add_saved_contributions(answer.contributions().to_vec()).unwrap();
+        let saved = offline_verifier.finish().unwrap();
+        assert_eq!((saved.table(), saved.excluded()), (answer.table(), answer.excluded()));
+    }
+}
+
+#[test]
+fn refuses_a_result_to_which_all_owners_add_too_many_groups() {
+    let share = GROUP_LIMIT / 8;
+    let ranges = Vec::from_iter((0..10).map(|index| index * share..(index + 1) * share));
+    let (state, proofs) = commit_owners(&ranges);
+    let mut verifier = create_verifier(&state, 0.8);
+    verifier.add_contributions(0, proofs[..8].to_vec());
+    assert!(verifier.is_coverage_met(|_| false), "a scan may have exactly MAX_SCAN_GROUPS groups");
+    verifier.add_contributions(0, proofs[8..].to_vec());
+    assert!(!verifier.is_coverage_met(|_| true), "no retry can help");
+    let error = verifier.finish().unwrap_err();
+    assert!(matches!(error, AnswerError::Refused(_)));
+    assert!(error.to_string().ends_with("use fewer or coarser groups"), "{error}");
+}
