@@ -20,6 +20,9 @@ pub struct Query {
     pub outputs: Vec<Output>,
     /// The `WHERE` condition.
     pub filter: Predicate<QueryColumn>,
+    /// The condition that selects the owners among which coverage is measured. It holds for every
+    /// owner that can have a row that satisfies `filter`.
+    pub owner_filter: Predicate<OwnerColumn>,
     /// The announced attributes that `WHERE` names, even if simplification removed them from
     /// `filter`. So the owners that can contribute do not depend on the literals.
     pub announced_filter_attributes: BTreeSet<AttributeId>,

@@ -39,7 +39,7 @@ pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, Sql
         .substitute(&mut |column, set| Some(Predicate::In(column.attribute()?, set.clone())));
     let (filter, dimensions) = filter
         .zip(dimensions)
-        .filter(|_| !query.aggregates_owner_id())
+        .filter(|_| query.owner_filter.is_true() && !query.aggregates_owner_id())
         .ok_or_else(|| reject("owner columns: queries can use them with any view"))?;
     Ok(ViewDefinition { dimensions, measures: measures.into_iter().collect(), filter })
 }

@@ -64,11 +64,10 @@ impl Decomposition {
         let mut owner_classes: Vec<Vec<_>> = Vec::new();
         let aggregates_owner_id = query.aggregates_owner_id();
         let mut assign_owner = |owner: &OwnerRecord| {
-            let filter = restrict_filter(query, owner);
-            // A condition that no row can satisfy is not a condition on owners.
-            if filter.is_false() && !query.filter.is_false() {
+            if !query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner))) {
                 return None;
             }
+            let filter = restrict_filter(query, owner);
             let keys = query.groups.iter().filter_map(|group| match group.column {
                 QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
                 QueryColumn::Attribute(_) => None,
@@ -79,6 +78,7 @@ impl Decomposition {
         };
         let mut columns = query.filter.columns();
         columns.extend(query.groups.iter().map(|group| group.column));
+        columns.extend(query.owner_filter.columns().into_iter().map(QueryColumn::Owner));
         let has_owner_columns =
             aggregates_owner_id || columns.iter().any(|column| column.attribute().is_none());
         let mut assignment = None;

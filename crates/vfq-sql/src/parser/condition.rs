@@ -41,6 +41,11 @@ pub(super) trait ConditionScope {
         truth: bool,
     ) -> Translation<Predicate<Self::Column>>;
 
+    /// Returns the predicate of a condition that has the same `value` in every row.
+    fn translate_constant(&self, value: bool) -> Predicate<Self::Column> {
+        if value { Predicate::TRUE } else { Predicate::FALSE }
+    }
+
     /// Returns the items of `list`, the argument of `ANY` or `ALL`.
     fn list_items<'a>(&self, list: &'a Expr) -> Translation<&'a [Expr]> {
         list_array_items(list)
@@ -76,7 +81,7 @@ pub(super) trait ConditionScope {
                             .compare(&right)
                             .map_err(|message| Diagnostic::at(syntax, message))?;
                         let value = ordering.map(|ordering| orderings.contains(&ordering));
-                        Ok(if value == Some(truth) { Predicate::TRUE } else { Predicate::FALSE })
+                        Ok(self.translate_constant(value == Some(truth)))
                     }
                     (Some(_), None) => compare(right, mirrored, left, truth),
                     (None, _) => compare(left, orderings, right, truth),
@@ -104,12 +109,14 @@ pub(super) trait ConditionScope {
                 let (orderings, _) = parse_comparison(compare_op, syntax)?;
                 // An empty list makes no comparison, but `left` must still be valid.
                 self.translate_test(left, Test::IsNull, truth)?;
-                combine_operands(
-                    self.list_items(right)?
-                        .iter()
-                        .map(|item| compare(left, orderings, item, truth)),
-                    matches!(syntax, Expr::AllOp { .. }) == truth,
-                )
+                let is_conjunction = matches!(syntax, Expr::AllOp { .. }) == truth;
+                match self.list_items(right)? {
+                    [] => Ok(self.translate_constant(is_conjunction)),
+                    items => combine_operands(
+                        items.iter().map(|item| compare(left, orderings, item, truth)),
+                        is_conjunction,
+                    ),
+                }
             }
             Expr::In { .. } => Err(Diagnostic::at(
                 syntax,
@@ -135,8 +142,8 @@ pub(super) trait ConditionScope {
                 Ok(if is_positive { matching } else { matching.complement() })
             }
             _ => match Literal::parse(syntax)? {
-                Some(Literal::Boolean(value)) if value == truth => Ok(Predicate::TRUE),
-                Some(Literal::Boolean(_) | Literal::Null) => Ok(Predicate::FALSE),
+                Some(Literal::Boolean(value)) => Ok(self.translate_constant(value == truth)),
+                Some(Literal::Null) => Ok(self.translate_constant(false)),
                 _ => self.translate_test(syntax, Test::IsTrue, truth),
             },
         }

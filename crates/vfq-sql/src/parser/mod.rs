@@ -7,6 +7,7 @@ mod error;
 mod expression;
 mod heading;
 mod literal;
+mod owner_filter;
 mod parameters;
 mod pattern;
 mod script;

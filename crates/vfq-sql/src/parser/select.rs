@@ -17,6 +17,7 @@ use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::expression::{Operand, Scope};
 use super::heading::derive_heading;
+use super::owner_filter::translate_owner_filter;
 
 /// An output's syntax and its resolution.
 type Item<'a> = (&'a Expr, Operand);
@@ -48,16 +49,19 @@ pub(super) fn translate_query(
     let (offset, limit) = translate_limit(query.limit_clause.as_ref())?;
     let filter_names =
         Scope { aliases: names.aliases.clone(), announced_attributes: RefCell::default(), ..names };
+    let (mut filter, mut owner_filter) = (Predicate::TRUE, Predicate::TRUE);
+    if let Some(syntax) = &select.selection {
+        filter = translate_filter(syntax, &filter_names)?;
+        owner_filter = translate_owner_filter(syntax, &filter, &filter_names)?;
+    }
     Ok(Query {
         outputs: headings
             .into_iter()
             .zip(terms)
             .map(|(name, term)| Output { name, term })
             .collect(),
-        filter: select
-            .selection
-            .as_ref()
-            .map_or(Ok(Predicate::TRUE), |syntax| translate_filter(syntax, &filter_names))?,
+        filter,
+        owner_filter,
         announced_filter_attributes: filter_names.announced_attributes.into_inner(),
         having: having.unwrap_or(Ok(Predicate::TRUE))?,
         order: order.transpose()?.unwrap_or_default(),

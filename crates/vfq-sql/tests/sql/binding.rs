@@ -4,6 +4,7 @@ use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
 use vfq_core::query::{Query, Term};
+use vfq_sql::Outcome;
 
 use crate::network::{Network, format_count};
 
@@ -85,6 +86,31 @@ fn owner_conditions_select_owners_and_their_scans() {
     assert_eq!(plan.scans[0].targets, [(OwnerId(0), 0), (OwnerId(2), 0)]);
     assert_eq!(plan.scans[1].targets, [(OwnerId(1), 0)]);
     assert_eq!([0, 1].map(|index| plan.scans[index].scan.filter.is_true()), [false, true]);
+}
+
+#[test]
+fn only_conditions_on_owner_columns_select_owners() {
+    let network = Network::new(4);
+    for (condition, expected) in [
+        ("FALSE", &[0, 1, 2, 3][..]),
+        ("age > 200", &[0, 1, 2, 3]),
+        ("owner_id = 1 AND FALSE", &[1]),
+        ("owner_id = 1 OR FALSE", &[1]),
+        ("NOT (owner_id <> 1 OR 1 = 1)", &[1]),
+        ("owner_id = 1 AND sex = ANY([])", &[1]),
+        ("owner_kind = 'clinic' AND age < 5 AND age > 5", &[0, 2]),
+        ("(owner_id = 1 AND NULL) OR (owner_region = 'west' AND age < 0)", &[1, 3]),
+        ("(owner_id = 1 OR sex = 'F') AND FALSE", &[0, 1, 2, 3]),
+        ("owner_id = 1 AND owner_id = 2", &[]),
+    ] {
+        let sql = format_count(&format!("WHERE {condition}"));
+        let Outcome::Ready(plan) = network.plan_query(&sql).unwrap().outcome else {
+            panic!("{condition} needs a new view");
+        };
+        let bound = bind_plan(&network.parse_query(&sql), &plan, network.registry.state()).unwrap();
+        let selected = Vec::from_iter(bound.selected_owners.iter().map(|owner| owner.0));
+        assert_eq!(selected, expected, "{condition}");
+    }
 }
 
 #[test]
