@@ -88,5 +88,5 @@ fn registry_refuses_to_serve_its_log_beyond_loopback() {
     config.http_listen_address = Some("0.0.0.0:0".into());
     vfq_files::write_toml(&config_file, &config).unwrap();
     let output = cluster.run_command("registry run --config DIR/registry-0.toml");
-    output.assert_failure(1, "must be a loopback address");
+    output.assert_failure(2, "must be a loopback address");
 }
