@@ -10,6 +10,8 @@ use crate::harness::*;
 use crate::oversight::list_queries;
 
 const DISK_BYTES: u64 = 1 << 20;
+/// The upload limit counts this much for each reply, besides its proof.
+const REPLY_OVERHEAD_BYTES: u64 = 36;
 
 fn measure_directory(network: &Network) -> u64 {
     let entries = fs::read_dir(&network.config.data_directory).unwrap();
@@ -66,16 +68,19 @@ async fn owner_above_its_bandwidth_limit_refuses_proofs_and_still_publishes() {
     network.config.limits.upload_bytes_per_second = Some(100);
     let (start_time, batches) = (std::time::Instant::now(), generate_batches::<2>());
     let owner = network.start_loaded_owner(&batches[..1]).await;
-    let (view, version, mut sent_bytes) =
-        (network.get_view(SEX_VIEW), network.get_root().version, 0);
+    let (view, version) = (network.get_view(SEX_VIEW), network.get_root().version);
+    let (mut sent_bytes, mut reply_bytes) = (0, 0);
     let reason = loop {
         match network.request_cells(&view, version).await {
-            Ok(proof) => sent_bytes += proof.len() as u64,
+            Ok(proof) => reply_bytes = REPLY_OVERHEAD_BYTES + proof.len() as u64,
             Err(reason) => break reason,
         }
+        sent_bytes += reply_bytes;
         assert!(sent_bytes <= 100 * (11 + start_time.elapsed().as_secs()));
     };
-    assert_eq!((reason, sent_bytes > 0), (MissingReason::BandwidthLimit, true));
+    assert_eq!(reason, MissingReason::BandwidthLimit);
+    // The owner starts with the allowance of 10 s, and any delay only adds to it.
+    assert!(sent_bytes + reply_bytes > 100 * 10, "refused after {sent_bytes} bytes");
     assert_eq!(
         load_batch(&owner, &batches[1]).await.unwrap().root().row_count,
         count_rows(&batches)
