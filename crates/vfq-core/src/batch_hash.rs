@@ -169,6 +169,12 @@ impl ForestHasher {
         (input_offset, &mut self.buffer[input_offset..input_offset + size_bytes])
     }
 
+    /// Returns the bytes from the pending input at `offset` on.
+    #[inline(always)]
+    pub fn get_input_mut(&mut self, offset: usize) -> &mut [u8] {
+        &mut self.buffer[offset..self.size_bytes]
+    }
+
     /// Stores a digest that is already known at `offset`.
     #[inline(always)]
     pub fn set_digest(&mut self, offset: usize, digest: &[u8; HASH_BYTES]) {

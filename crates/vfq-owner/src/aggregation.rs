@@ -8,7 +8,7 @@ use tokio_util::sync::CancellationToken;
 use vfq_core::ids::ViewId;
 use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
-use vfq_tree::{BuildError, BuildPass, BuildTask, ViewTree};
+use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::config::Interceptor;
 use crate::error::OwnerError;
@@ -56,15 +56,12 @@ impl Aggregator<'_> {
         self.run_tasks(tasks.collect(), budget.free_bytes)
     }
 
-    /// Extends each tree, given with the number of rows that it covers, to `row_count` rows.
+    /// Returns the trees of `tasks`, none of which is optional.
     pub fn extend_trees(
         &self,
-        trees: impl IntoIterator<Item = (ViewTree, u64)>,
-        row_count: u64,
-    ) -> Result<Vec<ViewTree>, OwnerError> {
-        let (complete_tasks, tasks): (Vec<_>, _) = (trees.into_iter())
-            .map(|(tree, covered_row_count)| BuildTask::new(tree, covered_row_count..row_count))
-            .partition(|task| task.rows.is_empty());
+        tasks: impl Iterator<Item = BuildTask>,
+    ) -> Result<ViewMap, OwnerError> {
+        let (complete_tasks, tasks): (Vec<_>, _) = tasks.partition(|task| task.rows.is_empty());
         let complete_trees = complete_tasks.into_iter().map(|task| task.base);
         Ok(complete_trees.chain(self.run_tasks(tasks, 0)?).collect())
     }

@@ -22,10 +22,10 @@ use crate::config::{Availability, OwnerConfig};
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
+use crate::replay::Replay;
 use crate::row_log::RowLogRange;
 use crate::storage::journal::read_journal;
 use crate::storage::stored_rows::StoredRows;
-use crate::version::restore_versions;
 use crate::workers::{Queue, WorkerPool};
 
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -112,11 +112,12 @@ impl AuditReport {
         // The journal is read first, before a running owner can move far beyond `root`.
         let (mut records, _) = read_journal(&config.data_directory)?;
         records.retain(|record| record.root().version <= root.version);
-        let restored = restore_versions(&config.data_directory, catalog, &aggregator, records);
+        let restored = Replay::new(config.data_directory.clone(), catalog.clone(), records, 1)
+            .restore_versions(&aggregator, 1);
         if compute_row_log_root(rows, identity, root.row_count)? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }
-        let version = restored?.versions.pop().filter(|version| version.root() == root);
+        let version = restored?.pop().filter(|version| version.root() == root);
         let committed_views =
             &version.ok_or(OwnerError::NotReproducible { version: root.version })?.views;
         let views = committed_views.iter().map(|tree| (tree.view().clone(), root.row_count));

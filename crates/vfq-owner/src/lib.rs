@@ -33,6 +33,7 @@ mod load;
 mod prover;
 mod publisher;
 mod query_log;
+mod replay;
 mod row_log;
 mod status;
 mod storage;

@@ -131,7 +131,7 @@ fn build_owner(data: &OwnerData, views: &[Arc<View>]) -> Result<(ViewMap, Vec<Vi
         let next_tree = add_cpu_time(&mut cost.append, || tree.append_rows(&appended_rows));
         (cost.cell_count, cost.size_bytes) = (tree.count_cells(), tree.size_bytes());
         cost.record_bytes = tree.encode_snapshot().len();
-        cost.append_bytes = next_tree.unshared_size_bytes();
+        cost.append_bytes = next_tree.new_size_bytes();
     }
     Ok((map, costs))
 }

@@ -1,10 +1,9 @@
 //! Cells outside a tree, in ascending order of their keys.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use vfq_core::interner::BitField;
-use vfq_core::tree_format::{KeySpace, Totals};
+use vfq_core::tree_format::KeySpace;
 
 /// Cells with distinct keys, in lexicographic order.
 pub(crate) struct Cells {
@@ -34,10 +33,15 @@ impl Cells {
         }
     }
 
-    pub fn with_capacity(space: &KeySpace, capacity: usize) -> Self {
-        let mut cells = Self::new(space, Vec::with_capacity(capacity * space.field_count()));
-        cells.keys.reserve(capacity * cells.word_count);
-        cells
+    pub fn empty(space: &KeySpace) -> Self {
+        Self::new(space, Vec::new())
+    }
+
+    /// Removes all cells, and keeps the allocations.
+    pub fn clear(&mut self) {
+        self.keys.clear();
+        self.fields.clear();
+        self.cell_count = 0;
     }
 
     /// Replaces each cell's coordinate on `axis`.
@@ -98,33 +102,43 @@ impl Cells {
             .position(|(left, right)| left != right)
     }
 
-    pub fn sum_totals(&self, range: Range<usize>) -> Totals {
-        let mut totals = Totals::default();
-        for (field, total) in totals.0[..self.field_count].iter_mut().enumerate() {
-            *total = range.clone().map(|index| self.fields[index * self.field_count + field]).sum();
-        }
-        totals
+    /// Returns the number of rows in the cells at `indexes`.
+    #[inline]
+    pub fn count_rows(&self, indexes: impl IntoIterator<Item = usize>) -> u64 {
+        indexes.into_iter().map(|index| self.fields[index * self.field_count] as u64).sum()
     }
 
-    /// Returns these cells together with the `range` of `other`. Cells with equal keys are added.
-    pub fn merge(&self, space: &KeySpace, other: &Self, range: Range<usize>) -> Self {
-        let mut merged = Self::with_capacity(space, self.cell_count + range.len());
-        let mut start = 0;
-        for index in range {
-            let compare = |own| self.get_key(own).cmp(other.get_key(index));
-            let end = find_partition_point(start..self.cell_count, |own| compare(own).is_lt());
-            merged.extend(self, start..end);
-            start = end;
-            if start < self.cell_count && compare(start) == Ordering::Equal {
-                let fields = self.get_fields(start).iter().zip(other.get_fields(index));
-                merged.push(self.list_coordinates(start), fields.map(|(old, new)| old + new));
-                start += 1;
-            } else {
-                merged.extend(other, index..index + 1);
+    /// Returns these cells followed by those of `other`, whatever the order of their keys.
+    pub fn concatenate(mut self, other: Self) -> Self {
+        self.extend(&other, other.indexes());
+        self
+    }
+
+    /// Replaces the cells with the `range` of `old` and the cells of `added` at `indexes`, whose
+    /// keys do not descend. Cells with equal keys are summed.
+    pub fn set_to_union(
+        &mut self,
+        old: &Self,
+        mut range: Range<usize>,
+        added: &Self,
+        indexes: impl ExactSizeIterator<Item = usize>,
+    ) {
+        self.clear();
+        self.keys.reserve((range.len() + indexes.len()) * self.word_count);
+        self.fields.reserve((range.len() + indexes.len()) * self.field_count);
+        for index in indexes {
+            let key = added.get_key(index);
+            let end = find_partition_point(range.clone(), |index| old.get_key(index) <= key);
+            self.extend(old, std::mem::replace(&mut range.start, end)..end);
+            match self.indexes().next_back() {
+                Some(last) if self.get_key(last).iter().eq(key) => {
+                    let sums = self.fields[last * self.field_count..].iter_mut();
+                    sums.zip(added.get_fields(index)).for_each(|(sum, field)| *sum += field);
+                }
+                _ => self.extend(added, index..index + 1),
             }
         }
-        merged.extend(self, start..self.cell_count);
-        merged
+        self.extend(old, range);
     }
 
     /// Adds each cell's key and fields to `hasher`.
@@ -137,8 +151,9 @@ impl Cells {
         hasher.update(words.as_flattened());
     }
 
+    /// Returns words that order as the key of the cell at `index` does.
     #[inline]
-    fn get_key(&self, index: usize) -> &[u64] {
+    pub fn get_key(&self, index: usize) -> &[u64] {
         &self.keys[index * self.word_count..][..self.word_count]
     }
 

@@ -12,6 +12,7 @@ use vfq_core::tree_format::{
 use vfq_core::view::View;
 
 use crate::node::{HashedNode, map_children};
+use crate::page::{compute_page_hash, write_leaf_page};
 use crate::{ViewMap, ViewTree};
 
 /// A subtree that is committed exactly as given.
@@ -45,7 +46,8 @@ impl ForgedNode {
     pub fn commit_tree(&self, view: Arc<View>, totals: Totals) -> ViewTree {
         let space = KeySpace::new(view);
         let root = self.commit_node(&space, &totals, &mut space.build_root_box());
-        ViewTree::new(space, root, totals)
+        let size_bytes = root.size_bytes();
+        ViewTree::new(space, root, totals, size_bytes)
     }
 
     fn commit_node(&self, space: &KeySpace, totals: &Totals, key_box: &mut KeyBox) -> HashedNode {
@@ -54,13 +56,15 @@ impl ForgedNode {
             Self::Empty => HashedNode::empty(),
             Self::Leaf(leaf) => {
                 TreeRecord::write_leaf(writer, space, key_box, totals, leaf);
-                HashedNode::new_leaf(space, totals, writer.take_record())
+                let (record, mut page): (Vec<u8>, _) = (writer.take_record(), Vec::new());
+                write_leaf_page(&mut page, &totals.0[..space.field_count()], &record);
+                HashedNode::new_page(page.as_slice().into(), compute_page_hash(&page))
             }
             Self::Inner(split, left, children) => {
                 TreeRecord::write_inner(writer, space, key_box, totals, *split, left);
                 let (parts, interval) = ([*left, *totals - *left], key_box[split.axis]);
                 let children = if interval.min < split.boundary && split.boundary <= interval.max {
-                    map_children(*split, key_box, |side, key_box| {
+                    map_children(*split, key_box, [0, 1], |side, key_box| {
                         children[side].commit_node(space, &parts[side], key_box)
                     })
                 } else {

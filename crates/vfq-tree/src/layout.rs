@@ -76,7 +76,7 @@ impl SizeBudget {
 }
 
 impl<'a> Layout<'a> {
-    pub fn new(space: &KeySpace, cells: &'a Cells, budget: SizeBudget) -> Self {
+    pub fn new(space: &KeySpace, cells: &'a Cells, view_row_count: u64) -> Self {
         let mut sum = PrefixSum::default();
         let mut prefix_sums = Vec::with_capacity(cells.indexes().len() + 1);
         prefix_sums.push(sum);
@@ -86,18 +86,21 @@ impl<'a> Layout<'a> {
                 sum.estimated_bits.wrapping_add(estimate_cell_bits(space, cells, index));
             sum
         }));
-        Self { cells, budget, prefix_sums }
+        Self { cells, budget: SizeBudget::new(space, view_row_count), prefix_sums }
     }
 
     pub fn cells(&self) -> &'a Cells {
         self.cells
     }
 
+    pub fn count_rows(&self, range: &Range<usize>) -> u64 {
+        (self.prefix_sums[range.end].row_count - self.prefix_sums[range.start].row_count).into()
+    }
+
     /// Returns whether the non-empty `range` should be one leaf.
     pub fn prefers_leaf(&self, range: &Range<usize>) -> bool {
         let (start, end) = (self.prefix_sums[range.start], self.prefix_sums[range.end]);
-        let max_bytes =
-            self.budget.apply_rule(self.budget.leaves, (end.row_count - start.row_count).into());
+        let max_bytes = self.budget.apply_rule(self.budget.leaves, self.count_rows(range));
         let bit_count = end.estimated_bits.wrapping_sub(start.estimated_bits);
         range.len() == 1 || range.len() <= MAX_LEAF_CELLS && bit_count <= 8 * u32::from(max_bytes)
     }

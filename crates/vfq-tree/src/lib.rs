@@ -7,6 +7,7 @@
 //! Everything here is deterministic: the same sequence of appends gives the same hashes, however
 //! the rows of each append are ordered or batched. Verifiers trust none of this code.
 
+mod appends;
 mod builder;
 mod cells;
 #[cfg(feature = "forgery")]
@@ -14,6 +15,7 @@ pub mod forgery;
 mod layout;
 mod node;
 mod node_builder;
+mod node_writer;
 mod packing;
 mod page;
 mod partial_tree;

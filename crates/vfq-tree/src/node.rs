@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use vfq_core::hash::Hash;
 use vfq_core::tree_format::{HashInput, KeyBox, KeySpace, NodeKind, Split, Totals};
 
-use crate::page::{PageRoot, compute_page_hash, encode_leaf_page, join_pages};
+use crate::page::{PageRoot, compute_page_hash};
 
 /// The reference counts of an `Arc`.
 const ARC_HEADER_BYTES: usize = 2 * size_of::<usize>();
@@ -27,6 +27,8 @@ struct InnerNode {
     record: InnerRecord,
     /// The children's hashes are here so that pruning a child does not touch its memory.
     children: [HashedNode; 2],
+    /// The sum of the children's [`HashedNode::size_bytes`].
+    child_size_bytes: usize,
 }
 
 pub(crate) type InnerRecord = SmallVec<[u8; 16]>;
@@ -49,13 +51,11 @@ pub(crate) enum NodeRef<'a> {
 
 impl HashedNode {
     pub fn empty() -> Self {
-        Self { node: Node::Page(Arc::default()), hash: Hash::ZERO }
+        Self::new_page(Arc::default(), Hash::ZERO)
     }
 
-    pub fn new_leaf(space: &KeySpace, totals: &Totals, record: Vec<u8>) -> Self {
-        let fields = &totals.0[..space.field_count()];
-        let hash = HashInput { kind: NodeKind::Leaf, fields, record: &record }.compute_hash(&[]);
-        Self { node: Node::Page(encode_leaf_page(fields, &record)), hash }
+    pub fn new_page(page: Arc<[u8]>, hash: Hash) -> Self {
+        Self { node: Node::Page(page), hash }
     }
 
     pub fn new_inner(
@@ -67,19 +67,8 @@ impl HashedNode {
         let fields = &totals.0[..space.field_count()];
         let input = HashInput { kind: NodeKind::Inner, fields, record: &record };
         let hash = input.compute_hash(&[children[0].hash, children[1].hash]);
-        Self { node: Node::Inner(Arc::new(InnerNode { record, children })), hash }
-    }
-
-    /// Joins an inner node and its children in one page, if they fit `max_page_bytes`.
-    pub fn into_page(self, max_page_bytes: u16) -> Self {
-        if let Node::Inner(inner) = &self.node
-            && let [Node::Page(left), Node::Page(right)] =
-                inner.children.each_ref().map(|child| &child.node)
-            && let Some(page) = join_pages(&inner.record, [left, right], max_page_bytes)
-        {
-            return Self { node: Node::Page(page), hash: self.hash };
-        }
-        self
+        let child_size_bytes = children[0].size_bytes() + children[1].size_bytes();
+        Self { node: Node::Inner(Arc::new(InnerNode { record, children, child_size_bytes })), hash }
     }
 
     #[inline]
@@ -87,22 +76,28 @@ impl HashedNode {
         NodeRef::Hashed(self)
     }
 
-    /// Returns the size of the subtree's allocations, in time proportional to their number.
-    ///
-    /// Those that another tree also holds count only if `includes_shared`.
-    pub fn measure_size_bytes(&self, includes_shared: bool) -> usize {
-        let (size, reference_count, children) = match &self.node {
-            Node::Page(page) => (page.len(), Arc::strong_count(page), &[][..]),
-            Node::Inner(inner) => {
-                (size_of::<InnerNode>(), Arc::strong_count(inner), &inner.children[..])
-            }
-        };
-        if size == 0 || (reference_count > 1 && !includes_shared) {
-            return 0;
+    pub fn as_page(&self) -> Option<&[u8]> {
+        match &self.node {
+            Node::Page(page) => Some(page),
+            Node::Inner(_) => None,
         }
-        let size = size + ARC_HEADER_BYTES;
-        let child_sizes = children.iter().map(|child| child.measure_size_bytes(includes_shared));
-        size.next_multiple_of((1 << size.ilog2()) / SIZE_CLASS_COUNT) + child_sizes.sum::<usize>()
+    }
+
+    /// Returns the size of the subtree's allocations.
+    pub fn size_bytes(&self) -> usize {
+        match &self.node {
+            Node::Page(_) => self.root_size_bytes(),
+            Node::Inner(inner) => self.root_size_bytes() + inner.child_size_bytes,
+        }
+    }
+
+    /// Returns the size of the allocation that holds the subtree's root.
+    pub fn root_size_bytes(&self) -> usize {
+        let size = match self.as_page() {
+            Some([]) => return 0,
+            page => ARC_HEADER_BYTES + page.map_or(size_of::<InnerNode>(), <[u8]>::len),
+        };
+        size.next_multiple_of((1 << size.ilog2()) / SIZE_CLASS_COUNT)
     }
 }
 
@@ -137,14 +132,6 @@ impl<'a> NodeRef<'a> {
         }
     }
 
-    /// Returns the subtree, for use in another tree.
-    pub fn to_hashed_node(self) -> HashedNode {
-        match self {
-            Self::Hashed(node) => node.clone(),
-            Self::Paged(page) => HashedNode { node: Node::Page(page.into()), hash: self.hash() },
-        }
-    }
-
     #[inline(always)]
     fn open(self) -> (&'a [u8], Option<[Self; 2]>) {
         let page = match self {
@@ -162,18 +149,20 @@ impl<'a> NodeRef<'a> {
     }
 }
 
-/// Calls `visit` with side 0 and the left child's box, then with side 1 and the right child's.
+/// Calls `visit` with the left of `children` and its box, then with the right and its box.
 #[inline]
-pub(crate) fn map_children<T>(
+pub(crate) fn map_children<C, T>(
     split: Split,
     key_box: &mut KeyBox,
-    mut visit: impl FnMut(usize, &mut KeyBox) -> T,
+    [left, right]: [C; 2],
+    mut visit: impl FnMut(C, &mut KeyBox) -> T,
 ) -> [T; 2] {
     let interval = key_box[split.axis];
-    let results = std::array::from_fn(|side| {
-        key_box[split.axis] = split.divide_interval(interval)[side];
-        visit(side, key_box)
-    });
+    let [left_interval, right_interval] = split.divide_interval(interval);
+    key_box[split.axis] = left_interval;
+    let left = visit(left, key_box);
+    key_box[split.axis] = right_interval;
+    let right = visit(right, key_box);
     key_box[split.axis] = interval;
-    results
+    [left, right]
 }

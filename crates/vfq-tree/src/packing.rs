@@ -3,12 +3,16 @@
 use std::ops::Range;
 
 use smallvec::{SmallVec, smallvec};
-use vfq_core::tree_format::{KeySpace, Leaf, MAX_LEAF_CELLS, NULL_KEY};
+use vfq_core::tree_format::{
+    KeyBox, KeySpace, Leaf, MAX_GRID_SIZE, MAX_LEAF_CELLS, NULL_KEY, Totals,
+};
 
 use crate::cells::Cells;
 
 /// Keys that lie this close together, NULL aside, are ranked with a table instead of a sort.
 const RANK_TABLE_LENGTH: usize = 256;
+/// A dictionary has at most this many keys for each one that a cell uses.
+const MAX_KEYS_PER_USED_KEY: u64 = 2;
 
 /// Fills `leaf` with the `range` of `cells`. Returns false if one leaf cannot hold them.
 pub(crate) fn pack_leaf(
@@ -53,29 +57,38 @@ pub(crate) fn unpack_leaf(leaf: &Leaf, cells: &mut Cells) {
     }
 }
 
-/// Adds the `range` of `cells` to `leaf` without changing its dictionaries.
-///
-/// Returns `None`, with `leaf` partly changed, if they lack a key or the leaf is full.
-pub(crate) fn update_leaf(leaf: &mut Leaf, cells: &Cells, range: Range<usize>) -> Option<()> {
-    for index in range {
-        let mut position = 0;
-        for (keys, key) in leaf.dictionaries.iter().zip(cells.list_coordinates(index)) {
-            position = position * keys.len() as u64 + keys.binary_search(&key).ok()? as u64;
-        }
-        let cell_index = match leaf.positions.binary_search(&position) {
-            Ok(cell_index) => cell_index,
-            Err(_) if leaf.positions.len() == MAX_LEAF_CELLS => return None,
-            Err(cell_index) => {
-                leaf.positions.insert(cell_index, position);
-                leaf.columns.iter_mut().for_each(|column| column.insert(cell_index, 0));
-                cell_index
-            }
-        };
-        for (column, &field) in leaf.columns.iter_mut().zip(cells.get_fields(index)) {
-            column[cell_index] = column[cell_index].wrapping_add_signed(field);
-        }
+/// Adds the cell of `cells` at `index` to the one in `leaf` with its key. Returns false if there is
+/// none. Only fields change, so the leaf stays what [`pack_leaf`] gives for its cells.
+pub(crate) fn add_to_cell(leaf: &mut Leaf, cells: &Cells, index: usize) -> bool {
+    let mut position = 0;
+    for (keys, key) in leaf.dictionaries.iter().zip(cells.list_coordinates(index)) {
+        let Ok(key_index) = keys.binary_search(&key) else { return false };
+        position = position * keys.len() as u64 + key_index as u64;
     }
-    Some(())
+    let Ok(cell_index) = leaf.positions.binary_search(&position) else { return false };
+    for (column, &field) in leaf.columns.iter_mut().zip(cells.get_fields(index)) {
+        column[cell_index] = column[cell_index].wrapping_add_signed(field);
+    }
+    true
+}
+
+/// Returns whether [`pack_leaf`] accepts the cells of `leaf` with any `cell_count` more in `key_box`.
+pub(crate) fn has_capacity(leaf: &Leaf, key_box: &KeyBox, cell_count: usize) -> bool {
+    let max_key_counts = leaf.dictionaries.iter().zip(key_box).map(|(keys, interval)| {
+        let max_used_count = (keys.len() + cell_count) as u64;
+        (MAX_KEYS_PER_USED_KEY * max_used_count)
+            .min((interval.max - interval.min).saturating_add(1))
+    });
+    leaf.positions.len() + cell_count <= MAX_LEAF_CELLS
+        && max_key_counts.fold(1, u64::saturating_mul) <= MAX_GRID_SIZE
+}
+
+pub(crate) fn sum_totals(leaf: &Leaf) -> Totals {
+    let mut totals = Totals::default();
+    for (total, column) in totals.0.iter_mut().zip(&leaf.columns) {
+        *total = column.iter().map(|&field| field as i64).sum();
+    }
+    totals
 }
 
 /// Replaces `keys` with a dictionary for `coordinates`, and appends the index of each coordinate to
@@ -128,7 +141,7 @@ fn pack_axis(
 /// That saves the column of gaps, about a byte and two bits for each used key. It makes the grid
 /// sparser, which costs bits for each cell.
 fn prefers_interval(key_count: u64, used_count: u64, cell_count: u64) -> bool {
-    key_count <= 2 * used_count
+    key_count <= MAX_KEYS_PER_USED_KEY * used_count
         && cell_count * (key_count - used_count) / used_count <= 8 + 2 * used_count
 }
 

@@ -12,13 +12,20 @@
 //! The first number is one byte, `left.len()` is two, and `fields` are the leaf's totals as
 //! varints. `left` and `right` are pages. Pages exist only in memory, and do not affect any hash.
 
-use std::sync::Arc;
+use std::cell::RefCell;
 
+use vfq_core::batch_hash::ForestHasher;
 use vfq_core::hash::Hash;
-use vfq_core::tree_format::{HashInput, NodeKind, Totals};
+use vfq_core::tree_format::{HashInput, NodeKind, TREE_HASH_KEY, Totals};
 
 /// The most bytes that the first byte of a page can describe. The fields of any totals fit.
 const MAX_HEADER_BYTES: usize = 127;
+/// The hash inputs of this many pages fill the SIMD lanes, and fit the second-level cache.
+const HASH_BATCH_PAGES: usize = 64;
+
+thread_local! {
+    static HASHER: RefCell<ForestHasher> = RefCell::new(ForestHasher::new(TREE_HASH_KEY));
+}
 
 /// The root of a page.
 pub(crate) enum PageRoot<'a> {
@@ -48,26 +55,86 @@ impl<'a> PageRoot<'a> {
     }
 }
 
-/// Returns the page of one leaf.
-pub(crate) fn encode_leaf_page(fields: &[i64], record: &[u8]) -> Arc<[u8]> {
+/// Appends the page of one leaf to `output`.
+pub(crate) fn write_leaf_page(output: &mut Vec<u8>, fields: &[i64], record: &[u8]) {
     let (mut header, mut size) = ([0; MAX_HEADER_BYTES], 0);
     for field in fields {
         size += postcard::to_slice(field, &mut header[size..]).expect("all fields fit").len();
     }
-    [&[2 * size as u8], &header[..size], record].concat().into()
+    output.push(2 * size as u8);
+    output.extend_from_slice(&header[..size]);
+    output.extend_from_slice(record);
 }
 
-/// Returns the page of an inner node, unless it would exceed `max_page_bytes`.
-pub(crate) fn join_pages(
+/// Appends to `output` what precedes the children in the page of an inner node. Returns false
+/// instead if the page would exceed `max_page_bytes`.
+pub(crate) fn write_inner_header(
+    output: &mut Vec<u8>,
     record: &[u8],
-    [left, right]: [&[u8]; 2],
+    [left_size, right_size]: [usize; 2],
     max_page_bytes: u16,
-) -> Option<Arc<[u8]>> {
-    let (first_byte, left_size) = ((2 * record.len() + 1) as u8, left.len() as u16);
-    let parts = [&[first_byte], record, &left_size.to_le_bytes(), left, right];
-    let size: usize = parts.iter().map(|part| part.len()).sum();
-    (record.len() <= MAX_HEADER_BYTES && size <= max_page_bytes.into())
-        .then(|| parts.concat().into())
+) -> bool {
+    let size = 1 + record.len() + size_of::<u16>() + left_size + right_size;
+    let fits = record.len() <= MAX_HEADER_BYTES && size <= max_page_bytes.into();
+    if fits {
+        output.push(2 * record.len() as u8 + 1);
+        output.extend_from_slice(record);
+        output.extend((left_size as u16).to_le_bytes());
+    }
+    fits
+}
+
+/// Returns [`compute_page_hash`] of each of `pages`, several times faster. Their view has
+/// `field_count` fields.
+pub(crate) fn hash_pages(field_count: usize, pages: &[impl AsRef<[u8]>]) -> Vec<Hash> {
+    HASHER.with_borrow_mut(|hasher| {
+        let (mut hashes, mut offsets) = (Vec::with_capacity(pages.len()), [0; HASH_BATCH_PAGES]);
+        for pages in pages.chunks(HASH_BATCH_PAGES) {
+            hasher.clear();
+            for (page, offset) in pages.iter().zip(&mut offsets) {
+                *offset = hasher.add_root();
+                add_inputs(hasher, field_count, page.as_ref(), 0, *offset);
+            }
+            hasher.hash_inputs();
+            hashes.extend(offsets[..pages.len()].iter().map(|&offset| hasher.get_digest(offset)));
+        }
+        hashes
+    })
+}
+
+/// Adds the nodes of `page`, which is at `depth` in its own page, to `hasher`. Returns its totals.
+fn add_inputs(
+    hasher: &mut ForestHasher,
+    field_count: usize,
+    page: &[u8],
+    depth: usize,
+    digest_offset: usize,
+) -> Totals {
+    match PageRoot::new(page) {
+        PageRoot::Empty => Totals::default(),
+        PageRoot::Leaf { fields, record } => {
+            let totals = PageTotals::decode(fields);
+            let input = HashInput { kind: NodeKind::Leaf, fields: totals.fields(), record };
+            input.write(hasher.add_input(input.size_bytes(), None, digest_offset).1);
+            totals.totals
+        }
+        PageRoot::Inner { record, children } => {
+            let mut totals = Totals::default();
+            let input = HashInput {
+                kind: NodeKind::Inner,
+                fields: &Totals::default().0[..field_count],
+                record,
+            };
+            let (offset, _) = hasher.add_input(input.size_bytes(), Some(depth), digest_offset);
+            for (child, hash_offset) in children.into_iter().zip(HashInput::HASH_OFFSETS) {
+                totals = totals
+                    + add_inputs(hasher, field_count, child, depth + 1, offset + hash_offset);
+            }
+            HashInput { fields: &totals.0[..field_count], ..input }
+                .write(hasher.get_input_mut(offset));
+            totals
+        }
+    }
 }
 
 /// Returns the hash of the root of `page`, in time proportional to its size.
@@ -79,11 +146,8 @@ pub(crate) fn compute_page_hash(page: &[u8]) -> Hash {
 fn hash_subtree(page: &[u8], output: &mut PageTotals) -> Hash {
     match PageRoot::new(page) {
         PageRoot::Empty => Hash::ZERO,
-        PageRoot::Leaf { mut fields, record } => {
-            while let Ok((field, rest)) = postcard::take_from_bytes(fields) {
-                (output.totals.0[output.field_count], fields) = (field, rest);
-                output.field_count += 1;
-            }
+        PageRoot::Leaf { fields, record } => {
+            *output = PageTotals::decode(fields);
             HashInput { kind: NodeKind::Leaf, fields: output.fields(), record }.compute_hash(&[])
         }
         PageRoot::Inner { record, children: [left, right] } => {
@@ -98,6 +162,15 @@ fn hash_subtree(page: &[u8], output: &mut PageTotals) -> Hash {
 }
 
 impl PageTotals {
+    fn decode(mut fields: &[u8]) -> Self {
+        let mut output = Self::default();
+        while let Ok((field, rest)) = postcard::take_from_bytes(fields) {
+            (output.totals.0[output.field_count], fields) = (field, rest);
+            output.field_count += 1;
+        }
+        output
+    }
+
     fn fields(&self) -> &[i64] {
         &self.totals.0[..self.field_count]
     }

@@ -10,8 +10,8 @@ use vfq_core::tree_format::{
 };
 use vfq_core::view::View;
 
-use crate::layout::SizeBudget;
-use crate::node::{HashedNode, map_children};
+use crate::node::map_children;
+use crate::node_writer::{Draft, NodeWriter};
 use crate::view_tree::ViewTree;
 
 const SNAPSHOT_VERSION: u8 = 1;
@@ -32,7 +32,7 @@ pub enum SnapshotError {
 
 struct SnapshotReader<'a> {
     space: &'a KeySpace,
-    budget: SizeBudget,
+    nodes: NodeWriter<'a>,
     unread: &'a [u8],
     leaf: Leaf,
 }
@@ -67,13 +67,13 @@ impl ViewTree {
         let space = KeySpace::new(view);
         let mut reader = SnapshotReader {
             space: &space,
-            budget: SizeBudget::new(&space, totals.count() as u64),
+            nodes: NodeWriter::new(&space, totals.count() as u64),
             unread: bits.finish()?.1,
             leaf: Leaf::new(&space),
         };
         let root = reader.read_subtree(&totals, &mut space.build_root_box(), 0)?;
         match reader.unread.len() {
-            0 => Ok(Self::new(space, root, totals)),
+            0 => Ok(reader.nodes.finish(root)),
             byte_count => Err(FormatError::TrailingBytes(byte_count).into()),
         }
     }
@@ -85,9 +85,9 @@ impl SnapshotReader<'_> {
         totals: &Totals,
         key_box: &mut KeyBox,
         depth: usize,
-    ) -> Result<HashedNode, FormatError> {
+    ) -> Result<Draft, FormatError> {
         if totals.count() == 0 {
-            return Ok(HashedNode::empty());
+            return Ok(self.nodes.write_empty());
         } else if depth == MAX_DEPTH {
             return Err(FormatError::TooDeep);
         }
@@ -96,12 +96,11 @@ impl SnapshotReader<'_> {
         let (record, unread) = bits.finish()?;
         self.unread = unread;
         let TreeRecord::Inner(split, parts) = node else {
-            return Ok(HashedNode::new_leaf(self.space, totals, record.into()));
+            return Ok(self.nodes.write_leaf(record, *totals));
         };
-        let [left, right] = map_children(split, key_box, |side, key_box| {
-            self.read_subtree(&parts[side], key_box, depth + 1)
+        let [left, right] = map_children(split, key_box, parts, |totals, key_box| {
+            self.read_subtree(&totals, key_box, depth + 1)
         });
-        let node = HashedNode::new_inner(self.space, totals, record.into(), [left?, right?]);
-        Ok(node.into_page(self.budget.get_page_bytes(totals.count() as u64)))
+        Ok(self.nodes.write_inner(record.into(), [left?, right?]))
     }
 }

@@ -1,7 +1,7 @@
 //! One version of one view.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use vfq_core::hash::Hash;
 use vfq_core::rows::RowBatch;
@@ -11,7 +11,7 @@ use vfq_core::view::View;
 use crate::builder::ViewBuilder;
 use crate::cells::Cells;
 use crate::node::{HashedNode, InnerRecord};
-use crate::node_builder::NodeBuilder;
+use crate::node_builder::{apply_appends, visit_leaves};
 use crate::packing::unpack_leaf;
 
 /// The immutable aggregate tree of a view. Clones and later versions share its nodes.
@@ -25,23 +25,29 @@ pub(crate) struct ViewNode {
     pub root: HashedNode,
     pub totals: Totals,
     hash: Hash,
-    size_bytes: OnceLock<usize>,
+    /// The size of the nodes under `root` that no earlier version of the tree holds.
+    new_size_bytes: usize,
 }
 
 impl ViewTree {
-    pub(crate) fn new(space: KeySpace, root: HashedNode, totals: Totals) -> Self {
+    pub(crate) fn new(
+        space: KeySpace,
+        root: HashedNode,
+        totals: Totals,
+        new_size_bytes: usize,
+    ) -> Self {
         let mut writer = BitWriter::default();
         MapRecord::write_view(&mut writer, space.view(), &totals);
         let record: InnerRecord = writer.take_record();
         let fields = &totals.0[..space.field_count()];
         let input = HashInput { kind: NodeKind::View, fields, record: &record };
         let hash = input.compute_hash(&[space.view().digest, root.hash]);
-        Self(Arc::new(ViewNode { space, record, root, totals, hash, size_bytes: OnceLock::new() }))
+        Self(Arc::new(ViewNode { space, record, root, totals, hash, new_size_bytes }))
     }
 
     /// Creates the tree of `view` without rows.
     pub fn empty(view: Arc<View>) -> Self {
-        Self::new(KeySpace::new(view), HashedNode::empty(), Totals::default())
+        Self::new(KeySpace::new(view), HashedNode::empty(), Totals::default(), 0)
     }
 
     /// Returns the view.
@@ -61,13 +67,12 @@ impl ViewTree {
 
     /// Returns the approximate memory of the tree, including nodes that it shares.
     pub fn size_bytes(&self) -> usize {
-        size_of::<ViewNode>()
-            + self.0.size_bytes.get_or_init(|| self.0.root.measure_size_bytes(true))
+        size_of::<ViewNode>() + self.0.root.size_bytes()
     }
 
-    /// Returns the part of [`Self::size_bytes`] that no other version of the tree shares.
-    pub fn unshared_size_bytes(&self) -> usize {
-        size_of::<ViewNode>() + self.0.root.measure_size_bytes(false)
+    /// Returns the part of [`Self::size_bytes`] that no earlier version of the tree shares.
+    pub fn new_size_bytes(&self) -> usize {
+        size_of::<ViewNode>() + self.0.new_size_bytes
     }
 
     /// Returns the tree that also covers `rows`, which must match the schema.
@@ -85,20 +90,7 @@ impl ViewTree {
     /// If `builder` is for another view.
     pub fn merge(&self, builder: ViewBuilder) -> Self {
         assert_eq!(builder.view().digest, self.view().digest, "the views must be equal");
-        builder.into_cells().map_or_else(|| self.clone(), |added| self.add_cells(&added))
-    }
-
-    /// Returns the tree that also holds the `added` cells.
-    pub(crate) fn add_cells(&self, added: &Cells) -> Self {
-        let ViewNode { space, root, totals: old_totals, .. } = &*self.0;
-        let totals = *old_totals + added.sum_totals(added.indexes());
-        let key_box = &mut space.build_root_box();
-        let mut nodes = NodeBuilder::new(space, totals.count() as u64);
-        let root = match old_totals.count() {
-            0 => nodes.build_subtree(added, key_box),
-            _ => nodes.add_cells(root.as_ref(), old_totals, key_box, added, added.indexes()),
-        };
-        Self::new(space.clone(), root, totals)
+        apply_appends(self, Vec::from_iter(builder.into_cells()))
     }
 
     /// Returns whether both trees have the same view and cells, whatever their shapes.
@@ -115,9 +107,9 @@ impl ViewTree {
     }
 
     fn hash_cells(&self) -> blake3::Hash {
-        let mut hasher = blake3::Hasher::new();
+        let (mut hasher, mut cells) = (blake3::Hasher::new(), Cells::empty(&self.0.space));
         self.visit_leaves(|leaf| {
-            let mut cells = Cells::with_capacity(&self.0.space, leaf.positions.len());
+            cells.clear();
             unpack_leaf(leaf, &mut cells);
             cells.hash_cells(&mut hasher);
         });
@@ -126,8 +118,8 @@ impl ViewTree {
 
     fn visit_leaves(&self, mut visit: impl FnMut(&Leaf)) {
         let ViewNode { space, root, totals, .. } = &*self.0;
-        let mut nodes = NodeBuilder::new(space, self.row_count());
-        nodes.visit_leaves(root.as_ref(), totals, &mut space.build_root_box(), &mut visit);
+        let (key_box, leaf) = (&mut space.build_root_box(), &mut Leaf::new(space));
+        visit_leaves(space, (root.as_ref(), *totals), key_box, leaf, &mut visit);
     }
 }
 

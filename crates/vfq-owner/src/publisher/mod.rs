@@ -6,6 +6,7 @@
 //! At most one version is unconfirmed at a time, and loads that arrive meanwhile share the next.
 
 mod next_version;
+mod restart;
 mod snapshots;
 mod throttle;
 
@@ -21,18 +22,16 @@ use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
 use vfq_verify::VerifiedOwnerState;
 
 use self::next_version::create_version;
+use self::restart::Restart;
 use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
-use crate::backfill::{
-    Backfill, find_pending_age, list_declined_views, run_backfill, schedule_backfill,
-};
+use crate::backfill::{Backfill, find_pending_age, run_backfill, schedule_backfill};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::status::Publication;
-use crate::storage::journal::{VersionRecord, read_journal};
 use crate::storage::row_store::RowStore;
-use crate::version::{Version, restore_predecessors, restore_versions};
+use crate::version::Version;
 use crate::workers::Queue;
 
 /// The delay after a failed disk operation.
@@ -51,11 +50,7 @@ pub struct Publisher {
     /// What a new root must continue from, by the latest verified state or receipt.
     next_root: NextRoot,
     head: Option<Head>,
-    is_restored: bool,
-    /// The newest version that a restart restored, or 0.
-    restored_version: u64,
-    /// Yields its recent predecessors. The owner serves meanwhile, but does not report it as ready.
-    predecessors_job: Fuse<BoxFuture<'static, Vec<Arc<Version>>>>,
+    restart: Restart,
     /// No version is created before this time.
     earliest_version_time: Instant,
     /// The time at which a worker started the last backfill.
@@ -88,9 +83,7 @@ impl Publisher {
             throttle: VersionThrottle::new(context.config.limits.superseded_version_bytes),
             context,
             head: None,
-            is_restored: false,
-            restored_version: 0,
-            predecessors_job: Fuse::terminated(),
+            restart: Restart::Pending,
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
             last_challenge_index: None,
@@ -122,9 +115,8 @@ impl Publisher {
             self.discard_head();
             return Ok(None);
         };
-        if !self.is_restored {
-            self.restore_head(state, row_count).await?;
-            self.is_restored = true;
+        if let Restart::Pending = self.restart {
+            self.restart = self.restore_head(state).await?;
         }
         self.check_head(record);
         self.report_publication();
@@ -155,7 +147,7 @@ impl Publisher {
 
     async fn wait_for_event(&mut self, wake_time: Option<Instant>) -> Result<(), OwnerError> {
         let wake_time = wake_time.into_iter().chain(self.expire_versions()).min();
-        let Self { context, head, next_root, last_backfill_time, predecessors_job, .. } = self;
+        let Self { context, head, next_root, last_backfill_time, restart, .. } = self;
         let other_event = async {
             tokio::select! {
                 () = context.rows_changed.notified() => {}
@@ -168,7 +160,9 @@ impl Publisher {
         };
         tokio::select! {
             () = other_event => {}
-            versions = predecessors_job => context.handler.served.write().prepend(versions),
+            versions = restart.wait_for_predecessors() => {
+                context.handler.served.write().prepend(versions);
+            }
             result = &mut head.backfill_job => {
                 let (start_time, backfill) = result?;
                 (*last_backfill_time, head.backfill) = (Some(start_time), Some(backfill));
@@ -194,66 +188,6 @@ impl Publisher {
             Ok(store.loss().is_none().then(|| store.row_count()))
         };
         self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile)).await
-    }
-
-    async fn restore_head(
-        &mut self,
-        state: &VerifiedOwnerState,
-        row_count: u64,
-    ) -> Result<(), OwnerError> {
-        let job = self
-            .context
-            .run_job(Queue::Disk, |context| Ok(read_journal(&context.config.data_directory)?));
-        let (records, _) = job.await?;
-        let is_usable = |newest: &VersionRecord| {
-            self.can_continue_from(&newest.update, newest.reset_count, state.record())
-        };
-        if !records.last().is_some_and(is_usable) {
-            return Ok(());
-        }
-        let catalog = state.catalog().clone();
-        let job = self.context.run_job(Queue::Foreground, move |context| {
-            let rows = context.access_rows(|store| store.select_rows(0..row_count));
-            let aggregator = context.create_aggregator(&rows);
-            let restored =
-                restore_versions(&context.config.data_directory, &catalog, &aggregator, records)?;
-            // A snapshot restores a version without reading its rows, which may have been replaced.
-            if let Some(root) = restored.versions.last().map(|version| version.root())
-                && context.access_rows(|store| store.read_row_log(0..root.row_count))?.root()
-                    != root.row_log_root
-            {
-                return Err(OwnerError::NotReproducible { version: root.version });
-            }
-            Ok(restored)
-        });
-        let restored = match job.await {
-            Err(error @ (OwnerError::NotReproducible { .. } | OwnerError::InvalidFile(_))) => {
-                tracing::warn!(%error, "cannot restore the last version; rebuilding the views");
-                return Ok(());
-            }
-            result => result?,
-        };
-        if let Some(version) = restored.versions.last() {
-            self.snapshots.resume(restored.snapshot_version, &restored.records, version);
-            let declined_views = list_declined_views(&self.context, state);
-            let mut served = self.context.handler.served.write();
-            served.declined_views = declined_views;
-            restored.versions.iter().for_each(|version| served.insert(version.clone()));
-            drop(served);
-            self.restored_version = version.root().version;
-            self.set_head(version.clone());
-        }
-        if let Some(predecessors) = restored.predecessors {
-            let catalog = state.catalog().clone();
-            let job = self.context.run_job(Queue::Background, move |context| {
-                let rows = context.access_rows(|store| store.select_rows(0..row_count));
-                let (directory, aggregator) =
-                    (&context.config.data_directory, context.create_aggregator(&rows));
-                Ok(restore_predecessors(directory, &catalog, &aggregator, predecessors))
-            });
-            self.predecessors_job = job.map(Result::unwrap_or_default).boxed().fuse();
-        }
-        Ok(())
     }
 
     /// Returns whether `update` holds the logged root, or can still become its successor.
@@ -288,7 +222,7 @@ impl Publisher {
 
     /// Stops serving. The next version will be built from the rows alone.
     fn discard_head(&mut self) {
-        self.predecessors_job = Fuse::terminated();
+        self.restart.cancel_predecessors();
         if let Some(head) = self.head.take().filter(|head| head.publication.is_none()) {
             self.context.handler.served.write().remove_from(head.version.root().version);
         }
@@ -299,9 +233,7 @@ impl Publisher {
     /// Acknowledges the loads in the head, whose confirmation the row store has just recorded.
     fn report_publication(&self) {
         let Some(Head { publication: Some(publication), .. }) = &self.head else { return };
-        if publication.root().version == self.restored_version
-            && !self.predecessors_job.is_terminated()
-        {
+        if self.restart.get_incomplete_version() == Some(publication.root().version) {
             return;
         }
         self.context.progress.send_if_modified(|progress| {
@@ -407,7 +339,7 @@ impl Publisher {
             // Freeing their nodes takes milliseconds, and this thread also serves proofs.
             tokio::task::spawn_blocking(move || drop(expired_versions));
         }
-        if self.predecessors_job.is_terminated() {
+        if self.restart.get_incomplete_version().is_none() {
             self.snapshots.compact_journal_if_due(&self.context, oldest_version);
         }
         next_expiry

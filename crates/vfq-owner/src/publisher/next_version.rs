@@ -7,7 +7,7 @@ use vfq_core::entry::RootUpdate;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, OwnerState};
-use vfq_tree::ViewMap;
+use vfq_tree::{BuildTask, ViewMap};
 
 use crate::backfill::Backfill;
 use crate::clock::read_wall_clock_ms;
@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::error::OwnerError;
 use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::StoredView;
-use crate::version::{Version, derive_views};
+use crate::version::Version;
 
 /// Creates the version with `row_count` rows that continues from `next_root`. Without `previous`,
 /// it builds every view from the rows. The caller must journal the record before it sends the root.
@@ -42,13 +42,13 @@ pub fn create_version(
         trees.iter().map(|tree| (StoredView::new(tree.view()), built_row_count)).collect();
 
     let rows = context.access_rows(|store| store.select_rows(built_row_count..row_count));
-    let views = derive_views(
-        &context.create_aggregator(&rows),
-        previous,
-        |id| removed_views.contains(&id),
-        trees.into_iter().map(|tree| (tree, built_row_count)),
-        row_count,
-    )?;
+    let kept_trees = previous.into_iter().flat_map(|previous| {
+        let trees = previous.views.iter().filter(|tree| !removed_views.contains(&tree.view().id));
+        trees.map(|tree| (tree.clone(), previous.root().row_count))
+    });
+    let trees = kept_trees.chain(trees.into_iter().map(|tree| (tree, built_row_count)));
+    let tasks = trees.map(|(tree, first_row)| BuildTask::new(tree, first_row..row_count));
+    let views = context.create_aggregator(&rows).extend_trees(tasks)?;
 
     let read_row_log = |rows| context.access_rows(|store| store.read_row_log(rows));
     let mut row_log = read_row_log(0..next_root.base_row_count)?;

@@ -45,7 +45,7 @@ pub struct SnapshotSchedule {
 }
 
 impl SnapshotSchedule {
-    /// Continues after a restart that replayed `records` up to `head`.
+    /// Continues after a restart that restored `head`, the version of the last of `records`.
     pub fn resume(
         &mut self,
         snapshot_version: Option<u64>,

@@ -183,24 +183,18 @@ impl Network {
 
     pub async fn assert_view_rows(&self, view: &Arc<View>, root: &OwnerRoot, batches: &[RowBatch]) {
         let proof = self.request_cells(view, root.version).await.unwrap();
-        let mut verifier = ScanVerifier::new(view, &build_full_scan(view)).unwrap();
-        assert_eq!(
-            verifier.verify_batch(&[ProofInput { root, partition: 0, proof: &proof }]),
-            [Ok(())]
-        );
-        let cells = verifier.finish().into_iter().map(|(key, aggregate)| {
-            (
-                key.values,
-                (aggregate.count, aggregate.measures.iter().map(|total| total.sum).collect()),
-            )
-        });
-        assert_eq!(
-            cells.collect::<Cells>(),
-            scan_rows(&view.definition, batches),
-            "view {}",
-            view.id
-        );
+        assert_proof_rows(view, root, &proof, batches);
     }
+}
+
+/// Asserts that `proof` shows the cells of `batches` to be all cells of `view` under `root`.
+pub fn assert_proof_rows(view: &Arc<View>, root: &OwnerRoot, proof: &[u8], batches: &[RowBatch]) {
+    let mut verifier = ScanVerifier::new(view, &build_full_scan(view)).unwrap();
+    assert_eq!(verifier.verify_batch(&[ProofInput { root, partition: 0, proof }]), [Ok(())]);
+    let cells = verifier.finish().into_iter().map(|(key, aggregate)| {
+        (key.values, (aggregate.count, aggregate.measures.iter().map(|total| total.sum).collect()))
+    });
+    assert_eq!(cells.collect::<Cells>(), scan_rows(&view.definition, batches), "view {}", view.id);
 }
 
 pub fn build_options() -> OwnerOptions {

@@ -15,6 +15,7 @@ use super::packed_run::PackedRun;
 use super::row_filter::Filter;
 use super::segment::Segment;
 use crate::cells::Cells;
+use crate::node_builder::apply_appends;
 use crate::view_tree::ViewTree;
 
 /// Small views get short segments, whose columns stay in the processor's caches.
@@ -45,6 +46,9 @@ pub struct BuildTask {
     pub base: ViewTree,
     /// The indexes of the rows.
     pub rows: Range<u64>,
+    /// Ascending row indexes within `rows`, at each of which one append ends and the next begins.
+    /// The tree equals that of one task for each append, and takes a fraction of the time.
+    pub append_boundaries: Vec<u64>,
     /// Whether the task may fail with [`BuildError::TooLarge`].
     pub is_optional: bool,
 }
@@ -75,15 +79,16 @@ struct Input {
     segment: Segment,
     /// The index of the next row.
     next_row: u64,
-    /// For the start and the end of each task, the number of the segment's rows before it. This
+    /// For the start and the end of each append, the number of the segment's rows before it. This
     /// is valid up to `next_row`.
     positions: BTreeMap<u64, usize>,
 }
 
 struct TaskState {
+    /// The appends that have not been applied yet.
     task: BuildTask,
     filter: Option<Filter>,
-    /// The cells of the earlier segments, if they had any.
+    /// The cells of the first append in the earlier segments, if it had any.
     run: Option<PackedRun>,
     error: Option<BuildError>,
 }
@@ -98,7 +103,7 @@ struct Reservations {
 impl BuildTask {
     /// Creates a task that is not optional.
     pub fn new(base: ViewTree, rows: Range<u64>) -> Self {
-        Self { base, rows, is_optional: false }
+        Self { base, rows, append_boundaries: Vec::new(), is_optional: false }
     }
 }
 
@@ -108,7 +113,9 @@ impl BuildPass {
     pub fn new(tasks: Vec<BuildTask>, max_bytes: usize) -> Self {
         let views: Vec<&View> = tasks.iter().map(|task| &**task.base.view()).collect();
         let (segment, filters) = Segment::new(&views);
-        let boundaries = tasks.iter().flat_map(|task| [task.rows.start, task.rows.end]);
+        let boundaries = tasks.iter().flat_map(|task| {
+            [task.rows.start, task.rows.end].into_iter().chain(task.append_boundaries.clone())
+        });
         let next_row = boundaries.clone().min().unwrap_or(0);
         let input =
             Input { segment, next_row, positions: boundaries.map(|row| (row, 0)).collect() };
@@ -151,14 +158,10 @@ impl BuildPass {
 
     /// Returns the result of each task.
     pub fn finish(mut self) -> Vec<Result<ViewTree, BuildError>> {
-        let large_build_lock = Mutex::new(());
-        self.advance_tasks(|state, added| {
-            let earlier_bytes = state.run.as_ref().map_or(0, PackedRun::unpacked_size_bytes);
-            let size_bytes = earlier_bytes.max(added.as_ref().map_or(0, CellRun::size_bytes));
-            let _guard = (size_bytes > MAX_PARALLEL_CELL_BYTES).then(|| large_build_lock.lock());
-            let Some(cells) = state.take_cells(added) else { return Ok(0) };
-            let task = &mut state.task;
-            task.base = task.base.add_cells(&cells);
+        for TaskState { task, .. } in &mut self.tasks {
+            task.append_boundaries.push(task.rows.end);
+        }
+        self.advance_tasks(u64::MAX, |TaskState { task, .. }, _| {
             // The caller keeps every required tree, so deferring one would save no memory.
             Ok(if task.is_optional { task.base.size_bytes() } else { 0 })
         });
@@ -167,7 +170,7 @@ impl BuildPass {
 
     pub(super) fn into_first_cells(mut self) -> Option<Cells> {
         self.input.segment.complete();
-        let added = self.input.group_rows(&self.tasks[0]);
+        let added = self.input.group_rows(&self.tasks[0], self.tasks[0].task.rows.clone());
         self.tasks[0].take_cells(added)
     }
 
@@ -203,7 +206,7 @@ impl BuildPass {
     /// Moves the segment into the runs, and defers the tasks that are not expected to fit.
     fn end_segment(&mut self) {
         let (max_bytes, next_row) = (self.max_bytes, self.input.next_row);
-        self.advance_tasks(|TaskState { task, run, .. }, added| {
+        self.advance_tasks(next_row, |TaskState { task, run, .. }, added| {
             if let Some(added) = added {
                 *run = Some(PackedRun::merge(run.take(), &added));
             }
@@ -222,10 +225,11 @@ impl BuildPass {
         self.planned_row_count = self.plan_segment();
     }
 
-    /// Calls `process` with each active task and its cells in the segment. It returns the memory
-    /// that the task needs.
+    /// Applies each active task's appends that end by `end_row`, and calls `process` with the task
+    /// and its remaining cells in the segment. It returns the memory that the task needs.
     fn advance_tasks(
         &mut self,
+        end_row: u64,
         process: impl Fn(&mut TaskState, Option<CellRun>) -> Result<usize, BuildError> + Sync,
     ) {
         self.input.segment.complete();
@@ -235,6 +239,7 @@ impl BuildPass {
             reserved_bytes: 0,
             failure_count: 0,
         });
+        let large_build_lock = Mutex::new(());
         let advance_task = |state: &mut TaskState| {
             let admission = memory.lock().reserve(0);
             let result = admission.and_then(|()| {
@@ -243,7 +248,8 @@ impl BuildPass {
                 if state.task.is_optional && key_count * KEY_BYTES > self.max_bytes {
                     return Err(BuildError::TooLarge);
                 }
-                let added = input.group_rows(state);
+                state.apply_appends(input, end_row, &large_build_lock);
+                let added = input.group_rows(state, state.task.rows.clone());
                 let size_bytes = process(state, added)?;
                 memory.lock().reserve(size_bytes)
             });
@@ -260,6 +266,24 @@ impl BuildPass {
 }
 
 impl TaskState {
+    /// Moves the appends that end by `end_row` into the tree.
+    fn apply_appends(&mut self, input: &Input, end_row: u64, large_build_lock: &Mutex<()>) {
+        let count = self.task.append_boundaries.partition_point(|&row| row <= end_row);
+        if count == 0 {
+            return;
+        }
+        let mut runs = Vec::new();
+        for end in Vec::from_iter(self.task.append_boundaries.drain(..count)) {
+            runs.push(input.group_rows(self, self.task.rows.start..end));
+            self.task.rows.start = end;
+        }
+        let earlier_bytes = self.run.as_ref().map_or(0, PackedRun::unpacked_size_bytes);
+        let size_bytes = earlier_bytes.max(runs.iter().flatten().map(CellRun::size_bytes).sum());
+        let _guard = (size_bytes > MAX_PARALLEL_CELL_BYTES).then(|| large_build_lock.lock());
+        let appends = runs.into_iter().filter_map(|run| self.take_cells(run)).collect();
+        self.task.base = apply_appends(&self.task.base, appends);
+    }
+
     /// Removes the cells of the earlier segments, and returns them with the `added` ones.
     fn take_cells(&mut self, added: Option<CellRun>) -> Option<Cells> {
         let run = match (self.run.take(), added) {
@@ -272,7 +296,7 @@ impl TaskState {
 }
 
 impl Input {
-    /// Adds the `rows` of `batch` up to the next start or end of a task, and returns their number.
+    /// Adds the `rows` of `batch` up to the next start or end of an append, and returns their number.
     fn add_rows(&mut self, batch: &RowBatch, rows: Range<usize>) -> usize {
         let end_row = self.next_row + rows.len() as u64;
         let boundary = self.positions.range_mut(self.next_row + 1..=end_row).next();
@@ -295,11 +319,12 @@ impl Input {
         start..end
     }
 
-    fn group_rows(&self, TaskState { task, filter, .. }: &TaskState) -> Option<CellRun> {
+    fn group_rows(&self, state: &TaskState, rows: Range<u64>) -> Option<CellRun> {
+        let positions = Some(self.locate_rows(&rows)).filter(|positions| !positions.is_empty())?;
         self.segment.group_rows(
-            &task.base.view().definition,
-            filter.as_ref(),
-            self.locate_rows(&task.rows),
+            &state.task.base.view().definition,
+            state.filter.as_ref(),
+            positions,
         )
     }
 }

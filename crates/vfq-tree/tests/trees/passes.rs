@@ -1,14 +1,16 @@
 //! Views that share a pass, under any memory limit, get the cells of a row scan.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::Rng;
-use vfq_core::base_schema::{DISPENSE_AMOUNT, SEX};
+use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::GroupTotals;
 use vfq_core::value_set::ValueSet;
+use vfq_core::view::View;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::generator::Generator;
@@ -94,6 +96,61 @@ fn memory_limit_changes_only_the_number_of_passes() {
     }
 }
 
+/// Compares one task for all appends from each of `start_indexes` on with one pass for each append.
+fn assert_combined_appends(
+    view: Arc<View>,
+    rows: &RowBatch,
+    ends: &[u64],
+    start_indexes: &[usize],
+) {
+    let mut trees = vec![ViewTree::empty(view)];
+    for &[start, end] in ends.array_windows() {
+        trees.push(trees.last().unwrap().append_rows(&select_rows(rows, start..end)));
+    }
+    let (expected, (&end, boundaries)) = (trees.last().unwrap(), ends.split_last().unwrap());
+    for (&index, max_bytes) in start_indexes.iter().zip([usize::MAX, 3_000].into_iter().cycle()) {
+        let mut task = BuildTask::new(trees[index].clone(), ends[index]..end);
+        task.append_boundaries = boundaries[index + 1..].to_vec();
+        let tree = run_pass(vec![task], rows, max_bytes).remove(0).unwrap();
+        assert_eq!(tree.hash(), expected.hash(), "from {index}, {:?}", tree.view().definition);
+    }
+    assert_cells(expected.clone(), rows.clone());
+}
+
+#[test]
+fn combined_appends_give_the_tree_of_separate_ones() {
+    for seed in 0..4 {
+        let mut generator = Generator::new(seed);
+        let mut ends = vec![0, generator.choose(&[10, 3_000])];
+        (0..40).for_each(|index| ends.push(ends[index + 1] + generator.choose(&[0, 1, 20, 200])));
+        let rows = generator.generate_rows(ends[41] as usize);
+        for id in 0..25 {
+            assert_combined_appends(generator.generate_view(id), &rows, &ends, &[0, 0, 1, 10, 30]);
+        }
+    }
+}
+
+/// One frequent key keeps the row count of the only leaf between two thresholds, so the leaf is
+/// split only once it has too many cells (one dimension) or too large a grid (four).
+#[test]
+fn combined_appends_split_a_leaf_at_the_append_that_overflows_it() {
+    const FIRST_ROW_COUNT: i64 = 200_000;
+    let attributes =
+        [(DISPENSE_AMOUNT, 9_973), (SERVICE_DATE, 997), (DAYS_SUPPLY, 359), (AGE, 109)];
+    let columns = attributes.map(|(attribute, modulus)| {
+        let values = (-FIRST_ROW_COUNT..3_000).map(|index| index.max(0) * 7_919 % modulus);
+        (attribute, Column::Integers(values.collect()))
+    });
+    let rows = RowBatch { row_count: FIRST_ROW_COUNT as usize + 3_000, columns: columns.into() };
+    let ends = (0..=30).map(|index| (FIRST_ROW_COUNT + 100 * index) as u64);
+    let ends = Vec::from_iter([0].into_iter().chain(ends));
+    let dimensions = attributes.map(|(attribute, _)| (attribute, Level::Exact));
+    for dimension_count in [1, 4] {
+        let view = build_view(&dimensions[..dimension_count], &[], Predicate::TRUE);
+        assert_combined_appends(view, &rows, &ends, &[1]);
+    }
+}
+
 #[test]
 fn only_an_optional_view_can_be_too_large() {
     let rows = Generator::new(3).generate_rows(3_000);
@@ -103,7 +160,7 @@ fn only_an_optional_view_can_be_too_large() {
         (SEX, true, None),
     ] {
         let base = ViewTree::empty(build_view(&[(attribute, Level::Exact)], &[], Predicate::TRUE));
-        let task = BuildTask { base, rows: 0..3_000, is_optional };
+        let task = BuildTask { is_optional, ..BuildTask::new(base, 0..3_000) };
         assert_eq!(run_pass(vec![task], &rows, 1_000).remove(0).err(), expected);
     }
 }
@@ -122,7 +179,7 @@ fn keys_of_rows_that_only_another_view_selects_count_toward_the_limit() {
     let tasks =
         [(SEX, Predicate::TRUE), (DISPENSE_AMOUNT, Predicate::FALSE)].map(|(attribute, filter)| {
             let base = ViewTree::empty(build_view(&[(attribute, Level::Exact)], &[], filter));
-            BuildTask { base, rows: 0..3_000, is_optional: true }
+            BuildTask { is_optional: true, ..BuildTask::new(base, 0..3_000) }
         });
     let results = run_pass(tasks.into(), &Generator::new(3).generate_rows(3_000), 1_000);
     let errors: Vec<_> = results.into_iter().map(Result::err).collect();

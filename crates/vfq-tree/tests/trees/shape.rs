@@ -80,7 +80,7 @@ fn tree_takes_little_more_memory_than_its_records_and_shares_it_with_the_next_ve
 
     let (size_bytes, record_bytes) = (tree.size_bytes(), tree.encode_snapshot().len());
     assert!(size_bytes * 2 < record_bytes * 3, "{size_bytes} for {record_bytes} bytes");
-    assert_eq!(tree.unshared_size_bytes(), size_bytes);
+    assert_eq!(tree.new_size_bytes(), size_bytes);
     let next_tree = tree.append_rows(&build_rows(&keys[..1]));
-    assert!((1..4_000).contains(&next_tree.unshared_size_bytes()));
+    assert!((1..4_000).contains(&next_tree.new_size_bytes()));
 }
