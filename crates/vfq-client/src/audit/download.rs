@@ -24,7 +24,7 @@ use vfq_tree::{Gap, PartialTree};
 use vfq_verify::fraud::verify_scan;
 
 use super::Auditor;
-use super::throttle::measure_cpu_time;
+use crate::clock::measure_cpu_time;
 use crate::coordinators::Preference;
 
 /// What a request costs besides its proof, in bytes of the rate limit.
@@ -206,7 +206,10 @@ impl Downloader<'_> {
     }
 
     fn run_metered<T>(&self, operation: impl FnOnce() -> T) -> T {
-        self.auditor.throttle.charge_cpu_time(measure_cpu_time(operation))
+        let mut cpu_time = Duration::ZERO;
+        let result = measure_cpu_time(&mut cpu_time, operation);
+        self.auditor.throttle.charge_cpu_time(cpu_time);
+        result
     }
 
     fn is_within_limits(&self, tree: &PartialTree) -> bool {

@@ -19,9 +19,10 @@ use super::comparison::Comparison;
 use super::download::{Downloader, Interruption, ViewDownload, is_outage};
 use super::plan::AuditPlan;
 use super::schedule::Task;
-use super::throttle::measure_cpu_time;
 use super::{AuditReport, Auditor, Verdict};
 use crate::QueryError;
+use crate::blocking::run_blocking;
+use crate::clock::measure_cpu_time;
 
 /// The most attempts at one task. An interruption or an answered challenge starts the next one.
 const MAX_ATTEMPTS: usize = 8;
@@ -191,18 +192,18 @@ impl<'a> Investigation<'a> {
             state,
         };
         let baseline_bytes = self.auditor.options.baseline_bytes;
-        let task = tokio::task::spawn_blocking(move || {
-            measure_cpu_time(|| {
+        let ((proof, baseline), comparison, cpu_time) = run_blocking(move || {
+            let mut cpu_time = Duration::ZERO;
+            let result = measure_cpu_time(&mut cpu_time, || {
                 let proof = comparison.find_fraud();
                 let baseline = (is_complete && proof.is_none())
                     .then(|| comparison.build_baseline(baseline_bytes, &mut rand::rng()));
-                (comparison, proof, baseline)
-            })
-        });
-        let (comparison, proof, baseline) = self
-            .auditor
-            .throttle
-            .charge_cpu_time(task.await.expect("the comparison does not panic"));
+                (proof, baseline)
+            });
+            (result, comparison, cpu_time)
+        })
+        .await;
+        self.auditor.throttle.charge_cpu_time(cpu_time);
         self.downloads = comparison.downloads;
         if let Some(baseline) = baseline {
             self.auditor.baselines.lock().insert(baseline);

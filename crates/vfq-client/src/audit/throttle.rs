@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
@@ -59,17 +58,9 @@ impl Throttle {
         );
     }
 
-    /// Charges the CPU time in a result of [`measure_cpu_time`], and returns the value.
-    pub fn charge_cpu_time<T>(&self, (value, cpu_time): (T, Duration)) -> T {
+    pub fn charge_cpu_time(&self, cpu_time: Duration) {
         extend_deadline(&self.cpu_deadline, cpu_time * 100 / self.cpu_percent);
-        value
     }
-}
-
-pub(super) fn measure_cpu_time<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
-    let start = clock_gettime(ClockId::ThreadCPUTime);
-    let value = operation();
-    (value, (clock_gettime(ClockId::ThreadCPUTime) - start).try_into().unwrap_or_default())
 }
 
 fn extend_deadline(deadline: &Mutex<Instant>, delay: Duration) {
@@ -87,7 +78,7 @@ mod tests {
     async fn waits_for_stricter_limit_and_runs_large_owner_alone() {
         let (throttle, start) = (Throttle::new(&AuditOptions::default()), Instant::now());
         throttle.charge_bytes(3_000_000);
-        throttle.charge_cpu_time(((), Duration::from_secs(1)));
+        throttle.charge_cpu_time(Duration::from_secs(1));
         drop(throttle.acquire_permit(0).await);
         assert_eq!(start.elapsed().as_secs(), 5);
         throttle.charge_bytes(3_000_000);
