@@ -108,7 +108,7 @@ impl Coordinators {
             })
             .collect();
         let mut table = self.table.lock();
-        let known = table.peers[..table.enrolled_count].iter().map(|peer| peer.link.endpoint());
+        let known = table.get_enrolled_peers().iter().map(|peer| peer.link.endpoint());
         let mut others =
             table.peers[table.enrolled_count..].iter().map(|peer| peer.link.endpoint());
         if known.eq(&enrolled)
@@ -146,6 +146,10 @@ impl Coordinators {
 }
 
 impl RoutingTable {
+    pub fn get_enrolled_peers(&self) -> &[Arc<Peer>] {
+        &self.peers[..self.enrolled_count]
+    }
+
     /// Returns each owner's route, in the order of `preference` unless only its first is unhealthy.
     pub fn get_routes(&self, preference: Preference) -> Cow<'_, [Route]> {
         let is_healthy: Vec<_> = self.peers.iter().map(|peer| peer.is_healthy()).collect();
@@ -180,21 +184,30 @@ impl Peer {
 mod tests {
     use std::net::TcpListener;
 
+    use vfq_core::testing::derive_key;
+
     use super::*;
+
+    impl RoutingTable {
+        /// Returns a table of `peer_count` coordinators at `socket`, which accepts no connection.
+        pub fn connect_silent_peers(socket: &TcpListener, peer_count: u32) -> Self {
+            let connect_peer = |index| {
+                let address = socket.local_addr().unwrap().to_string();
+                let public_key = derive_key("coordinator", index).public_key();
+                let key = derive_key("analyst", 0);
+                let link = Link::new(Endpoint { address, public_key }, key, LinkOptions::default());
+                Arc::new(Peer { link, demoted_until: Mutex::default() })
+            };
+            let peers: Vec<_> = (0..peer_count).map(connect_peer).collect();
+            Self { enrolled_count: peers.len(), peers, ..Self::default() }
+        }
+    }
 
     #[tokio::test]
     async fn large_proofs_take_the_secondary_unless_it_is_demoted() {
-        let (key, socket) =
-            (SecretKey::from_seed([0; 32]), TcpListener::bind("127.0.0.1:0").unwrap());
-        let connect_peer = |_| {
-            let address = socket.local_addr().unwrap().to_string();
-            let endpoint = Endpoint { address, public_key: key.public_key() };
-            let link = Link::new(endpoint, key.clone(), LinkOptions::default());
-            Arc::new(Peer { link, demoted_until: Mutex::default() })
-        };
-        let peers = (0..3).map(connect_peer).collect();
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
         let routes = vec![[0, 1], [1, 2]];
-        let table = RoutingTable { peers, enrolled_count: 3, routes, ..RoutingTable::default() };
+        let table = RoutingTable { routes, ..RoutingTable::connect_silent_peers(&socket, 3) };
         let get_routes = |size_bytes| table.get_routes(Preference::for_proof_size(size_bytes));
         assert_eq!(*get_routes(450), [[0, 1], [1, 2]]);
         assert_eq!(*get_routes(50_000), [[1, 0], [2, 1]]);

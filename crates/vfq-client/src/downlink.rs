@@ -77,7 +77,7 @@ impl Downlink {
         let mut schedule = self.0.lock();
         if schedule.transfers.len() >= MAX_CONCURRENT_FETCHES {
             let reason = format!("the session has {MAX_CONCURRENT_FETCHES} unfinished queries");
-            return Err(QueryError::Unavailable(reason));
+            return Err(QueryError::Overloaded(reason));
         }
         let (id, window_opened) = (schedule.next_id, Arc::<Notify>::default());
         let demand = Demand { unrequested_bytes: 0, in_flight_bytes: 0 };

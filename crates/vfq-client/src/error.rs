@@ -30,6 +30,8 @@ pub enum QueryError {
     File(#[from] FileError),
     #[error("unavailable: {0}")]
     Unavailable(String),
+    #[error("overloaded: {0}")]
+    Overloaded(String),
     #[error("the coordinators do not accept the request: {0}")]
     Denied(String),
     #[error(
@@ -81,7 +83,7 @@ impl QueryError {
             Self::InvalidAnswer(_) | Self::UntrustedNetwork(_) | Self::Fork { .. } => {
                 ErrorKind::Verification
             }
-            Self::Unavailable(_) => ErrorKind::Unavailable,
+            Self::Unavailable(_) | Self::Overloaded(_) => ErrorKind::Unavailable,
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable
             }

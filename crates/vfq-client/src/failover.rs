@@ -1,11 +1,12 @@
 //! Runs a request that any coordinator can serve, so that no single coordinator can block it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 use vfq_net::protocol::RequestError;
@@ -14,7 +15,7 @@ use vfq_net::{Link, LinkError, Refusal};
 use crate::QueryError;
 use crate::coordinators::RoutingTable;
 
-/// The most coordinators that work on one request at once.
+/// The most coordinators that work on one request at once, unless it is exhaustive.
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// The delay before a coordinator that failed is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -27,10 +28,13 @@ const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time limits of one request.
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
-    /// The time without a result after which one more coordinator is asked.
+    /// The interval at which one more coordinator is asked.
     pub hedge_delay: Duration,
     /// The time after which the request fails. One attempt gets half of it.
     pub total: Duration,
+    /// Whether each hedge doubles the attempts while no reply is arriving, so that the request
+    /// reaches every coordinator in time even if nearly all are silent.
+    pub is_exhaustive: bool,
 }
 
 /// Runs `attempt` on coordinators, healthy ones first, until it succeeds on one.
@@ -44,18 +48,32 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     timeouts: Timeouts,
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
+    run_attempts(table, operation, timeouts, Link::is_receiving, attempt).await
+}
+
+async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
+    table: &RoutingTable,
+    operation: &str,
+    timeouts: Timeouts,
+    is_link_receiving: fn(&Link) -> bool,
+    attempt: impl Fn(Link) -> F,
+) -> Result<T, QueryError> {
     let start = Instant::now();
-    let is_receiving = || table.peers.iter().any(|peer| peer.link.is_receiving());
+    let active_indexes = Mutex::new(BTreeSet::<usize>::new());
+    let is_receiving =
+        || active_indexes.lock().iter().any(|&index| is_link_receiving(&table.peers[index].link));
     let mut deadline = pin!(sleep_longer_while(timeouts.total, is_receiving));
+    let mut hedge_timer = pin!(sleep_longer_while(timeouts.hedge_delay, is_receiving));
     let mut queue: VecDeque<_> = order_peers(table).map(|index| (index, start)).collect();
     let mut errors: Vec<Option<QueryError>> = table.peers.iter().map(|_| None).collect();
     let mut attempts = FuturesUnordered::new();
-    let attempt = &attempt;
+    let (attempt, mut concurrency) = (&attempt, 1);
 
     while !is_refusal_confirmed(&errors) {
-        if attempts.len() < MAX_CONCURRENT_ATTEMPTS
+        while attempts.len() < concurrency
             && let Some((index, not_before)) = queue.pop_front()
         {
+            active_indexes.lock().insert(index);
             attempts.push(async move {
                 if not_before > Instant::now() {
                     sleep_until(not_before).await;
@@ -64,27 +82,34 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
                 tokio::select! {
                     biased;
                     result = attempt(link.clone()) => (index, result),
-                    () = sleep_longer_while(timeouts.total / 2, || link.is_receiving()) => {
+                    () = sleep_longer_while(timeouts.total / 2, || is_link_receiving(link)) => {
                         (index, Err(QueryError::Unavailable("no reply".into())))
                     }
                 }
             });
         }
         let completed = tokio::select! {
-            biased;
-            completed = attempts.next() => completed,
-            () = &mut deadline => break,
-            () = sleep_longer_while(timeouts.hedge_delay, is_receiving) => continue,
-        };
-        match completed {
-            Some((index, Err(error)))
-                if is_refusal(&error) || matches!(error, QueryError::Unavailable(_)) =>
-            {
+                    biased;
+                    completed = attempts.next() => completed,
+                    () = &mut deadline => break,
+                    () = &mut hedge_timer => {
+        hedge_timer.set(sleep_longer_while(timeouts.hedge_delay, is_receiving));
+                        if timeouts.is_exhaustive && !is_receiving() {
+                            concurrency = 2 * attempts.len();
+                        } else if concurrency < MAX_CONCURRENT_ATTEMPTS {
+                            concurrency += 1;
+                        }
+                        continue;
+                    }
+                };
+        let Some((index, result)) = completed else { break };
+        active_indexes.lock().remove(&index);
+        match result {
+            Err(error) if is_refusal(&error) || matches!(error, QueryError::Unavailable(_)) => {
                 errors[index] = Some(error);
                 queue.push_back((index, Instant::now() + RETRY_DELAY));
             }
-            Some((_, result)) => return result,
-            None => break,
+            result => return result,
         }
     }
 
@@ -163,7 +188,56 @@ fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
+    use vfq_core::testing::derive_key;
+
     use super::*;
+
+    const TIMEOUTS: Timeouts = Timeouts {
+        hedge_delay: Duration::from_millis(1500),
+        total: Duration::from_secs(10),
+        is_exhaustive: false,
+    };
+
+    /// Runs a request that only attempt number `replying_attempt` answers, through 56 coordinators
+    /// of which the first is asked last. Returns the time of the answer in milliseconds.
+    async fn time_request(
+        timeouts: Timeouts,
+        replying_attempt: usize,
+        is_link_receiving: fn(&Link) -> bool,
+    ) -> Option<u128> {
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        let table = RoutingTable::connect_silent_peers(&socket, 56);
+        // The links do no I/O, so their health stays the same.
+        table.peers.iter().for_each(|peer| peer.link.set_stalled(true));
+        table.peers[0].demote();
+        let (start, attempt_count) = (Instant::now(), &Mutex::new(0));
+        let attempt = async |_| {
+            *attempt_count.lock() += 1;
+            if *attempt_count.lock() != replying_attempt {
+                std::future::pending::<()>().await;
+            }
+            Ok(start.elapsed().as_millis())
+        };
+        run_attempts(&table, "test", timeouts, is_link_receiving, attempt).await.ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_link_with_an_attempt_delays_the_hedge() {
+        let is_first =
+            |link: &Link| link.endpoint().public_key == derive_key("coordinator", 0).public_key();
+        assert_eq!(time_request(TIMEOUTS, 2, is_first).await, Some(1_500));
+        assert_eq!(time_request(TIMEOUTS, 2, |_| true).await, Some(6_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn exhaustive_request_finds_the_only_replying_coordinator_unless_a_reply_is_arriving() {
+        let exhaustive = Timeouts { is_exhaustive: true, ..TIMEOUTS };
+        assert_eq!(time_request(TIMEOUTS, 56, |_| false).await, None);
+        assert_eq!(time_request(exhaustive, 56, |_| false).await, Some(9_000));
+        assert_eq!(time_request(exhaustive, 56, |_| true).await, None);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn arriving_reply_extends_a_timeout_by_a_bounded_factor() {

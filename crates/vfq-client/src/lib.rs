@@ -12,6 +12,7 @@ mod coordinators;
 mod downlink;
 mod error;
 mod failover;
+mod limiter;
 mod proof_cache;
 mod query;
 pub mod report;
@@ -25,6 +26,7 @@ pub use answer::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_saved_a
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
+pub use limiter::ConcurrencyLimiter;
 pub use query::{CrossCheckMode, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
 pub use report::Report;
 pub use session::{Session, SessionOptions};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::Catalog;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions, LinkShape};
@@ -19,7 +19,7 @@ use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::proof_cache::ProofCache;
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::view_usage::ViewUsage;
-use crate::{ClientConfig, QueryError};
+use crate::{ClientConfig, ConcurrencyLimiter, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
@@ -42,6 +42,8 @@ pub struct SessionOptions {
     /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
     /// need not receive again. With 0, every query asks every owner for its whole proof.
     pub proof_cache_bytes: usize,
+    /// Refuses queries that arrive faster than they finish. With `None`, they queue.
+    pub limiter: Option<ConcurrencyLimiter>,
 }
 
 impl Default for SessionOptions {
@@ -52,6 +54,7 @@ impl Default for SessionOptions {
             clock: Arc::new(BootClock),
             link_shape: None,
             proof_cache_bytes: 32 << 20,
+            limiter: Some(ConcurrencyLimiter::default()),
         }
     }
 }
@@ -70,6 +73,7 @@ struct Shared {
     acknowledged_size: AtomicU64,
     view_usage: ViewUsage,
     proof_cache: ProofCache,
+    limiter: Option<ConcurrencyLimiter>,
     background_slots: Arc<Semaphore>,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
@@ -105,6 +109,7 @@ impl Session {
             acknowledged_size: AtomicU64::new(0),
             view_usage: ViewUsage::open(config.session_file.as_deref()),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
+            limiter: options.limiter,
             background_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITES as usize)),
             _background_sync: background_sync,
         })))
@@ -183,6 +188,11 @@ impl Session {
         &self.0.proof_cache
     }
 
+    /// Returns the limiter, and the key by which it identifies the session.
+    pub(crate) fn limiter(&self) -> Option<(&ConcurrencyLimiter, PublicKey)> {
+        Some((self.0.limiter.as_ref()?, self.0.key.public_key()))
+    }
+
     pub(crate) fn synchronizer(&self) -> &Synchronizer {
         &self.0.synchronizer
     }
@@ -208,7 +218,11 @@ async fn submit_write(
 ) -> Result<VerifiedReceipt, QueryError> {
     synchronizer.check_history()?;
     let table = synchronizer.coordinators.get_table();
-    let timeouts = Timeouts { hedge_delay: SUBMIT_HEDGE_DELAY, total: synchronizer.timeout };
+    let timeouts = Timeouts {
+        hedge_delay: SUBMIT_HEDGE_DELAY,
+        total: synchronizer.timeout,
+        is_exhaustive: false,
+    };
     let attempt = |link: Link| async move {
         verify_receipt(&synchronizer.trust, write, &link.submit(write.clone()).await?)
             .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))

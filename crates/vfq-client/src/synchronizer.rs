@@ -142,7 +142,8 @@ impl Synchronizer {
                 Err(error) => Err(QueryError::Unavailable(error.to_string())),
             }
         };
-        let timeouts = Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout };
+        let timeouts =
+            Timeouts { hedge_delay: HEDGE_DELAY, total: self.timeout, is_exhaustive: false };
         let table = self.coordinators.get_table();
         ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
     }
@@ -192,7 +193,9 @@ impl Synchronizer {
 
     async fn fetch_snapshot(&self, known: Option<&VerifiedState>) -> Result<Snapshot, QueryError> {
         let hedge_delay = if known.is_some() { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
-        let timeouts = Timeouts { hedge_delay, total: self.timeout };
+        // Before the first sync, the table may list any number of revoked coordinators.
+        let is_exhaustive = self.get_latest().is_none();
+        let timeouts = Timeouts { hedge_delay, total: self.timeout, is_exhaustive };
         let table = self.coordinators.get_table();
         // A hedged update is verified only if the one before it is invalid.
         let verification_lock = tokio::sync::Mutex::new(());

@@ -51,7 +51,7 @@ pub enum Interception {
     Answer(Result<Response, RequestError>),
 }
 
-/// Settings that have no place in a configuration file.
+/// Settings that a configuration file cannot express.
 #[derive(Default)]
 pub struct CoordinatorOptions {
     /// The socket to use instead of binding `listen_address`.
@@ -86,7 +86,7 @@ pub struct CoordinatorStatus {
     pub serving_owner_count: usize,
     /// The number of admitted targets that have no final outcome yet.
     pub pending_target_count: usize,
-    /// The time for which requests queue at owners. See [`limits::SHEDDING_BACKLOG`].
+    /// The time for which requests queue at owners. See [`limits::TARGET_BACKLOG`].
     pub backlog: Duration,
 }
 

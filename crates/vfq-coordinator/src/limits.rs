@@ -21,11 +21,13 @@ pub const RECORDS_PER_REQUEST: usize = 50;
 pub const MAX_PENDING_TARGETS: usize = 1 << 18;
 /// An analyst is refused once its pending targets, times this factor, reach the free capacity.
 pub const FAIR_SHARE_FACTOR: usize = 4;
-/// Queries are refused once requests queue for longer than this at owners.
-pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(200);
-/// The refused fraction grows linearly, and is 1 at this backlog. It is well below
-/// [`MAX_LATE_AGE`], at which clients would request every proof a second time.
-pub const MAX_BACKLOG: Duration = Duration::from_millis(600);
+/// A congested coordinator admits as many queries as keep the backlog at this value.
+pub const TARGET_BACKLOG: Duration = Duration::from_millis(60);
+/// Above this backlog, requests for proofs are refused too, since clients can skip admission.
+pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(700);
+/// Their refused fraction grows linearly. It is 1 at this backlog, from which clients would
+/// request every proof a second time.
+pub const MAX_BACKLOG: Duration = MAX_LATE_AGE;
 /// An owner with fewer unanswered requests has no backlog, since load is not what delays it.
 pub const MIN_BACKLOG_REQUESTS: usize = 48;
 /// The period with which refusals rotate through the analysts.

@@ -16,6 +16,7 @@ impl RequestTimer {
     pub fn start(request: &Request) -> Self {
         let kind = match request {
             Request::Prove(_) => "prove",
+            Request::Admit => "admit",
             Request::Sync(_) => "sync",
             Request::Submit(_) => "submit",
             _ => "other",

@@ -12,11 +12,11 @@ use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{PrefixProof, SyncScope};
 use vfq_net::proofs::ProofChunk;
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
-use vfq_net::{RegistryClient, Responder, Service};
+use vfq_net::{RegistryClient, Responder};
 
 use crate::admission::Peer;
 use crate::fan_out::{ChunkSink, FanOut};
-use crate::limits::{MAX_MIRROR_AGE, MAX_OPEN_MEMBER_REQUESTS, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
+use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
 use crate::request_metrics::RequestTimer;
@@ -27,6 +27,7 @@ use crate::{FaultHook, Interception};
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
 type RequestResult = Result<Response, RequestError>;
+pub type RequestFuture = BoxFuture<'static, RequestResult>;
 
 /// The parts of a coordinator that requests use.
 pub struct Backend {
@@ -87,6 +88,12 @@ impl RequestHandler {
         latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
     }
 
+    pub fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {
+        let timer = RequestTimer::start(&request);
+        let result = self.clone().execute_request(request, responder);
+        Box::pin(result.inspect(|result| timer.finish(result)))
+    }
+
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
         let Self { backend, peer } = &self;
         if !self.is_enrolled() {
@@ -119,6 +126,10 @@ impl RequestHandler {
                 }
                 let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
                 backend.fan_out.collect_proofs(analyst, &peer.account, request, sink).await?;
+                Response::Done
+            }
+            (Request::Admit, Principal::Analyst(analyst)) => {
+                backend.fan_out.admit_query(analyst)?;
                 Response::Done
             }
             (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
@@ -157,18 +168,6 @@ impl RequestHandler {
             self.peer.account.charge_requests(request_count as u32, Instant::now());
         }
         Ok(Response::State(Box::new(update)))
-    }
-}
-
-impl Service for RequestHandler {
-    const MAX_OPEN_REQUESTS: usize = MAX_OPEN_MEMBER_REQUESTS;
-
-    type Future = BoxFuture<'static, RequestResult>;
-
-    fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
-        let timer = RequestTimer::start(&request);
-        let result = self.clone().execute_request(request, responder);
-        Box::pin(result.inspect(|result| timer.finish(result)))
     }
 }
 

@@ -1,14 +1,18 @@
 //! Accepts connections, and serves each one until it closes or its key is revoked.
 
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::stream::{BoxStream, StreamExt};
 use tokio::task::JoinSet;
 use vfq_core::state::Principal;
-use vfq_net::{Connection, Listener, Service, serve_connection};
+use vfq_net::protocol::{Request, ServerMessage};
+use vfq_net::{Connection, Listener, Responder, Service, serve_connection};
 
 use crate::admission::Peer;
-use crate::requests::{Backend, RequestHandler};
+use crate::limits::MAX_OPEN_MEMBER_REQUESTS;
+use crate::requests::{Backend, RequestFuture, RequestHandler};
 
 const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -17,17 +21,19 @@ pub async fn accept_connections(mut listener: Listener<Peer>, backend: Arc<Backe
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            (connection, peer) = listener.accept() => {
-                let principal = peer.principal;
-                let handler = RequestHandler::new(backend.clone(), peer);
-                if let Principal::Owner(owner) = principal {
-                    backend.fan_out.add_connection(owner, connection, handler);
-                } else {
-                    connections.spawn(serve_until_revoked(connection, handler.clone(), handler));
+                    (connection, peer) = listener.accept() => {
+                        let principal = peer.principal;
+                        let handler = RequestHandler::new(backend.clone(), peer);
+                        if let Principal::Owner(owner) = principal {
+                            backend.fan_out.add_connection(owner, connection, handler);
+                        } else {
+                            let congestion = backend.fan_out.watch_congestion();
+        let service = MemberService { handler: handler.clone(), congestion };
+        connections.spawn(serve_until_revoked(connection, service, handler));
+                        }
+                    }
+                    Some(_) = connections.join_next() => {}
                 }
-            }
-            Some(_) = connections.join_next() => {}
-        }
     }
 }
 
@@ -48,5 +54,28 @@ pub async fn serve_until_revoked(
             tracing::debug!(%peer, %reason, "connection closed");
         }
         () = revocation => tracing::info!(%peer, "closed the connection of a revoked key"),
+    }
+}
+
+/// Serves a connection of an analyst or of the steward.
+struct MemberService {
+    handler: RequestHandler,
+    congestion: BoxStream<'static, bool>,
+}
+
+impl Service for MemberService {
+    const MAX_OPEN_REQUESTS: usize = MAX_OPEN_MEMBER_REQUESTS;
+
+    type Future = RequestFuture;
+
+    fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
+        self.handler.start_request(request, responder)
+    }
+
+    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<ServerMessage> {
+        match self.congestion.poll_next_unpin(context) {
+            Poll::Ready(Some(value)) => Poll::Ready(ServerMessage::SetCongested(value)),
+            _ => Poll::Pending,
+        }
     }
 }

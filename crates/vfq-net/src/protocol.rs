@@ -57,6 +57,8 @@ pub enum ServerMessage {
     /// To an owner: the catalog, the coordinators or its own record changed. Every checkpoint of at
     /// least this size includes the change.
     StateChanged(u64),
+    /// To an analyst: whether to send [`Request::Admit`] before each query. Initially false.
+    SetCongested(bool),
 }
 
 /// An operation that a server performs for the dialer.
@@ -87,6 +89,9 @@ pub enum Request {
     /// Like [`Self::Follow`], for a caller that holds the state at the checkpoint of this size. The
     /// entries start there and no snapshot precedes them, unless the node is far ahead.
     FollowFrom(u64),
+    /// To a coordinator: asks whether the analyst should start a query now. The result is
+    /// [`Response::Done`] or [`RequestError::Overloaded`]. It reserves nothing.
+    Admit,
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.

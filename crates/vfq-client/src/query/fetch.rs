@@ -65,13 +65,14 @@ impl FetchLimits {
 }
 
 /// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
+/// Returns [`Scatter::get_half_served_time`].
 pub(super) async fn fetch_proofs(
     coordinators: &Coordinators,
     verifier: &mut AnswerVerifier,
     known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
-) -> Result<(), QueryError> {
+) -> Result<Option<Duration>, QueryError> {
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
     let routes = table.get_routes(Preference::for_proof_size(limits.expected_proof_bytes));
@@ -100,7 +101,7 @@ pub(super) async fn fetch_proofs(
     fetch.run_to_completion().await;
     fetch.report_failures();
     fetch.update_routing_table();
-    Ok(())
+    Ok(fetch.scatter.get_half_served_time())
 }
 
 /// A chunk, or the reason that the request will yield no more chunks.

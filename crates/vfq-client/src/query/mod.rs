@@ -1,6 +1,7 @@
 //! Runs a query: plans it at a recent checkpoint, fetches its proofs, and accepts the answer if
 //! that checkpoint is still fresh.
 
+mod admission;
 mod code_search;
 mod cross_check;
 mod fetch;
@@ -18,6 +19,7 @@ use vfq_verify::answer::{
     AnswerError, AnswerVerifier, ReportedReason, VerifiedAnswer, validate_request,
 };
 
+use self::admission::request_admission;
 use self::code_search::CodeSearch;
 use self::fetch::{FetchLimits, fetch_proofs};
 pub use self::options::{CrossCheckMode, Progress, QueryOptions};
@@ -57,6 +59,9 @@ impl Session {
 
     async fn run_query(&self, sqls: &[&str], options: &QueryOptions) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
+        // Overload is judged once, before the query costs anything or waits for a view.
+        self.limiter().map_or(Ok(()), |(limiter, key)| limiter.admit_query(key))?;
+        request_admission(&synchronizer.coordinators.get_table()).await?;
         let mut stats = AnswerStats::default();
         let mut code_search: Option<CodeSearch> = None;
         // Holds a round's proofs for the next round, however large they are.
@@ -122,12 +127,22 @@ impl Session {
         options: &QueryOptions,
         stats: &mut AnswerStats,
     ) -> Result<(), QueryError> {
-        use ReportedReason::{ProofTooLarge, Stalled, Unreachable};
-        let is_transient = |reason| matches!(reason, ProofTooLarge | Stalled | Unreachable);
+        use ReportedReason::{Overloaded, ProofTooLarge, Stalled, Unreachable};
+        // A quick refusal is no longer possible for a query that has waited for a view.
+        let retries_overload = stats.waited_for_view;
+        let is_transient = |reason| match reason {
+            Overloaded => retries_overload,
+            _ => matches!(reason, ProofTooLarge | Stalled | Unreachable),
+        };
         let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
+        let coordinators = &self.synchronizer().coordinators;
         let mut delays = REFETCH_DELAYS.into_iter();
         loop {
-            fetch_proofs(&self.synchronizer().coordinators, verifier, known, limits, stats).await?;
+            let guard = self.limiter().map(|(limiter, key)| limiter.start_fetch(key));
+            let latency = fetch_proofs(coordinators, verifier, known, limits, stats).await?;
+            if let Some((guard, latency)) = guard.zip(latency) {
+                guard.finish(latency);
+            }
             if verifier.is_coverage_met(|_| false) {
                 return Ok(());
             }
@@ -143,10 +158,14 @@ impl Session {
             Some((owner, reason))
                 if verifier.is_coverage_met(ReportedReason::is_coordinator_failure) =>
             {
-                Err(QueryError::Unavailable(format!(
+                let message = format!(
                     "too few coordinators served the query (for owner {owner}: {})",
                     ExclusionReason::Reported(reason)
-                )))
+                );
+                Err(match reason {
+                    Overloaded => QueryError::Overloaded(message),
+                    _ => QueryError::Unavailable(message),
+                })
             }
             _ => Ok(()),
         }

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::{Either, Pending, Ready, pending, ready};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
@@ -25,8 +27,8 @@ use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
-use vfq_net::{Endpoint, Listener, Responder, serve_requests};
+use vfq_net::protocol::{Request, RequestError, Response, ServerMessage, SyncRequest};
+use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::Trust;
 
@@ -42,6 +44,8 @@ pub enum Behavior {
     /// Answers pings but no request.
     Silent,
     Overloaded,
+    /// Reports congestion to each new connection and admits no query, but serves every other request.
+    Congested,
     ClaimsOffline,
     ClaimsLate,
     DropsProofs,
@@ -301,16 +305,33 @@ async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Bac
     let mut connections = JoinSet::new();
     loop {
         let (connection, ()) = listener.accept().await;
-        let backend = backend.clone();
-        connections.spawn(serve_requests(connection, move |request, responder| {
-            let result = handle_request(&mut backend.lock(), index, request, &responder);
-            async move {
-                match result {
-                    Some(result) => result,
-                    None => std::future::pending().await,
-                }
-            }
-        }));
+        let reports_congestion = backend.lock().behaviors[index as usize] == Behavior::Congested;
+        let service = MockService { backend: backend.clone(), index, reports_congestion };
+        connections.spawn(serve_connection(connection, service));
+    }
+}
+
+struct MockService {
+    backend: Arc<Mutex<Backend>>,
+    index: u32,
+    reports_congestion: bool,
+}
+
+type RequestResult = Result<Response, RequestError>;
+
+impl Service for MockService {
+    type Future = Either<Ready<RequestResult>, Pending<RequestResult>>;
+
+    fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
+        let result = handle_request(&mut self.backend.lock(), self.index, request, &responder);
+        result.map_or(Either::Right(pending()), |result| Either::Left(ready(result)))
+    }
+
+    fn poll_message(&mut self, _: &mut Context<'_>) -> Poll<ServerMessage> {
+        match std::mem::take(&mut self.reports_congestion) {
+            true => Poll::Ready(ServerMessage::SetCongested(true)),
+            false => Poll::Pending,
+        }
     }
 }
 
@@ -320,10 +341,12 @@ fn handle_request(
     coordinator_index: u32,
     request: Request,
     responder: &Responder,
-) -> Option<Result<Response, RequestError>> {
+) -> Option<RequestResult> {
     match (backend.behaviors[coordinator_index as usize], request) {
         (Behavior::Silent, _) => None,
         (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
+        (Behavior::Congested, Request::Admit) => Some(Err(RequestError::Overloaded("mock".into()))),
+        (_, Request::Admit) => Some(Ok(Response::Done)),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
         (behavior, Request::Prove(request)) => {
             responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));

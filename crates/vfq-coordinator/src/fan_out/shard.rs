@@ -19,11 +19,12 @@ use vfq_net::frame::FrameError;
 use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
+use super::congestion::{AdmittedFractions, CongestionControl};
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
 use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
 use crate::mirror::Mirror;
-use crate::requests::RequestHandler;
+use crate::requests::{RequestFuture, RequestHandler};
 use crate::server::serve_until_revoked;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -47,6 +48,7 @@ impl Shards {
     pub fn start(
         shard_count: usize,
         build_router: impl Fn(usize) -> Router,
+        admitted_fractions: &AdmittedFractions,
         mirror: &Arc<Mirror>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -60,10 +62,11 @@ impl Shards {
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
             let (router, mirror) = (build_router(index), mirror.clone());
+            let congestion_control = CongestionControl::new(admitted_fractions.clone());
             let shutdown = shutdown.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-                let shard = run_shard(router, inbox, mirror, notice_limit);
+                let shard = run_shard(router, congestion_control, inbox, mirror, notice_limit);
                 LocalSet::new().block_on(&runtime, shutdown.run_until_cancelled(shard));
             })?;
             Ok(sender)
@@ -121,38 +124,42 @@ impl Shard {
 
 async fn run_shard(
     router: Router,
+    mut congestion_control: CongestionControl,
     mut inbox: mpsc::UnboundedReceiver<ShardMessage>,
     mirror: Arc<Mirror>,
     notice_limit: usize,
 ) {
-    let clock = ShardClock::new(Instant::now());
+    let start_time = Instant::now();
+    let clock = ShardClock::new(start_time);
     let shard = Rc::new(RefCell::new(Shard { router, clock, tasks: FxHashMap::default() }));
     let mut notices = NoticeQueue::default();
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            Some(message) = inbox.recv() => match message {
-                ShardMessage::Connection(owner, connection, handler) => {
-                    start_connection(&shard, owner, connection, handler);
-                }
-                ShardMessage::Batch(assignments) => {
-                    let shard = &mut *shard.borrow_mut();
-                    let now = shard.read_clock();
-                    for assignment in assignments {
-                        shard.router.dispatch_assignment(assignment, now);
+                    Some(message) = inbox.recv() => match message {
+                        ShardMessage::Connection(owner, connection, handler) => {
+                            start_connection(&shard, owner, connection, handler);
+                        }
+                        ShardMessage::Batch(assignments) => {
+                            let shard = &mut *shard.borrow_mut();
+                            let now = shard.read_clock();
+                            for assignment in assignments {
+                                shard.router.dispatch_assignment(assignment, now);
+                            }
+                        }
+                    },
+                    _ = sweeps.tick() => {
+                        let shard = &mut *shard.borrow_mut();
+                        let now = shard.read_clock();
+                        shard.router.sweep(now);
+        let load = shard.router.measure_load(now, shard.clock.measure_slowdown());
+        congestion_control.add_sample(load, start_time.elapsed());
+                        if let Some(sealed) = mirror.get_latest() {
+                            notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
+                        }
                     }
                 }
-            },
-            _ = sweeps.tick() => {
-                let shard = &mut *shard.borrow_mut();
-                let now = shard.read_clock();
-                shard.router.sweep(now);
-                if let Some(sealed) = mirror.get_latest() {
-                    notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
-                }
-            }
-        }
     }
 }
 
@@ -184,10 +191,10 @@ struct OwnerService {
 impl Service for OwnerService {
     const MAX_OPEN_REQUESTS: usize = MAX_OPEN_OWNER_REQUESTS;
 
-    type Future = <RequestHandler as Service>::Future;
+    type Future = RequestFuture;
 
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
-        self.handler.handle_request(request, responder)
+        self.handler.start_request(request, responder)
     }
 
     fn handle_owner_message(&mut self, message: OwnerMessage) -> Result<(), FrameError> {

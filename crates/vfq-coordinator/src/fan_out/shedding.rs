@@ -2,7 +2,7 @@
 //!
 //! A query needs nearly every coordinator. If each refused a random tenth, almost every query would
 //! be refused somewhere and retried elsewhere. So all coordinators order the analysts in the same
-//! way, and each refuses those at the front. The order rotates, so refusals are spread evenly.
+//! way, and each admits those at the front. The order rotates, so refusals are spread evenly.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -39,30 +39,38 @@ impl Backlog {
         Duration::from_micros(self.mean_microseconds.load(Relaxed))
     }
 
-    /// Adds the greatest of `backlogs`, which has one item for each connection, apart from outliers.
-    pub fn add_sample(&self, mut backlogs: Vec<Duration>) {
-        let length = backlogs.len();
-        let outlier_count = SMALL_SHARD_OUTLIER_COUNT.clamp(length / OUTLIER_DIVISOR, length / 4);
-        let index = length.checked_sub(outlier_count + 1);
-        let sample = index.map_or(Duration::ZERO, |index| *backlogs.select_nth_unstable(index).1);
+    pub fn add_sample(&self, sample: Duration) {
         let mean = (self.get() * (SMOOTHING_SAMPLE_COUNT - 1) + sample) / SMOOTHING_SAMPLE_COUNT;
         self.mean_microseconds.store(mean.as_micros() as u64, Relaxed);
     }
 }
 
-/// Admits a query of `analyst` at `backlog`. `timestamp_ms` is that of the latest seal, which all
-/// coordinators share without synchronized clocks.
-pub fn admit_query(
+/// Returns the greatest of `values`, which has one item for each connection, apart from outliers.
+pub fn find_trimmed_max<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<_> = values.collect();
+    let length = values.len();
+    let outlier_count = SMALL_SHARD_OUTLIER_COUNT.clamp(length / OUTLIER_DIVISOR, length / 4);
+    let index = length.checked_sub(outlier_count + 1);
+    index.map(|index| *values.select_nth_unstable(index).1).unwrap_or_default()
+}
+
+/// Returns the fraction of analysts whose requests for proofs are served at `backlog`.
+pub fn compute_served_fraction(backlog: Duration) -> f64 {
+    MAX_BACKLOG.saturating_sub(backlog).div_duration_f64(MAX_BACKLOG - SHEDDING_BACKLOG).min(1.0)
+}
+
+/// Fails unless `analyst` is among the first `admitted_fraction` of all analysts. `timestamp_ms` is
+/// that of the latest seal, which all coordinators share without synchronized clocks.
+pub fn admit_analyst(
     analyst: MemberId,
-    backlog: Duration,
+    admitted_fraction: f64,
     timestamp_ms: u64,
 ) -> Result<(), RequestError> {
     let offset_ms = u64::from(analyst.0) * ANALYST_STRIDE_MS;
     let rank = (offset_ms + timestamp_ms % SHEDDING_PERIOD_MS) % SHEDDING_PERIOD_MS;
-    let excess = backlog.saturating_sub(SHEDDING_BACKLOG);
-    let refused_fraction = excess.div_duration_f64(MAX_BACKLOG - SHEDDING_BACKLOG);
-    if (rank as f64) < refused_fraction * SHEDDING_PERIOD_MS as f64 {
-        let reason = format!("requests queue for {} ms at owners", backlog.as_millis());
+    if rank as f64 >= admitted_fraction * SHEDDING_PERIOD_MS as f64 {
+        let percent = admitted_fraction * 100.0;
+        let reason = format!("a coordinator has capacity for {percent:.0}% of the queries");
         return Err(RequestError::Overloaded(reason));
     }
     Ok(())
@@ -74,10 +82,14 @@ mod tests {
 
     use super::*;
 
-    const HALF_BACKLOG: Duration = Duration::from_millis(400);
+    const HALF_BACKLOG: Duration = Duration::from_millis(850);
+
+    fn is_refused(analyst: MemberId, backlog: Duration, timestamp_ms: u64) -> bool {
+        admit_analyst(analyst, compute_served_fraction(backlog), timestamp_ms).is_err()
+    }
 
     fn list_refused(backlog: Duration, timestamp_ms: u64) -> BTreeSet<u32> {
-        (0..800).filter(|&id| admit_query(MemberId(id), backlog, timestamp_ms).is_err()).collect()
+        (0..800).filter(|&id| is_refused(MemberId(id), backlog, timestamp_ms)).collect()
     }
 
     #[test]
@@ -93,7 +105,7 @@ mod tests {
     #[test]
     fn every_analyst_is_refused_equally_often() {
         for analyst in [0, 1, 799].map(MemberId) {
-            let is_refused = |&time_ms: &u64| admit_query(analyst, HALF_BACKLOG, time_ms).is_err();
+            let is_refused = |&time_ms: &u64| is_refused(analyst, HALF_BACKLOG, time_ms);
             assert_eq!(
                 (0..SHEDDING_PERIOD_MS).filter(is_refused).count() as u64,
                 SHEDDING_PERIOD_MS / 2
@@ -109,7 +121,8 @@ mod tests {
         {
             let get_backlog =
                 |index| Duration::from_millis(if index < slow_count { 500 } else { 0 });
-            (0..100).for_each(|_| backlog.add_sample((0..count).map(get_backlog).collect()));
+            (0..100)
+                .for_each(|_| backlog.add_sample(find_trimmed_max((0..count).map(get_backlog))));
             assert!(backlog.get().as_millis().abs_diff(expected_ms) <= 1, "{:?}", backlog.get());
         }
     }

@@ -36,6 +36,7 @@ async fn forbids_requests_outside_the_role() {
         ("owner", build_sync(SyncScope::Full)),
         ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
         ("owner", Request::GetChallengeAnswer(OwnerId(1))),
+        ("owner", Request::Admit),
         ("steward", prove),
         ("analyst", Request::Follow),
         ("analyst", Request::SealNonces(Hash::ZERO)),

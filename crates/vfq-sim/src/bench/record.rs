@@ -46,6 +46,7 @@ pub(super) enum Outcome {
     Verified(AnswerCosts),
     Refused,
     Failed(String),
+    Overloaded(String),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

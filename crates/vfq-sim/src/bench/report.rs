@@ -50,6 +50,10 @@ pub struct Summary {
     pub refused: usize,
     /// The number of timeouts and other errors.
     pub failed: usize,
+    /// The part of `failed` that was refused for overload.
+    pub overloaded: usize,
+    /// The goodput: `verified` divided by the time in which the queries were sent.
+    pub verified_per_second: f64,
     /// The number of answers that waited for a new view.
     pub on_demand: usize,
     /// The median latency. A query without an answer counts as at least the query timeout.
@@ -58,6 +62,14 @@ pub struct Summary {
     pub p95_ms: f64,
     /// The 99th percentile of latency.
     pub p99_ms: f64,
+    /// The median latency of the verified answers alone.
+    pub verified_p50_ms: f64,
+    /// Their 99th percentile.
+    pub verified_p99_ms: f64,
+    /// The median time that a refusal for overload took to return.
+    pub overloaded_p50_ms: f64,
+    /// Its 99th percentile.
+    pub overloaded_p99_ms: f64,
     /// The 99th percentile of the time that a refused or failed query took to return.
     pub error_p99_ms: f64,
     /// The size of the proofs that an answer received.
@@ -84,34 +96,34 @@ impl Report {
     /// Summarizes `record`, with a timeline in steps of `interval_seconds`.
     pub fn new(record: &RunRecord, interval_seconds: NonZeroU64) -> Self {
         let summarize_by =
-            |samples: &[&Sample], get_label: fn(&Sample) -> Option<String>| -> BTreeMap<_, _> {
+            |samples: &[&Sample], seconds, get_label: fn(&Sample) -> Option<String>| {
                 group_samples(samples, get_label)
-                    .map(|(label, group)| (label, Summary::new(&group, record)))
-                    .collect()
+                    .map(|(label, group)| (label, Summary::new(&group, seconds, record)))
+                    .collect::<BTreeMap<_, _>>()
             };
         let samples: Vec<_> = record.samples.iter().collect();
         let get_interval = |sample: &Sample| Some(sample.at_ms as u64 / 1_000 / interval_seconds);
-        let timeline = group_samples(&samples, get_interval).map(|(index, group)| Interval {
-            first_second: index * interval_seconds.get(),
-            queries_per_second: compute_ratio(
-                group.len() as f64,
-                (record.seconds - (index * interval_seconds.get()) as f64)
-                    .min(interval_seconds.get() as f64),
-            ),
-            total: Summary::new(&group, record),
-            classes: summarize_by(&group, |sample| sample.class.clone()),
+        let timeline = group_samples(&samples, get_interval).map(|(index, group)| {
+            let first_second = index * interval_seconds.get();
+            let seconds = (record.seconds - first_second as f64).min(interval_seconds.get() as f64);
+            Interval {
+                first_second,
+                queries_per_second: compute_ratio(group.len() as f64, seconds),
+                total: Summary::new(&group, seconds, record),
+                classes: summarize_by(&group, seconds, |sample| sample.class.clone()),
+            }
         });
         let errors = group_samples(&samples, |sample| match &sample.outcome {
-            Outcome::Failed(message) => {
+            Outcome::Failed(message) | Outcome::Overloaded(message) => {
                 Some(message.replace(|character: char| character.is_ascii_digit(), "#"))
             }
             _ => None,
         });
         Self {
             queries_per_second: compute_ratio(samples.len() as f64, record.seconds),
-            total: Summary::new(&samples, record),
-            classes: summarize_by(&samples, |sample| sample.class.clone()),
-            shapes: summarize_by(&samples, |sample| {
+            total: Summary::new(&samples, record.seconds, record),
+            classes: summarize_by(&samples, record.seconds, |sample| sample.class.clone()),
+            shapes: summarize_by(&samples, record.seconds, |sample| {
                 Some(format!("{}/{}", sample.class.as_ref()?, sample.shape.as_ref()?))
             }),
             timeline: timeline.collect(),
@@ -129,12 +141,20 @@ impl Report {
 }
 
 impl Summary {
-    fn new(samples: &[&Sample], record: &RunRecord) -> Self {
+    fn new(samples: &[&Sample], seconds: f64, record: &RunRecord) -> Self {
         let [p50_ms, p95_ms, p99_ms] =
             find_percentiles(samples.iter().map(|sample| sample.latency_ms), [50, 95, 99]);
-        let errors =
-            samples.iter().filter(|sample| !matches!(sample.outcome, Outcome::Verified(_)));
-        let [error_p99_ms] = find_percentiles(errors.map(|sample| sample.response_ms), [99]);
+        let list_response_times = |is_included: fn(&Outcome) -> bool| {
+            let included = samples.iter().filter(move |sample| is_included(&sample.outcome));
+            included.map(|sample| sample.response_ms)
+        };
+        let verified_ms = list_response_times(|outcome| matches!(outcome, Outcome::Verified(_)));
+        let error_ms = list_response_times(|outcome| !matches!(outcome, Outcome::Verified(_)));
+        let overload_ms = list_response_times(|outcome| matches!(outcome, Outcome::Overloaded(_)));
+        let [verified_p50_ms, verified_p99_ms] = find_percentiles(verified_ms, [50, 99]);
+        let [error_p99_ms] = find_percentiles(error_ms, [99]);
+        let [overloaded_p50_ms, overloaded_p99_ms] =
+            find_percentiles(overload_ms.clone(), [50, 99]);
         let answers: Vec<_> = samples
             .iter()
             .filter_map(|sample| match &sample.outcome {
@@ -152,10 +172,16 @@ impl Summary {
             verified: answers.len(),
             refused,
             failed: samples.len() - answers.len() - refused,
+            overloaded: overload_ms.count(),
+            verified_per_second: compute_ratio(answers.len() as f64, seconds),
             on_demand: answers.iter().filter(|costs| costs.waited_for_view).count(),
             p50_ms,
             p95_ms,
             p99_ms,
+            verified_p50_ms,
+            verified_p99_ms,
+            overloaded_p50_ms,
+            overloaded_p99_ms,
             error_p99_ms,
             bytes_mean: compute_mean(|costs| costs.proof_bytes as f64).round(),
             cached_bytes_mean: compute_mean(|costs| costs.cached_bytes as f64).round(),
@@ -218,6 +244,7 @@ mod tests {
             latency_ms: index.into(),
             response_ms: (200 - index).into(),
             outcome: match index {
+                97 | 98 => Outcome::Overloaded("overloaded".into()),
                 99 => Outcome::Refused,
                 100 => Outcome::Failed("timeout after 30 s".into()),
                 _ => Outcome::Verified(AnswerCosts { proof_bytes: 500, ..Default::default() }),
@@ -225,16 +252,19 @@ mod tests {
         };
         let samples = (1..=100).map(build_sample).collect();
         let report = Report::new(
-            &RunRecord { samples, sync_bytes: 700, ..Default::default() },
+            &RunRecord { samples, seconds: 1.0, sync_bytes: 700, ..Default::default() },
             NonZeroU64::MIN,
         );
         let total = &report.total;
-        assert_eq!([total.sent, total.verified, total.refused, total.failed], [100, 98, 1, 1]);
+        assert_eq!([total.sent, total.verified, total.refused, total.failed], [100, 96, 1, 3]);
+        assert_eq!((total.overloaded, total.verified_per_second), (2, 96.0));
+        assert_eq!([total.verified_p50_ms, total.verified_p99_ms], [48.0, 96.0]);
+        assert_eq!([total.overloaded_p50_ms, total.overloaded_p99_ms], [102.0, 103.0]);
         assert_eq!(
             [total.p50_ms, total.p99_ms, total.bytes_mean, total.sync_bytes_mean],
             [50.0, 99.0, 500.0, 7.0]
         );
-        assert_eq!(total.error_p99_ms, 101.0);
+        assert_eq!(total.error_p99_ms, 103.0);
         assert_eq!([&report.classes["standard"], &report.timeline[0].total], [total; 2]);
         assert_eq!(report.errors["timeout after ## s"], 1);
         assert!(!report.is_sustained(1_000.0));

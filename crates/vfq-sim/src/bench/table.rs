@@ -24,22 +24,25 @@ const COLUMNS: &[Column] = &[
     ("coverage", 4, |summary| summary.coverage_mean),
 ];
 
+/// Under overload, the percentiles of [`COLUMNS`] show only the timeout.
+const OVERLOAD_COLUMNS: &[Column] = &[
+    ("goodput", 1, |summary| summary.verified_per_second),
+    ("p50 ms", 1, |summary| summary.verified_p50_ms),
+    ("p99 ms", 1, |summary| summary.verified_p99_ms),
+    ("overload", 0, |summary| summary.overloaded as f64),
+    ("p50 ms", 1, |summary| summary.overloaded_p50_ms),
+    ("p99 ms", 1, |summary| summary.overloaded_p99_ms),
+];
+
 /// A row for each class, each shape and the total. Then a row for each interval of the standard
-/// class, or of all queries if there is no such class.
+/// class, or of all queries if there is no such class. After any refusal for overload, a second
+/// table separates the answers from those refusals.
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:20}", "class")?;
-        COLUMNS.iter().try_for_each(|(heading, ..)| write!(formatter, "{heading:>10}"))?;
-        writeln!(formatter)?;
-        let labeled: BTreeMap<_, _> = self.classes.iter().chain(&self.shapes).collect();
-        labeled
-            .into_iter()
-            .try_for_each(|(label, summary)| write_row(formatter, label, summary))?;
-        write_row(formatter, "total", &self.total)?;
-        for interval in self.timeline.iter().filter(|_| self.timeline.len() > 1) {
-            let standard = interval.classes.get("standard").map(|summary| ("standard", summary));
-            let (label, summary) = standard.unwrap_or(("total", &interval.total));
-            write_row(formatter, &format!("{label} at {} s", interval.first_second), summary)?;
+        write_table(formatter, self, COLUMNS)?;
+        if self.total.overloaded > 0 {
+            writeln!(formatter)?;
+            write_table(formatter, self, OVERLOAD_COLUMNS)?;
         }
         for (message, count) in &self.errors {
             writeln!(formatter, "{count} failed: {message}")?;
@@ -57,10 +60,28 @@ impl fmt::Display for Report {
     }
 }
 
-fn write_row(formatter: &mut fmt::Formatter<'_>, label: &str, summary: &Summary) -> fmt::Result {
-    write!(formatter, "{:20}", label.escape_debug().to_string())?;
-    for &(_, precision, get_value) in COLUMNS {
-        write!(formatter, "{:10.precision$}", get_value(summary))?;
+fn write_table(
+    formatter: &mut fmt::Formatter<'_>,
+    report: &Report,
+    columns: &[Column],
+) -> fmt::Result {
+    write!(formatter, "{:20}", "class")?;
+    columns.iter().try_for_each(|(heading, ..)| write!(formatter, "{heading:>10}"))?;
+    writeln!(formatter)?;
+    let mut write_row = |label: &str, summary: &Summary| {
+        write!(formatter, "{:20}", label.escape_debug().to_string())?;
+        for &(_, precision, get_value) in columns {
+            write!(formatter, "{:10.precision$}", get_value(summary))?;
+        }
+        writeln!(formatter)
+    };
+    let labeled: BTreeMap<_, _> = report.classes.iter().chain(&report.shapes).collect();
+    labeled.into_iter().try_for_each(|(label, summary)| write_row(label, summary))?;
+    write_row("total", &report.total)?;
+    for interval in report.timeline.iter().filter(|_| report.timeline.len() > 1) {
+        let standard = interval.classes.get("standard").map(|summary| ("standard", summary));
+        let (label, summary) = standard.unwrap_or(("total", &interval.total));
+        write_row(&format!("{label} at {} s", interval.first_second), summary)?;
     }
-    writeln!(formatter)
+    Ok(())
 }

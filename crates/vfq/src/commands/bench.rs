@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vfq_client::QueryOptions;
+use vfq_client::{ConcurrencyLimiter, QueryOptions};
 use vfq_sim::bench::{Bench, BenchOptions, RECORD_FORMAT, RateSearch, Report, RunRecord};
 use vfq_sim::cluster::ClusterDirectory;
 use vfq_sim::workload::{
@@ -54,6 +54,9 @@ pub struct BenchCommand {
     /// Receive every proof whole, instead of reusing what the session has verified before
     #[arg(long)]
     no_proof_cache: bool,
+    /// Queue the queries that exceed this generator's capacity, instead of refusing them
+    #[arg(long)]
+    no_concurrency_limit: bool,
     /// The number of answers of each class to compare with a scan of the rows
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     checks: usize,
@@ -136,6 +139,7 @@ impl BenchCommand {
             checks_per_class: self.checks,
             start_at,
             has_proof_cache: !self.no_proof_cache,
+            limiter: (!self.no_concurrency_limit).then(ConcurrencyLimiter::default),
             query: QueryOptions { standing_only: self.standing_only, ..Default::default() },
         };
         let bench = Bench::connect(cluster, analysts, options).await?;

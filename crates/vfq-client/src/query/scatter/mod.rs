@@ -72,6 +72,8 @@ pub(super) struct Scatter<'a> {
     in_flight: Vec<RequestId>,
     /// Indexed by scan.
     latencies: Vec<Latencies>,
+    /// When half of the coordinators of a scan had served a request.
+    half_served_at: Option<Duration>,
     /// The coordinators that have reported overload. They are not asked again.
     overloaded_coordinators: BTreeSet<u16>,
     paused_until: Option<Duration>,
@@ -106,6 +108,7 @@ impl<'a> Scatter<'a> {
             requests: Vec::new(),
             in_flight: Vec::new(),
             latencies: Vec::new(),
+            half_served_at: None,
             overloaded_coordinators: BTreeSet::new(),
             paused_until: None,
             last_progress: Duration::ZERO,
@@ -165,6 +168,12 @@ impl<'a> Scatter<'a> {
         self.in_flight.iter().map(|id| self.requests[id.index()].pending_count).sum()
     }
 
+    /// Returns when half of the coordinators had served a request. That depends on the load, but
+    /// little on the size of the answer or on a few faulty owners and coordinators.
+    pub fn get_half_served_time(&self) -> Option<Duration> {
+        self.half_served_at
+    }
+
     /// Returns whether request `id` asked for `owner`, has given no final reply for it, and the
     /// contribution is still missing. Any other reply is dropped before verification.
     pub fn is_awaited(&self, id: RequestId, owner: OwnerId) -> bool {
@@ -202,7 +211,9 @@ impl<'a> Scatter<'a> {
         }
         request.is_served = true;
         let latency = now - request.sent_at;
-        self.latencies[request.share.scan_index].add_sample(request.share.coordinator, latency);
+        let latencies = &mut self.latencies[request.share.scan_index];
+        latencies.add_sample(request.share.coordinator, latency);
+        self.half_served_at = self.half_served_at.or(latencies.median.and(Some(now)));
         Some(latency)
     }
 

@@ -42,7 +42,7 @@ pub(super) struct Latencies {
     coordinator_count: usize,
     by_coordinator: BTreeMap<u16, Duration>,
     /// The lower median, which no single coordinator can raise. Known once half have a sample.
-    median: Option<Duration>,
+    pub median: Option<Duration>,
 }
 
 impl Latencies {

@@ -24,8 +24,9 @@ use vfq_net::protocol::ServerMessage;
 
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
+use super::congestion::LoadSample;
 use super::query::Query;
-use super::shedding::Backlog;
+use super::shedding::{Backlog, find_trimmed_max};
 use super::timing::{
     QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
 };
@@ -55,6 +56,8 @@ pub struct Router {
     collectors: Collectors,
     queueing_delay: QueueingDelay,
     backlog: Backlog,
+    /// The requests that were added to connections since the last sweep.
+    dispatched_count: usize,
     /// The estimate over all connections, for those that have not replied yet.
     round_trip: Option<RoundTripEstimate>,
 }
@@ -80,6 +83,7 @@ struct OwnerConnection {
     /// answered all of them.
     abandoned_count: usize,
     min_round_trip: Duration,
+    latest_round_trip: Duration,
     round_trip: Option<RoundTripEstimate>,
 }
 
@@ -106,6 +110,7 @@ impl Router {
             collectors: Collectors::default(),
             queueing_delay,
             backlog,
+            dispatched_count: 0,
             round_trip: None,
         }
     }
@@ -121,6 +126,7 @@ impl Router {
             is_late: false,
             abandoned_count: 0,
             min_round_trip: Duration::MAX,
+            latest_round_trip: Duration::ZERO,
             round_trip: None,
         }));
         let offline =
@@ -200,6 +206,7 @@ impl Router {
                         self.collectors.report_late(&mut request, owner, now);
                     }
                     connection.pending.push_back(request);
+                    self.dispatched_count += 1;
                     let item = ProofRequest { analyst: query.analyst, version, scan: &query.scan };
                     append_item(&mut connection.batch, &item);
                     connection.wake_task();
@@ -229,6 +236,7 @@ impl Router {
         let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
         if let Some(oldest) = connection.pending.front() {
             let sample = now - oldest.sent_at;
+            connection.latest_round_trip = sample;
             connection.min_round_trip = connection.min_round_trip.min(sample);
             // The time for a large proof says nothing about later small ones.
             let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
@@ -260,8 +268,8 @@ impl Router {
 
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
-        let connections = self.connections.iter();
-        self.backlog.add_sample(connections.map(|(_, other)| other.measure_backlog(now)).collect());
+        let backlogs = self.connections.iter().map(|(_, other)| other.measure_backlog(now));
+        self.backlog.add_sample(find_trimmed_max(backlogs));
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
             let oldest = connection.pending.front()?;
@@ -297,6 +305,19 @@ impl Router {
         self.collectors.0.iter_mut().for_each(|(_, collector)| collector.send_due_chunk(now));
     }
 
+    /// Samples the queues. Real time has recently passed `slowdown` times as fast as `now`.
+    pub fn measure_load(&mut self, now: Duration, slowdown: f64) -> LoadSample {
+        let connections = self.connections.iter().map(|(_, connection)| connection);
+        let queue_lengths = connections.clone().map(|other| other.pending.len());
+        let backlogs = connections.map(|other| other.measure_standing_backlog(now, slowdown));
+        LoadSample {
+            standing_backlog: find_trimmed_max(backlogs),
+            queue_length: find_trimmed_max(queue_lengths.clone()),
+            pending_count: queue_lengths.sum(),
+            dispatched_count: take(&mut self.dispatched_count),
+        }
+    }
+
     fn get_route(&mut self, owner: OwnerId) -> &mut OwnerRoute {
         self.owners.get_mut(&owner).expect("a route outlives its connections")
     }
@@ -326,6 +347,13 @@ impl OwnerConnection {
             return Duration::ZERO;
         }
         (now - self.pending[0].sent_at).saturating_sub(self.min_round_trip)
+    }
+
+    /// Returns the queueing time that both the latest reply and the oldest request have. A stall or
+    /// a lost packet raises only one of the two at a time.
+    fn measure_standing_backlog(&self, now: Duration, slowdown: f64) -> Duration {
+        let age = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
+        age.min(self.latest_round_trip).saturating_sub(self.min_round_trip).mul_f64(slowdown)
     }
 
     fn wake_task(&mut self) {

@@ -1,0 +1,207 @@
+//! Refuses new queries while they arrive faster than the analyst's machine or link can finish them.
+//! Coordinators cannot see that queue.
+//!
+//! There is no limit until fetches are slow and their number keeps growing. So a lone query, one
+//! batch, a fixed pool of workers and the queue after a stall are never refused.
+
+#[cfg(test)]
+mod tests;
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use vfq_core::keys::PublicKey;
+
+use crate::QueryError;
+
+/// The limit is at least this many fetches for each core,
+const MIN_FETCHES_PER_CORE: usize = 6;
+/// counting at least this many cores.
+const MIN_CORE_COUNT: usize = 2;
+/// A decision needs the fetches of this much time,
+const MIN_PERIOD: Duration = Duration::from_millis(200);
+/// and this many of them, unless the number of fetches has grown.
+const MIN_SAMPLE_COUNT: usize = 5;
+/// Fetches are slow if they exceed the baseline latency by more than this.
+const TOLERATED_DELAY: Duration = Duration::from_millis(200);
+/// The baseline falls at once, and rises over about this many periods of low concurrency.
+const BASELINE_PERIOD_COUNT: u32 = 128;
+/// The limit starts when the number of slow fetches has grown twice by this factor,
+const GROWTH_FACTOR: f64 = 1.25;
+/// from at least this multiple of the least limit.
+const MIN_REFERENCE_FACTOR: f64 = 4.0 / 3.0;
+/// The limit rises by one part in this many for each period whose fetches are not slow.
+const INCREASE_DIVISOR: usize = 16;
+/// The limit ends after this long without a refusal.
+const RECOVERY_TIME: Duration = Duration::from_secs(10);
+
+/// An adaptive limit on the queries that fetch proofs at once. Clones share it, so give one to all
+/// sessions of a process.
+#[derive(Clone)]
+pub struct ConcurrencyLimiter(Arc<Mutex<State>>);
+
+/// Counts as one fetch until it is dropped.
+pub(crate) struct FetchGuard<'a> {
+    limiter: &'a ConcurrencyLimiter,
+    analyst: PublicKey,
+    initial_fetch_count: usize,
+}
+
+struct State {
+    min_limit: usize,
+    fetch_count: usize,
+    counts_by_analyst: HashMap<PublicKey, usize>,
+    /// The latency without a queue.
+    baseline: Option<Duration>,
+    period_start: Instant,
+    /// The greatest `fetch_count` of the period.
+    peak_count: usize,
+    /// The latency of each fetch that ended in the period, and the `fetch_count` at its start.
+    samples: Vec<(Duration, usize)>,
+    mode: Mode,
+}
+
+#[derive(Clone, Copy)]
+enum Mode {
+    /// `reference_count` is the peak from which growth is measured.
+    Unlimited {
+        reference_count: usize,
+        has_grown: bool,
+    },
+    Limited {
+        limit: usize,
+        end_time: Instant,
+    },
+}
+
+impl Default for ConcurrencyLimiter {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self::new(MIN_FETCHES_PER_CORE * core_count.max(MIN_CORE_COUNT))
+    }
+}
+
+impl ConcurrencyLimiter {
+    fn new(min_limit: usize) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            min_limit,
+            fetch_count: 0,
+            counts_by_analyst: HashMap::default(),
+            baseline: None,
+            period_start: Instant::now(),
+            peak_count: 0,
+            samples: Vec::new(),
+            mode: Mode::Unlimited { reference_count: 0, has_grown: false },
+        })))
+    }
+
+    /// Fails if the limit is reached. The fetches of the busiest other analyst do not count, so one
+    /// that floods causes only its own refusals.
+    pub(crate) fn admit_query(&self, analyst: PublicKey) -> Result<(), QueryError> {
+        let state = &mut *self.0.lock();
+        state.update_mode();
+        let Mode::Limited { limit, end_time } = &mut state.mode else { return Ok(()) };
+        let others = state.counts_by_analyst.iter().filter(|(key, _)| **key != analyst);
+        let ignored_count = others.map(|(_, &count)| count).max().unwrap_or(0);
+        if state.fetch_count - ignored_count >= *limit {
+            *end_time = Instant::now() + RECOVERY_TIME;
+            return Err(QueryError::Overloaded(format!(
+                "this process has {} unfinished queries, and its limit is {limit}",
+                state.fetch_count
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn start_fetch(&self, analyst: PublicKey) -> FetchGuard<'_> {
+        let mut state = self.0.lock();
+        *state.counts_by_analyst.entry(analyst).or_default() += 1;
+        state.fetch_count += 1;
+        state.peak_count = state.peak_count.max(state.fetch_count);
+        FetchGuard { limiter: self, analyst, initial_fetch_count: state.fetch_count }
+    }
+}
+
+impl FetchGuard<'_> {
+    /// Ends a fetch that half of its coordinators had served after `latency`.
+    pub fn finish(self, latency: Duration) {
+        let mut state = self.limiter.0.lock();
+        state.samples.push((latency, self.initial_fetch_count));
+        // Under heavy overload few fetches end, and waiting for more would let the queue grow.
+        let has_samples = state.samples.len() >= MIN_SAMPLE_COUNT || state.is_growing();
+        if has_samples && state.period_start.elapsed() >= MIN_PERIOD {
+            state.end_period();
+        }
+    }
+}
+
+impl Drop for FetchGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.limiter.0.lock();
+        state.fetch_count -= 1;
+        state.counts_by_analyst.entry(self.analyst).and_modify(|count| *count -= 1);
+    }
+}
+
+impl State {
+    fn is_growing(&self) -> bool {
+        let Mode::Unlimited { reference_count, .. } = self.mode else { return false };
+        let min_reference = self.min_limit as f64 * MIN_REFERENCE_FACTOR;
+        self.peak_count as f64 >= min_reference.max(reference_count as f64) * GROWTH_FACTOR
+    }
+
+    /// Starts or ends the limit. Growth long after the last fetch has ended is that of a stall.
+    fn update_mode(&mut self) {
+        let now = Instant::now();
+        match self.mode {
+            Mode::Unlimited { has_grown: true, reference_count }
+                if self.is_growing() && now < self.period_start + 2 * MIN_PERIOD =>
+            {
+                self.mode = Mode::Limited { limit: reference_count, end_time: now + RECOVERY_TIME };
+            }
+            Mode::Limited { end_time, .. } if now >= end_time => {
+                self.mode = Mode::Unlimited { reference_count: self.fetch_count, has_grown: false };
+            }
+            _ => {}
+        }
+    }
+
+    fn end_period(&mut self) {
+        let updates_baseline = self.samples.len() >= MIN_SAMPLE_COUNT;
+        let (latencies, fetch_counts) = self.samples.drain(..).unzip();
+        let (latency, fetch_count) = (find_median(latencies), find_median(fetch_counts));
+        let baseline = *self.baseline.get_or_insert(latency);
+        if updates_baseline && latency < baseline {
+            self.baseline = Some(latency);
+        } else if updates_baseline
+            && fetch_count <= self.min_limit + self.min_limit / INCREASE_DIVISOR
+        {
+            self.baseline = Some(baseline + (latency - baseline) / BASELINE_PERIOD_COUNT);
+        }
+        let max_latency = baseline + TOLERATED_DELAY;
+        let (is_slow, is_growing) = (latency > max_latency, self.is_growing());
+        match &mut self.mode {
+            Mode::Limited { limit, .. } if is_slow => {
+                // Under saturation, latency is proportional to the number of fetches.
+                let target = fetch_count as f64 * max_latency.div_duration_f64(latency);
+                *limit = limit.midpoint(target as usize).clamp(self.min_limit, *limit);
+            }
+            Mode::Limited { limit, .. } => *limit += limit.div_ceil(INCREASE_DIVISOR),
+            Mode::Unlimited { reference_count, has_grown } => {
+                if !is_slow || is_growing || self.peak_count < *reference_count {
+                    (*reference_count, *has_grown) = (self.peak_count, is_slow && is_growing);
+                }
+            }
+        }
+        (self.period_start, self.peak_count) = (Instant::now(), self.fetch_count);
+    }
+}
+
+fn find_median<T: Ord + Copy>(mut values: Vec<T>) -> T {
+    let index = values.len() / 2;
+    *values.select_nth_unstable(index).1
+}
