@@ -3,6 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use vfq_client::Report;
+use vfq_client::report::escape_for_terminal;
 
 use super::{Format, write_json};
 
