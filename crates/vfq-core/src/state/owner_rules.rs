@@ -33,7 +33,7 @@ impl RegistryState {
             return Ok(Admission::Repeated(record.root_index));
         }
         authorize_owner(record, &update.public_key)?;
-        let next = record.get_next_root(self.network());
+        let next = record.build_next_root(self.get_root_digest(root.owner));
         if (root.version, root.previous_root) != (next.version, next.previous_root) {
             return Err(build_root_conflict(&next));
         }
@@ -189,7 +189,7 @@ impl RegistryState {
             .filter(|challenge| challenge.entry_index == answer.challenge_index)
             .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
         self.catalog.require_view(challenge.scan.view)?;
-        let next = record.get_next_root(self.network());
+        let next = record.build_next_root(self.get_root_digest(answer.owner));
         if record.root.as_ref() != Some(&answer.root) {
             return Err(build_root_conflict(&next));
         }

@@ -249,10 +249,14 @@ impl OwnerRecord {
 
     /// Returns what the next root must continue from. Versions keep rising across a reset.
     pub fn get_next_root(&self, network: NetworkId) -> NextRoot {
-        let latest = self.root.as_ref().map(|root| &root.body);
+        self.build_next_root(self.root.as_ref().map(|root| root.body.compute_digest(network)))
+    }
+
+    /// Like [`Self::get_next_root`], for a caller that has the digest of `root`.
+    pub(super) fn build_next_root(&self, root_digest: Option<Hash>) -> NextRoot {
         NextRoot {
-            version: latest.map_or(1, |root| root.version.saturating_add(1)),
-            previous_root: latest.map_or(Hash::ZERO, |root| root.compute_digest(network)),
+            version: self.root.as_ref().map_or(1, |root| root.body.version.saturating_add(1)),
+            previous_root: root_digest.unwrap_or(Hash::ZERO),
             base_row_count: self.row_count(),
             base_row_log_root: self
                 .current_root()
