@@ -1,6 +1,7 @@
 //! The leader's queue: groups requests into batches, and answers writes once they are signed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -51,11 +52,17 @@ pub(super) struct Sequencer {
     ticks_since_batch: Option<u64>,
     /// The replies of each proposed batch, by Raft index.
     proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
-    unsigned_writes: VecDeque<UnsignedWrite>,
+    unsigned_writes: VecDeque<DecidedWrite>,
 }
 
-/// An applied or rejected write that waits for a checkpoint of at least `tree_size` leaves.
-struct UnsignedWrite {
+/// The writes that the signed checkpoint of `log` is the first to cover.
+pub(crate) struct SignedWrites {
+    log: Arc<SealedLog>,
+    writes: Vec<DecidedWrite>,
+}
+
+/// An applied or rejected write. Its reply needs a checkpoint of at least `tree_size` leaves.
+struct DecidedWrite {
     tree_size: u64,
     result: Result<Applied, Rejection>,
     reply: WriteReply,
@@ -139,19 +146,27 @@ impl Sequencer {
     ) {
         let replies = self.proposed_replies.remove(&raft_index).unwrap_or_default();
         let writes = results.into_iter().zip(replies);
-        self.unsigned_writes.extend(writes.map(|(result, reply)| UnsignedWrite {
+        self.unsigned_writes.extend(writes.map(|(result, reply)| DecidedWrite {
             tree_size,
             result,
             reply,
         }));
     }
 
-    /// Answers every write that the signed checkpoint of `log` covers.
-    pub fn answer_writes(&mut self, log: &SealedLog) {
+    /// Removes the writes that the signed checkpoint of `log` covers, if there are any.
+    pub fn take_signed_writes(&mut self, log: Arc<SealedLog>) -> Option<SignedWrites> {
+        let count = self.unsigned_writes.partition_point(|write| write.tree_size <= log.get_size());
+        let writes = self.unsigned_writes.drain(..count).collect();
+        (count > 0).then_some(SignedWrites { log, writes })
+    }
+}
+
+impl SignedWrites {
+    /// Answers each write with its receipt or its rejection. It reads tiles from the disk.
+    pub fn send_replies(self) {
+        let Self { log, writes } = self;
         let reader = TileReader::new(&log.archive);
-        while let Some(write) =
-            self.unsigned_writes.pop_front_if(|write| write.tree_size <= log.get_size())
-        {
+        for write in writes {
             let outcome = match write.result {
                 Ok(Applied { index, leaf_count, .. }) => {
                     Receipt::build(&reader, log.get_checkpoint().clone(), index, leaf_count)
@@ -166,7 +181,14 @@ impl Sequencer {
 
 #[cfg(test)]
 mod tests {
+    use vfq_core::encoding::encode;
+    use vfq_core::testing::{build_genesis, derive_key};
+
     use super::*;
+    use crate::archive::blocks::BlockStore;
+    use crate::state_machine::StateMachine;
+    use crate::storage::memory_disk::MemoryDisk;
+    use crate::storage::raft_log::{LogId, RaftEntry};
 
     /// Returns the number of ticks before the next batch, and the number of writes in it.
     fn tick_until_batch(sequencer: &mut Sequencer) -> (u64, usize) {
@@ -195,6 +217,30 @@ mod tests {
                     .add_write(AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 });
             }
             assert_eq!(tick_until_batch(&mut sequencer), expected);
+        }
+    }
+
+    #[test]
+    fn answers_a_write_only_with_a_checkpoint_that_covers_it() {
+        let genesis = build_genesis(0).sign(&derive_key("steward", 0));
+        let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default())));
+        let mut machine = StateMachine::from_genesis(&genesis, blocks).unwrap();
+        let mut sequencer = Sequencer::default();
+        let batches = [1, 2].map(|index| {
+            let (reply, outcome) = oneshot::channel();
+            let encoded_write = vec![u8::MAX; FULL_BATCH_SIZE_BYTES].into();
+            sequencer.add_write(AuthenticatedWrite { encoded_write, reply });
+            let data = encode(&sequencer.take_batch(index, 0).unwrap()).into();
+            let entry = RaftEntry { id: LogId { term: 1, index }, data };
+            let applied = machine.apply_entry(&entry).unwrap().unwrap();
+            sequencer.record_results(index, applied.sealed_log.get_size(), applied.results);
+            (Arc::new(applied.sealed_log), outcome)
+        });
+        for (log, mut outcome) in batches {
+            assert_eq!(outcome.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+            sequencer.take_signed_writes(log.clone()).unwrap().send_replies();
+            assert!(matches!(outcome.try_recv(), Ok(Err(RequestError::Rejected(_)))));
+            assert!(sequencer.take_signed_writes(log).is_none());
         }
     }
 
