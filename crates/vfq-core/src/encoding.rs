@@ -27,6 +27,12 @@ pub fn encode_into<T: Serialize + ?Sized>(buffer: Vec<u8>, value: &T) -> Vec<u8>
     postcard::to_extend(value, buffer).expect("every encoded type has sequences of known length")
 }
 
+/// Returns the length of the encoding of `value`, without allocating.
+pub fn count_encoded_bytes<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every encoded type has sequences of known length")
+}
+
 /// Decodes a value that occupies all of `bytes`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {

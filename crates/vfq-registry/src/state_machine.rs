@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::{count_encoded_bytes, decode, encode, encode_into};
 use vfq_core::entry::Genesis;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
@@ -29,6 +29,13 @@ pub(crate) struct Batch {
     /// The index and nonce of each node that asks to leave recovery.
     pub recovery_nonces: Vec<(usize, Nonce)>,
     pub timestamp_ms: u64,
+}
+
+impl Batch {
+    /// Returns the `data` of the Raft entry. It allocates once, because a batch can have 2 MiB.
+    pub fn encode(&self) -> Vec<u8> {
+        encode_into(Vec::with_capacity(count_encoded_bytes(self)), self)
+    }
 }
 
 /// The effects of one batch.

@@ -9,7 +9,7 @@ mod write;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{DecodeError, decode, encode};
+use crate::encoding::{DecodeError, decode, encode, encode_into};
 use crate::hash::Hash;
 use crate::keys::Signed;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
@@ -28,6 +28,8 @@ pub const MAX_ENTRY_BYTES: usize = 16 << 20;
 pub const MAX_NONCE_ROOTS: usize = 2_000;
 
 const LEAF_HEADER_BYTES: usize = 2;
+/// The initial size of the buffer that an entry is encoded into. A root update fits.
+const ENCODING_CAPACITY: usize = 2048;
 
 /// One step in the history of the registry state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +70,7 @@ pub enum LeafError {
 impl Entry {
     /// Returns the leaves that hold the entry.
     pub fn to_leaves(&self) -> Vec<Vec<u8>> {
-        let bytes = encode(self);
+        let bytes = encode_into(Vec::with_capacity(ENCODING_CAPACITY), self);
         let parts = bytes.chunks(MAX_LEAF_BYTES - LEAF_HEADER_BYTES);
         let last_index = parts.len() - 1;
         let headers = (0..).map(|index| [LOG_FORMAT_VERSION, u8::from(index < last_index)]);

@@ -83,8 +83,11 @@ impl Archive {
     /// Panics if an entry is longer than 65,535 bytes.
     pub fn append_entries(&mut self, entries: &[impl AsRef<[u8]>]) -> io::Result<()> {
         let start_offset = self.get_length(Stream::Entries);
-        let (mut bundle, mut offsets, mut leaf_hashes) = (Vec::new(), Vec::new(), Vec::new());
-        for entry in entries.iter().map(AsRef::as_ref) {
+        let entries = entries.iter().map(AsRef::as_ref);
+        let mut bundle =
+            Vec::with_capacity(entries.clone().map(|entry| size_of::<u16>() + entry.len()).sum());
+        let (mut offsets, mut leaf_hashes) = (Vec::new(), Vec::new());
+        for entry in entries {
             let length = u16::try_from(entry.len()).expect("the state rules limit an entry's size");
             bundle.extend(length.to_be_bytes());
             bundle.extend(entry);

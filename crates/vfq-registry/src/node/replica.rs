@@ -6,7 +6,6 @@ use std::sync::Arc;
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
 use vfq_core::checkpoint::NodeSignature;
-use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signature;
 use vfq_core::sync::Nonce;
@@ -220,7 +219,7 @@ impl Replica {
         let batches: Vec<_> =
             free_indexes.map_while(|index| sequencer.take_batch(index, timestamp_ms)).collect();
         for batch in batches {
-            self.raw_node.propose(Vec::new(), encode(&batch)).expect("a leader accepts proposals");
+            self.raw_node.propose(Vec::new(), batch.encode()).expect("a leader accepts proposals");
         }
     }
 

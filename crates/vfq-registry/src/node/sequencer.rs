@@ -181,7 +181,6 @@ impl SignedWrites {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::encoding::encode;
     use vfq_core::testing::{build_genesis, derive_key};
 
     use super::*;
@@ -230,7 +229,7 @@ mod tests {
             let (reply, outcome) = oneshot::channel();
             let encoded_write = vec![u8::MAX; FULL_BATCH_SIZE_BYTES].into();
             sequencer.add_write(AuthenticatedWrite { encoded_write, reply });
-            let data = encode(&sequencer.take_batch(index, 0).unwrap()).into();
+            let data = sequencer.take_batch(index, 0).unwrap().encode().into();
             let entry = RaftEntry { id: LogId { term: 1, index }, data };
             let applied = machine.apply_entry(&entry).unwrap().unwrap();
             sequencer.record_results(index, applied.sealed_log.get_size(), applied.results);
