@@ -55,6 +55,8 @@ fn write_config(topology: &Topology, arguments: &Arguments) -> anyhow::Result<Pa
         secret_key_file: "registry.key".into(),
         genesis_file: "genesis".into(),
         data_directory: "data".into(),
+        // Every run has the same keys, so a mark in the default directory would outlive its data.
+        mark_directory: Some("mark".into()),
         listen_address: format!("{ip}:{}", topology.get_port(node_index, Port::Client)),
         peer_listen_address: format!("{ip}:{}", topology.get_port(node_index, Port::Peer)),
         http_listen_address: Some(format!(
