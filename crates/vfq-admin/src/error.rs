@@ -77,6 +77,8 @@ pub enum Problem {
     FieldCount { expected: usize, actual: usize },
     #[error("role {0:?} must be registry, coordinator, owner or analyst")]
     UnknownRole(String),
+    #[error("status {0:?} must be enrolled, active, revoked or empty")]
+    UnknownStatus(String),
     #[error("{0} is missing")]
     MissingValue(&'static str),
     #[error("{column} must have at most {max_bytes} bytes and no control characters")]

@@ -19,6 +19,8 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const DIGIT_GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '_', '\'', '\u{a0}', '\u{202f}'];
 /// A header has at least the first three of [`Party::COLUMNS`].
 const REQUIRED_COLUMN_COUNT: usize = 3;
+/// `vfq steward list` adds this column, and lists revoked parties too.
+const STATUS_COLUMN: &str = "status";
 
 /// The parties in some roster files.
 #[derive(Debug, Default)]
@@ -41,6 +43,7 @@ pub struct RosterRow {
 struct Header {
     /// The field index of each of [`Party::COLUMNS`].
     field_indexes: [Option<usize>; 8],
+    status_index: Option<usize>,
     field_count: usize,
 }
 
@@ -104,12 +107,17 @@ impl Roster {
     ) -> Result<(), Problem> {
         match header {
             _ if is_header(record) => {
-                let is_ignored = |name: &&str| !name.is_empty() && find_column(name).is_none();
+                let is_ignored = |name: &&str| {
+                    !name.is_empty() && find_column(name).is_none() && !is_status_column(name)
+                };
                 let ignored: Vec<_> = record.iter().filter(is_ignored).collect();
                 if !ignored.is_empty() {
                     self.notices.push(format!("{location}: ignored the columns {ignored:?}"));
                 }
                 *header = Some(Header::parse(record)?);
+            }
+            Some(header) if header.is_revoked(record)? => {
+                self.notices.push(format!("{location}: ignored a party whose status is revoked"));
             }
             Some(header) => {
                 let party = header.parse_party(record)?;
@@ -133,15 +141,29 @@ pub fn format_roster(party: &Party) -> Vec<u8> {
 
 impl Header {
     fn parse(record: &StringRecord) -> Result<Self, Problem> {
-        let mut header = Self { field_indexes: [None; _], field_count: record.len() };
+        let mut header =
+            Self { field_indexes: [None; _], status_index: None, field_count: record.len() };
         for (field_index, name) in record.iter().enumerate() {
             if let Some(column) = find_column(name)
                 && header.field_indexes[column].replace(field_index).is_some()
             {
                 return Err(Problem::DuplicateColumn(Party::COLUMNS[column]));
             }
+            if is_status_column(name) && header.status_index.replace(field_index).is_some() {
+                return Err(Problem::DuplicateColumn(STATUS_COLUMN));
+            }
         }
         Ok(header)
+    }
+
+    /// An unknown status is an error, because it may also mean that the party has left.
+    fn is_revoked(&self, record: &StringRecord) -> Result<bool, Problem> {
+        let status = self.status_index.and_then(|index| record.get(index)).unwrap_or_default();
+        match &*normalize_word(status) {
+            "" | "enrolled" | "active" => Ok(false),
+            "revoked" => Ok(true),
+            _ => Err(Problem::UnknownStatus(status.to_owned())),
+        }
     }
 
     fn parse_party(&self, record: &StringRecord) -> Result<Party, Problem> {
@@ -201,6 +223,10 @@ fn is_header(record: &StringRecord) -> bool {
 fn find_column(name: &str) -> Option<usize> {
     let name = normalize_word(name);
     Party::COLUMNS.iter().position(|column| column.chars().filter(|&c| c != '_').eq(name.chars()))
+}
+
+fn is_status_column(name: &str) -> bool {
+    normalize_word(name) == STATUS_COLUMN
 }
 
 /// Maps `Public Key`, `public-key` and `public_key` to the same text.

@@ -65,6 +65,7 @@ fn names_the_line_and_cause_of_each_invalid_row() {
         ("coordinator,bob,KEY1", "address is missing"),
         ("analyst,bob,KEY1,\"note\nanalyst,carol,KEY2", "never closed"),
         ("role,name,public_key,Name", "column name twice"),
+        ("role,name,public_key,status,Status", "column status twice"),
     ];
     for (row, expected) in cases {
         let text = insert_keys(&format!("{CLEAN}\n{row}\n")).replace('\n', "\r\n");
@@ -73,6 +74,21 @@ fn names_the_line_and_cause_of_each_invalid_row() {
         assert_eq!(location, "file line 5", "{row}");
         assert!(problem.to_string().contains(expected), "{row}: {problem}");
     }
+}
+
+#[test]
+fn omits_revoked_parties_and_rejects_an_unknown_status() {
+    let parse_names = |status| {
+        let text = format!(
+            "role,name,public_key,Status\nanalyst,alice,KEY1,enrolled\nanalyst,bob,KEY2,{status}"
+        );
+        let parties = parse_parties(insert_keys(&text).as_bytes())?;
+        Ok(Vec::from_iter(parties.into_iter().map(|party| party.name)))
+    };
+    assert_eq!(parse_names("").unwrap(), ["alice", "bob"]);
+    assert_eq!(parse_names("Revoked").unwrap(), ["alice"]);
+    let problem = ("file line 3".into(), Problem::UnknownStatus("inactive".into()));
+    assert_eq!(parse_names("inactive"), Err(Problems(vec![problem])));
 }
 
 #[test]
