@@ -206,12 +206,18 @@ impl TestNode {
 
 /// Submits `write` until the registry decides on it, and verifies the receipt.
 pub async fn submit_write(client: &RegistryClient, write: &Write) -> Result<Receipt, RequestError> {
-    let is_decided = |result: &_| !matches!(result, Err(RequestError::Unavailable(_)));
-    let receipt =
-        wait_for(async || Some(client.submit(write.clone()).await).filter(is_decided)).await?;
+    let receipt = retry_while_unavailable(async || client.submit(write.clone()).await).await?;
     let trust = Trust::new(ORIGIN, derive_key("steward", 0).public_key());
     verify_receipt(&trust, write, &receipt).unwrap();
     Ok(receipt)
+}
+
+/// A client gives up on a request after 4 s, which a loaded machine can exceed.
+pub async fn retry_while_unavailable<T>(
+    send_request: impl AsyncFn() -> Result<T, RequestError>,
+) -> Result<T, RequestError> {
+    let is_decided = |result: &_| !matches!(result, Err(RequestError::Unavailable(_)));
+    wait_for(async || Some(send_request().await).filter(is_decided)).await
 }
 
 pub async fn wait_for<T>(get_value: impl AsyncFn() -> Option<T>) -> T {

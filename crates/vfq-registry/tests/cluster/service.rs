@@ -11,7 +11,7 @@ use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{ConnectError, Endpoint, Refusal, connect};
 use vfq_registry::{NodeRole, NodeStatus, Registry, RegistryConfig, RegistryOptions};
 
-use crate::harness::{Cluster, OWNER_COUNT, submit_write, wait_for};
+use crate::harness::{Cluster, OWNER_COUNT, retry_while_unavailable, submit_write, wait_for};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn signs_writes_with_one_three_and_five_nodes() {
@@ -68,7 +68,9 @@ async fn feed_replays_to_each_checkpoint_and_includes_nonce_roots() {
     };
     cluster.publish_roots(OWNER_COUNT).await;
     let nonce_root = Hash([7; 32]);
-    client.call(Request::SealNonces(nonce_root)).await.unwrap();
+    retry_while_unavailable(async || client.call(Request::SealNonces(nonce_root)).await)
+        .await
+        .unwrap();
 
     let mut last_entry = None;
     while !matches!(&last_entry, Some(Entry::Seal(seal)) if seal.nonce_roots == [nonce_root]) {
@@ -89,7 +91,8 @@ async fn every_node_resumes_a_feed_without_a_snapshot() {
     let mut cluster = Cluster::start(3).await;
     let client = cluster.connect_client("coordinator");
     cluster.publish_roots(1).await;
-    let Ok(Response::Snapshot { frontier, .. }) = client.call(Request::Follow).await else {
+    let response = retry_while_unavailable(async || client.call(Request::Follow).await).await;
+    let Ok(Response::Snapshot { frontier, .. }) = response else {
         panic!("the feed starts with a snapshot");
     };
     cluster.publish_roots(OWNER_COUNT).await;
@@ -126,7 +129,7 @@ async fn serves_only_the_steward_and_unrevoked_coordinators() {
         response_count += 1;
         assert!(response_count < 60, "the feed of a revoked key continues");
     }
-    for role in ["coordinator", "analyst", "owner", "stranger"] {
+    for role in ["coordinator", "analyst", "owner", "unenrolled"] {
         let result = connect(&cluster.nodes[0].get_endpoint(), &derive_key(role, 0)).await;
         assert!(matches!(result, Err(ConnectError::Refused(Refusal::NotEnrolled))), "role {role}");
     }
