@@ -271,8 +271,56 @@ fn open_dataset(path: &Path, settings: &ClusterSettings) -> anyhow::Result<Datas
 }
 
 fn read_manifest(path: &Path) -> anyhow::Result<Manifest> {
-    let manifest: Manifest = read_toml(&path.join(MANIFEST_FILE))?;
-    let version = manifest.version;
-    ensure!(version == MANIFEST_VERSION, "{MANIFEST_FILE} has the unsupported version {version}");
-    Ok(manifest)
+    #[derive(Deserialize)]
+    struct Header {
+        version: u32,
+    }
+
+    let path = path.join(MANIFEST_FILE);
+    let Header { version } = read_toml(&path)?;
+    ensure!(
+        version == MANIFEST_VERSION,
+        "{} has format version {version}, expected {MANIFEST_VERSION}",
+        path.display()
+    );
+    Ok(read_toml(&path)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+
+    use super::*;
+    use crate::cluster::{Placement, RemoteHosts};
+
+    #[test]
+    fn cluster_fixture_holds_its_load_and_processes() {
+        let path = get_fixture_path(MANIFEST_FILE);
+        let load = LoadSettings { update_rate: 70.0, ..LoadSettings::default() };
+        if should_regenerate_fixtures() {
+            let placement = Placement::Remote(RemoteHosts {
+                registry_hosts: vec!["r0".into()],
+                coordinator_hosts: vec!["c0".into()],
+                owner_hosts: vec!["o0".into(), "o1".into()],
+                first_port: 7000,
+                is_log_public: false,
+            });
+            let (directory, settings) =
+                (tempfile::tempdir().unwrap(), ClusterSettings::for_tests(6));
+            ClusterDirectory::create(directory.path(), settings, load, &placement).unwrap();
+            std::fs::copy(directory.path().join(MANIFEST_FILE), &path).unwrap();
+        }
+        let directory = ClusterDirectory::open(path.parent().unwrap()).unwrap();
+        assert_eq!((directory.get_load().0, directory.settings().owner_count), (load, 6));
+        let process = directory.find_process("owners-1").unwrap();
+        assert_eq!((process.host.as_deref(), process.owners()), (Some("o1"), 3..6));
+    }
+
+    #[test]
+    fn reports_an_unknown_version_before_any_missing_field() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(MANIFEST_FILE), "version = 99").unwrap();
+        let error = read_manifest(directory.path()).unwrap_err();
+        assert!(error.to_string().contains("has format version 99"), "{error}");
+    }
 }
