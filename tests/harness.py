@@ -66,6 +66,11 @@ def wait_until(condition):
         time.sleep(0.02)
 
 
+def is_paused(pid):
+    """Returns whether SIGSTOP has taken effect, which happens some time after `os.kill` returns."""
+    return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+
+
 def build_unserved_sql(category):
     """Returns a statement that needs its own on-demand view for each diagnosis `category`."""
     return (
@@ -131,6 +136,7 @@ class Cluster:
 
         send_signal(signal.SIGSTOP)
         try:
+            wait_until(lambda: all(map(is_paused, pids)))
             yield lambda: send_signal(signal.SIGCONT)
         finally:
             send_signal(signal.SIGCONT)

@@ -19,13 +19,13 @@ use crate::network::{
 };
 use crate::owners::{Forger, StallingForger};
 
-/// Audits `OWNER`, which may not have connected yet after a restart.
+/// Audits `OWNER`, which after a restart may not have connected, or stated that it serves, yet.
 pub async fn audit_owner(auditor: &Auditor) -> AuditReport {
     wait_for(async {
         loop {
             match auditor.audit_owner(OWNER).await.unwrap() {
                 AuditReport {
-                    verdict: Verdict::Unreachable(MissingReason::Offline),
+                    verdict: Verdict::Unreachable(MissingReason::Offline | MissingReason::DataLost),
                     downloaded_bytes: 0,
                     ..
                 } => {}

@@ -16,7 +16,8 @@ fn run_bench(cluster: &TestCluster, flags: &[&str]) -> Output {
 
 #[test]
 fn reports_each_outcome_and_voids_a_run_whose_answers_differ_from_the_rows() {
-    let cluster = TestCluster::start("--owners 4 --offline 0.25");
+    let cluster = TestCluster::start("--owners 4 --owners-per-process 1");
+    cluster.open_directory().kill_processes(&["owners-3"]).unwrap();
     let workload = cluster.get_path("workload.jsonl");
     std::fs::write(&workload, WORKLOAD).unwrap();
     let [first, second] = ["0", "1"].map(|shard| {

@@ -61,11 +61,8 @@ fn resumes_with_ingested_rows_and_without_the_original_code_list() {
     let cluster = TestCluster::new();
     let (codes, data) = (cluster.get_path("codes.csv"), cluster.get_path("claims.csv"));
     fs::write(&codes, "code,weight\nA00.1,1\nB99,3\n").unwrap();
-    cluster
-        .run_cluster_command(&format!(
-            "up --owners 2 --rows 100..200 --analysts 0 --diagnosis-codes {codes}"
-        ))
-        .assert_success();
+    let flags = format!("--owners 2 --rows 100..200 --analysts 0 --diagnosis-codes {codes}");
+    let cluster = cluster.start_processes(&flags);
     cluster.run_cluster_command("add-owner clinic --region west").assert_success();
     cluster.run_cluster_command("add-owner clinic").assert_failure(2, "already used");
     fs::write(&data, "Diagnosis Code|Service Date\r\nI4891|30-May-2015\r\nI48.91|01-Jun-2015\r\n")

@@ -1,11 +1,13 @@
 //! Runs the binary, and owns clusters that stop when their test ends.
 
 use std::ffi::OsStr;
+use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use vfq_registry::RegistryConfig;
 use vfq_sim::cluster::{ClusterDirectory, ClusterStatus};
 
 /// Far above any expected wait, so that a loaded machine does not fail a test.
@@ -23,6 +25,7 @@ pub struct Output {
 /// A cluster in a temporary directory.
 pub struct TestCluster {
     directory: TempDir,
+    port_reservation: Option<TcpListener>,
 }
 
 /// Runs `vfq` with `arguments`.
@@ -67,16 +70,28 @@ impl Output {
 impl TestCluster {
     /// Creates the directory and starts nothing.
     pub fn new() -> Self {
-        Self { directory: TempDir::with_prefix("vfq-test-").unwrap() }
+        Self { directory: TempDir::with_prefix("vfq-test-").unwrap(), port_reservation: None }
     }
 
     /// Runs `cluster up` with owners of 1,000 to 2,000 rows and the space-separated `flags`.
     pub fn start(flags: &str) -> Self {
-        let cluster = Self::new();
-        cluster
-            .run_cluster_command(&format!("up --rows 1000..2000 --analysts 8 {flags}"))
-            .assert_success();
-        cluster
+        Self::new().start_processes(&format!("--rows 1000..2000 --analysts 8 {flags}"))
+    }
+
+    /// Runs the first `cluster up` with the space-separated `flags`.
+    ///
+    /// That command reserves its block of ports by binding the port before those that it assigns.
+    /// This takes over the reservation, so that no other test gets the ports of a stopped server.
+    pub fn start_processes(mut self, flags: &str) -> Self {
+        self.run_cluster_command(&format!("up {flags}")).assert_success();
+        let config = RegistryConfig::load(self.get_path("registry-0.toml").as_ref()).unwrap();
+        let first_address: SocketAddr = config.listen_address.parse().unwrap();
+        wait_until("the block of ports is reserved", || {
+            self.port_reservation =
+                TcpListener::bind((first_address.ip(), first_address.port() - 1)).ok();
+            self.port_reservation.is_some()
+        });
+        self
     }
 
     /// Returns the path of `name` in the cluster's directory.

@@ -33,7 +33,8 @@ fn sum_row_counts(owners: &Value) -> u64 {
 
 #[test]
 fn answers_refuses_and_verifies_offline() {
-    let cluster = TestCluster::start("--owners 8 --registry-nodes 1 --offline 0.125");
+    let cluster = TestCluster::start("--owners 8 --registry-nodes 1 --owners-per-process 1");
+    cluster.open_directory().kill_processes(&["owners-3"]).unwrap();
     let refusal = cluster.run_query(&[], COUNT_ALL).assert_exit_code(3).parse_json();
     assert_eq!((refusal.get("columns"), refusal.get("rows")), (None, None));
     assert_eq!(refusal["coverage"]["owners"], 0.875);

@@ -77,8 +77,7 @@ fn refuses_invalid_view_definitions() {
 
 #[test]
 fn a_shape_that_recurs_is_learned_for_other_constants_too() {
-    let cluster = TestCluster::new();
-    cluster.run_cluster_command(&format!("up {FLAGS} --rows 200000..200000")).assert_success();
+    let cluster = TestCluster::new().start_processes(&format!("{FLAGS} --rows 200000..200000"));
     let format_sql = |sex: &str| {
         format!(
             "SELECT LEFT(diagnosis_code, 2), COUNT(*) FROM records WHERE sex = '{sex}' GROUP BY 1"
