@@ -16,7 +16,9 @@ use vfq_core::query::Query;
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::Scan;
 use vfq_core::state::ViewRecord;
+use vfq_net::LinkError;
 use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, ProveRequest};
+use vfq_net::protocol::RequestError;
 use vfq_verify::VerifiedState;
 
 use super::{Progress, QueryOptions};
@@ -26,10 +28,8 @@ use crate::{QueryError, Session};
 
 /// The age of a view by which owners have normally published it.
 const PUBLICATION_PERIOD_MS: u64 = 13_000;
-/// The age of a view from which a query that could run stops waiting for slow owners,
+/// The age of a view from which a query with a margin of coverage stops waiting for slow owners.
 const MAX_WAIT_MS: u64 = 16_000;
-/// unless coverage has no margin and they keep publishing this often.
-const MAX_PUBLICATION_GAP_MS: u64 = 2_000;
 /// In a large network some owner is always just back from an outage and building. So one owner in
 /// this many is not waited for.
 const OWNERS_PER_IGNORED_BUILDER: usize = 1_000;
@@ -38,7 +38,7 @@ const OWNERS_PER_IGNORED_BUILDER: usize = 1_000;
 const POLL_INTERVAL_PER_OWNER: Duration = Duration::from_micros(200);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(800);
-/// The least time without a publication before a query is refused for lack of a new view.
+/// The least time without a publication before a query risks a refusal for lack of a new view.
 const REFUSAL_DELAY_MS: u64 = 10_000;
 /// The time for which a probe waits for a connected owner to reply.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,7 +85,7 @@ impl ViewWait {
         // The margin allows for owners that have the view but are down.
         let has_margin =
             ready_count as f64 >= options.min_coverage.midpoint(1.0) * owner_count as f64;
-        if is_ready && age_ms >= MAX_WAIT_MS && (has_margin || idle_ms >= MAX_PUBLICATION_GAP_MS) {
+        if is_ready && age_ms >= MAX_WAIT_MS && (has_margin || idle_ms >= REFUSAL_DELAY_MS) {
             return false;
         }
         // A probe misses owners that are briefly stalled, so it does not decide a refusal alone.
@@ -129,7 +129,8 @@ fn list_expected_roots<'a>(state: &'a VerifiedState, queries: &[Query]) -> Vec<&
 /// Asks `builders` for the view that they lack, and returns whether more than `ignored_count` of
 /// them reply `MissingView`, which only a connected owner does.
 ///
-/// Both of an owner's coordinators are asked, so one of them cannot end the wait early.
+/// Both of an owner's coordinators are asked, so one of them cannot end the wait early. A probe that
+/// is refused for overload shows nothing, so it does not end the wait either.
 async fn are_more_connected(
     session: &Session,
     view: &ViewRecord,
@@ -156,6 +157,9 @@ async fn are_more_connected(
     let find_connected = async {
         let mut connected = BTreeSet::new();
         while let Some(reply) = replies.next().await {
+            if let Err(LinkError::Request(RequestError::Overloaded(_))) = reply {
+                return true;
+            }
             connected.extend(reply.unwrap_or_default().iter().filter_map(|item| match item {
                 Ok((owner, Outcome::Missing(MissingReason::MissingView))) => Some(owner),
                 _ => None,

@@ -40,6 +40,31 @@ async fn declares_a_view_and_waits_for_every_online_owner() {
 }
 
 #[tokio::test]
+async fn keeps_waiting_for_a_view_while_coordinators_refuse_its_probes() {
+    let network = MockNetwork::start();
+    let set_faults = |is_offline, behavior| {
+        let mut backend = network.lock();
+        backend.owners[0].is_offline = is_offline;
+        backend.behaviors = [behavior; 2];
+    };
+    set_faults(true, Behavior::RefusesProofs);
+    let (sender, mut events) = tokio::sync::mpsc::unbounded_channel();
+    let mut options = require_coverage(1.0);
+    options.on_progress = Some(Arc::new(move |progress| sender.send(progress).unwrap()));
+    let session = network.connect().await;
+    let end_overload = async {
+        for _ in 0..8 {
+            events.recv().await.expect("the query still waits");
+            network.lock().registry.advance_clock(11_000);
+        }
+        set_faults(false, Behavior::Honest);
+    };
+    let query = async move { session.query(COUNT_BY_DAYS, &options).await };
+    let (answer, ()) = tokio::join!(query, end_overload);
+    assert_eq!(get_counts(&answer.unwrap()), [20 * 14]);
+}
+
+#[tokio::test]
 async fn keeps_excluding_owners_whose_view_is_above_or_below_its_bounds() {
     let network = MockNetwork::start();
     network.lock().owners[1].on_demand_rows = Some(build_rows(60, ["E11.9"; 3]));
