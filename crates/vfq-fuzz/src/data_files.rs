@@ -5,8 +5,8 @@ use std::sync::Once;
 
 use vfq_core::ids::AttributeId;
 use vfq_files::fixtures::get_fixture_path;
-use vfq_ingest::overlap::{Evidence, KnownRowsBuilder, OverlapDetector, SketchBuilder};
-use vfq_ingest::{IngestOptions, RowReader};
+use vfq_ingest::overlap::ProfileBuilder;
+use vfq_ingest::{FingerprintKey, IngestOptions, RowReader};
 
 use crate::Target;
 use crate::fixture::FIXTURE;
@@ -43,29 +43,25 @@ fn read_parquet_files() -> Vec<Vec<u8>> {
     ["duckdb", "pyarrow-none", "pyarrow-delta", "pyarrow-zstd", "pyarrow-lz4"].map(read_file).into()
 }
 
-/// The rows of an accepted file satisfy the schema, and a second load of them would add nothing.
+/// The rows of an accepted file satisfy the schema, and each has a fingerprint.
 fn check_file(input: &[u8]) -> Option<()> {
     // libFuzzer's panic hook would abort before the reader can return its error.
     static PANIC_HANDLER: Once = Once::new();
     PANIC_HANDLER.call_once(|| vfq_ingest::set_decoder_panic_handler(drop));
     let schema = FIXTURE.state.catalog().attributes();
     let attributes = Vec::from_iter((0..).map(AttributeId).zip(schema.iter().cloned()));
-    let reader = RowReader::from_stream(input, &attributes, &IngestOptions::default());
+    let reader = RowReader::from_stream(
+        input,
+        &attributes,
+        &IngestOptions::default(),
+        FingerprintKey([0; _]),
+    );
     let batches: Result<Vec<_>, _> =
         reader.and_then(|reader| reader.take(MAX_BATCH_COUNT).collect());
     for batch in batches.map_err(|error| error.to_string()).ok()? {
-        batch.validate(schema).unwrap();
-        let (mut builder, mut known_rows) = (SketchBuilder::default(), KnownRowsBuilder::default());
-        builder.add_batch(&batch);
-        let sketch = builder.finish();
-        let mut detector = OverlapDetector::new(vec![&sketch]);
-        detector.add_batch(&batch);
-        assert!(matches!(
-            detector.finish().1[0],
-            Evidence::Conclusive | Evidence::ProbableEquality
-        ));
-        known_rows.add_batch(&batch, &sketch.attributes);
-        assert_eq!(known_rows.finish().select_new_rows(batch).row_count, 0);
+        batch.rows.validate(schema).unwrap();
+        assert_eq!(batch.fingerprints.len(), batch.rows.row_count);
+        ProfileBuilder::default().add_batch(&batch);
     }
     Some(())
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use clap::Parser;
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::AttributeId;
-use vfq_ingest::{IngestOptions, RowReader};
+use vfq_ingest::{FingerprintKey, IngestOptions, RowReader};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,10 +26,11 @@ fn main() -> anyhow::Result<()> {
     let Arguments { options, count: is_counting, data_file } = Arguments::parse();
     let attributes = Vec::from_iter((0..).map(AttributeId).zip(build_base_schema()));
     let start_time = Instant::now();
-    let mut reader = RowReader::from_file(File::open(data_file)?, &attributes, &options)?;
+    let key = FingerprintKey([0; _]);
+    let mut reader = RowReader::from_file(File::open(data_file)?, &attributes, &options, key)?;
     let mut row_count = 0;
     for batch in &mut reader {
-        let batch = batch?;
+        let batch = batch?.rows;
         row_count += batch.row_count;
         for row_index in (0..batch.row_count).filter(|_| !is_counting) {
             let fields = attributes.iter().map(|(id, attribute)| {

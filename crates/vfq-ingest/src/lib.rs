@@ -1,7 +1,7 @@
-//! Reads an owner's CSV, JSON Lines or Parquet file as a stream of typed
-//! [`RowBatch`](vfq_core::rows::RowBatch) values, and recognizes rows that were loaded before.
+//! Reads an owner's CSV, JSON Lines or Parquet file as a stream of [`SourceBatch`] values,
+//! and recognizes rows that were loaded before.
 //!
-//! Only mapped columns are converted, so nothing else in the file can reach storage. A value is
+//! Only mapped columns are converted, and the others only enter a keyed fingerprint. A value is
 //! either stored exactly, or reported in [`RowReader::format_notices`], or rejected with its line,
 //! column and cause. Callers must discard earlier batches when a later one fails.
 
@@ -9,7 +9,9 @@ mod column;
 mod date;
 mod error;
 mod field;
+mod fingerprint;
 mod format;
+mod identifiers;
 mod mapping;
 mod notation;
 mod notice;
@@ -17,11 +19,14 @@ mod number;
 mod options;
 pub mod overlap;
 mod reader;
+mod row_hash;
 mod totals;
 mod value;
 
 pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};
+pub use fingerprint::{FingerprintKey, SourceBatch};
 pub use format::set_decoder_panic_handler;
+pub use identifiers::Identifiers;
 pub use options::{
     ColumnMapping, DecimalSeparator, Delimiter, IngestOptions, OptionError, RepeatedRows,
     TotalsRows,

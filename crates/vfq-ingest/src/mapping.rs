@@ -1,10 +1,14 @@
 //! Assigns the columns of a file to attributes, by name.
 
-use vfq_core::ids::AttributeId;
-use vfq_core::schema::Attribute;
+use std::collections::HashMap;
 
-use crate::ColumnMapping;
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::{Attribute, ValueType};
+
 use crate::error::{ColumnError, IngestError};
+use crate::fingerprint::{ColumnUse, FieldHasher};
+use crate::identifiers::is_identifier_name;
+use crate::{ColumnMapping, IngestOptions};
 
 /// An attribute and the name of the column that supplies it.
 #[derive(Clone)]
@@ -20,14 +24,17 @@ pub(crate) struct Mapping {
     pub columns: Vec<MappedColumn>,
     /// Whether the user listed the columns, so that each must exist.
     is_explicit: bool,
+    /// The identifier columns that the user listed.
+    pub id_columns: Vec<String>,
 }
 
 impl Mapping {
     /// Resolves `mappings`. If there is none, each attribute is read from the column of its name.
     pub fn new(
         attributes: &[(AttributeId, Attribute)],
-        mappings: &[ColumnMapping],
+        IngestOptions { mappings, id_columns, .. }: &IngestOptions,
     ) -> Result<Self, IngestError> {
+        let id_columns = id_columns.clone();
         let map_column =
             |(attribute_id, attribute): &(AttributeId, Attribute), name: &str| MappedColumn {
                 attribute_id: *attribute_id,
@@ -36,7 +43,7 @@ impl Mapping {
             };
         if mappings.is_empty() {
             let columns = attributes.iter().map(|entry| map_column(entry, &entry.1.name));
-            return Ok(Self { columns: columns.collect(), is_explicit: false });
+            return Ok(Self { columns: columns.collect(), is_explicit: false, id_columns });
         }
         let mut columns: Vec<MappedColumn> = Vec::new();
         for ColumnMapping { attribute, column } in mappings {
@@ -51,7 +58,7 @@ impl Mapping {
             }
             columns.push(map_column(entry, column));
         }
-        Ok(Self { columns, is_explicit: true })
+        Ok(Self { columns, is_explicit: true, id_columns })
     }
 
     /// Returns the columns that a file with `names` supplies, each with its index in `names`.
@@ -81,7 +88,12 @@ impl Mapping {
                 let known = missing.iter().map(|column| column.name.clone()).collect();
                 Err(ColumnError::NoMatch { names: names.into(), known })
             }
-            _ => Ok(()),
+            _ => match self.id_columns.iter().find(|name| find_matches(names, name).is_empty()) {
+                Some(name) => {
+                    Err(ColumnError::Missing { column: name.clone(), names: names.into() })
+                }
+                None => Ok(()),
+            },
         }
     }
 
@@ -96,6 +108,38 @@ impl Mapping {
             self.columns.iter().flat_map(|column| find_matches(names, &column.name)).collect();
         let indexes = (0..names.len()).filter(|index| !mapped_indexes.contains(index));
         indexes.map(|index| names[index].as_str()).filter(|name| !name.is_empty()).collect()
+    }
+
+    /// Returns the `names` that the user listed as identifiers, or else the unmapped ones that are
+    /// named like identifiers.
+    pub fn list_identifier_names<'a>(&self, names: &'a [String]) -> Vec<&'a str> {
+        if self.id_columns.is_empty() {
+            let names = self.list_unmapped_names(names).into_iter();
+            return names.filter(|name| is_identifier_name(name)).collect();
+        }
+        let is_listed = |name: &&str| self.id_columns.iter().any(|id| is_similar_name(id, name));
+        names.iter().map(String::as_str).filter(is_listed).collect()
+    }
+
+    /// Returns the index and the hasher of each column that fingerprints cover. Unnamed columns hold
+    /// row numbers, so they are omitted.
+    pub fn create_hashers(&self, names: &[String]) -> Vec<(usize, FieldHasher)> {
+        let (identifier_names, unmapped_names) =
+            (self.list_identifier_names(names), self.list_unmapped_names(names));
+        if identifier_names.is_empty() && unmapped_names.is_empty() {
+            return Vec::new();
+        }
+        let date_names = (self.columns.iter())
+            .filter(|column| column.attribute.value_type == ValueType::Date)
+            .flat_map(|column| find_matches(names, &column.name))
+            .map(|index| (names[index].as_str(), ColumnUse::Date));
+        let mut uses = HashMap::<_, _>::from_iter(date_names);
+        uses.extend(unmapped_names.into_iter().map(|name| (name, ColumnUse::Unmapped)));
+        uses.extend(identifier_names.into_iter().map(|name| (name, ColumnUse::Identifier)));
+        let create_hasher = |name: &str| Some(FieldHasher::new(name, *uses.get(name)?));
+        (names.iter().enumerate())
+            .filter_map(|(index, name)| Some((index, create_hasher(name)?)))
+            .collect()
     }
 }
 
@@ -126,7 +170,7 @@ fn find_matches(names: &[String], name: &str) -> Vec<usize> {
     indexes
 }
 
-fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+pub(crate) fn normalize_name(name: &str) -> impl Iterator<Item = char> {
     name.chars()
         .filter(|&character| !character.is_whitespace() && !matches!(character, '_' | '-'))
         .flat_map(char::to_lowercase)

@@ -18,6 +18,10 @@ pub struct IngestOptions {
     #[serde(rename = "columns", serialize_with = "serialize_mappings")]
     #[serde(deserialize_with = "deserialize_mappings")]
     pub mappings: Vec<ColumnMapping>,
+    /// A column that identifies a record, with any others given. By default, those named like claim_id
+    #[arg(long = "id-column", value_name = "COLUMN")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub id_columns: Vec<String>,
     /// The field separator of a CSV file; by default it is detected
     #[arg(long, value_name = "CHAR")]
     pub delimiter: Option<Delimiter>,
@@ -33,7 +37,7 @@ pub struct IngestOptions {
     /// What to do with rows that may be totals; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub totals_rows: Option<TotalsRows>,
-    /// What to do if the file only partly repeats an earlier one; by default that is an error
+    /// What to do with rows that may repeat earlier files; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub repeated_rows: Option<RepeatedRows>,
 }
@@ -106,6 +110,11 @@ impl IngestOptions {
         });
         Self {
             mappings: [defaults.mappings, self.mappings].concat(),
+            id_columns: if self.id_columns.is_empty() {
+                defaults.id_columns
+            } else {
+                self.id_columns
+            },
             delimiter: self.delimiter.or(defaults.delimiter),
             date_format: self.date_format.or(defaults.date_format),
             decimal_separator: self.decimal_separator.or(defaults.decimal_separator),

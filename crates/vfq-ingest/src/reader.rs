@@ -11,9 +11,12 @@ use vfq_core::schema::Attribute;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::error::IngestError;
+use crate::fingerprint::{FieldSums, FingerprintKey, SourceBatch, hash_name};
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
+use crate::identifiers::{IdentifierChecker, Identifiers};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notice::Notices;
+use crate::row_hash::mix_bits;
 use crate::totals::TotalsChecker;
 use crate::value::ValueParser;
 
@@ -32,20 +35,23 @@ pub struct RowReader<'a> {
     reported_names: Option<Vec<String>>,
     columns: Vec<MappedColumn>,
     column_readers: Vec<ColumnReader>,
+    key: FingerprintKey,
+    identifiers: IdentifierChecker,
     totals: TotalsChecker,
     notices: Notices,
     has_failed: bool,
 }
 
 impl<'a> RowReader<'a> {
-    /// Reads a regular `file`, from its start, for an owner that holds `attributes`.
+    /// Reads a regular `file`, from its start, for an owner that holds `attributes` and `key`.
     pub fn from_file(
         file: File,
         attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
+        key: FingerprintKey,
     ) -> Result<Self, IngestError> {
-        let mapping = Mapping::new(attributes, &options.mappings)?;
-        Self::new(open_file(file, &mapping, options)?, mapping, attributes, options)
+        let mapping = Mapping::new(attributes, options)?;
+        Self::new(open_file(file, &mapping, options)?, mapping, attributes, options, key)
     }
 
     /// Reads `input` sequentially. Parquet needs random access, so it is first copied to memory.
@@ -53,14 +59,25 @@ impl<'a> RowReader<'a> {
         input: impl Read + Send + 'a,
         attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
+        key: FingerprintKey,
     ) -> Result<Self, IngestError> {
-        let mapping = Mapping::new(attributes, &options.mappings)?;
-        Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options)
+        let mapping = Mapping::new(attributes, options)?;
+        Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options, key)
     }
 
-    /// Returns whether the input so far has a column that is not stored.
-    pub fn has_unmapped_columns(&self) -> bool {
-        !self.mapping.list_unmapped_names(self.source.column_names()).is_empty()
+    /// Describes the identifier columns of the input so far, if it has any.
+    pub fn describe_identifiers(&self) -> Option<Identifiers> {
+        let column_names = self.source.column_names();
+        let names = self.mapping.list_identifier_names(column_names);
+        let names = Vec::from_iter(names.into_iter().map(str::to_owned));
+        let attribute_hashes = (self.columns.iter())
+            .filter(|column| column_names.contains(&column.name))
+            .map(|column| mix_bits(u64::from(column.attribute_id.0) + 1));
+        let hashes = names.iter().map(|name| hash_name(name)).chain(attribute_hashes);
+        let layout = hashes.fold(0, u64::wrapping_add);
+        let is_declared = !self.mapping.id_columns.is_empty();
+        let reliability = self.identifiers.get_reliability(&names, is_declared);
+        (!names.is_empty()).then_some(Identifiers { names, layout, reliability })
     }
 
     /// Returns one message for each kind of input so far that was skipped or not stored literally.
@@ -79,6 +96,7 @@ impl<'a> RowReader<'a> {
         mapping: Mapping,
         attributes: &[(AttributeId, Attribute)],
         options: &IngestOptions,
+        key: FingerprintKey,
     ) -> Result<Self, IngestError> {
         let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
@@ -95,6 +113,8 @@ impl<'a> RowReader<'a> {
         Ok(Self {
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
             totals: TotalsChecker::new(options.totals_rows, columns.len()),
+            key,
+            identifiers: IdentifierChecker::default(),
             source,
             next_chunks: None,
             mapping,
@@ -105,7 +125,7 @@ impl<'a> RowReader<'a> {
         })
     }
 
-    fn read_batch(&mut self) -> Result<Option<RowBatch>, IngestError> {
+    fn read_batch(&mut self) -> Result<Option<SourceBatch>, IngestError> {
         let outcome = self.read_rows();
         let results: Vec<_> =
             self.column_readers.par_iter_mut().map(ColumnReader::take_column).collect();
@@ -123,19 +143,21 @@ impl<'a> RowReader<'a> {
         if let Some(error) = errors.into_iter().min_by_key(|error| error.position) {
             return Err(IngestError::InvalidValue(error));
         }
-        batch.row_count = outcome?;
+        let sums = outcome?;
+        batch.row_count = sums.len();
         if batch.row_count == 0 {
             self.totals.check_last_row(&self.columns)?;
             return Ok(None);
         }
         self.totals.add_batch(&self.columns, &batch);
-        Ok(Some(batch))
+        self.identifiers.add_rows(&sums);
+        Ok(Some(self.key.fingerprint_rows(batch, &sums)))
     }
 
-    /// Passes the fields of one batch to the columns, and returns the number of its rows.
-    fn read_rows(&mut self) -> Result<usize, IngestError> {
-        let (mut row_count, mut step_row_count) = (0, 0);
-        while row_count + step_row_count <= TARGET_BATCH_ROW_COUNT {
+    /// Passes the fields of one batch to the columns, and returns the sums of each row.
+    fn read_rows(&mut self) -> Result<Vec<FieldSums>, IngestError> {
+        let (mut sums, mut step_row_count) = (Vec::new(), 0);
+        while sums.len() + step_row_count <= TARGET_BATCH_ROW_COUNT {
             let mut chunks =
                 self.next_chunks.take().unwrap_or_else(|| self.source.read_chunks())?;
             if chunks.is_empty() {
@@ -155,19 +177,19 @@ impl<'a> RowReader<'a> {
             );
             self.next_chunks = Some(next_chunks);
             step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
-            row_count += step_row_count;
             for chunk in chunks {
+                sums.extend(chunk.sums);
                 self.notices.merge(chunk.notices);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
                 chunk.error.map_or(Ok(()), Err)?;
             }
         }
-        Ok(row_count)
+        Ok(sums)
     }
 }
 
 impl Iterator for RowReader<'_> {
-    type Item = Result<RowBatch, IngestError>;
+    type Item = Result<SourceBatch, IngestError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         if self.has_failed {

@@ -75,7 +75,9 @@ impl OwnerHandle {
         batch: RowBatch,
     ) -> Result<Publication, OwnerError> {
         let stored = match Load::begin(&self.context, id, String::new()).await? {
-            LoadStart::New(load) => load.append_rows(batch).await?.commit(Vec::new()).await?,
+            LoadStart::New(load) => {
+                load.append_rows(batch, Vec::new()).await?.commit(Vec::new()).await?
+            }
             LoadStart::Duplicate(stored) => stored,
         };
         wait_until_published(&self.context, stored).await

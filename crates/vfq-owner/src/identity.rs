@@ -30,3 +30,8 @@ impl Identity {
         })
     }
 }
+
+/// Reads the key for the fingerprints of source rows. Like the row secret, it never changes.
+pub fn read_fingerprint_key(config: &OwnerConfig) -> Result<[u8; 16], FileError> {
+    Ok(Identity::read(config)?.row_hasher.derive_source_key())
+}

@@ -47,6 +47,7 @@ pub use control::ControlClient;
 pub use disclosure::DisclosurePolicy;
 pub use error::{OwnerError, RowLoss};
 pub use handle::{OwnerHandle, start_owner};
+pub use identity::read_fingerprint_key;
 pub use limits::ResourceLimits;
 pub use load::{ContentHasher, LoadDescription, LoadId, LoadStart, StoredLoad};
 pub use query_log::{LoggedQuery, LoggedView, read_query_log};

@@ -52,10 +52,10 @@ impl<R: Read> ContentHasher<R> {
         Self { content, hasher: blake3::Hasher::new_derive_key("vfq/load-content/v1") }
     }
 
-    /// Reads any remaining bytes, and returns the key and the size of the whole content.
-    pub fn finish(mut self) -> io::Result<(LoadId, u64)> {
+    /// Reads any remaining bytes, and returns the key of the whole content.
+    pub fn finish(mut self) -> io::Result<LoadId> {
         self.hasher.update_reader(self.content)?;
-        Ok((LoadId(Hash(self.hasher.finalize().into())), self.hasher.count()))
+        Ok(LoadId(Hash(self.hasher.finalize().into())))
     }
 }
 
@@ -148,13 +148,18 @@ impl Load {
         self.rules.attributes.iter().map(|&id| (id, schema[id.index()].clone())).collect()
     }
 
-    /// Validates and writes `batch`. An error aborts the load.
-    pub async fn append_rows(mut self, batch: RowBatch) -> Result<Self, OwnerError> {
+    /// Validates and writes `batch`, with a fingerprint for each row or with none. An error aborts
+    /// the load.
+    pub async fn append_rows(
+        mut self,
+        batch: RowBatch,
+        fingerprints: Vec<u64>,
+    ) -> Result<Self, OwnerError> {
         let (rules, first_row) = (self.rules.clone(), self.next_row);
         self.next_row = first_row.saturating_add(batch.row_count as u64);
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let result = rules.check_batch(&batch, first_row);
-            (result.and_then(|()| write_batch(context, &batch, first_row)))
+            (result.and_then(|()| write_batch(context, &batch, &fingerprints, first_row)))
                 .and_then(|()| check_space_for_rows(&context.config))
                 .inspect_err(|_| context.access_rows(RowStore::abort_load))
         });
@@ -244,11 +249,25 @@ fn list_attributes(state: &VerifiedOwnerState, row_index: u64) -> Vec<AttributeI
         .collect()
 }
 
-fn write_batch(context: &Context, batch: &RowBatch, first_row: u64) -> Result<(), OwnerError> {
-    (0..batch.row_count).step_by(MAX_BLOCK_ROWS).try_for_each(|start| {
-        let rows = batch.slice(start..batch.row_count.min(start + MAX_BLOCK_ROWS));
-        let block =
-            EncodedBlock::new(&context.identity.row_hasher, first_row + start as u64, &rows);
+fn write_batch(
+    context: &Context,
+    batch: &RowBatch,
+    fingerprints: &[u64],
+    first_row: u64,
+) -> Result<(), OwnerError> {
+    let (row_count, fingerprint_count) = (batch.row_count, fingerprints.len());
+    if ![0, row_count].contains(&fingerprint_count) {
+        let reason = format!("a batch of {row_count} rows has {fingerprint_count} fingerprints");
+        return Err(OwnerError::InvalidInput(reason));
+    }
+    (0..row_count).step_by(MAX_BLOCK_ROWS).try_for_each(|start| {
+        let rows = start..row_count.min(start + MAX_BLOCK_ROWS);
+        let block = EncodedBlock::new(
+            &context.identity.row_hasher,
+            first_row + start as u64,
+            &batch.slice(rows.clone()),
+            fingerprints.get(rows).unwrap_or_default(),
+        );
         context.access_rows(|store| store.write_block(block))
     })
 }

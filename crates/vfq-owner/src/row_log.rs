@@ -118,6 +118,12 @@ impl RowHasher {
         Self(HashKey(blake3::derive_key("vfq/row-log-salt/v1", &key_material)))
     }
 
+    /// Derives the key for the fingerprints of source rows.
+    pub fn derive_source_key(&self) -> [u8; 16] {
+        let key = blake3::derive_key("vfq/source-fingerprint-key/v1", &self.0.0);
+        *key.first_chunk().expect("a derived key has 32 bytes")
+    }
+
     /// Returns a value that identifies the secret without revealing it.
     pub fn fingerprint(&self) -> u64 {
         let digest = hash_value("vfq/row-log-fingerprint/v1", &self.0.0);

@@ -46,9 +46,9 @@ struct MemberCollector<'a, 'b>(&'b mut Vec<(Key<'a>, &'a RawValue)>);
 
 impl<'a> JsonLinesSource<'a> {
     pub fn new(reader: TextReader<'a>, mapping: &Mapping, options: &IngestOptions) -> Self {
-        let parent_paths = mapping.columns.iter().flat_map(|MappedColumn { name, .. }| {
-            name.match_indices('.').map(|(index, _)| name[..index].to_owned())
-        });
+        let names = mapping.columns.iter().map(|column| &column.name).chain(&mapping.id_columns);
+        let parent_paths = names
+            .flat_map(|name| name.match_indices('.').map(|(index, _)| name[..index].to_owned()));
         let parser = ObjectParser {
             mapping: mapping.clone(),
             parent_paths: parent_paths.collect(),
@@ -168,7 +168,7 @@ impl ObjectParser {
             columns.iter().filter_map(|(index, column)| index.map(|_| column.name.clone())),
         );
         keys.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
-        Ok(RowLayout::new(names, columns, self.totals_rows))
+        Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows))
     }
 }
 

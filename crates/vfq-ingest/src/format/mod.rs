@@ -20,6 +20,7 @@ use self::text::TextReader;
 use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
+use crate::fingerprint::FieldSums;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notices;
 use crate::totals::LabeledRow;
@@ -59,6 +60,8 @@ pub(crate) struct FieldChunk {
     /// The position of each record.
     pub positions: Vec<Position>,
     pub columns: Vec<FieldColumn>,
+    /// The hashes of each record's fields.
+    pub sums: Vec<FieldSums>,
     pub labeled_rows: Vec<LabeledRow>,
     pub notices: Notices,
     /// The malformed row that follows the records, if any.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use super::FieldChunk;
 use crate::error::{IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
-use crate::mapping::MappedColumn;
+use crate::fingerprint::{FieldHasher, FieldSums};
+use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
 use crate::options::TotalsRows;
 use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
@@ -41,6 +42,8 @@ pub struct RowLayout {
     roles: Vec<FieldRole>,
     /// For each mapped column, its index in `names`.
     field_indexes: Vec<Option<usize>>,
+    /// The fingerprinted columns, each with its index in `names`.
+    hashers: Vec<(usize, FieldHasher)>,
 }
 
 /// Collects the rows of one block.
@@ -100,6 +103,7 @@ impl RowLayout {
     pub fn new<'a>(
         names: Vec<String>,
         columns: impl IntoIterator<Item = (Option<usize>, &'a MappedColumn)>,
+        mapping: &Mapping,
         totals_rows: Option<TotalsRows>,
     ) -> Self {
         let (mut roles, mut field_indexes) = (vec![FieldRole::Unmapped; names.len()], Vec::new());
@@ -112,7 +116,7 @@ impl RowLayout {
         if totals_rows == Some(TotalsRows::Keep) {
             roles.clear();
         }
-        Self { names, roles, field_indexes }
+        Self { hashers: mapping.create_hashers(&names), names, roles, field_indexes }
     }
 }
 
@@ -147,6 +151,10 @@ impl ChunkBuilder {
             }
         }
         self.chunk.positions.push(position);
+        let sums = self.chunk.sums.push_mut(FieldSums::default());
+        for &(index, hasher) in &layout.hashers {
+            hasher.add_field(sums, get_text(&spans[index]));
+        }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));
         }

@@ -5,20 +5,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::f64::consts::TAU;
-use std::iter::Sum;
+use std::ops::Add;
 
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 
-/// The probability with which one test may take independent rows for repeated ones.
-const SIGNIFICANCE_LEVEL: f64 = 1e-7;
+/// The probability with which one test may take independent rows for [`Evidence::Conclusive`].
+const CONCLUSIVE_LEVEL: f64 = 1e-7;
+/// The same for [`Evidence::Probable`].
+const PROBABLE_LEVEL: f64 = 0.05;
+/// The factor by which the true rate of chance matches may exceed the estimated one.
+const ESTIMATE_MARGIN: f64 = 2.0;
 /// The number of rows from which the probability of equal rows is estimated.
 const ESTIMATE_ROW_COUNT: usize = 256;
-/// The share of rows that may match by chance in any data, in addition to the estimated share.
-const MIN_CHANCE_MATCH_RATE: f64 = 0.01;
-/// With more trials than this, a small error of an estimated match rate would be significant.
-const MAX_ESTIMATED_TRIAL_COUNT: f64 = 64.0;
+
+/// The strength of the evidence that a file repeats stored rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// Chance explains the matches, if there are any.
+    None,
+    /// There are more matches than the estimated rate of equal rows explains.
+    Probable,
+    /// No rate of equal rows explains the matches.
+    Conclusive,
+}
 
 /// How the distinct rows of one date are divided between the file and the stored rows.
 #[derive(Default)]
@@ -26,12 +37,25 @@ pub struct MatchCounts {
     /// A trial for each distinct row of the file, which succeeds if it is stored equally often.
     /// This finds a repeated date however few values the columns have.
     multiplicities: Trials,
+    /// The same for the distinct rows of each earlier file, by its index. This finds a repeated
+    /// file although others have rows of the same dates.
+    multiplicities_by_file: BTreeMap<usize, Trials>,
     /// A trial for each row that occurs twice in all, which succeeds if each side has it once.
-    /// This finds a few repeated rows among any number of unique ones.
+    /// This finds some repeated rows among any number of unique ones.
     pairs: Trials,
-    stored_row_count: usize,
-    /// The number of stored rows that equal exactly one other stored row.
-    paired_stored_row_count: usize,
+    /// The number of distinct rows that both sides have.
+    shared_row_count: usize,
+    file: RowCounts,
+    stored: RowCounts,
+}
+
+/// The rows of one side.
+#[derive(Clone, Copy, Default)]
+struct RowCounts {
+    total: f64,
+    distinct: f64,
+    /// The number of rows that equal another one.
+    duplicate: f64,
 }
 
 /// Independent Bernoulli trials.
@@ -44,54 +68,49 @@ struct Trials {
 }
 
 impl MatchCounts {
-    pub fn add_distinct_row(&mut self, file_count: usize, stored_count: usize) {
-        let is_equal = file_count == stored_count;
+    /// Adds a row that the new file has `file_count` times. `stored_counts` yields the index of each
+    /// earlier file that has it, and how often.
+    pub fn add_distinct_row(
+        &mut self,
+        file_count: usize,
+        stored_counts: impl Iterator<Item = (usize, usize)>,
+    ) {
+        let mut stored_count = 0;
+        for (file_index, count) in stored_counts {
+            let trials = self.multiplicities_by_file.entry(file_index).or_default();
+            trials.add_multiplicity_trial(count, file_count);
+            stored_count += count;
+        }
         if file_count > 0 {
-            // By Stirling's formula, no Poisson distribution gives `file_count` a higher probability.
-            self.multiplicities.add_trial(is_equal, (TAU * file_count as f64).sqrt().recip());
+            self.multiplicities.add_multiplicity_trial(file_count, stored_count);
+            self.shared_row_count += usize::from(stored_count > 0);
         }
         if file_count + stored_count == 2 {
             // If each occurrence is the file's with probability p, this is the maximum of 2p(1 - p).
-            self.pairs.add_trial(is_equal, 0.5);
+            self.pairs.add_trial(file_count == 1, 0.5);
         }
-        self.stored_row_count += stored_count;
-        if stored_count == 2 {
-            self.paired_stored_row_count += 2;
-        }
+        self.file.add_distinct_row(file_count);
+        self.stored.add_distinct_row(stored_count);
     }
 }
 
-/// Returns whether the matches on one of the `dates`, or on all together, reject the null
-/// hypothesis. `collision_probability` is the result of [`estimate_collision_probability`].
-pub fn is_significant(dates: &[MatchCounts], collision_probability: f64) -> bool {
-    let test_trials = |get_trials: fn(&MatchCounts) -> Trials| {
-        let mut trials = dates.iter().map(get_trials);
-        trials.clone().sum::<Trials>().bound_p_value() < SIGNIFICANCE_LEVEL
-            || trials.any(|trials| trials.bound_p_value() < SIGNIFICANCE_LEVEL / dates.len() as f64)
-    };
-    test_trials(|date| date.multiplicities)
-        || test_trials(|date| date.pairs)
-        || estimate_trials(dates, collision_probability).bound_p_value() < SIGNIFICANCE_LEVEL
-}
-
-/// Returns the trials of [`MatchCounts::multiplicities`] with an estimated match rate in place of
-/// the highest possible one. If rows are rarely equal, as few as eight matches are then significant.
-fn estimate_trials(dates: &[MatchCounts], collision_probability: f64) -> Trials {
-    let sum_terms = |get_term: fn(&MatchCounts) -> f64| dates.iter().map(get_term).sum::<f64>();
-    let Trials { count, success_count, .. } = dates.iter().map(|date| date.multiplicities).sum();
-    // This estimate assumes independent columns, although a drug largely determines its price.
-    let column_estimate = collision_probability
-        * sum_terms(|date| date.multiplicities.count * date.stored_row_count as f64);
-    // The Good-Turing estimate assumes instead that both sides have the same distribution.
-    // Adding 1 keeps it from being zero merely because few rows are stored.
-    let row_estimate = count * (sum_terms(|date| date.paired_stored_row_count as f64) + 1.0)
-        / (sum_terms(|date| date.stored_row_count as f64) + 1.0);
-    let expected_count = MIN_CHANCE_MATCH_RATE * count + column_estimate.max(row_estimate);
-    let weight = MAX_ESTIMATED_TRIAL_COUNT / count.max(MAX_ESTIMATED_TRIAL_COUNT);
-    Trials {
-        count: weight * count,
-        success_count: weight * success_count,
-        expected_count: weight * expected_count,
+/// Tests the matches on each of the `dates`, and on all together. `collision_probability` is the
+/// result of [`estimate_collision_probability`], or 0 if there is none.
+pub fn evaluate_matches(dates: &[MatchCounts], collision_probability: f64) -> Evidence {
+    let mut trials_by_file = BTreeMap::<usize, Trials>::new();
+    for (&file_index, &trials) in dates.iter().flat_map(|date| &date.multiplicities_by_file) {
+        let sum = trials_by_file.entry(file_index).or_default();
+        *sum = *sum + trials;
+    }
+    if is_conclusive(dates.iter().map(|date| date.multiplicities))
+        || is_conclusive(dates.iter().map(|date| date.pairs))
+        || has_conclusive_group(trials_by_file.into_values())
+    {
+        Evidence::Conclusive
+    } else if estimate_trials(dates, collision_probability).bound_p_value() < PROBABLE_LEVEL {
+        Evidence::Probable
+    } else {
+        Evidence::None
     }
 }
 
@@ -111,11 +130,54 @@ pub fn estimate_collision_probability(batch: &RowBatch, attributes: &BTreeSet<At
     column_probabilities.product()
 }
 
+fn is_conclusive(groups: impl ExactSizeIterator<Item = Trials> + Clone) -> bool {
+    groups.clone().fold(Trials::default(), Add::add).bound_p_value() < CONCLUSIVE_LEVEL
+        || has_conclusive_group(groups)
+}
+
+fn has_conclusive_group(mut groups: impl ExactSizeIterator<Item = Trials>) -> bool {
+    let level = CONCLUSIVE_LEVEL / groups.len() as f64;
+    groups.any(|trials| trials.bound_p_value() < level)
+}
+
+/// Returns a trial for each distinct row of the file, which succeeds if the row is stored.
+fn estimate_trials(dates: &[MatchCounts], collision_probability: f64) -> Trials {
+    let sum_terms = |get_term: fn(&MatchCounts) -> f64| dates.iter().map(get_term).sum::<f64>();
+    let count = sum_terms(|date| date.file.distinct);
+    let estimates = [
+        // This assumes independent columns, although a drug largely determines its price.
+        collision_probability * sum_terms(|date| date.file.distinct * date.stored.total),
+        // Good-Turing estimates assume instead that both sides have the same distribution: a row of
+        // one side matches as often as the rows of the other side equal each other.
+        count * sum_terms(|date| date.stored.duplicate)
+            / sum_terms(|date| date.stored.total).max(1.0),
+        sum_terms(|date| date.stored.distinct * date.file.duplicate / date.file.total.max(1.0)),
+    ];
+    Trials {
+        count,
+        success_count: sum_terms(|date| date.shared_row_count as f64),
+        expected_count: ESTIMATE_MARGIN * estimates.into_iter().fold(0.0, f64::max),
+    }
+}
+
+impl RowCounts {
+    fn add_distinct_row(&mut self, count: usize) {
+        self.total += count as f64;
+        self.distinct += f64::from(count > 0);
+        self.duplicate += if count > 1 { count as f64 } else { 0.0 };
+    }
+}
+
 impl Trials {
     fn add_trial(&mut self, is_success: bool, max_probability: f64) {
         self.count += 1.0;
         self.success_count += f64::from(is_success);
         self.expected_count += max_probability;
+    }
+
+    /// By Stirling's formula, no Poisson distribution gives `count` a probability above this bound.
+    fn add_multiplicity_trial(&mut self, count: usize, other_count: usize) {
+        self.add_trial(count == other_count, (TAU * count as f64).sqrt().recip());
     }
 
     /// Returns the Chernoff-Hoeffding bound of the probability of at least `success_count` successes.
@@ -133,12 +195,14 @@ impl Trials {
     }
 }
 
-impl Sum for Trials {
-    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
-        items.fold(Self::default(), |sum, item| Self {
-            count: sum.count + item.count,
-            success_count: sum.success_count + item.success_count,
-            expected_count: sum.expected_count + item.expected_count,
-        })
+impl Add for Trials {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            count: self.count + other.count,
+            success_count: self.success_count + other.success_count,
+            expected_count: self.expected_count + other.expected_count,
+        }
     }
 }

@@ -2,9 +2,10 @@
 
 mod csv;
 mod formats;
+mod identifiers;
 mod json_lines;
 mod overlap;
 mod parquet;
-mod row_comparison;
+mod store;
 mod support;
 mod totals;

@@ -1,153 +1,224 @@
-//! Detection of repeated rows, and their subtraction.
+//! Sensitivity and specificity of the comparison of files without identifiers.
 
-use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SEX};
-use vfq_core::encoding::encode;
-use vfq_core::rows::{Column, RowBatch};
-use vfq_ingest::overlap::{
-    Evidence, FileSketch, KnownRowsBuilder, OverlapDetector, RowComparison, SketchBuilder,
-};
+use vfq_core::value::decode_date;
+use vfq_ingest::overlap::AmbiguityCause::{self, NoIdentifier, PartialOverlap};
 
-fn build_batch(amounts: &[i64]) -> RowBatch {
-    RowBatch {
-        row_count: amounts.len(),
-        columns: [(DISPENSE_AMOUNT, Column::Integers(amounts.into()))].into(),
-    }
+use crate::store::{MemoryStore, load_after};
+
+/// A date, an age, a number of days and an amount.
+type Row = [i64; 4];
+
+/// The distribution of the columns other than the date.
+#[derive(Clone, Copy, Debug)]
+enum Distribution {
+    /// Equal rows are very rare.
+    Unique,
+    /// One column with this many equally likely values.
+    Uniform(i64),
+    /// Zipf-distributed amounts of up to this many bits: a few are common, and most are rare.
+    Zipf(f64),
+    /// One of this many drugs determines all three columns.
+    Correlated(i64),
+    /// Unique rows, of which a tenth occur twice, as the lines of one claim do.
+    Clustered,
 }
+use Distribution::{Clustered, Correlated, Uniform, Unique, Zipf};
 
-fn build_sketch(amounts: &[i64], batch_size: usize) -> FileSketch {
-    let mut builder = SketchBuilder::default();
-    amounts.chunks(batch_size).for_each(|amounts| builder.add_batch(&build_batch(amounts)));
-    builder.finish()
-}
-
-fn compare_files(earlier: &[i64], current: &RowBatch) -> Evidence {
-    let sketch = build_sketch(earlier, 100);
-    let mut detector = OverlapDetector::new(vec![&sketch]);
-    for start in (0..current.row_count).step_by(777) {
-        detector.add_batch(&current.slice(start..current.row_count.min(start + 777)));
-    }
-    detector.finish().1[0]
-}
-
-fn compare_rows(stored: &[i64], current: &[i64]) -> bool {
-    let sketch = build_sketch(current, 100);
-    let mut comparison = RowComparison::new(&sketch, &sketch.attributes);
-    comparison.add_file_batch(&build_batch(current));
-    comparison.add_stored_batch(&build_batch(stored));
-    comparison.detect_repetition()
-}
-
-fn generate_amounts(random: &mut ChaCha8Rng, row_count: usize, distinct_count: i64) -> Vec<i64> {
-    (0..row_count).map(|_| random.random_range(0..distinct_count)).collect()
-}
-
-#[test]
-fn recognizes_every_ordinary_kind_of_repeated_export() {
-    for (seed, row_count) in (0..).zip([40, 100, 1_000, 20_000]) {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let [old, new] = [(); 2].map(|()| generate_amounts(&mut random, row_count, 10_000_000));
-        let mut shuffled = [&old[..], &new].concat();
-        shuffled.shuffle(&mut random);
-        let rolling_window = [&old[row_count - 16..], &new].concat();
-        for amounts in [
-            [&old[..], &new].concat(),
-            [&new[..], &old].concat(),
-            shuffled,
-            rolling_window,
-            old[..20].into(),
-        ] {
-            let mut batch = build_batch(&amounts);
-            assert_eq!(compare_files(&old, &batch), Evidence::Conclusive, "seed {seed}");
-            batch.columns.insert(AGE, Column::Integers(vec![1; amounts.len()]));
-            assert_eq!(compare_files(&old, &batch), Evidence::Conclusive, "seed {seed}");
-        }
-        assert_eq!(compare_files(&old, &build_batch(&new)), Evidence::None);
-    }
-}
-
-#[test]
-fn independent_files_are_never_conclusive_however_many_rows_they_share() {
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    for distinct_count in [1, 3, 12, 20, 64, 300, 3_000] {
-        for row_count in [1, 5, 16, 20, 64, 300, 3_000].repeat(40) {
-            let [old, new] =
-                [(); 2].map(|()| generate_amounts(&mut random, row_count, distinct_count));
-            assert!(!compare_rows(&old, &new), "{old:?} {new:?}");
-            assert_ne!(
-                compare_files(&old, &build_batch(&new)),
-                Evidence::Conclusive,
-                "{old:?} {new:?}"
-            );
-        }
-    }
-}
-
-#[test]
-fn comparison_finds_undated_excerpts_but_not_the_common_rows_of_independent_files() {
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    let [old, new] = [1_000, 200].map(|count| generate_amounts(&mut random, count, 10_000_000));
-    assert!(
-        compare_rows(&old, &old[500..530]) && compare_rows(&old, &[&old[500..700], &new].concat())
-    );
-    for exponent in [2.0, 5.0, 8.0, 11.0, 16.0, 24.0] {
-        for (stored_count, row_count) in
-            [(3, 3), (30, 30), (300, 300), (5_000, 10), (5_000, 500)].repeat(20)
-        {
-            // Zipf-distributed amounts: a few are common, and most are rare.
-            let [old, new] = [stored_count, row_count].map(|count| {
-                Vec::from_iter(
-                    (0..count).map(|_| f64::exp2(random.random_range(0.0..exponent)) as i64),
-                )
-            });
-            assert!(!compare_rows(&old, &new), "{exponent} {stored_count} {row_count}");
-        }
-    }
-}
-
-#[test]
-fn subtraction_equals_the_multiset_difference() {
-    for seed in 0..50 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let [stored, current] =
-            [300, 400].map(|count| generate_amounts(&mut random, count, 1 << (seed % 10)));
-        let mut expected = current.clone();
-        for amount in &stored {
-            if let Some(index) = expected.iter().position(|other| other == amount) {
-                expected.remove(index);
+impl Distribution {
+    fn generate_rows(
+        self,
+        random: &mut ChaCha8Rng,
+        row_count: usize,
+        dates: Range<i64>,
+    ) -> Vec<Row> {
+        let mut rows = Vec::new();
+        while rows.len() < row_count {
+            let date = random.random_range(dates.clone());
+            let row = match self {
+                Unique | Clustered => {
+                    let [age, days, amount] =
+                        [100, 90, 100_000].map(|end| random.random_range(0..end));
+                    [date, age, days, amount]
+                }
+                Uniform(value_count) => [date, 0, random.random_range(0..value_count), 0],
+                Zipf(bit_count) => {
+                    [date, 0, 0, f64::exp2(random.random_range(0.0..bit_count)) as i64]
+                }
+                Correlated(drug_count) => {
+                    let drug = random.random_range(0..drug_count);
+                    [date, drug % 100, drug % 91, drug]
+                }
+            };
+            rows.push(row);
+            if matches!(self, Clustered) && random.random_bool(0.1) {
+                rows.push(row);
             }
         }
-        let mut builder = KnownRowsBuilder::default();
-        builder.add_batch(&build_batch(&stored), &[DISPENSE_AMOUNT].into());
-        let mut known_rows = builder.finish();
-        assert_eq!(known_rows.select_new_rows(build_batch(&current)), build_batch(&expected));
-        let matched_count = 400 - expected.len() as u64;
-        assert_eq!(
-            (known_rows.matched_row_count, known_rows.unmatched_row_count),
-            (matched_count, 300 - matched_count)
-        );
+        rows
     }
 }
 
-#[test]
-fn sketch_does_not_depend_on_batches() {
-    let amounts = generate_amounts(&mut ChaCha8Rng::seed_from_u64(1), 5_000, 1_000);
-    assert_eq!(build_sketch(&amounts, 7), build_sketch(&amounts, 5_000));
-    assert!(encode(&build_sketch(&amounts, 7)).len() < 1_000);
+fn format_file(rows: &[Row]) -> String {
+    let lines = rows.iter().map(|[day, age, days, cents]| {
+        format!("{},{age},{days},{}.{:02}\n", decode_date(*day), cents / 100, cents % 100)
+    });
+    format!("service_date,age,days_supply,dispense_amount\n{}", String::from_iter(lines))
+}
+
+/// Returns the number of rows that `file` adds to `stored`.
+fn count_added_rows(stored: &[Row], file: &[Row]) -> Result<usize, AmbiguityCause> {
+    load_after(format_file(stored), format_file(file), "")
+}
+
+/// Runs `check` with 3 seeds, or with `VFQ_TEST_SEED_COUNT`.
+fn check_seeds(mut check: impl FnMut(u64, &mut ChaCha8Rng)) {
+    let seed_count = std::env::var("VFQ_TEST_SEED_COUNT").map_or(3, |text| text.parse().unwrap());
+    (0..seed_count).for_each(|seed| check(seed, &mut ChaCha8Rng::seed_from_u64(seed)));
 }
 
 #[test]
-fn sketch_matches_its_test_vector() {
-    let (mut builder, mut batch) = (SketchBuilder::default(), build_batch(&[-5, 1_050]));
-    batch
-        .columns
-        .insert(SEX, Column::Texts { dictionary: ["F".into()].into(), indexes: vec![0, 0] });
-    builder.add_batch(&batch);
-    assert_eq!(
-        hex::encode(encode(&builder.finish())),
-        "02030602000102ceda9286affbd6adcb0101eccabd98c0bdedb2cf0101aa9e81dba8d0dde9ad0100aa9e81db\
-         a8d0dde9ad0100"
-    );
+fn finds_two_repeated_dates_in_a_shuffled_month() {
+    check_seeds(|seed, random| {
+        for (distribution, row_count, late_row_count) in [
+            (Unique, 900, 0),
+            (Unique, 30_000, 3_000),
+            (Uniform(3), 30_000, 0),
+            (Uniform(100), 3_000, 300),
+            (Zipf(16.0), 3_000, 300),
+            (Correlated(200), 3_000, 300),
+            (Clustered, 3_000, 300),
+        ] {
+            let stored = distribution.generate_rows(random, row_count, 0..30);
+            let mut file = distribution.generate_rows(random, row_count, 30..60);
+            file.extend(distribution.generate_rows(random, late_row_count, 0..28));
+            let expected = Ok(file.len());
+            assert_eq!(count_added_rows(&stored, &file), expected, "seed {seed}, {distribution:?}");
+            file.extend(stored.iter().filter(|[date, ..]| *date >= 28));
+            file.shuffle(random);
+            let result = count_added_rows(&stored, &file);
+            assert!(
+                result == expected
+                    || late_row_count > 0 && matches!(result, Err(PartialOverlap { .. })),
+                "seed {seed}, {distribution:?}: {result:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn refuses_a_single_repeated_row_if_no_other_rows_are_equal() {
+    check_seeds(|seed, random| {
+        for (distribution, new_row_count, repeated_row_count) in [
+            (Unique, 0, 1),
+            (Unique, 30, 1),
+            (Unique, 20_000, 1),
+            (Unique, 20_000, 23),
+            (Correlated(100_000), 20_000, 2),
+        ] {
+            let [stored, mut file] = [20_000, new_row_count].map(|row_count| {
+                let rows = distribution.generate_rows(random, row_count, 0..365);
+                Vec::from_iter(BTreeSet::from_iter(rows))
+            });
+            file.extend(stored.choose_multiple(random, repeated_row_count));
+            file.shuffle(random);
+            let result = count_added_rows(&stored, &file);
+            assert!(result.is_err(), "seed {seed}, {distribution:?}, {new_row_count}: {result:?}");
+        }
+    });
+}
+
+#[test]
+fn adds_only_the_new_rows_of_every_ordinary_kind_of_repeated_export() {
+    check_seeds(|seed, random| {
+        for (distribution, row_count) in [(Unique, 40), (Clustered, 1_000), (Uniform(20), 20_000)] {
+            let [old, new] =
+                [0..30, 29..60].map(|days| distribution.generate_rows(random, row_count, days));
+            let mut shuffled = [&old[..], &new].concat();
+            shuffled.shuffle(random);
+            for file in [[&old[..], &new].concat(), [&new[..], &old].concat(), shuffled] {
+                assert_eq!(
+                    count_added_rows(&old, &file),
+                    Ok(new.len()),
+                    "seed {seed}, {distribution:?}"
+                );
+            }
+            assert_eq!(
+                count_added_rows(&old, &old[11..31]),
+                Ok(0),
+                "seed {seed}, {distribution:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn finds_one_of_several_files_with_the_same_dates_although_every_row_is_common() {
+    check_seeds(|seed, random| {
+        let mut store = MemoryStore::default();
+        let mut files = [(); 3].map(|()| Uniform(3).generate_rows(random, 3_000, 0..30));
+        for file in &files {
+            assert_eq!(store.load_file(format_file(file), ""), Ok(3_000), "seed {seed}");
+        }
+        files[0].extend(Uniform(3).generate_rows(random, 10, 0..30));
+        assert_eq!(store.load_file(format_file(&files[0]), ""), Ok(10), "seed {seed}");
+        files[1].extend(Uniform(3).generate_rows(random, 10, 30..31));
+        files[1].shuffle(random);
+        assert!(store.load_file(format_file(&files[1]), "").is_err(), "seed {seed}");
+    });
+}
+
+#[test]
+fn file_with_very_few_values_is_neither_dropped_nor_counted_twice() {
+    for input in ["sex\r\nF\r\nM\r\n", "sex\nM\nF\n", "sex\nF\nM\nF\n"] {
+        assert_eq!(load_after("sex\nF\nM\n", input, ""), Err(NoIdentifier), "{input}");
+    }
+    let mut store = MemoryStore::default();
+    store.load_file("sex\nF\nM\n", "").unwrap();
+    store.files[0].is_replaced = true;
+    assert_eq!(store.load_file("sex\nM\nM\nF\n", ""), Err(NoIdentifier));
+    store.files[0].is_replaced = false;
+    assert_eq!(store.load_file("sex\nM\nM\nF\n", ""), Ok(3));
+}
+
+#[test]
+fn independent_rows_are_never_dropped_and_rarely_refused_however_many_are_equal() {
+    let distributions = [
+        [1, 3, 20, 300].map(Uniform),
+        [2.0, 8.0, 16.0, 24.0].map(Zipf),
+        [10, 100, 1_000, 30_000].map(Correlated),
+    ];
+    let (mut pair_count, mut refused_count) = (0, 0);
+    check_seeds(|seed, random| {
+        for distribution in distributions.into_iter().flatten().chain([Unique, Clustered]) {
+            for row_counts in
+                [[3, 4], [16, 17], [64, 65], [300, 301], [3_000, 10], [30, 3_000], [3_000, 3_001]]
+            {
+                for date_count in [1, 12, 365] {
+                    let [mut stored, mut file] = row_counts.map(|row_count| {
+                        distribution.generate_rows(random, row_count, 0..date_count)
+                    });
+                    if random.random() {
+                        stored.sort_unstable();
+                        file.sort_unstable();
+                    }
+                    let result = count_added_rows(&stored, &file);
+                    pair_count += 1;
+                    refused_count += usize::from(result.is_err());
+                    assert_eq!(
+                        result.unwrap_or(file.len()),
+                        file.len(),
+                        "seed {seed}, {distribution:?}, {row_counts:?} rows, {date_count} dates"
+                    );
+                }
+            }
+        }
+    });
+    println!("{refused_count} of {pair_count} independent files were refused");
+    assert!(refused_count < pair_count / 20);
 }

@@ -4,12 +4,29 @@ use clap::{Args, Command, FromArgMatches};
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
-use vfq_ingest::{IngestError, IngestOptions, RowReader};
+use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RowReader};
 
 /// Parses space-separated command-line `flags`.
 pub fn parse_options(flags: &str) -> IngestOptions {
     let command = IngestOptions::augment_args(Command::new("ingest").no_binary_name(true));
     IngestOptions::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap()
+}
+
+/// Returns the base attributes and three announced ones.
+pub fn list_attributes() -> Vec<(AttributeId, Attribute)> {
+    let announced = [
+        Attribute::new("ndc", ValueType::Code { system: CodeSystem::Plain, max_length: 16 }),
+        Attribute::new("smoker", ValueType::Boolean),
+        Attribute::new("ward", ValueType::Category { values: None }),
+    ];
+    (0..).map(AttributeId).zip(build_base_schema().into_iter().chain(announced)).collect()
+}
+
+pub fn open_reader<'a>(
+    input: &'a [u8],
+    options: &IngestOptions,
+) -> Result<RowReader<'a>, IngestError> {
+    RowReader::from_stream(input, &list_attributes(), options, FingerprintKey([7; _]))
 }
 
 /// Returns the values other than NULL of each row, or the error message.
@@ -26,16 +43,11 @@ pub fn load(
     input: &[u8],
     options: &IngestOptions,
 ) -> Result<(Vec<String>, Vec<String>), IngestError> {
-    let mut schema = build_base_schema();
-    schema
-        .push(Attribute::new("ndc", ValueType::Code { system: CodeSystem::Plain, max_length: 16 }));
-    schema.push(Attribute::new("smoker", ValueType::Boolean));
-    schema.push(Attribute::new("ward", ValueType::Category { values: None }));
-    let attributes: Vec<_> = (0..).map(AttributeId).zip(schema.clone()).collect();
-    let mut reader = RowReader::from_stream(input, &attributes, options)?;
+    let schema = Vec::from_iter(list_attributes().into_iter().map(|(_, attribute)| attribute));
+    let mut reader = open_reader(input, options)?;
     let mut rows = Vec::new();
     for batch in &mut reader {
-        let batch = batch?;
+        let batch = batch?.rows;
         batch.validate(&schema).unwrap();
         rows.extend((0..batch.row_count).map(|row_index| {
             let fields = batch.columns.iter().map(|(id, column)| {

@@ -1,5 +1,6 @@
 //! A command's side of the control socket.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::Path;
@@ -115,9 +116,13 @@ impl ControlClient {
         self.send_request(Request::BeginLoad { id, name }).await
     }
 
-    /// Adds `batch` to the load. An error aborts the load.
-    pub async fn append_rows(&mut self, batch: RowBatch) -> Result<(), OwnerError> {
-        self.send_request(Request::AppendRows(batch)).await
+    /// Adds `batch` to the load, with a fingerprint for each row or with none. An error aborts the load.
+    pub async fn append_rows(
+        &mut self,
+        batch: RowBatch,
+        fingerprints: Vec<u64>,
+    ) -> Result<(), OwnerError> {
+        self.send_request(Request::AppendRows { batch, fingerprints }).await
     }
 
     /// Makes the load durable together with `summary`. The owner then publishes it whether or not
@@ -140,17 +145,21 @@ impl ControlClient {
         }
     }
 
-    /// Passes the stored rows with indexes in `rows` to `visit`, in order.
+    /// Passes the `attributes` of the stored `rows` to `visit`, in order, with the fingerprint of
+    /// each row. That is 0 if none was stored.
     pub async fn read_rows(
         &mut self,
         mut rows: Range<u64>,
-        mut visit: impl FnMut(&RowBatch),
+        attributes: &BTreeSet<AttributeId>,
+        mut visit: impl FnMut(RowBatch, Vec<u64>),
     ) -> Result<(), OwnerError> {
         while !rows.is_empty() {
-            for batch in self.send_request::<Vec<RowBatch>>(Request::ReadRows(rows.clone())).await?
-            {
+            let request = Request::ReadRows { rows: rows.clone(), attributes: attributes.clone() };
+            let batches: Vec<(RowBatch, Vec<u64>)> = self.send_request(request).await?;
+            for (batch, mut fingerprints) in batches {
                 rows.start += batch.row_count as u64;
-                visit(&batch);
+                fingerprints.resize(batch.row_count, 0);
+                visit(batch, fingerprints);
             }
         }
         Ok(())

@@ -24,11 +24,14 @@ pub fn build_control_requests() -> Vec<Vec<u8>> {
     let requests = build_base_schema().into_iter().map(Request::Announce).chain([
         Request::GetStatus,
         Request::BeginLoad { id, name: "visits.csv".into() },
-        Request::AppendRows(RowBatch { row_count: 3, columns: columns.into() }),
+        Request::AppendRows {
+            batch: RowBatch { row_count: 3, columns: columns.into() },
+            fingerprints: vec![1, 0, u64::MAX],
+        },
         Request::CommitLoad { summary: vec![1, 2, 3] },
         Request::WaitUntilPublished(StoredLoad { id, rows: 5..9 }),
         Request::ListLoads { first_row: 5 },
-        Request::ReadRows(5..9),
+        Request::ReadRows { rows: 5..9, attributes: [AGE].into() },
     ]);
     requests.map(|request| encode(&(PROTOCOL_VERSION, Duration::from_secs(30), request))).collect()
 }
@@ -43,9 +46,10 @@ pub fn check_control_request(frame: &[u8]) -> Option<()> {
         Request::Announce(attribute) => {
             attribute.validate().map_err(|error| error.to_string()).ok()
         }
-        Request::AppendRows(batch) => {
+        Request::AppendRows { batch, fingerprints } => {
             batch.validate(&build_base_schema()).map_err(|error| error.to_string()).ok()?;
-            EncodedBlock::new(&HASHER, 5, &batch.slice(0..batch.row_count.min(MAX_BLOCK_ROWS)));
+            let rows = batch.slice(0..batch.row_count.min(MAX_BLOCK_ROWS));
+            EncodedBlock::new(&HASHER, 5, &rows, &fingerprints);
             Some(())
         }
         _ => Some(()),

@@ -9,6 +9,7 @@ mod client;
 pub mod fuzzing;
 mod server;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -19,6 +20,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
+use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 
@@ -28,7 +30,7 @@ use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 type Connection = Framed<UnixStream, LengthDelimitedCodec>;
@@ -38,11 +40,11 @@ enum Request {
     GetStatus,
     Announce(Attribute),
     BeginLoad { id: LoadId, name: String },
-    AppendRows(RowBatch),
+    AppendRows { batch: RowBatch, fingerprints: Vec<u64> },
     CommitLoad { summary: Vec<u8> },
     WaitUntilPublished(StoredLoad),
     ListLoads { first_row: u64 },
-    ReadRows(Range<u64>),
+    ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

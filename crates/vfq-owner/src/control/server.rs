@@ -147,8 +147,9 @@ async fn handle_request(
                 LoadStart::Duplicate(stored) => LoadStart::Duplicate(stored),
             })
         }
-        Request::AppendRows(batch) => {
-            *load = Some(load.take().ok_or(OwnerError::LoadInterrupted)?.append_rows(batch).await?);
+        Request::AppendRows { batch, fingerprints } => {
+            let current_load = load.take().ok_or(OwnerError::LoadInterrupted)?;
+            *load = Some(current_load.append_rows(batch, fingerprints).await?);
             encode_success(())
         }
         Request::CommitLoad { summary } => {
@@ -164,13 +165,11 @@ async fn handle_request(
             });
             encode_success(job.await?)
         }
-        Request::ReadRows(rows) => {
+        Request::ReadRows { rows, attributes } => {
             let rows = rows.start..rows.end.min(rows.start.saturating_add(MAX_READ_ROWS));
             let job = context.run_job(Queue::Foreground, move |context| {
                 let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
-                let mut batches = Vec::new();
-                stored_rows.read_rows(rows, None, &mut |batch| batches.push(batch.clone()))?;
-                Ok(encode_success(batches))
+                Ok(encode_success(stored_rows.read_fingerprinted_rows(rows, &attributes)?))
             });
             job.await?
         }

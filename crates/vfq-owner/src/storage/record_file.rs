@@ -18,7 +18,7 @@ use vfq_files::FileError;
 use super::disk::Disk;
 
 const MARKER: [u8; 3] = [0xf5, b'V', b'Q'];
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// The size of a record without its payload.
 pub const HEADER_BYTES: usize = 12;
 /// The longest payload. It bounds the allocation that a damaged length field can cause.

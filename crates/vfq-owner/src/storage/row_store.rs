@@ -46,17 +46,22 @@ pub struct RowStore {
 pub struct EncodedBlock {
     row_log: RowLogRange,
     columns: Vec<(AttributeId, Vec<u8>)>,
+    fingerprints: Option<Vec<u8>>,
 }
 
 impl EncodedBlock {
     /// Prepares a validated `batch` whose first row has the index `first_row`.
-    pub fn new(hasher: &RowHasher, first_row: u64, batch: &RowBatch) -> Self {
+    pub fn new(hasher: &RowHasher, first_row: u64, batch: &RowBatch, fingerprints: &[u64]) -> Self {
         let columns = batch.columns.iter().filter_map(|(&attribute, column)| {
             Some((attribute, encode(&RowRecord::Column(&encode_column(column)?))))
         });
         let mut row_log = RowLogRange::empty(first_row);
         row_log.append_batch(hasher, batch);
-        Self { row_log, columns: columns.collect() }
+        let fingerprints = fingerprints.iter().any(|&fingerprint| fingerprint != 0).then(|| {
+            let bytes = Vec::from_iter(fingerprints.iter().copied().flat_map(u64::to_le_bytes));
+            encode(&RowRecord::Column(&bytes))
+        });
+        Self { row_log, columns: columns.collect(), fingerprints }
     }
 }
 
@@ -206,7 +211,10 @@ impl RowStore {
         for (attribute, payload) in &block.columns {
             columns.push((*attribute, self.writer.append(payload)?));
         }
-        load.blocks.push(Block { row_count: (rows.end - rows.start) as u32, columns });
+        let fingerprints =
+            block.fingerprints.map(|payload| self.writer.append(&payload)).transpose()?;
+        let row_count = (rows.end - rows.start) as u32;
+        load.blocks.push(Block { row_count, columns, fingerprints });
         load.row_log.append(&block.row_log);
         self.staged = Some(load);
         Ok(())

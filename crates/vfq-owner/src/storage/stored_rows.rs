@@ -25,7 +25,7 @@ pub(super) const ROWS_FILE_NAME: &str = "rows";
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum RowRecord<'a> {
-    /// One column of one block.
+    /// One column of one block, or its fingerprints.
     Column(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
     /// Completes a load.
     Load(LoadRecord),
@@ -58,6 +58,9 @@ pub(super) struct LoadRecord {
 pub(super) struct Block {
     pub row_count: u32,
     pub columns: Vec<(AttributeId, Extent)>,
+    /// A little-endian `u64` for each row, with which the loading program recognizes it in later
+    /// files, unless all are 0. No root, view or proof depends on them.
+    pub fingerprints: Option<Extent>,
 }
 
 /// What is kept in memory about a load.
@@ -160,32 +163,56 @@ impl LoadRecord {
     }
 
     fn has_column_in(&self, byte_ranges: &[Range<u64>]) -> bool {
-        byte_ranges.iter().any(|range| {
-            let mut columns = self.blocks.iter().flat_map(|block| &block.columns);
-            columns.any(|(_, extent)| range.contains(&extent.byte_range().start))
+        let mut extents = self.blocks.iter().flat_map(|block| {
+            block.columns.iter().map(|(_, extent)| extent).chain(&block.fingerprints)
+        });
+        extents.any(|extent| {
+            byte_ranges.iter().any(|range| range.contains(&extent.byte_range().start))
         })
     }
 }
 
 impl Block {
-    fn read(
+    /// Reads the rows with indexes in `rows`, which count from the start of the block.
+    fn read_rows(
         &self,
         reader: &RecordReader,
+        rows: Range<usize>,
         attributes: Option<&BTreeSet<AttributeId>>,
     ) -> Result<RowBatch, FileError> {
         let row_count = self.row_count as usize;
-        let decode_payload = |payload: &[u8]| match decode(payload) {
-            Ok(RowRecord::Column(bytes)) => decode_column(bytes, row_count),
-            _ => None,
-        };
         let mut columns = BTreeMap::new();
         for &(attribute, extent) in &self.columns {
             if attributes.is_none_or(|attributes| attributes.contains(&attribute)) {
-                columns.insert(attribute, reader.read_record(extent, decode_payload)?);
+                let column = read_column(reader, extent, |bytes| decode_column(bytes, row_count))?;
+                columns.insert(attribute, column);
             }
         }
-        Ok(RowBatch { row_count, columns })
+        let batch = RowBatch { row_count, columns };
+        Ok(if rows.len() == row_count { batch } else { batch.slice(rows) })
     }
+
+    fn read_fingerprints(
+        &self,
+        reader: &RecordReader,
+        rows: Range<usize>,
+    ) -> Result<Vec<u64>, FileError> {
+        let Some(extent) = self.fingerprints else { return Ok(Vec::new()) };
+        read_column(reader, extent, |bytes| {
+            Some(bytes.as_chunks().0.get(rows)?.iter().copied().map(u64::from_le_bytes).collect())
+        })
+    }
+}
+
+fn read_column<T>(
+    reader: &RecordReader,
+    extent: Extent,
+    decode_bytes: impl FnOnce(&[u8]) -> Option<T>,
+) -> Result<T, FileError> {
+    reader.read_record(extent, |payload| match decode(payload) {
+        Ok(RowRecord::Column(bytes)) => decode_bytes(bytes),
+        _ => None,
+    })
 }
 
 /// The rows that a data directory held at one moment.
@@ -211,9 +238,32 @@ impl StoredRows {
     /// [`RowSource::scan_rows`], with [`FileError::Invalid`] for damaged or missing rows.
     pub(crate) fn read_rows(
         &self,
-        mut rows: Range<u64>,
+        rows: Range<u64>,
         attributes: Option<&BTreeSet<AttributeId>>,
         visit: &mut dyn FnMut(&RowBatch),
+    ) -> Result<(), FileError> {
+        self.read_blocks(rows, attributes, false, &mut |batch, _| visit(batch))
+    }
+
+    /// Returns `rows` in batches, each with its fingerprints or with none.
+    pub(crate) fn read_fingerprinted_rows(
+        &self,
+        rows: Range<u64>,
+        attributes: &BTreeSet<AttributeId>,
+    ) -> Result<Vec<(RowBatch, Vec<u64>)>, FileError> {
+        let mut batches = Vec::new();
+        self.read_blocks(rows, Some(attributes), true, &mut |batch, fingerprints| {
+            batches.push((batch.clone(), fingerprints));
+        })?;
+        Ok(batches)
+    }
+
+    fn read_blocks(
+        &self,
+        mut rows: Range<u64>,
+        attributes: Option<&BTreeSet<AttributeId>>,
+        reads_fingerprints: bool,
+        visit: &mut dyn FnMut(&RowBatch, Vec<u64>),
     ) -> Result<(), FileError> {
         if rows.is_empty() {
             return Ok(());
@@ -226,7 +276,8 @@ impl StoredRows {
             let blocks = LoadRecord::read(&reader, entry.extent)?.blocks;
             if blocks.is_empty() {
                 let history = self.history.as_ref().ok_or_else(|| self.report_missing_row(0))?;
-                let result = history.scan_rows(selected.clone(), attributes, visit);
+                let mut visit_batch = |batch: &RowBatch| visit(batch, Vec::new());
+                let result = history.scan_rows(selected.clone(), attributes, &mut visit_batch);
                 result.map_err(FileError::with_path(&self.path))?;
             }
             let mut block_start = entry.rows.start;
@@ -235,10 +286,12 @@ impl StoredRows {
                 let [start, end] = [selected.start, selected.end].map(|row_index| {
                     (row_index.clamp(block_start, block_end) - block_start) as usize
                 });
-                if end - start == block.row_count as usize {
-                    visit(&block.read(&reader, attributes)?);
-                } else if start < end {
-                    visit(&block.read(&reader, attributes)?.slice(start..end));
+                if start < end {
+                    let fingerprints = match reads_fingerprints {
+                        true => block.read_fingerprints(&reader, start..end)?,
+                        false => Vec::new(),
+                    };
+                    visit(&block.read_rows(&reader, start..end, attributes)?, fingerprints);
                 }
                 block_start = block_end;
             }

@@ -234,7 +234,7 @@ pub fn generate_batch(row_count: usize) -> RowBatch {
 
 /// Loads `batch` as `vfq owner ingest` loads a file: identified by its content.
 pub async fn load_batch(owner: &OwnerHandle, batch: &RowBatch) -> Result<Publication, OwnerError> {
-    let (id, _) = ContentHasher::new(encode(batch).as_slice()).finish().unwrap();
+    let id = ContentHasher::new(encode(batch).as_slice()).finish().unwrap();
     await_with_timeout(owner.append_rows_once(id, batch.clone())).await
 }
 

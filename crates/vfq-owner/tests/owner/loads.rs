@@ -105,9 +105,9 @@ async fn invalid_or_abandoned_load_changes_nothing() {
     {
         let (mut client, is_duplicate) = begin_load(&network, "file").await;
         assert!(!is_duplicate);
-        client.append_rows(batches[1].clone()).await.unwrap();
+        client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
         if let Some(batch) = invalid_batch {
-            let error = client.append_rows(batch).await.unwrap_err();
+            let error = client.append_rows(batch, Vec::new()).await.unwrap_err();
             assert!(
                 matches!(error, OwnerError::InvalidInput(_) | OwnerError::TooManyRows { .. }),
                 "{error}"
@@ -126,7 +126,7 @@ async fn command_runs_a_temporary_owner_if_none_is_running() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     let (mut client, _) = begin_load(&network, "file").await;
     for batch in &batches {
-        client.append_rows(batch.clone()).await.unwrap();
+        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
     }
     let stored = client.commit_load(Vec::new()).await.unwrap();
     assert_eq!(client.wait_until_published(stored).await.unwrap().root(), &network.get_root());
@@ -135,6 +135,26 @@ async fn command_runs_a_temporary_owner_if_none_is_running() {
     let _owner = network.start_owner().await;
     assert!(begin_load(&network, "file").await.1);
     network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn fingerprints_survive_a_restart_and_affect_no_commitment() {
+    let (network, batches) = (Network::start(), [generate_batch(70_000), generate_batch(2)]);
+    let (mut client, _) = begin_load(&network, "file").await;
+    client.append_rows(batches[0].clone(), (0..70_000).collect()).await.unwrap();
+    client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
+    let stored = client.commit_load(Vec::new()).await.unwrap();
+    client.wait_until_published(stored).await.unwrap();
+    client.close().await;
+    assert_eq!(vfq_owner::audit_owner(network.config.clone(), None).await.unwrap().findings, []);
+
+    let (mut client, _) = begin_load(&network, "next file").await;
+    let mut actual = Vec::new();
+    let collect_fingerprints = |_, fingerprints| actual.extend(fingerprints);
+    client.read_rows(65_000..70_001, &[AGE].into(), collect_fingerprints).await.unwrap();
+    assert_eq!(actual, Vec::from_iter((65_000..70_000).chain([0])));
+    let error = client.append_rows(batches[1].clone(), vec![1]).await.unwrap_err();
+    assert!(matches!(error, OwnerError::InvalidInput(_)), "{error}");
 }
 
 #[tokio::test]

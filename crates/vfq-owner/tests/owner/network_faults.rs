@@ -67,7 +67,7 @@ async fn loads_stored_during_an_outage_are_published_after_a_restart() {
         let mut client =
             ControlClient::connect_or_start(&network.config, Duration::from_secs(1)).await.unwrap();
         client.begin_load(LoadId::generate(), String::new()).await.unwrap();
-        client.append_rows(batch.clone()).await.unwrap();
+        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
         let stored = client.commit_load(Vec::new()).await.unwrap();
         let error = client.wait_until_published(stored).await.unwrap_err();
         assert!(matches!(error, OwnerError::Timeout { .. }), "{error}");

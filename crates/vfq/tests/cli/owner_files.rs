@@ -78,9 +78,7 @@ fn repeated_rows_count_once_in_any_format_order_and_file() {
     clinic.assert_visits(300);
 
     let rolling_window = format_csv(250..400);
-    clinic
-        .ingest_text("", &rolling_window)
-        .assert_failure(2, "omits or changes 50, and has 100 other rows");
+    clinic.ingest_text("", &rolling_window).assert_failure(2, "a corrected row would count twice");
     clinic.ingest_text("--repeated-rows skip", &rolling_window).assert_success();
     for content in [format_csv(0..500), format_json_lines(0..500)] {
         let mut command = clinic.spawn_command("ingest -");
@@ -110,7 +108,7 @@ fn excerpts_unions_of_tiny_files_and_truncated_pipes_add_nothing() {
         "nothing was added",
     );
     let scattered_overlap = format_csv((5_000..15_000).step_by(7));
-    clinic.ingest_text("", &scattered_overlap).assert_failure(2, "it repeats 715 rows");
+    clinic.ingest_text("", &scattered_overlap).assert_failure(2, "715 of its 1429 rows");
 
     let mut command = clinic.spawn_command("ingest -");
     command.0.stdin.take().unwrap().write_all(b"dispense_amount\n46").unwrap();
@@ -120,7 +118,7 @@ fn excerpts_unions_of_tiny_files_and_truncated_pipes_add_nothing() {
 }
 
 #[test]
-fn export_that_repeats_two_dates_is_refused_even_with_a_new_column() {
+fn export_that_repeats_two_dates_adds_the_others_even_with_a_new_column() {
     // Ten visits a day, ordered by patient.
     let format_export = |days: Range<u64>| {
         let visits = (0..10).flat_map(|patient| days.clone().map(move |day| day * 10 + patient));
@@ -133,31 +131,37 @@ fn export_that_repeats_two_dates_is_refused_even_with_a_new_column() {
     let clinic = Clinic::start();
     clinic.assert_load("a.csv", &format_export(0..90).replace("age", "years"), "loaded 900 rows");
     for days in [88..180, 178..270] {
-        let export = format_export(days);
-        clinic.ingest_text("", &export).assert_failure(2, "it repeats 20 rows");
-        clinic.ingest_text("--repeated-rows skip", &export).assert_success();
+        clinic.assert_load("b.csv", &format_export(days), "skipped 20 rows");
     }
     clinic.assert_load("b.csv", &format_export(270..360), "loaded 900 rows");
     clinic.assert_visits(3_600);
 }
 
 #[test]
-fn few_equal_rows_are_neither_dropped_nor_counted_without_a_decision() {
+fn identifiers_tell_repeated_records_from_equal_ones_also_after_a_reload() {
     let clinic = Clinic::start();
-    clinic.assert_load("a.csv", "patient,sex\nAda,F\n", "loaded 1 rows");
-    clinic.assert_load("b.csv", "patient,sex\nBea,F\nCy,M\nDi,U\n", "loaded 3 rows");
-    clinic.assert_load("c.csv", "patient,sex\nAda,F\nEve,F\n", "skipped 1 rows");
-    let same_values = "patient,sex\nFay,F\n";
-    clinic.ingest_text("", same_values).assert_failure(2, "can be a coincidence");
-    assert!(
+    let files = [
+        ("a.csv", "claim_id,sex\nSecret1,F\nSecret2,F\nSecret3,M\n", "loaded 3 rows"),
+        ("b.csv", "claim_id,sex\nSecret4,F\n", "loaded 1 rows"),
+        ("c.csv", "claim_id,sex\nSecret5,F\nSecret2,F\n", "and skipped 1 rows"),
+    ];
+    files.into_iter().for_each(|(name, content, text)| clinic.assert_load(name, content, text));
+    clinic.kill_process();
+    clinic.delete_data();
+    for ((name, ..), exit_code) in files.into_iter().zip([5, 5, 0]) {
         clinic
-            .ingest_text("--repeated-rows skip", same_values)
-            .stdout
-            .contains("nothing was added")
-    );
-    assert!(
-        clinic.ingest_text("--repeated-rows keep", same_values).stdout.contains("loaded 1 rows")
-    );
+            .run_command(&format!("ingest {}", clinic.0.get_path(name)))
+            .assert_exit_code(exit_code);
+    }
+    clinic.start_process();
+    clinic.assert_load("d.csv", "sex,claim_id\nF,Secret5\n", "nothing was added");
+
+    let same_values = "sex\nF\n";
+    clinic.ingest_text("", same_values).assert_failure(2, "No reliable identifier tells");
+    for (action, expected_text) in [("skip", "nothing was added"), ("keep", "loaded 1 rows")] {
+        let output = clinic.ingest_text(&format!("--repeated-rows {action}"), same_values);
+        assert!(output.assert_success().stdout.contains(expected_text), "{output:?}");
+    }
     assert_eq!(clinic.0.query_rows(TOTALS_SQL)[0][0], 6);
 }
 

@@ -67,7 +67,7 @@ impl<'a> CsvSource<'a> {
         let named_field_count =
             names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
         let indexed_columns = columns.iter().map(|(index, column)| (Some(*index), column));
-        let layout = RowLayout::new(names, indexed_columns, options.totals_rows);
+        let layout = RowLayout::new(names, indexed_columns, mapping, options.totals_rows);
         Ok(Self {
             reader,
             columns: columns.into_iter().map(|(_, column)| column).collect(),

@@ -1,6 +1,7 @@
-//! Parquet: reads the mapped columns in parallel, and no page of any other column.
+//! Parquet: reads the columns in parallel.
 
 mod column_type;
+mod hashing;
 mod input;
 mod pages;
 mod panics;
@@ -11,6 +12,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 
 use self::column_type::ColumnType;
+use self::hashing::{hash_fields, plan_hashing};
 pub use self::input::ParquetInput;
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
@@ -20,6 +22,7 @@ use super::{FieldChunk, FieldSource};
 use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::FieldDecoder;
+use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;
@@ -29,7 +32,9 @@ pub struct ParquetSource {
     names: Vec<String>,
     /// The mapped columns, each with its index in `names`.
     columns: Vec<(usize, MappedColumn, ColumnType)>,
-    /// The readers of `columns` in the current row group.
+    /// The fingerprinted columns other than lists, each with its index in `names`.
+    hashed_columns: Vec<(usize, FieldHasher, ColumnType)>,
+    /// The readers of `columns` and then of `hashed_columns` in the current row group.
     readers: Vec<PageDecoder>,
     next_group_index: usize,
     unread_group_row_count: u64,
@@ -58,7 +63,13 @@ impl ParquetSource {
             Err(type_name) => Err(IngestError::UnsupportedType { column: column.name, type_name }),
         };
         let columns = mapping.select_columns(&names)?.into_iter().map(add_type);
+        let hashed_columns =
+            mapping.create_hashers(&names).into_iter().filter_map(|(index, hasher)| {
+                let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
+                Some((index, hasher, column_type))
+            });
         Ok(Self {
+            hashed_columns: hashed_columns.collect(),
             columns: columns.collect::<Result<_, _>>()?,
             file,
             names,
@@ -71,7 +82,9 @@ impl ParquetSource {
 
     fn open_next_group(&mut self) -> Result<(), ParquetError> {
         let group = self.file.get_row_group(self.next_group_index)?;
-        let readers = self.columns.iter().map(|(index, _, column_type)| {
+        let mapped = self.columns.iter().map(|(index, _, column_type)| (index, column_type));
+        let hashed = self.hashed_columns.iter().map(|(index, _, column_type)| (index, column_type));
+        let readers = mapped.chain(hashed).map(|(index, column_type)| {
             let descriptor = group.metadata().column(*index).column_descr_ptr();
             group
                 .get_column_page_reader(*index)
@@ -112,11 +125,20 @@ impl FieldSource for ParquetSource {
         let row_count = (self.readers.par_iter_mut())
             .map(|reader| catch_decoder_panic(|| reader.fill_page()).map(|count| count as u64))
             .try_reduce(|| row_count, |left, right| Ok(left.min(right)))?;
-        let columns = (self.readers.par_iter_mut())
+        let mut columns: Vec<_> = (self.readers.par_iter_mut())
             .map(|reader| catch_decoder_panic(|| reader.read_fields(row_count as usize)))
             .collect::<Result<_, _>>()?;
+        let column_sums: Vec<_> = (columns.par_drain(self.columns.len()..))
+            .zip(&self.hashed_columns)
+            .map(|(fields, (_, hasher, column_type))| hash_fields(&fields, column_type, *hasher))
+            .collect();
+        let mut sums = vec![FieldSums::default(); row_count as usize];
+        for column in column_sums {
+            sums.iter_mut().zip(column).for_each(|(sums, other)| sums.merge(other));
+        }
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));
-        let chunk = FieldChunk { positions: positions.collect(), columns, ..FieldChunk::default() };
+        let chunk =
+            FieldChunk { positions: positions.collect(), columns, sums, ..FieldChunk::default() };
         self.unread_group_row_count -= row_count;
         self.read_row_count += row_count;
         Ok(vec![chunk])

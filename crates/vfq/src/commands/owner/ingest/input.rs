@@ -8,13 +8,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
-use vfq_ingest::{IngestOptions, RowReader};
+use vfq_ingest::{FingerprintKey, Identifiers, IngestOptions, RowReader, SourceBatch};
 use vfq_owner::{ContentHasher, LoadId, OwnerError};
 
 use crate::commands::owner::get_failure_kind;
@@ -30,6 +28,7 @@ const COMPLETE_ENDINGS: [&[u8]; 5] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1"];
 pub struct Schema {
     pub attributes: Vec<(AttributeId, Attribute)>,
     pub options: IngestOptions,
+    pub key: FingerprintKey,
 }
 
 /// A text that changes whenever a file is written or replaced.
@@ -49,22 +48,16 @@ pub struct Input {
     pub name: String,
     /// The name that the owner stores, which does not depend on the working directory.
     pub absolute_name: String,
-    pub content: Content,
+    /// Identifies the bytes.
+    pub content_id: LoadId,
     source: Arc<Source>,
-}
-
-/// Identifies the bytes of an input.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Content {
-    pub id: LoadId,
-    size_bytes: u64,
 }
 
 /// What a reader has found besides rows.
 #[derive(Clone)]
 pub struct ReadReport {
     pub notices: Vec<String>,
-    pub has_unmapped_columns: bool,
+    pub identifiers: Option<Identifiers>,
 }
 
 enum Source {
@@ -153,10 +146,10 @@ impl Input {
         expected_version: Option<FileVersion>,
     ) -> CommandResult<Self> {
         let (absolute_name, version) = identity.expect("the file is regular");
-        let content = Content::read(&file)
+        let content_id = (ContentHasher::new(&file).finish())
             .map_err(|error| report_failure(&name, FailureKind::Other, error))?;
         let source = Source::File { file, version: expected_version.unwrap_or(version) };
-        Ok(Self { name, absolute_name, content, source: source.into() })
+        Ok(Self { name, absolute_name, content_id, source: source.into() })
     }
 
     /// Reads and converts a pipe to its end.
@@ -167,8 +160,9 @@ impl Input {
         let report_error = |error| report_failure(&name, FailureKind::Usage, error);
         let mut pipe = Pipe { file: pipe, last_bytes: [0; _] };
         let mut hasher = ContentHasher::new(&mut pipe);
-        let mut reader = RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options)
-            .map_err(report_error)?;
+        let mut reader =
+            RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options, schema.key)
+                .map_err(report_error)?;
         let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
         let mut batch_sizes = Vec::new();
         for batch in &mut reader {
@@ -177,7 +171,7 @@ impl Input {
             batch_sizes.push(bytes.len());
         }
         let source = Source::Spool { file, batch_sizes, report: ReadReport::new(reader) };
-        let (id, size_bytes) = hasher.finish()?;
+        let content_id = hasher.finish()?;
         if !has_complete_ending(&pipe.last_bytes) {
             let error = anyhow!(
                 "it ends inside a line, so its writer may have failed in the middle of a value; if it \
@@ -185,19 +179,14 @@ impl Input {
             );
             return Err(report_failure(&name, FailureKind::Usage, error));
         }
-        Ok(Self {
-            absolute_name: name.clone(),
-            name,
-            content: Content { id, size_bytes },
-            source: source.into(),
-        })
+        Ok(Self { absolute_name: name.clone(), name, content_id, source: source.into() })
     }
 
     /// Passes every batch to `visit`, while another thread parses the next.
     pub async fn read_batches(
         &self,
         schema: &Schema,
-        mut visit: impl AsyncFnMut(RowBatch) -> CommandResult,
+        mut visit: impl AsyncFnMut(SourceBatch) -> CommandResult,
     ) -> CommandResult<ReadReport> {
         let (source, schema) = (self.source.clone(), schema.clone());
         let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCHES);
@@ -206,7 +195,7 @@ impl Input {
         });
         let mut progress = ProgressLine::default();
         while let Some(batch) = batches.recv().await {
-            progress.add_rows(batch.row_count);
+            progress.add_rows(batch.rows.row_count);
             visit(batch).await?;
         }
         parser.await?.map_err(|error| self.report_error(error))
@@ -215,13 +204,6 @@ impl Input {
     /// Whether the input is the regular file that an earlier load read as `absolute_name`.
     pub fn has_path(&self, absolute_name: &str) -> bool {
         matches!(*self.source, Source::File { .. }) && self.absolute_name == absolute_name
-    }
-
-    /// Whether the input is a regular file that starts with the bytes of `earlier`.
-    pub fn starts_with(&self, earlier: &Content) -> io::Result<bool> {
-        let Source::File { file, .. } = &*self.source else { return Ok(false) };
-        (&*file).rewind()?;
-        Ok(Content::read(file.take(earlier.size_bytes))?.id == earlier.id)
     }
 
     /// Reports that the input is invalid or ambiguous.
@@ -238,12 +220,13 @@ impl Input {
 impl Source {
     fn read_batches(
         &self,
-        Schema { attributes, options }: &Schema,
-        send_batch: impl Fn(RowBatch) -> anyhow::Result<()>,
+        Schema { attributes, options, key }: &Schema,
+        send_batch: impl Fn(SourceBatch) -> anyhow::Result<()>,
     ) -> anyhow::Result<ReadReport> {
         match self {
             Self::File { file, version } => {
-                let mut reader = RowReader::from_file(file.try_clone()?, attributes, options)?;
+                let mut reader =
+                    RowReader::from_file(file.try_clone()?, attributes, options, *key)?;
                 let result = reader.try_for_each(|batch| send_batch(batch?));
                 let is_unchanged = FileVersion::new(&file.metadata()?) == *version;
                 ensure!(is_unchanged, "the file changed while it was being read");
@@ -263,18 +246,9 @@ impl Source {
     }
 }
 
-impl Content {
-    fn read(input: impl Read) -> io::Result<Self> {
-        ContentHasher::new(input).finish().map(|(id, size_bytes)| Self { id, size_bytes })
-    }
-}
-
 impl ReadReport {
     fn new(reader: RowReader<'_>) -> Self {
-        Self {
-            notices: reader.format_notices(),
-            has_unmapped_columns: reader.has_unmapped_columns(),
-        }
+        Self { notices: reader.format_notices(), identifiers: reader.describe_identifiers() }
     }
 }
 

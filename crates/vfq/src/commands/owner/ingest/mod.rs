@@ -9,11 +9,11 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use vfq_files::{read_toml, write_toml};
-use vfq_ingest::overlap::SketchBuilder;
-use vfq_ingest::{IngestOptions, RepeatedRows};
-use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad};
+use vfq_ingest::overlap::{Overlap, ProfileBuilder, Repetition};
+use vfq_ingest::{FingerprintKey, IngestOptions, RepeatedRows};
+use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
 
-use self::history::{FileHistory, Repetition};
+use self::history::{FileHistory, PROFILE_FORMAT};
 pub use self::input::{FileVersion, has_complete_ending};
 use self::input::{Input, OpenFile, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
@@ -50,6 +50,8 @@ impl Arguments {
         let saved_options =
             self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
         let options = self.options.clone().with_defaults(saved_options.unwrap_or_default());
+        let key = read_fingerprint_key(&self.publish.config.read()?).map(FingerprintKey)?;
+        let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
         let file = OpenFile::open(&self.data_file)?;
         file.exit_on_decoder_panic();
         let input = if file.is_regular() {
@@ -66,13 +68,18 @@ impl Arguments {
                     LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
                 }
             });
-            Input::from_pipe(
-                file,
-                &Schema { attributes: attributes.await?, options: options.clone() },
-            )?
+            Input::from_pipe(file, &create_schema(attributes.await?))?
         };
         let operation = self.publish.control_owner(async |client| {
-            let outcome = self.load_input(client, &input, &options).await?;
+            let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
+            // From here on the owner admits no other load, so the earlier files cannot change.
+            let start = client.begin_load(load_id, input.absolute_name.clone()).await;
+            let outcome = match start.map_err(classify_error)? {
+                LoadStart::New(attributes) => {
+                    self.load_input(client, &input, &create_schema(attributes)).await?
+                }
+                LoadStart::Duplicate(stored) => self.report_duplicate(&input, stored),
+            };
             if let Some(path) = &self.save_mapping {
                 write_toml(path, &options)?;
             }
@@ -81,26 +88,45 @@ impl Arguments {
         operation.await
     }
 
+    /// Completes the begun load with the rows of `input` that no earlier file has supplied.
     async fn load_input(
         &self,
         client: &mut ControlClient,
         input: &Input,
-        options: &IngestOptions,
+        schema: &Schema,
     ) -> CommandResult<Outcome> {
-        let load_id = self.load_id.as_deref().map_or(input.content.id, LoadId::from_label);
-        // From here on the owner admits no other load, so the earlier files cannot change.
-        let start = client.begin_load(load_id, input.absolute_name.clone()).await;
-        let schema = match start.map_err(classify_error)? {
-            LoadStart::New(attributes) => Schema { attributes, options: options.clone() },
-            LoadStart::Duplicate(stored) => return Ok(self.report_duplicate(input, stored)),
+        let action = schema.options.repeated_rows;
+        let history = match self.load_id.is_some() || action == Some(RepeatedRows::Keep) {
+            true => FileHistory::default(),
+            false => FileHistory::fetch(client, input).await?,
         };
-        let repetition =
-            if self.load_id.is_some() || options.repeated_rows == Some(RepeatedRows::Keep) {
-                None
-            } else {
-                FileHistory::fetch(client).await?.find_repetition(client, input, &schema).await?
-            };
-        store_new_rows(client, input, &schema, repetition).await
+        let Overlap { mut repetition, coincidence_count } =
+            history.find_overlap(client, input, schema).await?;
+        let ambiguity = repetition.as_mut().and_then(|repetition| repetition.ambiguity.take());
+        if let (Some(ambiguity), None) = (ambiguity, action) {
+            return Err(input.report_error(ambiguity.into()));
+        }
+        let stored = store_rows(client, input, schema, repetition.as_mut()).await?;
+        if coincidence_count > 0 {
+            eprintln!(
+                "note: rows loaded as new records although stored rows have their values, since \
+                 chance explains that: {coincidence_count}"
+            );
+        }
+        let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
+        let Some(repetition) = repetition else {
+            return Ok((stored, format!("loaded {row_count} rows from {name}")));
+        };
+        let (latest_load, latest_name) = history.get_load(repetition.latest_file_index);
+        let repeated =
+            format!("{} rows that repeat {latest_name} or earlier files", repetition.row_count);
+        Ok(match row_count {
+            0 => (
+                latest_load,
+                format!("{name} was already loaded ({repeated}), so nothing was added"),
+            ),
+            _ => (stored, format!("loaded {row_count} rows from {name}, and skipped {repeated}")),
+        })
     }
 
     fn report_duplicate(&self, input: &Input, stored: StoredLoad) -> Outcome {
@@ -117,46 +143,26 @@ impl Arguments {
     }
 }
 
-/// Completes the begun load with the rows of `input` that `repetition` does not account for.
-async fn store_new_rows(
+/// Appends the rows of `input` other than those of `repetition`, and commits the load.
+async fn store_rows(
     client: &mut ControlClient,
     input: &Input,
     schema: &Schema,
-    mut repetition: Option<Repetition>,
-) -> CommandResult<Outcome> {
-    let mut sketch = SketchBuilder::default();
+    mut repetition: Option<&mut Repetition>,
+) -> CommandResult<StoredLoad> {
+    let mut profile = ProfileBuilder::default();
     let reading = input.read_batches(schema, async |mut batch| {
-        sketch.add_batch(&batch);
+        profile.add_batch(&batch);
         if let Some(repetition) = &mut repetition {
-            batch = repetition.known_rows.select_new_rows(batch);
+            repetition.remove_rows(&mut batch);
         }
-        client.append_rows(batch).await.map_err(|error| input.report_refusal(error))
+        let result = client.append_rows(batch.rows, batch.fingerprints).await;
+        result.map_err(|error| input.report_refusal(error))
     });
     let report = reading.await?;
-    let sketch = sketch.finish();
-    if let (Some(repetition), None) = (&repetition, schema.options.repeated_rows) {
-        repetition
-            .check_containment(sketch.row_count)
-            .map_err(|error| input.report_error(error))?;
-    }
     report.notices.iter().for_each(|notice| eprintln!("note: {notice}"));
-    let summary = history::encode_summary(input, sketch, repetition.as_ref());
-    let stored = client.commit_load(summary).await.map_err(classify_error)?;
-    let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
-    let Some(Repetition { known_rows, latest_load, .. }) = repetition else {
-        return Ok((stored, format!("loaded {row_count} rows from {name}")));
-    };
-    let repeated = format!(
-        "{} rows that repeat {} or earlier files",
-        known_rows.matched_row_count, latest_load.name
-    );
-    Ok(match row_count {
-        0 => (
-            latest_load.stored,
-            format!("{name} was already loaded ({repeated}), so nothing was added"),
-        ),
-        _ => (stored, format!("loaded {row_count} rows from {name}, and skipped {repeated}")),
-    })
+    let summary = PROFILE_FORMAT.encode(&profile.build(report.identifiers.as_ref()));
+    client.commit_load(summary).await.map_err(classify_error)
 }
 
 async fn report_publication(

@@ -1,35 +1,11 @@
-//! 64-bit hashes of rows. Sketches store them, so they must never change. They are not
-//! cryptographic: an owner compares only its own files.
+//! 64-bit hashes of rows' values. Stored profiles and fingerprints depend on them, so they must never
+//! change. They are not cryptographic: an owner compares only its own files.
 
 use std::collections::BTreeSet;
 
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
-
-/// The number of consecutive rows that a [`RunHasher`] covers.
-pub const RUN_ROW_COUNT: usize = 16;
-const RUN_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-
-/// A rolling hash of the latest [`RUN_ROW_COUNT`] rows, or of all rows while there are fewer.
-#[derive(Default)]
-pub struct RunHasher {
-    pub hash: u64,
-    row_hashes: [u64; RUN_ROW_COUNT],
-    row_count: usize,
-}
-
-impl RunHasher {
-    #[inline]
-    pub fn push_row(&mut self, row_hash: u64) {
-        const OLDEST_WEIGHT: u64 = RUN_MULTIPLIER.wrapping_pow(RUN_ROW_COUNT as u32);
-        let oldest =
-            std::mem::replace(&mut self.row_hashes[self.row_count % RUN_ROW_COUNT], row_hash);
-        let change = row_hash.wrapping_sub(oldest.wrapping_mul(OLDEST_WEIGHT));
-        self.hash = self.hash.wrapping_mul(RUN_MULTIPLIER).wrapping_add(change);
-        self.row_count += 1;
-    }
-}
 
 /// Hashes the values of `attributes` in each row. NULL and a missing column hash alike.
 pub fn hash_rows(batch: &RowBatch, attributes: &BTreeSet<AttributeId>) -> Vec<u64> {
@@ -72,7 +48,7 @@ pub fn list_dates(
 
 /// The finalizer of SplitMix64, a bijection.
 #[inline]
-fn mix_bits(mut word: u64) -> u64 {
+pub fn mix_bits(mut word: u64) -> u64 {
     word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     word ^ word >> 31

@@ -1,0 +1,55 @@
+//! Reads a column for the rows' fingerprints.
+
+use parquet::schema::types::ColumnDescriptor;
+
+use super::column_type::ColumnType;
+use crate::field::{EncodedFields, FieldColumn};
+use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
+use crate::format::text::get_span;
+
+/// Returns the hasher for `column` and the type in which to read it, unless it adds nothing.
+///
+/// Numbers and dates hash as their text, as in other formats. Any other value hashes as its bytes,
+/// so a timestamp keeps its time of day.
+pub fn plan_hashing(
+    column: &ColumnDescriptor,
+    mut hasher: FieldHasher,
+) -> Option<(FieldHasher, ColumnType)> {
+    let column_type = match (ColumnType::new(column, None), hasher.column_use) {
+        _ if column.max_rep_level() > 0 => return None,
+        (Ok(ColumnType::Timestamp { .. }), ColumnUse::Date) => {
+            hasher.column_use = ColumnUse::Unmapped;
+            ColumnType::Text
+        }
+        (Ok(ColumnType::Timestamp { .. } | ColumnType::Text) | Err(_), _) => ColumnType::Text,
+        (_, ColumnUse::Date) => return None,
+        (Ok(column_type), _) => column_type,
+    };
+    Some((hasher, column_type))
+}
+
+/// Returns the contribution of `column` to each row's sums.
+pub fn hash_fields(
+    column: &FieldColumn,
+    column_type: &ColumnType,
+    hasher: FieldHasher,
+) -> Vec<FieldSums> {
+    let hash_field = |fields: &EncodedFields, index: usize| {
+        let (bytes, mut sums) =
+            (get_span(&fields.bytes, &fields.spans[index]), FieldSums::default());
+        let is_typed = !bytes.is_empty() && !matches!(column_type, ColumnType::Text);
+        match is_typed.then(|| column_type.decode_field(bytes)) {
+            Some(Ok(field)) => hasher.add_field(&mut sums, field.to_string().as_bytes()),
+            _ => hasher.add_field(&mut sums, bytes),
+        }
+        sums
+    };
+    match column {
+        FieldColumn::Plain(fields) => {
+            (0..fields.spans.len()).map(|index| hash_field(fields, index)).collect()
+        }
+        FieldColumn::Dictionary { entries, indexes } => {
+            indexes.iter().map(|&index| hash_field(entries, index as usize)).collect()
+        }
+    }
+}
