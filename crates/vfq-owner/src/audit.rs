@@ -19,6 +19,7 @@ use vfq_net::LinkOptions;
 
 use crate::aggregation::{Aggregator, ViewBudget};
 use crate::config::{Availability, OwnerConfig};
+use crate::coordinator_list::read_known_endpoints;
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
 use crate::identity::Identity;
@@ -68,9 +69,10 @@ pub async fn audit_owner(
     let identity = Arc::new(Identity::read(&config)?);
     let coordinators =
         Coordinators::new(identity.clone(), LinkOptions::default(), Availability::Online);
+    let endpoints = read_known_endpoints(&config);
     let state = tokio::select! {
         state = coordinators.wait_for_state(|_| true) => state,
-        _ = tokio::time::timeout(CHECKPOINT_TIMEOUT, coordinators.follow_state(&config.coordinators)) => {
+        _ = tokio::time::timeout(CHECKPOINT_TIMEOUT, coordinators.follow_state(&endpoints)) => {
             return Err(OwnerError::Timeout { timeout: CHECKPOINT_TIMEOUT, cause: None });
         }
     };

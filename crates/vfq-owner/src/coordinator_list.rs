@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use vfq_files::FileFormat;
 use vfq_net::{Endpoint, Link};
 
+use crate::config::OwnerConfig;
 use crate::context::Context;
 use crate::coordinators::{Coordinators, list_endpoints};
 use crate::workers::Queue;
@@ -26,14 +27,21 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The number of unassigned coordinators that are asked after a failed check.
 const FALLBACK_COUNT: usize = 2;
 
+/// Returns the stored and the configured coordinators. The configuration alone suffices until all
+/// coordinators in it have been replaced.
+pub fn read_known_endpoints(config: &OwnerConfig) -> Vec<Endpoint> {
+    let mut known: Vec<Endpoint> =
+        LIST_FORMAT.read(&config.data_directory.join(LIST_FILE)).unwrap_or_default();
+    known.retain(|endpoint| !config.coordinators.contains(endpoint));
+    known.extend_from_slice(&config.coordinators);
+    known
+}
+
 /// Dials the coordinators and follows the registry's state through them. Never returns.
 pub async fn follow_coordinators(context: Arc<Context>) {
     let (coordinators, path) =
         (&context.coordinators, context.config.data_directory.join(LIST_FILE));
-    // The configuration alone suffices until all coordinators in it have been replaced.
-    let mut known: Vec<Endpoint> = LIST_FORMAT.read(&path).unwrap_or_default();
-    known.retain(|endpoint| !context.config.coordinators.contains(endpoint));
-    known.extend_from_slice(&context.config.coordinators);
+    let mut known = read_known_endpoints(&context.config);
     let bootstrap_endpoints = known.clone();
     let check_periodically = async {
         loop {
