@@ -135,9 +135,19 @@ impl RequestHandler {
             (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
                 Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
             }
+            (Request::ListMembers, _) => self.list_members(),
             _ => return Err(RequestError::Forbidden),
         };
         Ok(backend.apply_fault_hook(response))
+    }
+
+    fn list_members(&self) -> Response {
+        let latest = self.backend.mirror.get_latest();
+        let members = latest.iter().flat_map(|sealed| sealed.state.members());
+        let enrollments = Vec::from_iter(members.map(|member| member.enrollment.clone()));
+        let request_count = enrollments.len() / RECORDS_PER_REQUEST;
+        self.peer.account.charge_requests(request_count as u32, Instant::now());
+        Response::Members(enrollments)
     }
 
     async fn sync_state(&self, request: SyncRequest) -> RequestResult {

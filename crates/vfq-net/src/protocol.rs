@@ -6,10 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::entry::{ChallengeAnswer, Write};
+use vfq_core::entry::{ChallengeAnswer, MemberEnrollment, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::PublicKey;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::state::{RegistryState, Rejection};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
@@ -89,6 +89,8 @@ pub enum Request {
     /// Like [`Self::Follow`], for a caller that holds the state at the checkpoint of this size. The
     /// entries start there and no snapshot precedes them, unless the node is far ahead.
     FollowFrom(u64),
+    /// To a coordinator. The result is [`Response::Members`].
+    ListMembers,
     /// To a coordinator: asks whether the analyst should start a query now. The result is
     /// [`Response::Done`] or [`RequestError::Overloaded`]. It reserves nothing.
     Admit,
@@ -136,6 +138,8 @@ pub enum Response {
     },
     /// The root of the earlier tree and its consistency proof.
     Consistency(PrefixProof),
+    /// Each member's latest enrollment.
+    Members(Vec<Signed<MemberEnrollment>>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

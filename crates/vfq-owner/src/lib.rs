@@ -50,7 +50,7 @@ pub use handle::{OwnerHandle, start_owner};
 pub use identity::read_fingerprint_key;
 pub use limits::ResourceLimits;
 pub use load::{ContentHasher, LoadDescription, LoadId, LoadStart, StoredLoad};
-pub use query_log::{LoggedQuery, LoggedView, read_query_log};
+pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use status::{CoordinatorStatus, Publication, Status};
 pub use storage::disk::{Disk, LocalDisk};
 pub use storage::stored_rows::StoredRows;

@@ -5,6 +5,7 @@
 //! Records are not synced, so a crash loses the last [`FLUSH_DELAY`] or more.
 
 mod definition;
+mod names;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -22,6 +23,7 @@ use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
 use vfq_net::proofs::{MissingReason, ProofRequest, append_item, decode_items};
 
+pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::storage::disk::{Disk, LocalDisk};

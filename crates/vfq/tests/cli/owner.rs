@@ -72,7 +72,8 @@ fn loads_each_file_once_whether_or_not_the_owner_runs() {
     clinic.start_process();
     assert_eq!(clinic.0.query_rows(TOTALS_SQL), json!([[4, "210.25"]]));
     wait_until("the query is logged", || {
-        clinic.run_command("queries").stdout.contains("SUM(dispense_amount)")
+        let log = clinic.run_command("queries --analyst analyst --since 2020-01-01").stdout;
+        log.contains(",analyst,") && log.contains("SUM(dispense_amount)")
     });
 }
 

@@ -90,7 +90,7 @@ impl OwnerCommand {
             Self::Audit(arguments) => {
                 arguments.config.block_on_with_cpu_limit(audit::run_audit(&arguments))
             }
-            Self::Queries(arguments) => arguments.run(),
+            Self::Queries(arguments) => block_on(arguments.run()),
             Self::Reset(arguments) => block_on(arguments.run()),
         }
     }
