@@ -17,6 +17,7 @@ use vfq_core::state::Rejection;
 use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
 
 use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::ReportFormat;
 use crate::process::block_on;
 use crate::server::Monitoring;
 
@@ -64,14 +65,8 @@ pub struct ReportArguments {
     #[command(flatten)]
     config: ConfigArgument,
     /// The output format
-    #[arg(long, default_value = "text")]
+    #[arg(long, default_value = "table")]
     format: ReportFormat,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum ReportFormat {
-    Text,
-    Json,
 }
 
 impl OwnerCommand {

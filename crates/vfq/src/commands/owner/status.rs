@@ -1,23 +1,21 @@
 //! `vfq owner status`.
 
-use std::io::{self, Write};
+use std::fmt::{self, Write};
 
 use vfq_owner::Status;
 
-use super::{ReportArguments, ReportFormat, classify_error};
+use super::{ReportArguments, classify_error};
 use crate::exit::CommandResult;
+use crate::output::escape_for_terminal;
 
 pub async fn print_status(arguments: ReportArguments) -> CommandResult {
     let mut client = arguments.config.connect_to_owner().await?;
     let status = client.get_status().await.map_err(classify_error)?;
-    match arguments.format {
-        ReportFormat::Text => write_status(&mut io::stdout(), &status)?,
-        ReportFormat::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&status)?)?,
-    }
-    Ok(())
+    let table = fmt::from_fn(|formatter| write_status(formatter, &status));
+    Ok(arguments.format.print_report(table, &status)?)
 }
 
-fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
+fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     let state = match (&status.row_loss, status.registry_status) {
         (Some(loss), _) => format!("not answering: {loss}"),
         (None, None) => "waiting for a fresh checkpoint".to_owned(),
@@ -49,8 +47,11 @@ fn write_status(output: &mut impl Write, status: &Status) -> io::Result<()> {
             output,
             "coordinator  {}: {}",
             coordinator.address,
-            coordinator.error.as_deref().unwrap_or(state)
+            escape_for_terminal(coordinator.error.as_deref().unwrap_or(state))
         )?;
     }
-    status.last_error.iter().try_for_each(|error| writeln!(output, "last error   {error}"))
+    status
+        .last_error
+        .iter()
+        .try_for_each(|error| writeln!(output, "last error   {}", escape_for_terminal(error)))
 }

@@ -18,7 +18,7 @@ pub use self::input::{FileVersion, has_complete_ending};
 use self::input::{Input, OpenFile, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
 use crate::exit::{CommandResult, Failure, FailureKind};
-use crate::output::escape_for_terminal;
+use crate::output::{escape_for_terminal, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -108,10 +108,10 @@ impl Arguments {
         }
         let stored = store_rows(client, input, schema, repetition.as_mut()).await?;
         if coincidence_count > 0 {
-            eprintln!(
+            print_diagnostic(format_args!(
                 "note: rows loaded as new records although stored rows have their values, since \
                  chance explains that: {coincidence_count}"
-            );
+            ));
         }
         let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
         let Some(repetition) = repetition else {
@@ -130,9 +130,9 @@ impl Arguments {
     }
 
     fn report_duplicate(&self, input: &Input, stored: StoredLoad) -> Outcome {
-        eprintln!(
+        print_diagnostic(
             "note: the file was not read, and the stored rows keep the columns and options of their \
-             first load; to append its rows anyway, pass an unused --load-id"
+             first load; to append its rows anyway, pass an unused --load-id",
         );
         let identity = self
             .load_id
@@ -160,7 +160,7 @@ async fn store_rows(
         result.map_err(|error| input.report_refusal(error))
     });
     let report = reading.await?;
-    report.notices.iter().for_each(|notice| eprintln!("note: {notice}"));
+    report.notices.iter().for_each(|notice| print_diagnostic(format_args!("note: {notice}")));
     let summary = PROFILE_FORMAT.encode(&profile.build(report.identifiers.as_ref()));
     client.commit_load(summary).await.map_err(classify_error)
 }
