@@ -7,7 +7,7 @@ use vfq_core::table::{Cell, CellType};
 
 use super::command::ShowTarget;
 use super::connection::Connection;
-use super::error::PostgresError;
+use super::error::{PostgresError, SqlState};
 use super::results::{Column, ResultSet};
 
 type Columns = &'static [(&'static str, CellType)];
@@ -41,6 +41,11 @@ impl Connection<'_> {
             "vfq.attributes" => list_attributes(&session.state()).into(),
             "vfq.owners" => list_owners(&session.state()).into(),
             "vfq.answer" => self.list_by_statement(ANSWER_COLUMNS, summarize_report),
+            // An empty listing would say that no owner was excluded.
+            "vfq.excluded" | "vfq.included" if self.last_reports.is_empty() => {
+                let message = format!("SHOW {name} must follow a query on the same connection");
+                return Err(PostgresError::new(SqlState::NoAnswer, message));
+            }
             "vfq.excluded" => {
                 self.list_by_statement(Report::EXCLUDED_COLUMNS, Report::list_excluded)
             }
