@@ -141,3 +141,15 @@ fn verify_fork(trust: &Trust, bytes: &[u8]) -> anyhow::Result<String> {
         evidence.verify(trust)?.iter().map(|key| format!("\nsigned both: {key}")).collect();
     Ok(format!("the registry has forked: {evidence}{signers}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn describes_a_failed_write_instead_of_failing() {
+        let regular_file = tempfile::NamedTempFile::new().unwrap();
+        let outcome = save_evidence(regular_file.path(), "registry-1.fork", b"evidence");
+        assert!(outcome.starts_with("the evidence was not saved: "), "{outcome}");
+    }
+}

@@ -18,7 +18,7 @@ pub enum PartyCommand {
     Join {
         #[command(flatten)]
         directory: DirectoryArgument,
-        /// The identifier that `vfq steward create` printed. Only the first join needs it
+        /// The identifier that `vfq steward list` prints. Only the first join needs it
         #[arg(long, value_name = "HEX", value_parser = parse_network_id)]
         network_id: Option<NetworkId>,
         /// The steward's network.vfq

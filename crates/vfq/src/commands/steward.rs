@@ -1,7 +1,7 @@
 //! `vfq steward`: creates a network, and manages its members and their keys.
 
-use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::io::{self, Write, stdout};
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use vfq_admin::{
@@ -10,6 +10,7 @@ use vfq_admin::{
 };
 use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::entry::Genesis;
+use vfq_core::ids::NetworkId;
 use vfq_files::read_toml;
 
 use crate::exit::{CommandResult, Failure};
@@ -48,7 +49,7 @@ pub enum StewardCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// List all parties. As CSV, the list is a roster
+    /// List all parties, and the network ID. As CSV, the list is a roster
     List {
         /// The steward's configuration
         #[arg(long, value_name = "FILE")]
@@ -115,7 +116,11 @@ impl StewardCommand {
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
                 steward.connect().await?;
-                print_membership(&steward.network().membership, format)
+                print_membership(&steward.network().membership, format)?;
+                if format == Format::Table {
+                    print_network(&steward.get_network_file(), steward.network().id())?;
+                }
+                Ok(())
             }),
         }
     }
@@ -132,8 +137,7 @@ impl CreateArguments {
         let network =
             PartyDirectory(&self.directory).create_network(&self.origin, &rows, configure)?;
         print_membership(&network.membership, Format::Table)?;
-        writeln!(stdout(), "\nNetwork file  {}", self.directory.join(NETWORK_FILE).display())?;
-        Ok(writeln!(stdout(), "Network ID    {}", network.id().0)?)
+        Ok(print_network(&self.directory.join(NETWORK_FILE), network.id())?)
     }
 }
 
@@ -195,6 +199,11 @@ fn report_outdated_rows(membership: &Membership, rows: &[RosterRow]) {
 
 fn print_notice(notice: &str) {
     print_diagnostic(format!("note: {}", escape_for_terminal(notice)));
+}
+
+/// Prints what a new party needs from the steward.
+fn print_network(network_file: &Path, id: NetworkId) -> io::Result<()> {
+    writeln!(stdout(), "\nNetwork file  {}\nNetwork ID    {}", network_file.display(), id.0)
 }
 
 fn print_membership(membership: &Membership, format: Format) -> CommandResult {

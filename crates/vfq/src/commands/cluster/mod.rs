@@ -181,17 +181,12 @@ fn wait_for_servers(cluster: &ClusterDirectory, processes: &[&ProcessSpec]) -> C
             report_time = Instant::now();
         }
     })?;
-    let mut output = io::stdout();
     let (process_count, elapsed) = (processes.len(), start_time.elapsed());
-    writeln!(
-        output,
-        "{process_count} processes with {owner_count} owners are up after {elapsed:.1?}. Try:"
-    )?;
-    let config = cluster.get_config_file("analyst");
     Ok(writeln!(
-        output,
-        "  vfq query --config {} 'SELECT COUNT(*) FROM records'",
-        config.display()
+        io::stdout(),
+        "Ready after {elapsed:.1?} (processes: {process_count}, owners: {owner_count}). Try:\n  \
+         vfq query --config {} 'SELECT COUNT(*) FROM records'",
+        cluster.get_config_file("analyst").display()
     )?)
 }
 

@@ -6,7 +6,7 @@ use vfq_sim::cluster::{ClusterStatus, ProcessStatus};
 pub fn format_status_table(status: &ClusterStatus) -> String {
     let rows = status.processes.iter().chain(&status.clients).map(|process| {
         let pid = process.pid.filter(|_| process.running).map_or(Field::text(""), Field::number);
-        let details = Field::text(&describe_process(process));
+        let details = Field::text(describe_process(process));
         vec![Field::text(&process.name), Field::text(&process.role), pid, details]
     });
     let column_names = ["name", "role", "pid", "details"].map(String::from).into();
