@@ -39,8 +39,7 @@ Only the chosen options were built. The others were rejected by these arguments.
 
 The guide and the runbook were followed on 11 one-core VMs, one for each machine that they name, with the program from
 the release archive. Only the host names differed. The power loss was a SIGKILL with the restart marks deleted, and the
-upgrade installed no other version. The VMs do not run systemd, so the units were only checked with `systemd-analyze
-verify` (version 252), and have never been started.
+upgrade installed no other version.
 
 An analyst ran about 2,000 queries meanwhile. They failed only between its own key's rotation and its `join`, while the
 only owner restarted, and while the registry had no majority. None failed during a change of coordinators or registry
@@ -58,3 +57,17 @@ Times are from the start of `vfq steward revoke`, five times each. The VMs' cloc
 
 On one machine with three registry nodes, enrolling 4,000 owners and 800 analysts took 2.9 s, and repeating it 0.2 s. The
 network file then had 302 kB.
+
+## The systemd units
+
+No available machine ran systemd, so it has never started the units. They pass `systemd-analyze verify` (version 252).
+Instead, the five `ExecStart` lines ran with their paths mapped into a scratch directory: each under its account's own
+user ID, without capabilities, with an empty environment apart from the unit's, and under `strace`. The auditor, the loader
+and the owner started 15 s before the servers.
+
+A file in the inbox reached a verified answer, and each process exited with code 0 on SIGTERM. The traces had no system
+call outside `@system-service`, no socket family but `AF_INET` and `AF_UNIX`, no writable executable memory, and no write
+outside the state directory except the restart mark in `/dev/shm`. That does not test the mount namespace settings.
+
+Reading `RestartPreventExitStatus` against the code found one fault: a registry node with a wrong key or peer list exited
+with code 1, so its unit would have restarted it every second. It now exits with 2.

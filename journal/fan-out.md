@@ -41,7 +41,7 @@ exchanges a second at any query rate from about 50 up.
 | Matching outcomes to queries | 2% |
 | The rest, mostly tokio, rustls and allocation; no symbol above 1.3% | 32% |
 
-So with TCP, TLS and this interval, the floor is about 62% of today's 11 cores. The interval is the
+So with TCP, TLS and this interval, the floor is about 62% of the measured 11 cores. The interval is the
 larger lever:
 
 | Shortest interval (one run) | Cores | p50 ms | p99 ms |
