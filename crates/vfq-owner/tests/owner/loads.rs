@@ -11,6 +11,7 @@ use vfq_core::base_schema::AGE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::schema::MAX_ROW_COUNT;
+use vfq_net::proofs::MissingReason;
 use vfq_owner::{
     ControlClient, LoadId, LoadStart, OwnerError, OwnerOptions, StoredRows, start_owner,
 };
@@ -52,13 +53,16 @@ async fn answers_at_superseded_versions_before_and_after_a_restart() {
         for batch in &batches {
             publications.push(load_batch(&owner, batch).await.unwrap());
         }
-        for _ in 0..2 {
+        // A version is retained for 60 s, and restored while a fresh checkpoint can name it.
+        for retention_seconds in [60, 10] {
             for (index, publication) in publications.iter().enumerate() {
                 let (view, root) = (network.get_view(SEX_VIEW), publication.root());
                 match network.request_cells(&view, root.version).await {
                     Ok(proof) => assert_proof_rows(&view, root, &proof, &batches[..=index]),
-                    // Only a version that no fresh checkpoint can name may be missing.
-                    Err(reason) => assert!(start_time.elapsed().as_secs() >= 10, "{reason:?}"),
+                    Err(reason) => {
+                        assert_eq!(reason, MissingReason::UnknownVersion);
+                        assert!(start_time.elapsed().as_secs() >= retention_seconds);
+                    }
                 }
             }
             owner.shutdown().await;
