@@ -44,10 +44,32 @@ impl Cells {
         self.cell_count = 0;
     }
 
-    /// Replaces each cell's coordinate on `axis`.
-    pub fn set_coordinates(&mut self, axis: usize, coordinates: impl Iterator<Item = u64>) {
-        let (field, keys) = (self.axes[axis], self.keys.chunks_exact_mut(self.word_count));
-        keys.zip(coordinates).for_each(|(key, coordinate)| field.set(key, coordinate));
+    /// Appends cells, given one column for each field, and returns the index of the first. Every
+    /// coordinate is 0 until [`Self::set_coordinates`] replaces it.
+    pub fn append_columns(&mut self, columns: &[Vec<u64>]) -> usize {
+        let start = self.cell_count;
+        self.cell_count += columns[0].len();
+        self.keys.resize(self.cell_count * self.word_count, 0);
+        self.fields.resize(self.cell_count * self.field_count, 0);
+        for (field, column) in columns.iter().enumerate() {
+            let cells = self.fields[start * self.field_count..].chunks_exact_mut(self.field_count);
+            cells.zip(column).for_each(|(cell, &value)| cell[field] = value as i64);
+        }
+        start
+    }
+
+    /// Replaces the coordinate on `axis` of each cell from the index `start` on.
+    #[inline(always)]
+    pub fn set_coordinates(
+        &mut self,
+        start: usize,
+        axis: usize,
+        coordinates: impl Iterator<Item = u64>,
+    ) {
+        let (field, keys) = (self.axes[axis], &mut self.keys[start * self.word_count..]);
+        for (key, coordinate) in keys.chunks_exact_mut(self.word_count).zip(coordinates) {
+            field.set(key, coordinate);
+        }
     }
 
     /// Returns the indexes of all cells.
@@ -81,17 +103,6 @@ impl Cells {
     #[inline]
     pub fn get_fields(&self, index: usize) -> &[i64] {
         &self.fields[index * self.field_count..][..self.field_count]
-    }
-
-    /// Appends a cell, whose `key` must be above all others.
-    #[inline]
-    pub fn push(&mut self, key: impl Iterator<Item = u64>, fields: impl Iterator<Item = i64>) {
-        let start = self.keys.len();
-        (0..self.word_count).for_each(|_| self.keys.push(0));
-        let words = &mut self.keys[start..];
-        self.axes.iter().zip(key).for_each(|(field, coordinate)| field.set(words, coordinate));
-        fields.for_each(|field| self.fields.push(field));
-        self.cell_count += 1;
     }
 
     /// Returns the first axis on which two cells differ, or `None` if they are the same cell.

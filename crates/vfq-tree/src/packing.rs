@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use smallvec::{SmallVec, smallvec};
+use multiversion::multiversion;
+use smallvec::SmallVec;
 use vfq_core::tree_format::{
     KeyBox, KeySpace, Leaf, MAX_GRID_SIZE, MAX_LEAF_CELLS, NULL_KEY, Totals,
 };
@@ -14,7 +15,10 @@ const RANK_TABLE_LENGTH: usize = 256;
 /// A dictionary has at most this many keys for each one that a cell uses.
 const MAX_KEYS_PER_USED_KEY: u64 = 2;
 
+const _: () = assert!(MAX_GRID_SIZE <= u32::MAX as u64);
+
 /// Fills `leaf` with the `range` of `cells`. Returns false if one leaf cannot hold them.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
 pub(crate) fn pack_leaf(
     space: &KeySpace,
     cells: &Cells,
@@ -26,10 +30,13 @@ pub(crate) fn pack_leaf(
     }
     leaf.positions.clear();
     leaf.positions.resize(range.len(), 0);
+    // Until it is filled, the first column holds the coordinates on one axis after another.
+    let coordinates = &mut leaf.columns[0];
     for (axis, keys) in leaf.dictionaries.iter_mut().enumerate() {
-        let coordinates = cells.project_range(range.clone(), axis);
+        coordinates.clear();
+        coordinates.extend(cells.project_range(range.clone(), axis));
         let is_numbered = space.axes()[axis].text_length.is_none();
-        pack_axis(coordinates, is_numbered, keys, &mut leaf.positions);
+        pack_axis(coordinates.iter().copied(), is_numbered, keys, &mut leaf.positions);
     }
     for (field, column) in leaf.columns.iter_mut().enumerate() {
         column.clear();
@@ -39,21 +46,24 @@ pub(crate) fn pack_leaf(
 }
 
 /// Appends the cells of `leaf` to `cells`.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
 pub(crate) fn unpack_leaf(leaf: &Leaf, cells: &mut Cells) {
-    let mut key_indexes: SmallVec<[u64; 8]> = smallvec![0; leaf.dictionaries.len()];
-    let mut previous_position = 0;
-    for (cell_index, &position) in leaf.positions.iter().enumerate() {
-        // The key indexes are the digits of the position, and most steps carry into few of them.
-        let mut carry = position - std::mem::replace(&mut previous_position, position);
-        for (key_index, keys) in key_indexes.iter_mut().zip(&leaf.dictionaries).rev() {
-            *key_index += carry;
-            if *key_index < keys.len() as u64 {
-                break;
-            }
-            (carry, *key_index) = (*key_index / keys.len() as u64, *key_index % keys.len() as u64);
+    let start = cells.append_columns(&leaf.columns);
+    // The key indexes of a cell are the digits of its position.
+    let mut quotients = SmallVec::<[u64; 256]>::from_slice(&leaf.positions);
+    for (axis, keys) in leaf.dictionaries.iter().enumerate().rev() {
+        if let &[key] = keys.as_slice() {
+            cells.set_coordinates(start, axis, quotients.iter().map(|_| key));
+            continue;
         }
-        let key = key_indexes.iter().zip(&leaf.dictionaries).map(|(&i, keys)| keys[i as usize]);
-        cells.push(key, leaf.columns.iter().map(|column| column[cell_index] as i64));
+        // This reciprocal divides any 32-bit number exactly.
+        let (radix, reciprocal) = (keys.len() as u64, u128::from(u64::MAX / keys.len() as u64 + 1));
+        let coordinates = quotients.iter_mut().map(|quotient| {
+            let dividend = *quotient;
+            *quotient = ((reciprocal * u128::from(dividend)) >> u64::BITS) as u64;
+            keys[(dividend - *quotient * radix) as usize]
+        });
+        cells.set_coordinates(start, axis, coordinates);
     }
 }
 
@@ -93,6 +103,7 @@ pub(crate) fn sum_totals(leaf: &Leaf) -> Totals {
 
 /// Replaces `keys` with a dictionary for `coordinates`, and appends the index of each coordinate to
 /// its cell's position, as the last digit.
+#[inline(always)]
 fn pack_axis(
     coordinates: impl Iterator<Item = u64> + Clone,
     is_numbered: bool,
@@ -105,6 +116,9 @@ fn pack_axis(
     let (offset, max) = coordinates.clone().fold((u64::MAX, NULL_KEY), widen);
     let find_slot = |key: u64| key.saturating_sub(offset) as usize;
     keys.clear();
+    if coordinates.clone().fold(0, |bits, key| bits | (key ^ max)) == 0 {
+        return keys.push(max);
+    }
     if max.saturating_sub(offset) >= RANK_TABLE_LENGTH as u64 {
         keys.extend(coordinates.clone());
         keys.dedup();
@@ -145,6 +159,7 @@ fn prefers_interval(key_count: u64, used_count: u64, cell_count: u64) -> bool {
         && cell_count * (key_count - used_count) / used_count <= 8 + 2 * used_count
 }
 
+#[inline(always)]
 fn append_digits(positions: &mut [u64], radix: usize, digits: impl Iterator<Item = u64>) {
     if radix > 1 {
         for (position, digit) in positions.iter_mut().zip(digits) {

@@ -127,7 +127,11 @@ impl CellRun {
             field.dictionary.coordinates.iter().map(move |coordinates| (field, coordinates))
         });
         for (axis, (field, coordinates)) in axes.enumerate() {
-            cells.set_coordinates(axis, keys.clone().map(|key| coordinates[field.get_rank(key)]));
+            cells.set_coordinates(
+                0,
+                axis,
+                keys.clone().map(|key| coordinates[field.get_rank(key)]),
+            );
         }
         cells
     }

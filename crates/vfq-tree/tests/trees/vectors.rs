@@ -62,6 +62,13 @@ fn small_tree_matches_the_specification() {
 /// shape, a change of shape is a change of the owner's storage format.
 #[test]
 fn builds_and_appends_give_the_recorded_shape() {
+    // Appends mostly add to existing cells of the dense tree, and add new keys to the sparse one.
+    let (dense, sparse) = (hash_grown_tree(900), hash_grown_tree(45_007));
+    assert_eq!(dense, "8c0a1bf1ec067b6303289a21b26936ff4b60034bda647a38df0aafd086ee7ffd");
+    assert_eq!(sparse, "34ca991b716da4088f9f08c5271a9ad8b17df6a84a324c6e6a6b98bf26432b84");
+}
+
+fn hash_grown_tree(day_count: i64) -> String {
     let dimensions =
         [(DIAGNOSIS_CODE, Level::Exact), (SERVICE_DATE, Level::Month), (AGE, Level::Bucket(10))];
     let views = [build_view(&dimensions, &[DISPENSE_AMOUNT], Predicate::TRUE)];
@@ -69,14 +76,11 @@ fn builds_and_appends_give_the_recorded_shape() {
         let code = format!("E{:02}.{}", 99 / (1 + index % 37), index % 3);
         let amount =
             if index % 5 == 0 { Value::Null } else { (index * index % 9_973 - 500).into() };
-        [code.as_str().into(), (index * 7 % 900).into(), (index % 101).into(), amount]
+        [code.as_str().into(), (index * 7 % day_count).into(), (index % 101).into(), amount]
     };
     let rows: Vec<_> = (0..12_000).map(build_row).collect();
     let attributes = [DIAGNOSIS_CODE, SERVICE_DATE, AGE, DISPENSE_AMOUNT];
     let mut owner = TestOwner::new(&views, build_rows(attributes, &rows[..10_000]));
     rows[10_000..].chunks(50).for_each(|rows| owner.append_rows(build_rows(attributes, rows)));
-    assert_eq!(
-        owner.root.view_slots[0].to_string(),
-        "8c0a1bf1ec067b6303289a21b26936ff4b60034bda647a38df0aafd086ee7ffd"
-    );
+    owner.root.view_slots[0].to_string()
 }
