@@ -184,6 +184,11 @@ impl Catalog {
         &self.attributes
     }
 
+    /// Returns the log index of the entry that defined the attribute `id`.
+    pub(super) fn get_definition_index(&self, id: AttributeId) -> Option<u64> {
+        self.attribute_table.get_row(id.0.into()).map(|row| row.changed_at)
+    }
+
     /// Returns the views that have not expired or been retired, by ascending identifier.
     pub fn views(&self) -> &[ViewRecord] {
         &self.views

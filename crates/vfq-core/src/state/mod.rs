@@ -32,7 +32,7 @@ pub use catalog_rules::{
 pub use delta::{OwnerState, RecordProof, RecordsDelta, StateDelta};
 pub use enrollment_rules::{MAX_ADDRESS_BYTES, MAX_ENROLLMENTS};
 pub use error::{DeltaError, Rejection, ReplayError};
-pub use owner_rules::MAX_CHALLENGE_KEYS;
+pub use owner_rules::{MAX_ATTRIBUTES_PER_AUTHOR, MAX_CHALLENGE_KEYS};
 pub use records::{
     AnnouncedAttribute, Challenge, ChallengeStatus, MemberRecord, NextRoot, OwnerRecord,
     OwnerStatus, Principal, Suspension,

@@ -13,7 +13,12 @@ use crate::ids::{OwnerId, ViewId};
 use crate::keys::{PublicKey, Signable};
 use crate::merkle::{Blake3Hasher, verify_consistency};
 use crate::scan::Scan;
+use crate::schema::find_attribute;
 use crate::value::Value;
+
+/// The most attributes that one owner can define. Attributes are never removed, so without this
+/// limit one owner could use up those of the whole network. Adopting an attribute does not count.
+pub const MAX_ATTRIBUTES_PER_AUTHOR: u64 = 256;
 
 /// The most cells in a challenge. Each costs one leaf and its path, whatever the size of the view,
 /// so the answer of an honest owner always fits a write.
@@ -83,6 +88,17 @@ impl RegistryState {
     ) -> Result<Admission, Rejection> {
         let mut record = self.require_owner(announcement.owner)?.clone();
         authorize_owner(&record, &announcement.public_key)?;
+        if find_attribute(self.catalog.attributes(), &announcement.attribute.name).is_none() {
+            let defined = record.attributes.iter().filter(|held| {
+                self.catalog.get_definition_index(held.attribute) == Some(held.entry_index)
+            });
+            let defined_count = defined.count() as u64 + 1;
+            check_limit(
+                "the owner's defined attribute count",
+                defined_count,
+                MAX_ATTRIBUTES_PER_AUTHOR,
+            )?;
+        }
         let attribute = self.catalog.adopt_attribute(&announcement.attribute)?;
         if attribute.index() < BASE_ATTRIBUTE_COUNT {
             return Err(Rejection::BaseAttribute(announcement.attribute.name.clone()));

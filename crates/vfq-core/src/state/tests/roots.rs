@@ -144,3 +144,16 @@ fn identical_announcement_adopts_and_conflicting_one_shows_both_definitions() {
     assert_eq!(registry.get_record().attributes[0].attribute, NEW_ATTRIBUTE);
     assert_eq!(registry.state().catalog().changed_at(), changed_at);
 }
+
+#[test]
+fn one_owner_cannot_use_up_the_attributes_of_the_network() {
+    let mut registry = TestRegistry::new(2);
+    for index in 0..MAX_ATTRIBUTES_PER_AUTHOR {
+        registry.announce_attribute(OWNER, build_attribute(&format!("a{index}"), 9)).unwrap();
+    }
+    let (network, key) = (registry.state().network(), derive_key("owner", 0));
+    let write = Write::sign_announcement(OWNER, build_attribute("bmi", 90), network, &key);
+    assert_rejected!(registry, write.clone(), Rejection::LimitExceeded { .. });
+    registry.announce_attribute(OwnerId(1), build_attribute("bmi", 90)).unwrap();
+    registry.submit_with_retry(write);
+}
