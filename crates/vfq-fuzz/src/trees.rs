@@ -139,7 +139,7 @@ fn check_fraud_proof(input: &[u8]) -> Option<()> {
     let proof: FraudProof = decode(input).ok()?;
     let fraud = proof.verify(&FIXTURE.trust, FIXTURE.state.catalog()).ok()?;
     assert_eq!(
-        (fraud.owner, proof.superset.root.signed.body.version),
+        (fraud.owner(), proof.superset.root.signed.body.version),
         (OWNER, FIXTURE.root.version + 1)
     );
     Some(())

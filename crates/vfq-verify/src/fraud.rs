@@ -25,7 +25,8 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::{MAX_DIMENSIONS, View};
 
 use crate::proof::{ProofError, ProofInput, ScanVerifier};
-use crate::{SyncError, Trust, VerifiedState, verify_sealed_checkpoint};
+use crate::state::verify_sealed_checkpoint;
+use crate::{SyncError, Trust, VerifiedState};
 
 /// Two openings of one owner's logged roots that contradict each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,16 +78,10 @@ pub struct LoggedRoot {
 
 /// The contradiction that a valid [`FraudProof`] shows.
 #[derive(Debug, Clone, PartialEq, Eq)]
-#[non_exhaustive]
 pub struct VerifiedFraud {
-    /// The dishonest owner.
-    pub owner: OwnerId,
-    /// The number of resets before both roots.
-    pub reset_count: u32,
-    /// The totals of the subset's cells.
-    pub subset_total: Aggregate,
-    /// The totals of the superset's cells.
-    pub superset_total: Aggregate,
+    owner: OwnerId,
+    subset_total: Aggregate,
+    superset_total: Aggregate,
 }
 
 /// The reason that a fraud proof or a challenge answer proves nothing.
@@ -140,7 +135,7 @@ impl FraudProof {
         if is_valid_subset(&subset_total, subset_view, &superset_total, superset_view) {
             return Err(EvidenceError::NoContradiction);
         }
-        Ok(VerifiedFraud { owner, reset_count, subset_total, superset_total })
+        Ok(VerifiedFraud { owner, subset_total, superset_total })
     }
 
     /// Returns the request that makes the registry suspend the owner.
@@ -159,6 +154,23 @@ impl FraudProof {
             views: sides.map(|side| side.view),
             key_set_sequence: first.min(second),
         }
+    }
+}
+
+impl VerifiedFraud {
+    /// Returns the dishonest owner.
+    pub fn owner(&self) -> OwnerId {
+        self.owner
+    }
+
+    /// Returns the totals of the subset's cells.
+    pub fn subset_total(&self) -> &Aggregate {
+        &self.subset_total
+    }
+
+    /// Returns the totals of the superset's cells.
+    pub fn superset_total(&self) -> &Aggregate {
+        &self.superset_total
     }
 }
 

@@ -1,7 +1,37 @@
-//! Verification of checkpoints, proofs, answers and fraud proofs. No I/O and no clock.
+//! Verification of checkpoints, registry state, proofs, answers and fraud proofs.
 //!
-//! Types named `Verified*` have private fields and no `Deserialize`, so only a successful
-//! verification constructs them.
+//! There is no I/O, no clock and no `unsafe`. Types named `Verified*` have private fields and no
+//! `Deserialize`, so only a successful verification constructs them.
+//!
+//! # Trust assumptions
+//!
+//! - The steward's key in [`Trust`] decides who is a member and which keys are the registry's.
+//! - A quorum of those keys signs one history, and applies the admission rules. So it decides the
+//!   catalog and which root of each owner is current. It cannot forge a root or an enrollment.
+//! - An owner records true rows. Its trees and proofs are not trusted, and neither is anything
+//!   that a coordinator sends or a saved answer holds.
+//! - BLAKE3 and SHA-256 are collision resistant, and Ed25519 is unforgeable.
+//!
+//! The caller has three duties. It parses each statement into its `Query`, with `vfq-sql`. It
+//! passes its latest state to [`VerifiedState::advance`], so that checkpoints never go backwards.
+//! And it accepts a live answer only while the nonce that it gave to
+//! [`VerifiedState::verify_nonce`] is recent.
+//!
+//! # Reading order
+//!
+//! Each step uses the results of the earlier ones. The last column names the modules of
+//! [`vfq_core`] that the step is the first to rely on.
+//!
+//! | Module | Establishes | Relies on |
+//! | --- | --- | --- |
+//! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
+//! | `state`, `records` | The last leaf seals this catalog and these signed owner roots | `state` without its `*_rules` files, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
+//! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format` without `prefix`, `batch_hash`, `interner` |
+//! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
+//! | [`fraud`], `admission` | Logged roots contradict each other; a write is authentic | No others |
+//!
+//! No verified result depends on the remaining modules: `cardinality`, `default_catalog`,
+//! `disclosure`, `rows` and `testing`.
 #![forbid(unsafe_code)]
 
 mod admission;
@@ -19,7 +49,5 @@ pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };
 pub use fork::{ForkError, ForkEvidence};
-pub use state::{
-    SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_checkpoint, verify_sealed_state,
-};
+pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
 pub use trust::Trust;

@@ -194,7 +194,7 @@ impl Deref for VerifiedOwnerState {
 }
 
 /// Verifies the signatures of `sealed`, and that its seal is its last leaf.
-pub fn verify_sealed_checkpoint(
+pub(crate) fn verify_sealed_checkpoint(
     trust: &Trust,
     sealed: &SealedCheckpoint,
 ) -> Result<VerifiedCheckpoint, SyncError> {

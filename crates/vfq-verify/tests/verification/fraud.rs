@@ -32,7 +32,7 @@ fn verify_counts(registry: &TestRegistry, proof: &FraudProof) -> Result<[u64; 2]
     let catalog = registry.state().catalog();
     proof
         .verify(&Trust::from_catalog(catalog), catalog)
-        .map(|fraud| [fraud.subset_total.count, fraud.superset_total.count])
+        .map(|fraud| [fraud.subset_total().count, fraud.superset_total().count])
 }
 
 /// Returns a registry in which `OWNER` has lowered a count from 2 to 1, and the proof of that.

@@ -80,8 +80,8 @@ pub fn describe_fraud(
     Ok(format!(
         "for {}, {} contradicts {}, which must include the same rows",
         if ranges.is_empty() { "the total".into() } else { ranges.join(" and ") },
-        describe_opening(catalog, &proof.subset, &fraud.subset_total),
-        describe_opening(catalog, &proof.superset, &fraud.superset_total)
+        describe_opening(catalog, &proof.subset, fraud.subset_total()),
+        describe_opening(catalog, &proof.superset, fraud.superset_total())
     ))
 }
 
