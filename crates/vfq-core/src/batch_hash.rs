@@ -41,17 +41,6 @@ impl HashKey {
         Self(blake3::derive_key(context, &[]))
     }
 
-    /// Returns the hash of the concatenation of `parts`, padded.
-    pub fn hash_parts(&self, parts: &[&[u8]]) -> Hash {
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        for part in parts {
-            hasher.update(part);
-        }
-        let size_bytes = hasher.count() as usize;
-        hasher.update(&[0; BLOCK_BYTES][..compute_padded_size(size_bytes) - size_bytes]);
-        Hash(hasher.finalize().into())
-    }
-
     /// Appends to `hashes` the hash of each consecutive `input_size` bytes of `inputs`.
     ///
     /// # Panics
@@ -257,6 +246,12 @@ mod tests {
 
     const KEY: HashKey = HashKey(*b"0123456789abcdefghijklmnopqrstuv");
 
+    fn hash_padded(input: &[u8]) -> Hash {
+        let mut padded = input.to_vec();
+        padded.resize(compute_padded_size(input.len()), 0);
+        Hash(blake3::keyed_hash(&KEY.0, &padded).into())
+    }
+
     #[test]
     fn matches_standard_keyed_hash_for_every_size_and_lane_count() {
         let mut bytes = vec![0; 35 * 18 * BLOCK_BYTES];
@@ -266,8 +261,7 @@ mod tests {
                 let inputs = &bytes[..input_size * input_count];
                 let mut hashes = Vec::new();
                 KEY.hash_many(inputs, input_size, &mut hashes);
-                let hash_input = |input| Hash(blake3::keyed_hash(&KEY.0, input).into());
-                assert_eq!(hashes, inputs.chunks(input_size).map(hash_input).collect::<Vec<_>>());
+                assert_eq!(hashes, inputs.chunks(input_size).map(hash_padded).collect::<Vec<_>>());
             }
         }
     }
@@ -282,8 +276,7 @@ mod tests {
             let parent_offset = (0..length)
                 .fold(root_offset, |offset, depth| hasher.add_input(32, Some(depth), offset).0);
             hasher.add_input(leaf.len(), None, parent_offset).1.copy_from_slice(&leaf);
-            let expected =
-                (0..length).fold(KEY.hash_parts(&[&leaf]), |hash, _| KEY.hash_parts(&[&hash.0]));
+            let expected = (0..length).fold(hash_padded(&leaf), |hash, _| hash_padded(&hash.0));
             expected_by_offset.push((root_offset, expected));
         }
         hasher.hash_inputs();

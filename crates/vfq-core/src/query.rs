@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::ids::AttributeId;
 use crate::level::Level;
 use crate::predicate::Predicate;
@@ -14,7 +12,7 @@ use crate::value::Value;
 use crate::view::Dimension;
 
 /// What an analyst asks.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Query {
     /// The result columns.
     pub outputs: Vec<Output>,
@@ -39,7 +37,7 @@ pub struct Query {
 }
 
 /// A column of the `records` table.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum QueryColumn {
     /// A column whose values are in owners' rows.
     Attribute(AttributeId),
@@ -48,7 +46,7 @@ pub enum QueryColumn {
 }
 
 /// A column that is constant for each owner.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum OwnerColumn {
     /// `owner_id`.
     Id,
@@ -59,7 +57,7 @@ pub enum OwnerColumn {
 }
 
 /// A column at some level, such as `LEFT(diagnosis_code, 3)`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct GroupExpression {
     /// The column.
     pub column: QueryColumn,
@@ -68,7 +66,7 @@ pub struct GroupExpression {
 }
 
 /// A value that is defined for each result group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Term {
     /// The group key with this index into [`Query::groups`].
     Key(usize),
@@ -94,7 +92,7 @@ pub enum Term {
 }
 
 /// One result column.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Output {
     /// The alias, or a name derived from the expression.
     pub name: String,
@@ -103,7 +101,7 @@ pub struct Output {
 }
 
 /// What a `HAVING` condition can test for membership in a set.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HavingColumn {
     /// The group key with this index, as the least raw value of the group.
     Key(usize),
@@ -112,7 +110,7 @@ pub enum HavingColumn {
 }
 
 /// One `ORDER BY` key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SortKey {
     /// The value to order by.
     pub term: Term,

@@ -187,7 +187,7 @@ fn implies(condition: &Predicate<AttributeId>, required: &Predicate<AttributeId>
     }
 }
 
-/// Checks every index and level in `query`, which can come from a file.
+/// Checks every index and level in `query`, which may have been parsed for another schema.
 fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> {
     let is_valid_term = |term| match term {
         Term::Key(index) => index < query.groups.len(),

@@ -1,4 +1,4 @@
-//! A row of the owner table: the record, and what makes a change of its root cheap.
+//! A row of the owner table: the record, and the cached digests for a change of its root.
 //!
 //! The table hashes a record's digests instead of the record. So a new root is hashed once, and
 //! that digest serves the state root, the signature check and the next root's `previous_root`.

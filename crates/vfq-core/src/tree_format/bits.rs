@@ -212,7 +212,9 @@ mod tests {
     #[test]
     fn round_trips_every_width_at_every_alignment() {
         let mut writer = BitWriter::default();
-        for (padding, width) in (0..8).flat_map(|padding| (0..=64).map(move |w| (padding, w))) {
+        for (padding, width) in
+            (0..8).flat_map(|padding| (0..=64).map(move |width| (padding, width)))
+        {
             let value = 0xd6e8_feb8_6659_fd93_u64.unbounded_shr(64 - width);
             writer.write_bits(0, padding);
             writer.write_bits(value, width);

@@ -212,7 +212,8 @@ impl Selector {
 
 impl Formula {
     fn new(space: &KeySpace, predicate: &Predicate<u8>) -> Self {
-        let compile_all = |operands: &[_]| operands.iter().map(|o| Self::new(space, o)).collect();
+        let compile_all =
+            |operands: &[_]| operands.iter().map(|operand| Self::new(space, operand)).collect();
         match predicate {
             Predicate::In(dimension, set) => {
                 let axes = space.find_axes(usize::from(*dimension));
