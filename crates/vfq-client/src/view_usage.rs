@@ -104,3 +104,30 @@ impl ViewUsage {
 fn hash_definition(definition: &ViewDefinition) -> Hash {
     hash_value("vfq/learned-view/v1", definition)
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::testing::TestRegistry;
+    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+
+    use super::*;
+
+    #[test]
+    fn view_usage_fixture_holds_checks_and_declarations() {
+        let (registry, session_path) = (TestRegistry::new(0), get_fixture_path("analyst.session"));
+        let catalog = registry.state().catalog();
+        let record = &catalog.views()[0];
+        let definition = &record.view.definition;
+        if should_regenerate_fixtures() {
+            let usage =
+                ViewUsage { content: Mutex::default(), ..ViewUsage::open(Some(&session_path)) };
+            usage.record_cross_check(&record.view, true, catalog);
+            assert!(usage.admit_learning(definition, catalog));
+            assert!((1..RECURRENCE_COUNT).all(|_| !usage.record_occurrence(definition, catalog)));
+        }
+        let usage = ViewUsage { path: None, ..ViewUsage::open(Some(&session_path)) };
+        assert!(!usage.needs_cross_check(record, true));
+        assert!(!usage.admit_learning(definition, catalog));
+        assert!(usage.record_occurrence(definition, catalog));
+    }
+}

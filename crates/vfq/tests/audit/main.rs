@@ -3,6 +3,7 @@
 mod commands;
 mod cross_check;
 mod dishonest;
+mod fixture;
 mod framing;
 mod interfaces;
 mod network;
