@@ -4,6 +4,7 @@
 //! it was made, can change what the result means.
 
 mod evaluation;
+mod owner_classes;
 mod subquery;
 
 use std::collections::BTreeSet;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::subquery::{Decomposition, MAX_OWNER_CLASSES, Quantity, Subquery};
+pub use self::owner_classes::MAX_OWNER_CLASSES;
+pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::ids::{AttributeId, OwnerId, ViewId};
 use crate::predicate::Predicate;
 use crate::query::Query;

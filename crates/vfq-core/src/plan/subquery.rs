@@ -3,19 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::PlanError;
+use super::owner_classes::OwnerClasses;
 use crate::ids::{AttributeId, OwnerId};
 use crate::level::Level;
 use crate::predicate::Predicate;
-use crate::query::{OwnerColumn, Query, QueryColumn, Term};
+use crate::query::{Query, Term};
 use crate::scan::{Grouping, Scan};
 use crate::schema::Attribute;
-use crate::state::{OwnerRecord, RegistryState};
+use crate::state::RegistryState;
 use crate::value::Value;
 use crate::value_set::ValueSet;
 use crate::view::{Dimension, View};
-
-/// The most distinct row filters that a query's owner conditions can produce.
-pub const MAX_OWNER_CLASSES: usize = 64;
 
 /// A query as a list of subqueries. It depends only on the query and the registry state.
 #[derive(Debug, Clone)]
@@ -60,44 +58,11 @@ impl Decomposition {
     pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
         let schema = state.catalog().attributes();
         validate_query(query, schema)?;
-        let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
-        let mut owner_classes: Vec<Vec<_>> = Vec::new();
-        let aggregates_owner_id = query.aggregates_owner_id();
-        let mut assign_owner = |owner: &OwnerRecord| {
-            if !query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner))) {
-                return None;
-            }
-            let filter = restrict_filter(query, owner);
-            let keys = query.groups.iter().filter_map(|group| match group.column {
-                QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
-                QueryColumn::Attribute(_) => None,
-            });
-            let keys = keys.chain(aggregates_owner_id.then(|| OwnerColumn::Id.get_value(owner)));
-            let partition = intern_key(&mut partition_indexes, keys.collect::<Vec<_>>());
-            Some((intern_key(&mut class_indexes, filter), partition as u32))
-        };
-        let mut columns = query.filter.columns();
-        columns.extend(query.groups.iter().map(|group| group.column));
-        columns.extend(query.owner_filter.columns().into_iter().map(QueryColumn::Owner));
-        let has_owner_columns =
-            aggregates_owner_id || columns.iter().any(|column| column.attribute().is_none());
-        let mut assignment = None;
-        for owner in state.owners().filter(|owner| !owner.enrollment.body.is_revoked) {
-            if has_owner_columns || assignment.is_none() {
-                assignment = assign_owner(owner);
-            }
-            let Some((class_index, partition)) = assignment else { continue };
-            if class_index == MAX_OWNER_CLASSES {
-                return Err(PlanError::TooManyOwnerClasses);
-            } else if class_index == owner_classes.len() {
-                owner_classes.push(Vec::new());
-            }
-            owner_classes[class_index].push((owner.id(), partition));
-        }
-
+        let OwnerClasses { filters, members: owner_classes, partitions } =
+            OwnerClasses::new(query, state)?;
         let dimensions = list_dimensions(query, schema);
         let mut subqueries = Vec::new();
-        for (owner_class, filter) in list_interned_keys(class_indexes).into_iter().enumerate() {
+        for (owner_class, filter) in filters.into_iter().enumerate() {
             for quantity in list_quantities(query, schema) {
                 let filter = match quantity {
                     Quantity::Values(id) => {
@@ -113,12 +78,7 @@ impl Decomposition {
                 });
             }
         }
-        Ok(Self {
-            subqueries,
-            owner_classes,
-            partitions: list_interned_keys(partition_indexes),
-            dimensions,
-        })
+        Ok(Self { subqueries, owner_classes, partitions, dimensions })
     }
 }
 
@@ -205,18 +165,6 @@ fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> 
     if is_valid { Ok(()) } else { Err(PlanError::InvalidQuery) }
 }
 
-/// Returns the condition that the filter of `query` puts on the rows of `owner`.
-fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId> {
-    let filter = query.filter.substitute(&mut |column, set| {
-        Some(match column {
-            QueryColumn::Attribute(id) => Predicate::In(id, set.clone()),
-            QueryColumn::Owner(column) if set.contains(&column.get_value(owner)) => Predicate::TRUE,
-            QueryColumn::Owner(_) => Predicate::FALSE,
-        })
-    });
-    filter.expect("every column has a replacement")
-}
-
 fn list_quantities(query: &Query, schema: &[Attribute]) -> BTreeSet<Quantity> {
     let quantities = query.list_terms().into_iter().map(|term| Quantity::for_term(term, schema));
     // A group exists if it has rows, even if they are NULL in every counted attribute.
@@ -233,14 +181,4 @@ fn list_dimensions(query: &Query, schema: &[Attribute]) -> Vec<Dimension> {
         }
     }
     levels.into_iter().map(|(id, level)| Dimension::new(id, level)).collect()
-}
-
-fn intern_key<K: Ord>(indexes: &mut BTreeMap<K, usize>, key: K) -> usize {
-    let next_index = indexes.len();
-    *indexes.entry(key).or_insert(next_index)
-}
-
-fn list_interned_keys<K>(indexes: BTreeMap<K, usize>) -> Vec<K> {
-    let keys: BTreeMap<_, _> = indexes.into_iter().map(|(key, index)| (index, key)).collect();
-    keys.into_values().collect()
 }

@@ -1,0 +1,108 @@
+//! Evaluates the owner columns of a query, whose values come from the registry.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use super::PlanError;
+use crate::ids::{AttributeId, OwnerId};
+use crate::predicate::Predicate;
+use crate::query::{OwnerColumn, Query, QueryColumn};
+use crate::state::{OwnerRecord, RegistryState};
+use crate::value::Value;
+
+/// The most distinct row filters that a query's owner conditions can produce.
+pub const MAX_OWNER_CLASSES: usize = 64;
+
+/// The owners that a query selects, in classes with the same condition on rows.
+pub(super) struct OwnerClasses {
+    /// The condition of each class.
+    pub filters: Vec<Predicate<AttributeId>>,
+    /// The owners of each class, ascending, each with its index into `partitions`.
+    pub members: Vec<Vec<(OwnerId, u32)>>,
+    /// The distinct results of [`list_partition_keys`].
+    pub partitions: Vec<Vec<Value>>,
+}
+
+impl OwnerClasses {
+    /// Classifies the owners in `state` that are not revoked.
+    pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
+        let mut owner_tests = Vec::new();
+        query.filter.visit_sets(&mut |column, set| {
+            if let QueryColumn::Owner(column) = column {
+                owner_tests.push((column, set));
+            }
+        });
+        let aggregates_owner_id = query.aggregates_owner_id();
+        let has_owner_columns = aggregates_owner_id
+            || !owner_tests.is_empty()
+            || !query.owner_filter.is_true()
+            || query.groups.iter().any(|group| group.column.attribute().is_none());
+
+        let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
+        // Restricting a filter takes microseconds, and depends only on the results of `owner_tests`.
+        let mut class_by_results = BTreeMap::<SmallVec<[bool; 16]>, usize>::new();
+        let mut assign_owner = |owner: &OwnerRecord| {
+            if !query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner))) {
+                return None;
+            }
+            let results =
+                owner_tests.iter().map(|(column, set)| set.contains(&column.get_value(owner)));
+            let class_index = *class_by_results
+                .entry(results.collect())
+                .or_insert_with(|| intern_key(&mut class_indexes, restrict_filter(query, owner)));
+            let keys = list_partition_keys(query, owner, aggregates_owner_id);
+            Some((class_index, intern_key(&mut partition_indexes, keys) as u32))
+        };
+        let (mut members, mut assignment) = (Vec::<Vec<_>>::new(), None);
+        for owner in state.owners().filter(|owner| !owner.enrollment.body.is_revoked) {
+            if has_owner_columns || assignment.is_none() {
+                assignment = assign_owner(owner);
+            }
+            let Some((class_index, partition)) = assignment else { continue };
+            if class_index == MAX_OWNER_CLASSES {
+                return Err(PlanError::TooManyOwnerClasses);
+            } else if class_index == members.len() {
+                members.push(Vec::new());
+            }
+            members[class_index].push((owner.id(), partition));
+        }
+        let partitions = list_interned_keys(partition_indexes);
+        Ok(Self { filters: list_interned_keys(class_indexes), members, partitions })
+    }
+}
+
+/// Returns the condition that the filter of `query` puts on the rows of `owner`.
+fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId> {
+    let filter = query.filter.substitute(&mut |column, set| {
+        Some(match column {
+            QueryColumn::Attribute(id) => Predicate::In(id, set.clone()),
+            QueryColumn::Owner(column) if set.contains(&column.get_value(owner)) => Predicate::TRUE,
+            QueryColumn::Owner(_) => Predicate::FALSE,
+        })
+    });
+    filter.expect("every column has a replacement")
+}
+
+/// Returns the key of each group on an owner column, then the owner's id if `aggregates_owner_id`.
+fn list_partition_keys(
+    query: &Query,
+    owner: &OwnerRecord,
+    aggregates_owner_id: bool,
+) -> Vec<Value> {
+    let keys = query.groups.iter().filter_map(|group| match group.column {
+        QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
+        QueryColumn::Attribute(_) => None,
+    });
+    keys.chain(aggregates_owner_id.then(|| OwnerColumn::Id.get_value(owner))).collect()
+}
+
+fn intern_key<K: Ord>(indexes: &mut BTreeMap<K, usize>, key: K) -> usize {
+    let next_index = indexes.len();
+    *indexes.entry(key).or_insert(next_index)
+}
+
+fn list_interned_keys<K>(indexes: BTreeMap<K, usize>) -> Vec<K> {
+    let keys: BTreeMap<_, _> = indexes.into_iter().map(|(key, index)| (index, key)).collect();
+    keys.into_values().collect()
+}
