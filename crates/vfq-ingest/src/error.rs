@@ -30,7 +30,7 @@ pub enum IngestError {
     Io(#[from] std::io::Error),
     #[error("the file is {description}; {remedy}")]
     UnsupportedFormat { description: &'static str, remedy: &'static str },
-    #[error("this owner has no attribute {attribute:?}; its attributes are {}", known.join(", "))]
+    #[error("this owner has no attribute {attribute:?}; its attributes are {}. vfq owner announce adds one", known.join(", "))]
     UnknownAttribute { attribute: String, known: Vec<String> },
     #[error("attribute {attribute:?} is mapped more than once")]
     DuplicateMapping { attribute: String },

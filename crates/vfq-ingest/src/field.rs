@@ -48,6 +48,18 @@ pub(crate) enum Field<'a> {
     Instant(NaiveDate),
 }
 
+impl FieldColumn {
+    /// Returns the field of the row with `row_index`.
+    #[inline]
+    pub fn get_field(&self, row_index: usize) -> &[u8] {
+        let (EncodedFields { bytes, spans }, index) = match self {
+            Self::Plain(fields) => (fields, row_index),
+            Self::Dictionary { entries, indexes } => (&**entries, indexes[row_index] as usize),
+        };
+        &bytes[spans[index].start as usize..spans[index].end as usize]
+    }
+}
+
 impl<'a> Field<'a> {
     /// Decodes UTF-8 text.
     pub fn decode_text(bytes: &'a [u8]) -> Result<Self, ValueError> {

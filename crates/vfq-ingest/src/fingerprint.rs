@@ -102,14 +102,6 @@ impl FieldHasher {
     }
 }
 
-impl FieldSums {
-    /// Adds the sums of other columns of the same row.
-    pub fn merge(&mut self, other: Self) {
-        self.all = self.all.wrapping_add(other.all);
-        self.identifiers = self.identifiers.wrapping_add(other.identifiers);
-    }
-}
-
 /// Hashes a column's name apart from case and word separators.
 pub(crate) fn hash_name(name: &str) -> u64 {
     SipHasher13::new().hash(String::from_iter(normalize_name(name)).as_bytes())

@@ -20,6 +20,7 @@ mod options;
 pub mod overlap;
 mod reader;
 mod row_hash;
+mod selection;
 mod totals;
 mod value;
 

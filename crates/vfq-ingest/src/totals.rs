@@ -45,8 +45,11 @@ pub(crate) enum FieldRole {
 pub(crate) enum LabelKind {
     /// Its only text is a totals label.
     Totals,
-    /// It has a totals label beside other text, or its only text contains a totals word.
+    /// It has a totals label beside other text, a totals word in its only text, or a phrase such as
+    /// `Total for March` and none of its mapped dates, codes and categories.
     PossibleTotals,
+    /// Any other row with such a phrase, which matters only in a last row that holds a sum.
+    PossibleSum,
     /// Its only field is an unmapped phrase, which matters only in the last row.
     PossibleFooter,
 }
@@ -85,6 +88,13 @@ impl FieldRole {
     }
 }
 
+impl LabelKind {
+    /// Whether the row is read as a record, subject to [`TotalsChecker::check_last_row`].
+    pub fn is_record(self) -> bool {
+        matches!(self, Self::PossibleSum | Self::PossibleFooter)
+    }
+}
+
 /// Returns the index and the kind of a row's label. `get_field` takes an index into `roles`.
 #[inline]
 pub(crate) fn find_label<'a>(
@@ -97,8 +107,19 @@ pub(crate) fn find_label<'a>(
     });
     let index = text_indexes.next()?;
     if text_indexes.next().is_some() {
-        let index = (index..roles.len()).find(|&index| is_totals_label(get_field(index)))?;
-        return Some((index, LabelKind::PossibleTotals));
+        if let Some(index) = (index..roles.len()).find(|&index| is_totals_label(get_field(index))) {
+            return Some((index, LabelKind::PossibleTotals));
+        }
+        let list_indexes = |role| (0..roles.len()).filter(move |&index| roles[index] == role);
+        let index =
+            list_indexes(FieldRole::Unmapped).find(|&index| is_totals_phrase(get_field(index)))?;
+        let has_dimension =
+            list_indexes(FieldRole::Dimension).map(|index| !get_field(index).is_empty()).max();
+        let lacks_dimensions = has_dimension == Some(false);
+        return Some((
+            index,
+            if lacks_dimensions { LabelKind::PossibleTotals } else { LabelKind::PossibleSum },
+        ));
     }
     let (text, is_mapped) = (get_field(index), roles[index] != FieldRole::Unmapped);
     let contains_any = |words: &[&str]| {
@@ -137,7 +158,9 @@ impl TotalsChecker {
         for row in self.undecided_row.take().into_iter().chain(labeled_rows) {
             let is_last = Some(row.position) >= last_position;
             match row.kind {
-                LabelKind::Totals | LabelKind::PossibleFooter if is_last => {
+                LabelKind::Totals | LabelKind::PossibleSum | LabelKind::PossibleFooter
+                    if is_last =>
+                {
                     self.undecided_row = Some(row);
                 }
                 LabelKind::Totals | LabelKind::PossibleTotals if self.action.is_none() => {
@@ -165,6 +188,8 @@ impl TotalsChecker {
 
     /// Rejects a last row that is a footer, or that holds a column's sum under any label.
     pub fn check_last_row(&mut self, columns: &[MappedColumn]) -> Result<(), IngestError> {
+        let has_phrase =
+            self.undecided_row.as_ref().is_some_and(|row| row.kind == LabelKind::PossibleSum);
         if let Some(LabeledRow { position, column, label, kind: LabelKind::PossibleFooter }) =
             self.undecided_row.take()
         {
@@ -179,7 +204,7 @@ impl TotalsChecker {
         let total = sums.find(|(_, sum)| {
             sum.last_value == sum.sum
                 && sum.last_value.abs() > sum.max_magnitude
-                && (lacks_dimensions || sum.term_count >= MIN_CONCLUSIVE_TERM_COUNT)
+                && (has_phrase || lacks_dimensions || sum.term_count >= MIN_CONCLUSIVE_TERM_COUNT)
         });
         match total.zip(self.last_record_position) {
             Some(((column, sum), position)) if self.action != Some(TotalsRows::Keep) => {
@@ -208,6 +233,12 @@ impl ColumnSum {
 fn is_text_or_date(field: &[u8]) -> bool {
     field.iter().any(u8::is_ascii_alphabetic)
         || field.iter().filter(|byte| b"-/:".contains(byte)).count() >= 2
+}
+
+/// Whether the first or the last word of `field` is a totals label.
+fn is_totals_phrase(field: &[u8]) -> bool {
+    let mut words = field.split(|&byte| byte == b' ');
+    [words.next(), words.next_back()].into_iter().flatten().any(is_totals_label)
 }
 
 #[inline]

@@ -13,7 +13,7 @@ use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
 use crate::options::TotalsRows;
-use crate::totals::{FieldRole, LabelKind, LabeledRow, find_label};
+use crate::totals::{FieldRole, LabeledRow, find_label};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
@@ -130,8 +130,8 @@ impl ChunkBuilder {
         self.chunk.notices.add_rows(notice, row_count);
     }
 
-    /// Adds the row on `line` as a record, unless it has a totals label. `spans` locates its fields
-    /// in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
+    /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
+    /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
     #[inline]
     pub fn push_row<'a>(
         &mut self,
@@ -140,13 +140,16 @@ impl ChunkBuilder {
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
     ) {
+        if !layout.hashers.is_empty() && spans.iter().all(|span| get_text(span).is_empty()) {
+            return self.skip_rows(Notice::BlankRow, 1);
+        }
         let position = Position::Line(line);
         let roles = &layout.roles[..layout.roles.len().min(spans.len())];
         if let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index])) {
             let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
             let column = layout.names[index].clone();
             self.chunk.labeled_rows.push(LabeledRow { position, column, label, kind });
-            if kind != LabelKind::PossibleFooter {
+            if !kind.is_record() {
                 return self.skip_rows(Notice::TotalsRow, 1);
             }
         }

@@ -18,6 +18,7 @@ use vfq_core::rows::Column;
 
 pub use self::profile::{FileProfile, ProfileBuilder};
 pub use self::search::find_overlap;
+use crate::selection::remove_items;
 use crate::{Identifiers, SourceBatch};
 
 /// A file that the owner has loaded.
@@ -128,9 +129,4 @@ impl Repetition {
             }
         }
     }
-}
-
-fn remove_items<T>(items: &mut Vec<T>, is_removed: &[bool]) {
-    let mut is_removed = is_removed.iter();
-    items.retain(|_| is_removed.next() != Some(&true));
 }

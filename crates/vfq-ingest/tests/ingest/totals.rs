@@ -1,5 +1,8 @@
 //! Totals rows and footers are never loaded as records, and records are never dropped as totals.
 
+use parquet::data_type::{ByteArrayType, Int32Type};
+
+use crate::parquet::{create_writer, write_column};
 use crate::support::*;
 
 const RECORDS: &str = "patient,sex,dispense_amount\nAnn,F,10.00\nBob,M,20.50\n";
@@ -51,9 +54,34 @@ fn rejects_a_last_row_that_holds_the_sum_or_only_a_phrase() {
 }
 
 #[test]
+fn rejects_a_totals_phrase_beside_other_text_without_dimensions_or_with_the_sum() {
+    let records = "patient,unit,sex,dispense_amount\nAnn,USD,F,10\nAnn,USD,F,5\n";
+    assert_error(format!("{records}Ann Total,USD,,15\nBob,USD,M,1\n"), &["line 4", "Ann Total"]);
+    assert_error(format!("{records}Total for women,USD,F,15\n"), &["line 4", "the sum"]);
+}
+
+#[test]
+fn skips_blank_and_totals_rows_that_were_converted_to_another_format() {
+    let mut writer = create_writer("optional binary patient (STRING); optional int32 age;");
+    let mut group = writer.next_row_group().unwrap();
+    let patients = [Some("Ann"), None, Some("Bob"), Some("Total")].map(|name| name.map(Into::into));
+    write_column::<ByteArrayType>(&mut group, patients.into_iter());
+    write_column::<Int32Type>(&mut group, [Some(1), None, None, Some(1)].into_iter());
+    group.close().unwrap();
+    let objects = r#"{"patient": "Ann", "age": 1}
+        {"patient": null, "age": null}
+        {"patient": "Bob", "age": null}
+        {"patient": "Total", "age": 1}"#;
+    for input in [writer.into_inner().unwrap(), objects.into()] {
+        assert_eq!(load_values(&input, "").unwrap(), ["1", ""]);
+        assert_eq!(load_values(&input, "--totals-rows keep").unwrap(), ["1", "", "1"]);
+    }
+}
+
+#[test]
 fn keeps_records_that_resemble_totals() {
     assert_rows("days_supply\n30\n60\n90\n", &["30", "60", "90"]);
-    for row in ["Total knee replacement,F,30.50", "Sum,F,30.50", "Cy,,30.49"] {
+    for row in ["Total knee replacement,F,30.49", "Sum,F,30.50", "Cy,,30.49"] {
         assert_eq!(load_values(format!("{RECORDS}{row}\n"), "").unwrap().len(), 3, "{row}");
     }
     assert_rows("date,test,age\n2024-01-31,Cholesterol total,50\n", &["50"]);

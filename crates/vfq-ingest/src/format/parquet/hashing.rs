@@ -3,9 +3,7 @@
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column_type::ColumnType;
-use crate::field::{EncodedFields, FieldColumn};
 use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
-use crate::format::text::get_span;
 
 /// Returns the hasher for `column` and the type in which to read it, unless it adds nothing.
 ///
@@ -28,28 +26,16 @@ pub fn plan_hashing(
     Some((hasher, column_type))
 }
 
-/// Returns the contribution of `column` to each row's sums.
-pub fn hash_fields(
-    column: &FieldColumn,
+/// Adds a field of `column_type` to the `sums` of its row.
+pub fn hash_field(
+    bytes: &[u8],
     column_type: &ColumnType,
     hasher: FieldHasher,
-) -> Vec<FieldSums> {
-    let hash_field = |fields: &EncodedFields, index: usize| {
-        let (bytes, mut sums) =
-            (get_span(&fields.bytes, &fields.spans[index]), FieldSums::default());
-        let is_typed = !bytes.is_empty() && !matches!(column_type, ColumnType::Text);
-        match is_typed.then(|| column_type.decode_field(bytes)) {
-            Some(Ok(field)) => hasher.add_field(&mut sums, field.to_string().as_bytes()),
-            _ => hasher.add_field(&mut sums, bytes),
-        }
-        sums
-    };
-    match column {
-        FieldColumn::Plain(fields) => {
-            (0..fields.spans.len()).map(|index| hash_field(fields, index)).collect()
-        }
-        FieldColumn::Dictionary { entries, indexes } => {
-            indexes.iter().map(|&index| hash_field(entries, index as usize)).collect()
-        }
+    sums: &mut FieldSums,
+) {
+    let is_typed = !bytes.is_empty() && !matches!(column_type, ColumnType::Text);
+    match is_typed.then(|| column_type.decode_field(bytes)) {
+        Some(Ok(field)) => hasher.add_field(sums, field.to_string().as_bytes()),
+        _ => hasher.add_field(sums, bytes),
     }
 }

@@ -5,6 +5,7 @@ mod hashing;
 mod input;
 mod pages;
 mod panics;
+mod records;
 mod values;
 
 use parquet::errors::ParquetError;
@@ -12,18 +13,20 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 
 use self::column_type::ColumnType;
-use self::hashing::{hash_fields, plan_hashing};
+use self::hashing::{hash_field, plan_hashing};
 pub use self::input::ParquetInput;
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
 pub use self::panics::set_decoder_panic_handler;
+use self::records::RecordFilter;
 use self::values::check_row_count;
 use super::{FieldChunk, FieldSource};
-use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::FieldDecoder;
 use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
+use crate::totals::FieldRole;
+use crate::{IngestOptions, TotalsRows};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;
 
@@ -36,6 +39,7 @@ pub struct ParquetSource {
     hashed_columns: Vec<(usize, FieldHasher, ColumnType)>,
     /// The readers of `columns` and then of `hashed_columns` in the current row group.
     readers: Vec<PageDecoder>,
+    filter: RecordFilter,
     next_group_index: usize,
     unread_group_row_count: u64,
     read_row_count: u64,
@@ -68,9 +72,20 @@ impl ParquetSource {
                 let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
                 Some((index, hasher, column_type))
             });
+        let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+        let hashed_columns = Vec::from_iter(hashed_columns);
+        let mut filter = RecordFilter::default();
+        filter.keeps_totals_rows = options.totals_rows == Some(TotalsRows::Keep);
+        for (_, column, column_type) in &columns {
+            filter.add_column(&column.name, FieldRole::of_column(column), column_type);
+        }
+        for (index, _, column_type) in &hashed_columns {
+            filter.add_column(&names[*index], FieldRole::Unmapped, column_type);
+        }
         Ok(Self {
-            hashed_columns: hashed_columns.collect(),
-            columns: columns.collect::<Result<_, _>>()?,
+            hashed_columns,
+            columns,
+            filter,
             file,
             names,
             readers: Vec::new(),
@@ -128,17 +143,17 @@ impl FieldSource for ParquetSource {
         let mut columns: Vec<_> = (self.readers.par_iter_mut())
             .map(|reader| catch_decoder_panic(|| reader.read_fields(row_count as usize)))
             .collect::<Result<_, _>>()?;
-        let column_sums: Vec<_> = (columns.par_drain(self.columns.len()..))
-            .zip(&self.hashed_columns)
-            .map(|(fields, (_, hasher, column_type))| hash_fields(&fields, column_type, *hasher))
-            .collect();
+        let hashed_fields = columns.split_off(self.columns.len());
         let mut sums = vec![FieldSums::default(); row_count as usize];
-        for column in column_sums {
-            sums.iter_mut().zip(column).for_each(|(sums, other)| sums.merge(other));
+        for (fields, (_, hasher, column_type)) in hashed_fields.iter().zip(&self.hashed_columns) {
+            sums.par_iter_mut().enumerate().for_each(|(row_index, sums)| {
+                hash_field(fields.get_field(row_index), column_type, *hasher, sums);
+            });
         }
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));
-        let chunk =
+        let mut chunk =
             FieldChunk { positions: positions.collect(), columns, sums, ..FieldChunk::default() };
+        self.filter.filter_rows(&mut chunk, &hashed_fields);
         self.unread_group_row_count -= row_count;
         self.read_row_count += row_count;
         Ok(vec![chunk])

@@ -1,0 +1,68 @@
+//! Removes the blank rows and totals rows that a conversion from a spreadsheet leaves in a file.
+
+use rayon::prelude::*;
+
+use super::column_type::ColumnType;
+use crate::field::FieldColumn;
+use crate::format::FieldChunk;
+use crate::notice::Notice;
+use crate::selection::remove_items;
+use crate::totals::{FieldRole, LabeledRow, find_label};
+
+/// The columns of a chunk: the mapped ones, then the unmapped ones.
+#[derive(Default)]
+pub struct RecordFilter {
+    names: Vec<String>,
+    roles: Vec<FieldRole>,
+    types: Vec<ColumnType>,
+    pub keeps_totals_rows: bool,
+}
+
+impl RecordFilter {
+    pub fn add_column(&mut self, name: &str, role: FieldRole, column_type: &ColumnType) {
+        self.names.push(name.to_owned());
+        self.roles.push(role);
+        self.types.push(column_type.clone());
+    }
+
+    /// Leaves only records in `chunk`. A row of NULLs is one, unless it has `unmapped_columns` too.
+    pub fn filter_rows(&self, chunk: &mut FieldChunk, unmapped_columns: &[FieldColumn]) {
+        let columns = Vec::from_iter(chunk.columns.iter().chain(unmapped_columns));
+        // Of a typed value, it only matters whether it is a number or a date.
+        let get_text = |index: usize, row_index| match (
+            columns[index].get_field(row_index),
+            &self.types[index],
+        ) {
+            (field, ColumnType::Text) | (field @ [], _) => field.trim_ascii(),
+            (_, ColumnType::Date | ColumnType::Timestamp { .. }) => b"1970-01-01",
+            _ => b"0",
+        };
+        let roles = if self.keeps_totals_rows { &[] } else { &self.roles[..] };
+        let special_rows = (0..chunk.positions.len()).into_par_iter().filter_map(|row_index| {
+            let is_blank = !unmapped_columns.is_empty()
+                && (0..columns.len()).all(|index| get_text(index, row_index).is_empty());
+            let label = find_label(roles, |index| get_text(index, row_index));
+            (is_blank || label.is_some()).then_some((row_index, label))
+        });
+        let mut is_removed = vec![false; chunk.positions.len()];
+        for (row_index, label) in special_rows.collect::<Vec<_>>() {
+            is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
+            let notice = label.map_or(Notice::BlankRow, |_| Notice::TotalsRow);
+            chunk.notices.add_rows(notice, is_removed[row_index].into());
+            chunk.labeled_rows.extend(label.map(|(index, kind)| LabeledRow {
+                position: chunk.positions[row_index],
+                column: self.names[index].clone(),
+                label: String::from_utf8_lossy(get_text(index, row_index)).into_owned(),
+                kind,
+            }));
+        }
+        if is_removed.contains(&true) {
+            remove_items(&mut chunk.positions, &is_removed);
+            remove_items(&mut chunk.sums, &is_removed);
+            chunk.columns.iter_mut().for_each(|column| match column {
+                FieldColumn::Plain(fields) => remove_items(&mut fields.spans, &is_removed),
+                FieldColumn::Dictionary { indexes, .. } => remove_items(indexes, &is_removed),
+            });
+        }
+    }
+}
