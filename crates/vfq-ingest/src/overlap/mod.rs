@@ -116,6 +116,12 @@ pub struct Overlap {
     pub coincidence_count: usize,
 }
 
+impl EarlierFile {
+    fn has_repeated_rows(&self) -> bool {
+        self.stored_rows.end - self.stored_rows.start < self.profile.row_count as u64
+    }
+}
+
 impl Repetition {
     /// Removes the repeated rows from the next `batch` of the file.
     pub fn remove_rows(&mut self, batch: &mut SourceBatch) {

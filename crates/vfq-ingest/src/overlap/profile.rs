@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
@@ -118,10 +117,4 @@ impl RowDigests {
         self.unordered_values = self.unordered_values.wrapping_add(value_hash);
         self.fingerprints = mix_bits(self.fingerprints).wrapping_add(fingerprint);
     }
-}
-
-/// Whether two rows of `batch` have equal values and different unmapped fields.
-pub(super) fn distinguishes_equal_rows(SourceBatch { rows, fingerprints }: &SourceBatch) -> bool {
-    let value_hashes = hash_rows(rows, &rows.columns.keys().copied().collect());
-    FxHashSet::from_iter(fingerprints).len() > FxHashSet::from_iter(value_hashes).len()
 }

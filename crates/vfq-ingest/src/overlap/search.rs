@@ -6,7 +6,7 @@ use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 
 use super::comparison::{MatchKey, RowComparison};
-use super::profile::{FileProfile, ProfileBuilder, distinguishes_equal_rows};
+use super::profile::{FileProfile, ProfileBuilder};
 use super::significance::Evidence;
 use super::{Ambiguity, AmbiguityCause, EarlierFile, Overlap, Repetition, RowScanner};
 use crate::identifiers::{Identifiers, Reliability};
@@ -21,24 +21,18 @@ pub async fn find_overlap<S: RowScanner>(
     earlier_files: &[EarlierFile],
 ) -> Result<Overlap, S::Error> {
     let Some(last_file) = earlier_files.last() else { return Ok(Overlap::default()) };
-    let (mut builder, mut has_distinguishing_columns) = (ProfileBuilder::default(), None);
+    let mut builder = ProfileBuilder::default();
     builder.prefix_digests.extend(earlier_files.iter().map(|file| (file.profile.row_count, None)));
-    let scan = scanner.scan_file(|batch| {
-        builder.add_batch(batch);
-        has_distinguishing_columns.get_or_insert_with(|| distinguishes_equal_rows(batch));
-    });
-    let identifiers = scan.await?;
+    let identifiers = scanner.scan_file(|batch| builder.add_batch(batch)).await?;
     let profile = builder.build(identifiers.as_ref());
     let mut search = Search {
         earlier_files,
         profile: &profile,
         identifiers: identifiers.as_ref(),
-        has_distinguishing_columns: identifiers.is_some()
-            || has_distinguishing_columns == Some(true),
         permuted_file: None,
         is_repeated: vec![false; profile.row_count],
         stored_states: vec![StoredRowState::Unrelated; last_file.stored_rows.end as usize],
-        is_exact: true,
+        has_bulk_match: false,
         cause: None,
         coincidence_count: 0,
     };
@@ -64,16 +58,14 @@ struct Search<'a> {
     earlier_files: &'a [EarlierFile],
     profile: &'a FileProfile,
     identifiers: Option<&'a Identifiers>,
-    /// Whether the unmapped columns are known to tell equal rows apart.
-    has_distinguishing_columns: bool,
     /// An earlier file that has the same rows in any order, and no comparable identifiers.
     permuted_file: Option<&'a EarlierFile>,
     /// One entry for each row of the file.
     is_repeated: Vec<bool>,
     /// One entry for each stored row.
     stored_states: Vec<StoredRowState>,
-    /// Whether identifiers confirm every accepted match, so that none is a coincidence.
-    is_exact: bool,
+    /// Whether rows were matched as a whole, and not one by one by their identifiers.
+    has_bulk_match: bool,
     cause: Option<AmbiguityCause>,
     coincidence_count: usize,
 }
@@ -138,6 +130,12 @@ impl<'a> Search<'a> {
         }
         let (certain_files, doubtful_files): (Vec<_>, _) =
             files.into_iter().partition(|file| file.profile.row_count <= certain_row_count);
+        // A growing export must also repeat the rows that its previous version added.
+        for file in self.earlier_files.iter().filter(|_| !certain_files.is_empty()) {
+            if file.is_replaced && file.has_repeated_rows() {
+                self.get_states(file).fill(StoredRowState::Omitted);
+            }
+        }
         self.match_first_rows(&certain_files);
         doubtful_files
     }
@@ -145,6 +143,7 @@ impl<'a> Search<'a> {
     /// Matches as many first rows of the file as the longest of `files` has.
     fn match_first_rows(&mut self, files: &[&EarlierFile]) {
         files.iter().for_each(|file| self.get_states(file).fill(StoredRowState::Repeated));
+        self.has_bulk_match |= !files.is_empty();
         let row_count = files.iter().map(|file| file.profile.row_count).max();
         self.is_repeated[..row_count.unwrap_or(0)].fill(true);
     }
@@ -219,7 +218,7 @@ impl<'a> Search<'a> {
                 return Ok(());
             }
             Verdict::SameRecords => {}
-            Verdict::RepeatedRows => self.is_exact = false,
+            Verdict::RepeatedRows => self.has_bulk_match = true,
             Verdict::Ambiguous(cause) => _ = self.cause.get_or_insert(cause),
         }
         for index in comparison.list_stored_rows() {
@@ -275,8 +274,6 @@ impl<'a> Search<'a> {
             (SourceRow | Identifiers, Shared | Inferred, _) => {
                 Some(AmbiguityCause::EqualIdentifiers(names))
             }
-            // The comparison of values has a better estimate of chance for these rows.
-            (SourceRow, ..) if !self.has_distinguishing_columns => None,
             (.., Difference::Identifiers) => {
                 (evidence == Conclusive).then_some(AmbiguityCause::DifferentIdentifiers(names))
             }
@@ -296,7 +293,7 @@ impl<'a> Search<'a> {
             let states = self.get_states(file);
             if states.contains(&StoredRowState::Repeated) {
                 latest_file_index = index;
-            } else if states.len() == file.profile.row_count || !has_same_columns {
+            } else if !file.has_repeated_rows() || !has_same_columns {
                 // It is from another source, unless it added only the new rows of a growing export.
                 continue;
             }
@@ -305,7 +302,8 @@ impl<'a> Search<'a> {
         }
         let row_count = self.is_repeated.iter().filter(|&&is_repeated| is_repeated).count();
         let is_partial = omitted_row_count > 0 && row_count < self.is_repeated.len();
-        let is_resent = self.is_exact && row_count <= MAX_RESENT_ROW_COUNT.min(omitted_row_count);
+        let is_resent =
+            !self.has_bulk_match && row_count <= MAX_RESENT_ROW_COUNT.min(omitted_row_count);
         let partial_overlap = AmbiguityCause::PartialOverlap { omitted_row_count };
         let cause = self.cause.or((is_partial && !is_resent).then_some(partial_overlap));
         let ambiguity = cause.map(|cause| Ambiguity {

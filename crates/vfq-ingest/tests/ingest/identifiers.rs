@@ -62,6 +62,16 @@ fn new_export_adds_its_new_records_unless_it_may_correct_stored_ones() {
 }
 
 #[test]
+fn growing_export_that_corrects_its_last_row_is_refused() {
+    let mut store = MemoryStore::default();
+    store.load_file("id,age\nA,30\n", "").unwrap();
+    assert_eq!(store.load_file("id,age\nA,30\nB,4", ""), Ok(1));
+    store.files[1].is_replaced = true;
+    let result = store.load_file("id,age\nA,30\nB,41\n", "");
+    assert_eq!(result, Err(PartialOverlap { omitted_row_count: 1 }));
+}
+
+#[test]
 fn equal_rows_of_one_file_count_as_often_as_any_file_has_them() {
     let [earlier, input] = [&[7, 7, 8][..], &[9, 7, 8, 7, 7]]
         .map(|records| format_numbered_file("id", records.to_vec()));
@@ -75,6 +85,7 @@ fn identical_row_is_ambiguous_unless_a_column_identifies_the_record() {
         let earlier = format_numbered_file(column, 10..500);
         assert_eq!(load_after(&earlier, format_numbered_file(column, 500..800), ""), Ok(300));
         let input = format_numbered_file(column, 499..800);
+        assert!(load_after(&earlier, format_numbered_file(column, [77]), "").is_err());
         assert_eq!(load_after(&earlier, &input, ""), Err(expected_cause));
         for flags in ["--repeated-rows skip", &format!("--id-column {column}")] {
             assert_eq!(load_after(&earlier, &input, flags), Ok(300), "{flags}");
