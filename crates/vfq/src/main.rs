@@ -1,7 +1,7 @@
 //! The `vfq` command line.
 
-// `println!` panics if standard output is a closed pipe or a full disk.
-#![deny(clippy::print_stdout)]
+// `println!` and `eprintln!` panic if their stream is a closed pipe or a full disk.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod commands;
 mod exit;

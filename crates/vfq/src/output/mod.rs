@@ -13,7 +13,7 @@ pub use vfq_client::report::escape_for_terminal;
 use vfq_client::report::{Field, Grid};
 
 pub use self::answer::AnswerOutput;
-pub use self::progress::ProgressDisplay;
+pub use self::progress::{ProgressDisplay, replace_terminal_line};
 use crate::exit::Failure;
 
 const MAX_TABLE_TEXT_CHARACTERS: usize = 240;

@@ -21,7 +21,7 @@ impl ProgressDisplay {
     pub fn show_progress(&self, progress: impl Display) {
         let Ok(mut last_update) = self.last_update.lock() else { return };
         if io::stderr().is_terminal() {
-            replace_line(progress);
+            replace_terminal_line(progress);
         } else if last_update.is_none_or(|time| time.elapsed() >= LINE_INTERVAL) {
             print_diagnostic(progress);
         } else {
@@ -33,13 +33,15 @@ impl ProgressDisplay {
 
 impl Drop for ProgressDisplay {
     fn drop(&mut self) {
-        if io::stderr().is_terminal() && self.last_update.get_mut().is_ok_and(|time| time.is_some())
-        {
-            replace_line("");
+        if self.last_update.get_mut().is_ok_and(|time| time.is_some()) {
+            replace_terminal_line("");
         }
     }
 }
 
-fn replace_line(text: impl Display) {
-    let _ = write!(io::stderr(), "{CLEAR_LINE}{text}");
+/// Replaces the current line of standard error with `text`, if it is a terminal.
+pub fn replace_terminal_line(text: impl Display) {
+    if io::stderr().is_terminal() {
+        let _ = write!(io::stderr(), "{CLEAR_LINE}{text}");
+    }
 }

@@ -1,7 +1,7 @@
 //! A data file or a pipe, whose rows can be read more than once.
 
 use std::fs::{File, Metadata};
-use std::io::{self, IsTerminal, Read, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -17,6 +17,7 @@ use vfq_owner::{ContentHasher, LoadId, OwnerError};
 
 use crate::commands::owner::get_failure_kind;
 use crate::exit::{CommandResult, Failure, FailureKind};
+use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
@@ -270,18 +271,12 @@ struct ProgressLine {
 impl ProgressLine {
     fn add_rows(&mut self, row_count: usize) {
         self.row_count += row_count;
-        Self::replace_text(&format!("{} rows read", self.row_count));
-    }
-
-    fn replace_text(text: &str) {
-        if io::stderr().is_terminal() {
-            eprint!("\r\x1b[K{text}");
-        }
+        replace_terminal_line(format!("{} rows read", self.row_count));
     }
 }
 
 impl Drop for ProgressLine {
     fn drop(&mut self) {
-        Self::replace_text("");
+        replace_terminal_line("");
     }
 }
