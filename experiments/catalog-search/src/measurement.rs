@@ -83,7 +83,7 @@ impl Sample {
             batches.iter().for_each(|rows| builder.add_rows(rows));
             let tree = builder.finish();
             size_bytes += share * tree.size_bytes() as f32;
-            append_bytes += share * tree.append_rows(appended_rows).unshared_size_bytes() as f32;
+            append_bytes += share * tree.append_rows(appended_rows).new_size_bytes() as f32;
             maps.push((share, ViewMap::from_iter([tree])));
         }
         let (mut proofs, mut proof) = (Vec::new(), Vec::new());
