@@ -1,9 +1,12 @@
 //! `bind_plan` is what stops a saved answer from pairing its SQL with the wrong views.
 
+use vfq_core::entry::{OwnerEnrollment, Write};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
 use vfq_core::query::{Query, Term};
+use vfq_core::testing::derive_key;
 use vfq_sql::Outcome;
 
 use crate::network::{Network, format_count};
@@ -90,7 +93,13 @@ fn owner_conditions_select_owners_and_their_scans() {
 
 #[test]
 fn only_conditions_on_owner_columns_select_owners() {
-    let network = Network::new(4);
+    // A revoked owner is never selected.
+    let mut network = Network::new(5);
+    let state = network.registry.state();
+    let enrollment = state.get_owner(OwnerId(4)).unwrap().enrollment.body.clone();
+    let revocation = OwnerEnrollment { sequence: 1, is_revoked: true, ..enrollment };
+    let revocation = Signed::sign(revocation, state.network(), &derive_key("steward", 0));
+    network.registry.submit(&Write::EnrollOwner(revocation)).unwrap();
     for (condition, expected) in [
         ("FALSE", &[0, 1, 2, 3][..]),
         ("age > 200", &[0, 1, 2, 3]),

@@ -163,6 +163,19 @@ fn rejects_keys_and_cells_that_are_repeated_unordered_or_outside_the_box() {
 }
 
 #[test]
+fn rejects_text_keys_outside_the_box() {
+    let view = build_view(&[(DIAGNOSIS_CODE, Level::Prefix(1))], &[], Predicate::TRUE);
+    let outside = Some(InvalidKeys(0));
+    for (keys, expected) in [(b"EG", None), (b"DG", outside), (b"EH", outside)] {
+        let leaf = build_leaf(&[&keys.map(u64::from)], &[0, 1], &[1]);
+        let inner = build_inner(0, b'H'.into(), &[2], [leaf, ForgedNode::Empty]);
+        let root = build_inner(0, b'E'.into(), &[0], [ForgedNode::Empty, inner]);
+        let result = verify_owner(&view, &commit_owner(&view, &[2], &root));
+        assert_eq!(result.err(), expected.map(ProofError::Malformed), "{keys:?}");
+    }
+}
+
+#[test]
 fn rejects_leaf_with_too_many_cells_or_grid_positions() {
     let dimensions = [AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE].map(|id| (id, Level::Exact));
     let view = build_view(&dimensions, &[], Predicate::TRUE);

@@ -135,3 +135,17 @@ fn receipt_proves_only_its_own_write() {
         assert!(verify_receipt(&trust, &write, &invalid).is_err());
     }
 }
+
+#[test]
+fn one_key_cannot_be_a_quorum_by_recurring_in_its_set() {
+    let (_, trust, state) = start_session();
+    let mut checkpoint = state.checkpoint().signed().clone();
+    let (mut key_set, signature) = (checkpoint.key_set.body, checkpoint.signatures[0].signature);
+    key_set.keys = vec![key_set.keys[0].clone(); key_set.keys.len()];
+    checkpoint.key_set = Signed::sign(key_set, trust.network(), &derive_key("steward", 0));
+    checkpoint.signatures.iter_mut().for_each(|other| other.signature = signature);
+    assert_eq!(
+        VerifiedCheckpoint::verify(&trust, &checkpoint),
+        Err(CheckpointError::MalformedKeySet)
+    );
+}

@@ -1,15 +1,18 @@
 use vfq_core::base_schema::SEX;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Accusation, Action, Write};
+use vfq_core::entry::{Accusation, Action, OwnerEnrollment, Write};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
+use vfq_core::state::Rejection;
+use vfq_core::sync::SyncScope;
 use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_core::view::MAX_DIMENSIONS;
 use vfq_verify::fraud::{
     AttributeRange, EvidenceError, FraudProof, LoggedRoot, Opening, derive_scans,
 };
-use vfq_verify::{Trust, authenticate_write};
+use vfq_verify::{Trust, VerifiedState, authenticate_write};
 
-use crate::{OWNER, publish_values, start_registry, verify_state};
+use crate::{OWNER, SLOTS, publish_values, start_registry, verify_state};
 
 fn select_female_rows() -> Vec<AttributeRange> {
     vec![AttributeRange { attribute: SEX, start: "F".into(), end: Some("M".into()) }]
@@ -110,4 +113,59 @@ fn report_must_name_proved_owner_and_use_current_key_set() {
     let key_set = Signed::sign(key_set, registry.state().network(), &derive_key("steward", 0));
     registry.submit(&Write::InstallKeySet(key_set)).unwrap();
     assert!(!is_accepted(&registry, OWNER, 0));
+}
+
+#[test]
+fn bounds_the_ranges_of_a_region() {
+    let (registry, mut proof) = commit_fraud();
+    proof.region.resize(MAX_DIMENSIONS, proof.region[0].clone());
+    assert_eq!(verify_counts(&registry, &proof), Ok([2, 1]));
+    proof.region.extend_from_within(..1);
+    let expected = EvidenceError::RegionTooLarge(MAX_DIMENSIONS + 1);
+    assert_eq!(verify_counts(&registry, &proof), Err(expected));
+}
+
+#[test]
+fn root_under_a_key_that_the_steward_did_not_enroll_is_no_evidence() {
+    let (mut registry, key) = (start_registry(1, SEX), derive_key("new", 0));
+    let trust = Trust::from_catalog(registry.state().catalog());
+    let enrollment = registry.state().get_owner(OWNER).unwrap().enrollment.body.clone();
+    let enrollment = OwnerEnrollment { sequence: 1, public_key: key.public_key(), ..enrollment };
+    let forgery = Write::EnrollOwner(Signed::sign(enrollment, trust.network(), &key));
+    assert_eq!(authenticate_write(registry.state(), &forgery), Err(Rejection::InvalidSignature));
+
+    // A dishonest quorum logs the enrollment anyway.
+    registry.apply_write(&forgery).unwrap();
+    let (root, row_log_proof) = registry.build_root(OWNER, 1, SLOTS);
+    registry.submit(&Write::sign_root(root, row_log_proof, trust.network(), &key)).unwrap();
+    let state = VerifiedState::restore(&trust, &registry.build_update(SyncScope::Full, 0)).unwrap();
+    let root = LoggedRoot::from_state(&state, OWNER).unwrap();
+    assert_eq!(root.verify(&trust), Err(EvidenceError::InvalidSignature(1)));
+}
+
+#[test]
+fn challenge_answer_needs_a_valid_proof_and_shows_only_its_own_root_to_be_logged() {
+    let (mut registry, key) = (start_registry(1, SEX), derive_key("owner", 0));
+    let trust = Trust::from_catalog(registry.state().catalog());
+    let rejected_root = publish_rows(&mut registry.clone(), OWNER, "FF").root.signed;
+    let views = publish_values(&mut registry, OWNER, ["F".into(), "M".into()].into_iter());
+    let challenge =
+        Action::Challenge { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] };
+    registry.submit_action(challenge, &derive_key("analyst", 0)).unwrap();
+    let (record, mut proof) = (registry.state().get_owner(OWNER).unwrap().clone(), Vec::new());
+    views.prove(&record.open_challenge().unwrap().scan, &mut proof).unwrap();
+    let [invalid, valid] = [&proof[1..], &proof].map(|proof| {
+        Write::sign_challenge_answer(&record, Some(proof.into()), trust.network(), &key).unwrap()
+    });
+    let result = authenticate_write(registry.state(), &invalid);
+    assert!(matches!(result, Err(Rejection::InvalidEvidence(_))));
+    assert_eq!(authenticate_write(registry.state(), &valid), Ok(()));
+
+    registry.submit(&valid).unwrap();
+    let later = publish_rows(&mut registry, OWNER, "FMM").root;
+    for (signed, expected) in
+        [(record.root.unwrap(), None), (rejected_root, Some(EvidenceError::RootNotLogged(1)))]
+    {
+        assert_eq!(LoggedRoot { signed, ..later.clone() }.verify(&trust).err(), expected);
+    }
 }

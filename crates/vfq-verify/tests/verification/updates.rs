@@ -1,15 +1,15 @@
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{OwnerEnrollment, RootUpdate, Write};
+use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, RootUpdate, Write};
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
 use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_core::testing::{ORIGIN, TestRegistry, derive_key};
 use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, VerifiedState};
 
-use crate::{OWNER, SLOTS, start_session};
+use crate::{OWNER, SLOTS, start_session, verify_state};
 
 fn replace_records(update: &mut StateUpdate, owners: Vec<Row<OwnerRecord>>) {
     update.delta.records = RecordsDelta::Full { members: Vec::new(), owners, roots: Vec::new() };
@@ -27,6 +27,15 @@ fn sign_false_state(
     let mut value = original.clone();
     edit(&mut value);
     replace_records(&mut update, vec![Row { index, changed_at, value }]);
+    seal_false_delta(registry, known, update)
+}
+
+/// Replaces the checkpoint of `update` by one that every registry node has signed for its delta.
+fn seal_false_delta(
+    registry: &TestRegistry,
+    known: &VerifiedState,
+    mut update: StateUpdate,
+) -> StateUpdate {
     let mut seal = update.checkpoint.seal;
     if let Ok(state) = RegistryState::apply_delta(Some(known), &update.delta) {
         seal.state_root = state.root();
@@ -325,4 +334,66 @@ fn rejects_update_of_another_scope() {
     }
     let update = registry.build_update(SyncScope::Owner(OWNER), 0);
     assert_eq!(VerifiedState::advance(&trust, None, &update).unwrap_err(), wrong_scope);
+}
+
+#[test]
+fn valid_proof_of_another_prefix_is_no_fork() {
+    let (mut registry, trust, known) = start_session();
+    registry.seal(Vec::new());
+    let (expected, actual) = (known.tree_size(), known.tree_size() - 1);
+    let update = registry.build_update(SyncScope::Full, actual);
+    assert_eq!(
+        VerifiedState::advance(&trust, Some(&known), &update).unwrap_err(),
+        ForkError::WrongPrefixSize { expected, actual }.into()
+    );
+}
+
+#[test]
+fn rejects_state_with_another_network_or_key_set_than_its_checkpoint() {
+    let (registry, trust, known) = start_session();
+    let (mut other_network, mut other_key_set) = (known.to_update(), known.to_update());
+    let mut bytes = encode(&other_network.delta);
+    let origin_offset = bytes.windows(ORIGIN.len()).position(|text| text == ORIGIN.as_bytes());
+    bytes[origin_offset.unwrap()] = b'x';
+    other_network.delta = decode(&bytes).unwrap();
+    let mut key_set = known.catalog().key_set().body.clone();
+    key_set.sequence = 1;
+    other_key_set.checkpoint.signed.key_set =
+        Signed::sign(key_set, trust.network(), &derive_key("steward", 0));
+    for update in [seal_false_delta(&registry, &known, other_network), other_key_set] {
+        let result = VerifiedState::advance(&trust, None, &update);
+        assert_eq!(result.unwrap_err(), SyncError::SettingsMismatch);
+    }
+}
+
+#[test]
+fn registry_quorum_cannot_undo_a_revocation() {
+    let (mut registry, trust, first) = start_session();
+    let original = &first.get_owner(OWNER).unwrap().enrollment;
+    let revocation = OwnerEnrollment { sequence: 1, is_revoked: true, ..original.body.clone() };
+    let revocation = Signed::sign(revocation, trust.network(), &derive_key("steward", 0));
+    registry.submit(&Write::EnrollOwner(revocation)).unwrap();
+    let known = verify_state(&registry);
+    let update = sign_false_state(&registry, &known, |record| record.enrollment = original.clone());
+    let result = VerifiedState::advance(&trust, Some(&known), &update);
+    assert_eq!(result.unwrap_err(), SyncError::RolledBack(OWNER));
+}
+
+#[test]
+fn registry_quorum_cannot_enroll_a_member() {
+    let coordinator = Role::Coordinator { address: "127.0.0.1:0".into() };
+    // Owners receive only the coordinators.
+    for (role, is_sent_to_owners) in [(Role::Analyst, false), (coordinator, true)] {
+        let ((mut registry, trust, _), key) = (start_session(), derive_key("new", 0));
+        let enrollment = MemberEnrollment::new(MemberId(4), key.public_key(), "new", role);
+        let enrollment = Signed::sign(enrollment, trust.network(), &key);
+        registry.apply_write(&Write::EnrollMember(enrollment)).unwrap();
+        registry.seal(Vec::new());
+        let expected = SyncError::InvalidRecordSignature;
+        let update = registry.build_update(SyncScope::Full, 0);
+        assert_eq!(VerifiedState::advance(&trust, None, &update).unwrap_err(), expected);
+        let update = registry.build_update(SyncScope::Owner(OWNER), 0);
+        let result = VerifiedOwnerState::advance(&trust, OWNER, None, &update);
+        assert_eq!(result.err(), is_sent_to_owners.then_some(expected));
+    }
 }
