@@ -3,12 +3,12 @@
 //! The builder of a tree is the adversary: it can commit to any bytes, so a matching hash alone
 //! proves nothing about their meaning. A proof is accepted in three steps.
 //!
-//! 1. [`parser`] reads it from the top. It derives the box and the totals of each node from the
+//! 1. `parser` reads it from the top. It derives the box and the totals of each node from the
 //!    node's ancestors, checks each record against them, and decides by itself which nodes are
-//!    pruned. [`spine`] reads inner nodes, [`selection`] picks the selected cells of opened leaves
-//!    as [`contributions`], and [`cursor`] passes every byte on to the hasher.
+//!    pruned. `spine` reads inner nodes, `selection` picks the selected cells of opened leaves
+//!    as `contributions`, and `cursor` passes every byte on to the hasher.
 //! 2. The nodes of many proofs are hashed together, and each result is compared with its root.
-//! 3. Only then does [`groups`] add the proof's contributions, all or none.
+//! 3. Only then does `groups` add the proof's contributions, all or none.
 //!
 //! Functions marked `multiversion` are compiled twice from one source, and the processor selects
 //! the version. What they call is `inline(always)`, so that it is compiled twice as well.
