@@ -5,7 +5,7 @@ are those of its time. [Benchmarks](../docs/benchmarks.md) has the current ones.
 
 | Area | Entries |
 | --- | --- |
-| Proofs | [Tree layout](tree-layout.md), [view map](view-map.md), [homomorphic commitments](homomorphic-commitments.md), [verification speed](verification-speed.md), [delta proofs](delta-proofs.md), [most-frequent codes](most-frequent-codes.md) |
+| Proofs | [Tree layout](tree-layout.md), [view map](view-map.md), [homomorphic commitments](homomorphic-commitments.md), [verification speed](verification-speed.md), [verifier review](verifier-review.md), [delta proofs](delta-proofs.md), [most-frequent codes](most-frequent-codes.md) |
 | Views | [Default catalog](catalog.md), [on-demand views](on-demand-views.md), [tree memory](tree-memory.md) |
 | Queries | [Fan-out](fan-out.md), [client retries](client-retry.md), [state sync](state-sync.md), [tail latency and overload](tail-latency.md) |
 | Owners | [Storage](owner-storage.md), [reading files](ingest.md), [repeated rows](repeated-rows.md), [aggregation](aggregation.md) |
