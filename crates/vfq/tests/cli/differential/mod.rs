@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use vfq_client::{Basis, CoverageScope, QueryError, QueryOptions, Session};
+use vfq_client::{Basis, CoverageScope, QueryError, QueryOptions, Session, SessionOptions};
 use vfq_sql::PlanningError;
 
 use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};
@@ -26,6 +26,8 @@ const SIMULATED_OWNER_COUNT: usize = 5;
 const SESSION_COUNT: usize = 8;
 /// Owners publish new views only every few seconds, so many statements wait together.
 const CONCURRENT_STATEMENT_COUNT: usize = 320;
+/// The timeout of queries and syncs. The statements saturate a small or busy machine.
+const TIMEOUT: Duration = Duration::from_secs(600);
 const LIMITS: &str = "
     new_views_per_minute = 100_000
     max_on_demand_views = 8_000
@@ -153,9 +155,9 @@ async fn run_statements(
 ) -> Vec<Result<Observation, QueryError>> {
     let (directory, mut sessions) = (cluster.open_directory(), Vec::new());
     for index in 0..SESSION_COUNT {
-        let mut config = directory.get_analyst_config(index);
-        config.session_file = None;
-        sessions.push(Session::connect(&config).await.unwrap());
+        let config = directory.get_analyst_config(index);
+        let options = SessionOptions { request_timeout: TIMEOUT, ..SessionOptions::default() };
+        sessions.push(Session::connect_with(&config, options).await.unwrap());
     }
     let tasks = cases
         .iter()
@@ -168,7 +170,7 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
     let options = QueryOptions {
         min_coverage: 1.0,
         coverage_scope: CoverageScope::Holders,
-        timeout: Duration::from_secs(600),
+        timeout: TIMEOUT,
         ..QueryOptions::default()
     };
     let answer = match session.query(&sql, &options).await {
