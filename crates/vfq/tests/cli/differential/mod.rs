@@ -9,13 +9,13 @@ mod generator;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use vfq_client::{Basis, CoverageScope, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_client::{Answer, Basis, CoverageScope, QueryError, QueryOptions, Session, SessionOptions};
 use vfq_sql::PlanningError;
 
 use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};
@@ -28,6 +28,7 @@ const SESSION_COUNT: usize = 8;
 const CONCURRENT_STATEMENT_COUNT: usize = 320;
 /// The timeout of queries and syncs. The statements saturate a small or busy machine.
 const TIMEOUT: Duration = Duration::from_secs(600);
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(500);
 const LIMITS: &str = "
     new_views_per_minute = 100_000
     max_on_demand_views = 8_000
@@ -173,12 +174,13 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
         timeout: TIMEOUT,
         ..QueryOptions::default()
     };
-    let answer = match session.query(&sql, &options).await {
+    let answer = match query_until_admitted(&session, &sql, &options).await {
         // None of the selected owners holds the attributes. The empty result is still compared.
         Err(QueryError::Refused { summary, .. })
             if summary.statements[0].owners.coverage.in_scope.owner_count == 0 =>
         {
-            session.query(&sql, &QueryOptions { min_coverage: 0.0, ..options }).await?
+            let options = QueryOptions { min_coverage: 0.0, ..options };
+            query_until_admitted(&session, &sql, &options).await?
         }
         result => result?,
     };
@@ -192,6 +194,24 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
             .map(|exclusion| exclusion.owner.index())
             .collect(),
     })
+}
+
+/// Repeats `sql` while it is refused as overloaded. That can happen when many statements resume at
+/// once, because one root has all of their views.
+async fn query_until_admitted(
+    session: &Session,
+    sql: &str,
+    options: &QueryOptions,
+) -> Result<Answer, QueryError> {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        match session.query(sql, options).await {
+            Err(QueryError::Overloaded(_)) if Instant::now() < deadline => {
+                tokio::time::sleep(OVERLOAD_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Leaves out `excluded_owners`. Only a simulated owner can be one, for lack of an attribute.
