@@ -51,17 +51,19 @@ pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryErr
     run_attempts(table, operation, timeouts, Link::is_receiving, attempt).await
 }
 
-async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
+/// [`ask_any_coordinator`], where `has_reply` tells whether a link's reply is arriving or is being
+/// processed.
+pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
     table: &RoutingTable,
     operation: &str,
     timeouts: Timeouts,
-    is_link_receiving: fn(&Link) -> bool,
+    has_reply: impl Fn(&Link) -> bool + Copy,
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
     let start = Instant::now();
     let active_indexes = Mutex::new(BTreeSet::<usize>::new());
     let is_receiving =
-        || active_indexes.lock().iter().any(|&index| is_link_receiving(&table.peers[index].link));
+        || active_indexes.lock().iter().any(|&index| has_reply(&table.peers[index].link));
     let mut deadline = pin!(sleep_longer_while(timeouts.total, is_receiving));
     let mut hedge_timer = pin!(sleep_longer_while(timeouts.hedge_delay, is_receiving));
     let mut queue: VecDeque<_> = order_peers(table).map(|index| (index, start)).collect();
@@ -82,7 +84,7 @@ async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
                 tokio::select! {
                     biased;
                     result = attempt(link.clone()) => (index, result),
-                    () = sleep_longer_while(timeouts.total / 2, || is_link_receiving(link)) => {
+                    () = sleep_longer_while(timeouts.total / 2, || has_reply(link)) => {
                         (index, Err(QueryError::Unavailable("no reply".into())))
                     }
                 }

@@ -19,7 +19,7 @@ use crate::QueryError;
 use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
-use crate::failover::{Timeouts, ask_any_coordinator};
+use crate::failover::{Timeouts, ask_any_coordinator, run_attempts};
 use crate::session_file::{FORK_EVIDENCE_FORMAT, Replacement, SessionFile};
 
 /// The time without an update after which a second coordinator is asked.
@@ -200,7 +200,9 @@ impl Synchronizer {
         // A hedged update is verified only if the one before it is invalid.
         let verification_lock = tokio::sync::Mutex::new(());
         let attempt = |link| self.request_update(link, known, &verification_lock);
-        ask_any_coordinator(&table, "no fresh checkpoint", timeouts, attempt).await
+        // On a busy machine, more updates would only slow the verification of the first.
+        let has_reply = |link: &Link| link.is_receiving() || verification_lock.try_lock().is_err();
+        run_attempts(&table, "no fresh checkpoint", timeouts, has_reply, attempt).await
     }
 
     async fn request_update(
