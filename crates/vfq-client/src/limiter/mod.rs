@@ -1,8 +1,8 @@
 //! Refuses new queries while they arrive faster than the analyst's machine or link can finish them.
 //! Coordinators cannot see that queue.
 //!
-//! There is no limit until fetches are slow and their number keeps growing. So a lone query, one
-//! batch, a fixed pool of workers and the queue after a stall are never refused.
+//! There is no limit until fetches are slow and the number of queries keeps growing. So a lone
+//! query, one batch, a fixed pool of workers and the queue after a stall are never refused.
 
 #[cfg(test)]
 mod tests;
@@ -24,16 +24,16 @@ const MIN_FETCHES_PER_CORE: usize = 6;
 const MIN_CORE_COUNT: usize = 2;
 /// A decision needs the fetches of this much time,
 const MIN_PERIOD: Duration = Duration::from_millis(200);
-/// and this many of them, unless the number of fetches has grown.
+/// and this many of them, unless the queue has grown.
 const MIN_SAMPLE_COUNT: usize = 5;
 /// Fetches are slow if they exceed the baseline latency by more than this.
 const TOLERATED_DELAY: Duration = Duration::from_millis(200);
 /// The baseline falls at once, and rises over about this many periods of low concurrency.
 const BASELINE_PERIOD_COUNT: u32 = 128;
-/// The limit starts when the number of slow fetches has grown twice by this factor,
+/// The limit starts when the unfinished queries have grown twice by this factor,
 const GROWTH_FACTOR: f64 = 1.25;
-/// from at least this multiple of the least limit.
-const MIN_REFERENCE_FACTOR: f64 = 4.0 / 3.0;
+/// and the fetches exceed this multiple of the least limit.
+const MIN_OVERLOAD_FACTOR: usize = 2;
 /// The limit rises by one part in this many for each period whose fetches are not slow.
 const INCREASE_DIVISOR: usize = 16;
 /// The limit ends after this long without a refusal.
@@ -44,21 +44,27 @@ const RECOVERY_TIME: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct ConcurrencyLimiter(Arc<Mutex<State>>);
 
+/// Counts as one unfinished query until it is dropped.
+pub(crate) struct QueryGuard<'a>(&'a ConcurrencyLimiter);
+
 /// Counts as one fetch until it is dropped.
 pub(crate) struct FetchGuard<'a> {
     limiter: &'a ConcurrencyLimiter,
     analyst: PublicKey,
-    initial_fetch_count: usize,
+    /// `None` once the latency is recorded.
+    initial_fetch_count: Option<usize>,
 }
 
 struct State {
     min_limit: usize,
+    /// Includes the queries that wait for a view or a checkpoint, and so do not fetch.
+    query_count: usize,
     fetch_count: usize,
     counts_by_analyst: HashMap<PublicKey, usize>,
     /// The latency without a queue.
     baseline: Option<Duration>,
     period_start: Instant,
-    /// The greatest `fetch_count` of the period.
+    /// The greatest `query_count` of the period.
     peak_count: usize,
     /// The latency of each fetch that ended in the period, and the `fetch_count` at its start.
     samples: Vec<(Duration, usize)>,
@@ -89,6 +95,7 @@ impl ConcurrencyLimiter {
     fn new(min_limit: usize) -> Self {
         Self(Arc::new(Mutex::new(State {
             min_limit,
+            query_count: 0,
             fetch_count: 0,
             counts_by_analyst: HashMap::default(),
             baseline: None,
@@ -101,36 +108,45 @@ impl ConcurrencyLimiter {
 
     /// Fails if the limit is reached. The fetches of the busiest other analyst do not count, so one
     /// that floods causes only its own refusals.
-    pub(crate) fn admit_query(&self, analyst: PublicKey) -> Result<(), QueryError> {
+    pub(crate) fn admit_query(&self, analyst: PublicKey) -> Result<QueryGuard<'_>, QueryError> {
         let state = &mut *self.0.lock();
         state.update_mode();
-        let Mode::Limited { limit, end_time } = &mut state.mode else { return Ok(()) };
-        let others = state.counts_by_analyst.iter().filter(|(key, _)| **key != analyst);
-        let ignored_count = others.map(|(_, &count)| count).max().unwrap_or(0);
-        if state.fetch_count - ignored_count >= *limit {
-            *end_time = Instant::now() + RECOVERY_TIME;
-            return Err(QueryError::Overloaded(format!(
-                "this process has {} unfinished queries, and its limit is {limit}",
-                state.fetch_count
-            )));
+        if let Mode::Limited { limit, end_time } = &mut state.mode {
+            let others = state.counts_by_analyst.iter().filter(|(key, _)| **key != analyst);
+            let ignored_count = others.map(|(_, &count)| count).max().unwrap_or(0);
+            if state.fetch_count - ignored_count >= *limit {
+                *end_time = Instant::now() + RECOVERY_TIME;
+                return Err(QueryError::Overloaded(format!(
+                    "this process has {} unfinished queries, and its limit is {limit}",
+                    state.fetch_count
+                )));
+            }
         }
-        Ok(())
+        state.query_count += 1;
+        state.peak_count = state.peak_count.max(state.query_count);
+        Ok(QueryGuard(self))
     }
 
     pub(crate) fn start_fetch(&self, analyst: PublicKey) -> FetchGuard<'_> {
         let mut state = self.0.lock();
         *state.counts_by_analyst.entry(analyst).or_default() += 1;
         state.fetch_count += 1;
-        state.peak_count = state.peak_count.max(state.fetch_count);
-        FetchGuard { limiter: self, analyst, initial_fetch_count: state.fetch_count }
+        FetchGuard { limiter: self, analyst, initial_fetch_count: Some(state.fetch_count) }
+    }
+}
+
+impl Drop for QueryGuard<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().query_count -= 1;
     }
 }
 
 impl FetchGuard<'_> {
-    /// Ends a fetch that half of its coordinators had served after `latency`.
-    pub fn finish(self, latency: Duration) {
+    /// Records that half of the coordinators have served the fetch. Later calls have no effect.
+    pub fn record_latency(&mut self, latency: Duration) {
+        let Some(fetch_count) = self.initial_fetch_count.take() else { return };
         let mut state = self.limiter.0.lock();
-        state.samples.push((latency, self.initial_fetch_count));
+        state.samples.push((latency, fetch_count));
         // Under heavy overload few fetches end, and waiting for more would let the queue grow.
         let has_samples = state.samples.len() >= MIN_SAMPLE_COUNT || state.is_growing();
         if has_samples && state.period_start.elapsed() >= MIN_PERIOD {
@@ -150,21 +166,24 @@ impl Drop for FetchGuard<'_> {
 impl State {
     fn is_growing(&self) -> bool {
         let Mode::Unlimited { reference_count, .. } = self.mode else { return false };
-        let min_reference = self.min_limit as f64 * MIN_REFERENCE_FACTOR;
-        self.peak_count as f64 >= min_reference.max(reference_count as f64) * GROWTH_FACTOR
+        self.fetch_count > self.min_limit
+            && self.peak_count as f64 >= reference_count as f64 * GROWTH_FACTOR
     }
 
     /// Starts or ends the limit. Growth long after the last fetch has ended is that of a stall.
     fn update_mode(&mut self) {
         let now = Instant::now();
         match self.mode {
-            Mode::Unlimited { has_grown: true, reference_count }
-                if self.is_growing() && now < self.period_start + 2 * MIN_PERIOD =>
+            Mode::Unlimited { has_grown: true, .. }
+                if self.is_growing()
+                    && self.fetch_count > self.min_limit * MIN_OVERLOAD_FACTOR
+                    && now < self.period_start + 2 * MIN_PERIOD =>
             {
-                self.mode = Mode::Limited { limit: reference_count, end_time: now + RECOVERY_TIME };
+                self.mode =
+                    Mode::Limited { limit: self.fetch_count, end_time: now + RECOVERY_TIME };
             }
             Mode::Limited { end_time, .. } if now >= end_time => {
-                self.mode = Mode::Unlimited { reference_count: self.fetch_count, has_grown: false };
+                self.mode = Mode::Unlimited { reference_count: self.query_count, has_grown: false };
             }
             _ => {}
         }
@@ -197,7 +216,7 @@ impl State {
                 }
             }
         }
-        (self.period_start, self.peak_count) = (Instant::now(), self.fetch_count);
+        (self.period_start, self.peak_count) = (Instant::now(), self.query_count);
     }
 }
 

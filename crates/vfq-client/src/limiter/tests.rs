@@ -14,7 +14,7 @@ struct Simulation<'a> {
     limiter: &'a ConcurrencyLimiter,
     rng: StdRng,
     /// Each fetch with its start time and its remaining CPU seconds.
-    fetches: Vec<(FetchGuard<'a>, Instant, f64)>,
+    fetches: Vec<((QueryGuard<'a>, FetchGuard<'a>), Instant, f64)>,
     is_stalled: bool,
     refused_count: usize,
     latencies: Vec<Duration>,
@@ -37,8 +37,9 @@ impl<'a> Simulation<'a> {
     fn submit_query(&mut self, analyst_index: u8) {
         let analyst = PublicKey([analyst_index; 32]);
         let cpu_seconds = self.rng.random_range(0.5..1.5) / CAPACITY;
-        if self.limiter.admit_query(analyst).is_ok() {
-            self.fetches.push((self.limiter.start_fetch(analyst), Instant::now(), cpu_seconds));
+        if let Ok(guard) = self.limiter.admit_query(analyst) {
+            let guards = (guard, self.limiter.start_fetch(analyst));
+            self.fetches.push((guards, Instant::now(), cpu_seconds));
         } else {
             self.refused_count += 1;
         }
@@ -51,9 +52,9 @@ impl<'a> Simulation<'a> {
         for (_, _, cpu_seconds) in &mut self.fetches[..running_count] {
             *cpu_seconds -= STEP.as_secs_f64() / running_count as f64;
         }
-        for (guard, start, _) in self.fetches.extract_if(.., |fetch| fetch.2 <= 0.0) {
+        for ((_, mut guard), start, _) in self.fetches.extract_if(.., |fetch| fetch.2 <= 0.0) {
             self.latencies.push(start.elapsed());
-            guard.finish(start.elapsed());
+            guard.record_latency(start.elapsed());
         }
     }
 

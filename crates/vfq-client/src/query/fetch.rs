@@ -19,9 +19,10 @@ use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
-use crate::coordinators::{Coordinators, Preference, RoutingTable};
+use crate::coordinators::{Preference, RoutingTable};
+use crate::limiter::FetchGuard;
 use crate::proof_cache::KnownProofs;
-use crate::{AnswerStats, QueryError};
+use crate::{AnswerStats, QueryError, Session};
 
 /// A proof may be this many times larger than the planner's estimate,
 const PROOF_SIZE_TOLERANCE: usize = 64;
@@ -65,14 +66,14 @@ impl FetchLimits {
 }
 
 /// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
-/// Returns [`Scatter::get_half_served_time`].
 pub(super) async fn fetch_proofs(
-    coordinators: &Coordinators,
+    session: &Session,
     verifier: &mut AnswerVerifier,
     known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
-) -> Result<Option<Duration>, QueryError> {
+) -> Result<(), QueryError> {
+    let coordinators = &session.synchronizer().coordinators;
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
     let routes = table.get_routes(Preference::for_proof_size(limits.expected_proof_bytes));
@@ -87,6 +88,7 @@ pub(super) async fn fetch_proofs(
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
+        guard: session.limiter().map(|(limiter, key)| limiter.start_fetch(key)),
         table: &table,
         verifier,
         known,
@@ -101,7 +103,7 @@ pub(super) async fn fetch_proofs(
     fetch.run_to_completion().await;
     fetch.report_failures();
     fetch.update_routing_table();
-    Ok(fetch.scatter.get_half_served_time())
+    Ok(())
 }
 
 /// A chunk, or the reason that the request will yield no more chunks.
@@ -125,6 +127,7 @@ struct Fetch<'a> {
     start: Instant,
     scatter: Scatter<'a>,
     pacer: Pacer<'a>,
+    guard: Option<FetchGuard<'a>>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
     /// In order of arrival. `scatter` still awaits these proofs.
@@ -348,6 +351,9 @@ impl Fetch<'_> {
             if let Some(latency) = self.scatter.record_verified(request, owner, now) {
                 self.pacer.record_latency(request, latency, self.start + now);
             }
+        }
+        if let Some(guard) = self.guard.as_mut().filter(|_| self.scatter.is_half_served()) {
+            guard.record_latency(now);
         }
     }
 }

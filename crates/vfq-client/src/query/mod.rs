@@ -60,7 +60,7 @@ impl Session {
     async fn run_query(&self, sqls: &[&str], options: &QueryOptions) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         // Overload is judged once, before the query costs anything or waits for a view.
-        self.limiter().map_or(Ok(()), |(limiter, key)| limiter.admit_query(key))?;
+        let _guard = self.limiter().map(|(limiter, key)| limiter.admit_query(key)).transpose()?;
         request_admission(&synchronizer.coordinators.get_table()).await?;
         let mut stats = AnswerStats::default();
         let mut code_search: Option<CodeSearch> = None;
@@ -135,14 +135,9 @@ impl Session {
             _ => matches!(reason, ProofTooLarge | Stalled | Unreachable),
         };
         let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
-        let coordinators = &self.synchronizer().coordinators;
         let mut delays = REFETCH_DELAYS.into_iter();
         loop {
-            let guard = self.limiter().map(|(limiter, key)| limiter.start_fetch(key));
-            let latency = fetch_proofs(coordinators, verifier, known, limits, stats).await?;
-            if let Some((guard, latency)) = guard.zip(latency) {
-                guard.finish(latency);
-            }
+            fetch_proofs(self, verifier, known, limits, stats).await?;
             if verifier.is_coverage_met(|_| false) {
                 return Ok(());
             }

@@ -72,8 +72,6 @@ pub(super) struct Scatter<'a> {
     in_flight: Vec<RequestId>,
     /// Indexed by scan.
     latencies: Vec<Latencies>,
-    /// When half of the coordinators of a scan had served a request.
-    half_served_at: Option<Duration>,
     /// The coordinators that have reported overload. They are not asked again.
     overloaded_coordinators: BTreeSet<u16>,
     paused_until: Option<Duration>,
@@ -108,7 +106,6 @@ impl<'a> Scatter<'a> {
             requests: Vec::new(),
             in_flight: Vec::new(),
             latencies: Vec::new(),
-            half_served_at: None,
             overloaded_coordinators: BTreeSet::new(),
             paused_until: None,
             last_progress: Duration::ZERO,
@@ -168,10 +165,10 @@ impl<'a> Scatter<'a> {
         self.in_flight.iter().map(|id| self.requests[id.index()].pending_count).sum()
     }
 
-    /// Returns when half of the coordinators had served a request. That depends on the load, but
-    /// little on the size of the answer or on a few faulty owners and coordinators.
-    pub fn get_half_served_time(&self) -> Option<Duration> {
-        self.half_served_at
+    /// Returns whether half of the coordinators have served a request. The time until then depends
+    /// on the load, but little on the answer's size or on a few faulty owners and coordinators.
+    pub fn is_half_served(&self) -> bool {
+        self.latencies.iter().any(|scan| scan.median.is_some())
     }
 
     /// Returns whether request `id` asked for `owner`, has given no final reply for it, and the
@@ -211,9 +208,7 @@ impl<'a> Scatter<'a> {
         }
         request.is_served = true;
         let latency = now - request.sent_at;
-        let latencies = &mut self.latencies[request.share.scan_index];
-        latencies.add_sample(request.share.coordinator, latency);
-        self.half_served_at = self.half_served_at.or(latencies.median.and(Some(now)));
+        self.latencies[request.share.scan_index].add_sample(request.share.coordinator, latency);
         Some(latency)
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::watch;
 
-use crate::limits::{MIN_BACKLOG_REQUESTS, TARGET_BACKLOG};
+use crate::limits::{CONGESTION_BACKLOG, MIN_BACKLOG_REQUESTS, TARGET_BACKLOG};
 
 /// The time between two decisions. It spans the longest default batch interval.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -128,7 +128,8 @@ impl CongestionControl {
     /// queue after a stall shrinks without any refusal.
     fn detect_congestion(&mut self, now: Duration) {
         let is_long = self.samples.iter().all(|sample| {
-            sample.standing_backlog > TARGET_BACKLOG && sample.queue_length >= MIN_BACKLOG_REQUESTS
+            sample.standing_backlog > CONGESTION_BACKLOG
+                && sample.queue_length >= MIN_BACKLOG_REQUESTS
         });
         let count = is_long.then(|| self.compute_mean(|sample| sample.pending_count as f64));
         let previous_count = std::mem::replace(&mut self.long_queue_count, count);
