@@ -13,6 +13,7 @@ use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 use crate::config::Interceptor;
 use crate::error::OwnerError;
 use crate::storage::stored_rows::StoredRows;
+use crate::workers::yield_if_background;
 
 /// The number of rows between two checks of cancellation and of the columns that a pass needs.
 const SCAN_ROWS: u64 = 1 << 20;
@@ -136,6 +137,7 @@ impl Aggregator<'_> {
             self.rows.read_rows(rows.start..end, Some(&attributes), &mut |batch| {
                 let replacement = replace_batch(pass.next_row(), batch);
                 pass.add_rows(replacement.as_ref().unwrap_or(batch));
+                yield_if_background();
             })?;
         }
         Ok(pass.finish())

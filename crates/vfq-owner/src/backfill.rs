@@ -23,12 +23,6 @@ const MAX_BACKFILL_INTERVAL: Duration = Duration::from_secs(10);
 /// Every session verifies every root, so the whole network publishes at most this many a second
 /// for new views, until the interval reaches its maximum at 4,000 owners.
 const NETWORK_ROOTS_PER_SECOND: u32 = 400;
-/// A pass over fewer rows is too short to delay proofs, so it does not wait for idle time.
-const MIN_IDLE_ROW_COUNT: u64 = 500_000;
-/// A build in idle time may take this long, and `IDLE_TIME_PER_ROW` more for each row. That is at
-/// least 20 times its usual duration.
-const MIN_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
-const IDLE_TIME_PER_ROW: Duration = Duration::from_micros(1);
 
 /// The views that bring a version up to date with one registry state.
 pub struct Backfill {
@@ -105,13 +99,6 @@ pub async fn run_backfill(
         let (start_time, state) = (Instant::now(), state.expect("a state is never withdrawn"));
         Ok((start_time, Backfill::build(context, &state, &version.views, row_count)?))
     };
-    if row_count >= MIN_IDLE_ROW_COUNT {
-        let timeout = MIN_IDLE_TIMEOUT + IDLE_TIME_PER_ROW * row_count as u32;
-        let idle_job = context.run_job(Queue::Idle, build.clone());
-        if let Some(result) = context.workers.try_idle_job(timeout, idle_job).await {
-            return result;
-        }
-    }
     context.run_job(Queue::Background, build).await
 }
 

@@ -177,15 +177,3 @@ async fn announcement_builds_only_the_new_views() {
     let message = owner.announce_attribute(define_weight(300)).await.unwrap_err().to_string();
     assert!(message.contains("from 0 to 300") && message.contains("from 0 to 500"), "{message}");
 }
-
-#[tokio::test]
-async fn build_that_gets_no_idle_time_is_repeated_at_a_higher_priority() {
-    let (network, (_gate_sender, receiver)) = (Network::start(), mpsc::channel());
-    let is_idle_thread = |_: &View| std::thread::current().name() == Some("owner-idle");
-    let gate = Arc::new(BuildGate(Mutex::new(receiver), is_idle_thread));
-    let options = OwnerOptions { interceptor: Some(gate.clone()), ..build_options() };
-    let owner = network.start_owner_with(options).await;
-    load_batch(&owner, &RowBatch { row_count: 500_000, ..RowBatch::default() }).await.unwrap();
-    network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
-    wait_until(|| gate.0.is_locked()).await;
-}
