@@ -242,7 +242,7 @@ mod tests {
             class: Some("standard".into()),
             shape: None,
             latency_ms: index.into(),
-            response_ms: (200 - index).into(),
+            response_ms: (if index <= 96 { index } else { 200 - index }).into(),
             outcome: match index {
                 97 | 98 => Outcome::Overloaded("overloaded".into()),
                 99 => Outcome::Refused,
