@@ -164,7 +164,9 @@ impl Network {
         for index in 0..count {
             let attribute =
                 Attribute::new(&format!("lab_{index}"), ValueType::Integer { min: 0, max: 100 });
-            for owner in (0..self.owners.len() as u32).map(OwnerId) {
+            // The first announcer rotates, because one owner may define only some of them.
+            for offset in 0..self.owners.len() {
+                let owner = OwnerId(((index + offset) % self.owners.len()) as u32);
                 self.registry.announce_attribute(owner, attribute.clone()).unwrap();
             }
         }
