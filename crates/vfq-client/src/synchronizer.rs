@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use vfq_core::sync::{Nonce, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
@@ -51,7 +53,7 @@ pub(crate) struct Synchronizer {
     clock: Arc<dyn Clock>,
     file: Option<SessionFile>,
     sync_lock: tokio::sync::Mutex<()>,
-    latest: Mutex<Option<Snapshot>>,
+    latest: watch::Sender<Option<Snapshot>>,
     stats: Mutex<SyncStats>,
     /// The evidence that stopped the session, and the file that holds it.
     fork: OnceLock<(Box<ForkEvidence>, Option<PathBuf>)>,
@@ -72,14 +74,14 @@ impl Synchronizer {
             clock,
             file: session_path.map(|path| SessionFile { path }),
             sync_lock: tokio::sync::Mutex::default(),
-            latest: Mutex::default(),
+            latest: watch::Sender::default(),
             stats: Mutex::default(),
             fork: OnceLock::new(),
         }
     }
 
     pub fn get_latest(&self) -> Option<Snapshot> {
-        self.latest.lock().clone()
+        self.latest.borrow().clone()
     }
 
     pub fn get_stats(&self) -> SyncStats {
@@ -100,14 +102,23 @@ impl Synchronizer {
     /// Returns a state that was sealed after this call began. Concurrent calls share a sync.
     pub async fn sync(&self) -> Result<Snapshot, QueryError> {
         let call_time = self.clock.now();
-        let _guard =
-            tokio::time::timeout(self.timeout, self.sync_lock.lock()).await.map_err(|_| {
-                let timeout_ms = self.timeout.as_millis();
-                QueryError::Unavailable(format!("no fresh checkpoint within {timeout_ms} ms"))
-            })?;
+        let is_fresh = |latest: &Snapshot| latest.sealed_after > call_time;
+        let mut snapshots = self.latest.subscribe();
+        let shared_sync = snapshots.wait_for(|latest| latest.as_ref().is_some_and(is_fresh));
+        // The callers that a sync serves return together. Taking the lock in turn would cost each
+        // of them one round of a busy runtime.
+        let _guard = tokio::select! {
+            biased;
+            () = shared_sync.map(drop) => None,
+            guard = self.sync_lock.lock() => Some(guard),
+            () = tokio::time::sleep(self.timeout) => {
+                let reason = format!("no fresh checkpoint within {} ms", self.timeout.as_millis());
+                return Err(QueryError::Unavailable(reason));
+            }
+        };
         self.check_history()?;
         let known = match self.get_latest() {
-            Some(latest) if latest.sealed_after > call_time => return Ok(latest),
+            Some(latest) if is_fresh(&latest) => return Ok(latest),
             latest => latest.map(|latest| latest.state),
         };
         let snapshot = match &self.file {
@@ -116,7 +127,7 @@ impl Synchronizer {
         };
         self.coordinators.forget_removed(&snapshot.state);
         self.coordinators.update_table(&snapshot.state);
-        *self.latest.lock() = Some(snapshot.clone());
+        self.latest.send_replace(Some(snapshot.clone()));
         Ok(snapshot)
     }
 
