@@ -120,17 +120,20 @@ impl AuditReport {
             self.findings.push(Finding::RowLogMismatch);
         }
         let version = restored?.pop().filter(|version| version.root() == root);
-        let committed_views =
-            &version.ok_or(OwnerError::NotReproducible { version: root.version })?.views;
-        let views = committed_views.iter().map(|tree| (tree.view().clone(), root.row_count));
+        let version = version.ok_or(OwnerError::NotReproducible { version: root.version })?;
+        let (views, committed_hashes): (Vec<_>, Vec<_>) = Vec::from_iter(version.views.iter())
+            .into_par_iter()
+            .with_max_len(1)
+            .map(|tree| ((tree.view().clone(), root.row_count), tree.hash_cells()))
+            .unzip();
+        // The committed trees are freed before the expected ones are built.
+        drop(version);
         let expected_trees = aggregator.build_trees(views, ViewBudget::default())?;
         self.view_count = expected_trees.len();
-        let false_trees = expected_trees.par_iter().with_max_len(1).filter(|expected| {
-            !committed_views
-                .get(expected.view().id)
-                .is_some_and(|tree| tree.has_same_cells(expected))
-        });
-        self.findings.par_extend(false_trees.map(|tree| Finding::FalseView(tree.view().id)));
+        let pairs = expected_trees.into_par_iter().zip_eq(committed_hashes).with_max_len(1);
+        let mismatches =
+            pairs.filter(|(expected, committed_hash)| expected.hash_cells() != *committed_hash);
+        self.findings.par_extend(mismatches.map(|(tree, _)| Finding::FalseView(tree.view().id)));
         Ok(())
     }
 }

@@ -56,13 +56,6 @@ impl ViewMap {
         self.rebuild_slot(slot.into());
     }
 
-    /// Removes the tree of the view `id`, if there is one.
-    pub fn remove(&mut self, id: ViewId) {
-        if let Some(tree) = self.trees.remove(&id) {
-            self.rebuild_slot(tree.view().slot.into());
-        }
-    }
-
     /// Returns the value of `OwnerRoot::view_slots`.
     pub fn slot_hashes(&self) -> [Hash; VIEW_SLOT_COUNT] {
         self.slots.each_ref().map(|slot| slot.hash)

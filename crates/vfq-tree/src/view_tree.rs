@@ -93,12 +93,6 @@ impl ViewTree {
         apply_appends(self, Vec::from_iter(builder.into_cells()))
     }
 
-    /// Returns whether both trees have the same view and cells, whatever their shapes.
-    pub fn has_same_cells(&self, other: &Self) -> bool {
-        self.hash() == other.hash()
-            || self.view().digest == other.view().digest && self.hash_cells() == other.hash_cells()
-    }
-
     /// Returns the number of cells, in time proportional to it.
     pub fn count_cells(&self) -> usize {
         let mut cell_count = 0;
@@ -106,14 +100,15 @@ impl ViewTree {
         cell_count
     }
 
-    fn hash_cells(&self) -> blake3::Hash {
+    /// Returns a hash of the cells that does not depend on the shape of the tree.
+    pub fn hash_cells(&self) -> Hash {
         let (mut hasher, mut cells) = (blake3::Hasher::new(), Cells::empty(&self.0.space));
         self.visit_leaves(|leaf| {
             cells.clear();
             unpack_leaf(leaf, &mut cells);
             cells.hash_cells(&mut hasher);
         });
-        hasher.finalize()
+        Hash(hasher.finalize().into())
     }
 
     fn visit_leaves(&self, mut visit: impl FnMut(&Leaf)) {

@@ -70,13 +70,21 @@ fn appends_give_the_cells_of_one_build_and_survive_snapshots() {
         let (mut grown, mut restored) = (build_tree(&view, &[]), build_tree(&view, &[]));
         for rows in &batches {
             let next = grown.append_rows(rows);
-            assert_eq!(next.has_same_cells(&grown), next.row_count() == grown.row_count());
+            assert_eq!(
+                next.hash_cells() == grown.hash_cells(),
+                next.row_count() == grown.row_count()
+            );
             grown = next;
             let snapshot = restored.encode_snapshot();
             restored =
                 ViewTree::decode_snapshot(view.clone(), &snapshot).unwrap().append_rows(rows);
         }
-        assert!(grown.has_same_cells(&build_tree(&view, &batches)), "{:?}", view.definition);
+        assert_eq!(
+            grown.hash_cells(),
+            build_tree(&view, &batches).hash_cells(),
+            "{:?}",
+            view.definition
+        );
         assert_eq!(restored.hash(), grown.hash());
     }
 }
@@ -91,11 +99,10 @@ fn slot_hashes_depend_only_on_the_set_of_trees() {
         map.insert(build_tree(tree.view(), &[]));
         map.insert(tree.clone());
     }
-    let complete = map.slot_hashes();
-    map.remove(ViewId(0));
-    assert_ne!(map.slot_hashes(), complete);
-    assert_eq!(map.slot_hashes(), trees[1..].iter().cloned().collect::<ViewMap>().slot_hashes());
+    assert_eq!(map.slot_hashes(), ViewMap::from_iter(trees.clone()).slot_hashes());
+    let smaller_map = ViewMap::from_iter(trees[1..].to_vec());
+    assert_ne!(smaller_map.slot_hashes(), map.slot_hashes());
 
     let scan = generator.generate_scan(trees[0].view());
-    assert_eq!(map.prove(&scan, &mut Vec::new()), Err(ProveError::UnknownView(ViewId(0))));
+    assert_eq!(smaller_map.prove(&scan, &mut Vec::new()), Err(ProveError::UnknownView(ViewId(0))));
 }

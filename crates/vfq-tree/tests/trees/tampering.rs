@@ -137,7 +137,7 @@ fn corrupt_snapshot_never_decodes_to_other_cells_under_the_same_hash() {
         for _ in 0..200 {
             let snapshot = case.corrupt_bytes(&tree.encode_snapshot());
             if let Ok(decoded) = ViewTree::decode_snapshot(tree.view().clone(), &snapshot) {
-                assert!(decoded.has_same_cells(&tree) || decoded.hash() != tree.hash());
+                assert!(decoded.hash_cells() == tree.hash_cells() || decoded.hash() != tree.hash());
             }
         }
     }
