@@ -1,4 +1,4 @@
-# Tail latency and overload
+# Tail latency
 
 ## Problem
 
@@ -137,6 +137,8 @@ A window for each analyst was rejected by reasoning: one stalled owner would hol
 
 ## Overload
 
+[A later design](overload.md) replaced this one, which remains as a backstop at a longer backlog.
+
 A burst of the mix from 300 to 900 queries/s had no refusal. Its p50 was 280 to 436 and its p99 515 to
 929 ms, and latency was normal 6 s after it.
 
@@ -161,7 +163,7 @@ two rows still had the hedge backoff below.
   1,133. It lowered the p95 at 150 queries/s from 535 to 352 ms, but slows failover. Removed.
 - **A saturated analyst machine is not protected.** At 400 queries/s on 2 cores, latency reached
   40 s and bytes doubled. A fetch now does not hedge for idleness while its session receives proofs,
-  and a session holds at most 256 fetches. That case was not measured again.
+  and a session holds at most 256 fetches. A [concurrency limit](overload.md) followed.
 
 ## Faults
 
