@@ -28,6 +28,9 @@ pub struct SourceBatch {
     pub rows: RowBatch,
     /// The fingerprint of each row, or 0 if it has no unmapped column.
     pub fingerprints: Vec<u64>,
+    /// A keyed hash of each row's identifiers, or 0 if it has none. These would link a patient's
+    /// records, so owners do not store them, and stored rows have no entry.
+    pub identifier_hashes: Vec<u64>,
 }
 
 /// Sums of unkeyed field hashes, so the order of the columns does not matter. They are never stored.
@@ -57,21 +60,37 @@ pub(crate) enum ColumnUse {
 impl FingerprintKey {
     /// Returns `rows` with the fingerprints of their `sums`.
     pub(crate) fn fingerprint_rows(&self, rows: RowBatch, sums: &[FieldSums]) -> SourceBatch {
-        if sums.iter().all(|sums| sums.all == 0) {
-            return SourceBatch { fingerprints: vec![0; rows.row_count], rows };
-        }
-        let value_hashes = hash_rows(&rows, &rows.columns.keys().copied().collect());
-        let fingerprints = sums.par_iter().zip(value_hashes).map(|(sums, value_hash)| {
-            let hash_sum = |sum| self.hash_words([value_hash, sum]);
-            match *sums {
-                FieldSums { all: 0, .. } => 0,
-                FieldSums { all, identifiers: 0 } => hash_sum(all),
+        let mut batch = SourceBatch {
+            fingerprints: vec![0; rows.row_count],
+            rows,
+            identifier_hashes: Vec::new(),
+        };
+        if sums.iter().any(|sums| sums.all != 0) {
+            let value_hashes =
+                hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
+            let hashes = sums.par_iter().zip(value_hashes).map(|(sums, value_hash)| match *sums {
+                FieldSums { all: 0, .. } => (0, 0),
+                FieldSums { all, identifiers: 0 } => (self.hash_words([value_hash, all]), 0),
                 FieldSums { all, identifiers } => {
-                    hash_sum(all) & !IDENTIFIER_MASK | hash_sum(identifiers) & IDENTIFIER_MASK
+                    let identifier_hash = self.hash_words([0, identifiers]);
+                    let row_bits = self.hash_words([value_hash, all]) & !IDENTIFIER_MASK;
+                    (
+                        row_bits | self.compute_identifier_bits(value_hash, identifier_hash),
+                        identifier_hash,
+                    )
                 }
-            }
-        });
-        SourceBatch { fingerprints: fingerprints.collect(), rows }
+            });
+            (batch.fingerprints, batch.identifier_hashes) = hashes.unzip();
+        }
+        batch
+    }
+
+    /// Returns the bits of a fingerprint under [`IDENTIFIER_MASK`], or 0 without an identifier.
+    pub(crate) fn compute_identifier_bits(&self, value_hash: u64, identifier_hash: u64) -> u64 {
+        match identifier_hash {
+            0 => 0,
+            _ => self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK,
+        }
     }
 
     fn hash_words(&self, words: [u64; 2]) -> u64 {

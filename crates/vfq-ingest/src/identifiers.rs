@@ -1,8 +1,9 @@
 //! Recognizes the columns that identify a record or its patient.
 
 use heck::ToSnakeCase;
+use serde::{Deserialize, Serialize};
 
-use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
+use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums, FingerprintKey};
 
 /// The last word in the name of an identifier column.
 const IDENTIFIER_WORDS: &str = "id identifier uuid guid key ref reference no nr num number mrn \
@@ -15,14 +16,20 @@ const EXCLUDED_WORDS: &str = "row batch export extract run job file load owner s
     pharmacy facility practice provider prescriber payer plan drug product concept type date";
 
 /// The columns of a file that identify its records.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Identifiers {
     /// The names of the columns.
     pub names: Vec<String>,
-    /// A hash of `names` and of the mapped attributes. Fingerprints of one record have equal
-    /// identifier bits only in files with equal layouts.
-    pub(crate) layout: u64,
+    pub(crate) layout: IdentifierLayout,
     pub(crate) reliability: Reliability,
+    pub(crate) key: FingerprintKey,
+}
+
+/// The columns on which the identifier bits of a file's fingerprints depend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IdentifierLayout {
+    pub names_hash: u64,
+    pub attributes_hash: u64,
 }
 
 /// How far equal identifiers imply one record, and different identifiers imply two.

@@ -13,7 +13,7 @@ use crate::column::ColumnReader;
 use crate::error::IngestError;
 use crate::fingerprint::{FieldSums, FingerprintKey, SourceBatch, hash_name};
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
-use crate::identifiers::{IdentifierChecker, Identifiers};
+use crate::identifiers::{IdentifierChecker, IdentifierLayout, Identifiers};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
 use crate::notice::Notices;
 use crate::row_hash::mix_bits;
@@ -73,11 +73,13 @@ impl<'a> RowReader<'a> {
         let attribute_hashes = (self.columns.iter())
             .filter(|column| column_names.contains(&column.name))
             .map(|column| mix_bits(u64::from(column.attribute_id.0) + 1));
-        let hashes = names.iter().map(|name| hash_name(name)).chain(attribute_hashes);
-        let layout = hashes.fold(0, u64::wrapping_add);
+        let layout = IdentifierLayout {
+            names_hash: names.iter().map(|name| hash_name(name)).fold(0, u64::wrapping_add),
+            attributes_hash: attribute_hashes.fold(0, u64::wrapping_add),
+        };
         let is_declared = !self.mapping.id_columns.is_empty();
         let reliability = self.identifiers.get_reliability(&names, is_declared);
-        (!names.is_empty()).then_some(Identifiers { names, layout, reliability })
+        (!names.is_empty()).then_some(Identifiers { names, layout, reliability, key: self.key })
     }
 
     /// Returns one message for each kind of input so far that was skipped or not stored literally.

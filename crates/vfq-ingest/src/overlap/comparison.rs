@@ -12,9 +12,9 @@ use super::profile::FileProfile;
 use super::significance::{
     Evidence, MatchCounts, estimate_collision_probability, evaluate_matches,
 };
-use crate::SourceBatch;
 use crate::fingerprint::IDENTIFIER_MASK;
 use crate::row_hash::{hash_rows, list_dates};
+use crate::{Identifiers, SourceBatch};
 
 /// The number of consecutive rows in a run.
 const RUN_ROW_COUNT: usize = 16;
@@ -38,6 +38,7 @@ pub enum MatchKey {
 /// Takes rows of a file, then stored rows in ascending order, and pairs those with equal keys.
 pub struct RowComparison<'a> {
     profile: &'a FileProfile,
+    identifiers: Option<&'a Identifiers>,
     key: MatchKey,
     attributes: &'a BTreeSet<AttributeId>,
     rows_by_date: FxHashMap<i64, DateRows>,
@@ -66,11 +67,13 @@ impl<'a> RowComparison<'a> {
     /// the `attributes`.
     pub fn new(
         profile: &'a FileProfile,
+        identifiers: Option<&'a Identifiers>,
         key: MatchKey,
         attributes: &'a BTreeSet<AttributeId>,
     ) -> Self {
         Self {
             profile,
+            identifiers,
             key,
             attributes,
             rows_by_date: FxHashMap::default(),
@@ -148,6 +151,18 @@ impl<'a> RowComparison<'a> {
     ) -> Vec<u64> {
         let mut keys = match self.key {
             MatchKey::SourceRow => batch.fingerprints.clone(),
+            // The stored rows may have had fewer attributes than the file's own fingerprints cover.
+            MatchKey::Identifiers
+                if let Some(Identifiers { key, .. }) = self.identifiers
+                    && !batch.identifier_hashes.is_empty() =>
+            {
+                let hashes = hash_rows(&batch.rows, self.attributes)
+                    .into_iter()
+                    .zip(&batch.identifier_hashes);
+                hashes
+                    .map(|(values, &identifiers)| key.compute_identifier_bits(values, identifiers))
+                    .collect()
+            }
             MatchKey::Identifiers => {
                 batch.fingerprints.iter().map(|fingerprint| fingerprint & IDENTIFIER_MASK).collect()
             }

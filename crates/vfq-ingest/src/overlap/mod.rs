@@ -21,6 +21,11 @@ pub use self::search::find_overlap;
 use crate::selection::remove_items;
 use crate::{Identifiers, SourceBatch};
 
+/// If all rows of a file recur, and they hold this many values, that is no coincidence.
+const MIN_DISTINCTIVE_VALUE_COUNT: usize = 16;
+/// The same if they recur at the same path, as those of a growing export do.
+const MIN_REPLACED_VALUE_COUNT: usize = 6;
+
 /// A file that the owner has loaded.
 pub struct EarlierFile {
     /// The name for messages.
@@ -117,6 +122,12 @@ pub struct Overlap {
 }
 
 impl EarlierFile {
+    fn has_many_values(&self) -> bool {
+        let min_count =
+            if self.is_replaced { MIN_REPLACED_VALUE_COUNT } else { MIN_DISTINCTIVE_VALUE_COUNT };
+        self.profile.count_values() >= min_count
+    }
+
     fn has_repeated_rows(&self) -> bool {
         self.stored_rows.end - self.stored_rows.start < self.profile.row_count as u64
     }
@@ -127,6 +138,7 @@ impl Repetition {
     pub fn remove_rows(&mut self, batch: &mut SourceBatch) {
         let is_repeated = Vec::from_iter(self.is_repeated.by_ref().take(batch.rows.row_count));
         remove_items(&mut batch.fingerprints, &is_repeated);
+        remove_items(&mut batch.identifier_hashes, &is_repeated);
         batch.rows.row_count = batch.fingerprints.len();
         for column in batch.rows.columns.values_mut() {
             match column {

@@ -7,11 +7,9 @@ use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::NULL_INTEGER;
 
+use crate::identifiers::IdentifierLayout;
 use crate::row_hash::{hash_rows, list_dates, mix_bits};
 use crate::{Identifiers, SourceBatch};
-
-/// If all rows of a file recur, and they hold this many values, that is no coincidence.
-const MIN_DISTINCTIVE_VALUE_COUNT: usize = 16;
 
 /// What selects the earlier files whose rows a new file is compared with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +23,7 @@ pub struct FileProfile {
     date_bounds: Option<(i64, i64)>,
     has_undated_rows: bool,
     pub(super) has_fingerprints: bool,
-    /// See [`Identifiers::layout`].
-    pub(super) identifier_layout: Option<u64>,
+    pub(super) identifier_layout: Option<IdentifierLayout>,
     pub(super) digests: RowDigests,
 }
 
@@ -58,9 +55,9 @@ impl FileProfile {
             )
     }
 
-    /// Whether the rows hold too many values to recur together by chance.
-    pub(super) fn has_many_values(&self) -> bool {
-        self.changed_row_count * self.attributes.len() >= MIN_DISTINCTIVE_VALUE_COUNT
+    /// Returns the number of values, apart from rows that equal the previous one.
+    pub(super) fn count_values(&self) -> usize {
+        self.changed_row_count * self.attributes.len()
     }
 
     /// Whether the file can have a row of `date`, which may be [`NULL_INTEGER`].
@@ -72,7 +69,7 @@ impl FileProfile {
 
 impl ProfileBuilder {
     /// Adds the next rows of the file.
-    pub fn add_batch(&mut self, SourceBatch { rows, fingerprints }: &SourceBatch) {
+    pub fn add_batch(&mut self, SourceBatch { rows, fingerprints, .. }: &SourceBatch) {
         let profile = &mut self.profile;
         for (&id, column) in &rows.columns {
             if (0..rows.row_count).any(|index| !column.get_value(index).is_null()) {

@@ -9,7 +9,7 @@ use super::comparison::{MatchKey, RowComparison};
 use super::profile::{FileProfile, ProfileBuilder};
 use super::significance::Evidence;
 use super::{Ambiguity, AmbiguityCause, EarlierFile, Overlap, Repetition, RowScanner};
-use crate::identifiers::{Identifiers, Reliability};
+use crate::identifiers::{IdentifierLayout, Identifiers, Reliability};
 
 /// A file that repeats more records is taken for a new export of their period, in which stored
 /// records may have been corrected.
@@ -121,7 +121,7 @@ impl<'a> Search<'a> {
             if digests.values == profile.digests.values && difference != Difference::Identifiers {
                 files.push(file);
                 if difference == Difference::None
-                    && (profile.has_many_values()
+                    && (file.has_many_values()
                         || self.get_difference(file) == Difference::Identifiers)
                 {
                     certain_row_count = certain_row_count.max(profile.row_count);
@@ -151,8 +151,6 @@ impl<'a> Search<'a> {
     /// Returns the steps, each with the indexes of the earlier files whose rows it compares.
     fn plan_steps(&self) -> BTreeMap<Step, Vec<usize>> {
         let own_attributes = &self.profile.attributes;
-        // A fingerprint covers all values, so only the dates need to be read.
-        let date_attributes = own_attributes & &[SERVICE_DATE].into();
         let mut steps = BTreeMap::<Step, Vec<usize>>::new();
         for (index, file @ EarlierFile { profile, .. }) in self.earlier_files.iter().enumerate() {
             let mut add_step = |key, attributes: &BTreeSet<_>, difference| {
@@ -167,10 +165,18 @@ impl<'a> Search<'a> {
                 }
             };
             if profile.has_fingerprints && self.profile.has_fingerprints {
-                add_step(MatchKey::SourceRow, &date_attributes, Difference::None);
+                add_step(MatchKey::SourceRow, own_attributes, Difference::None);
             }
-            if self.identifiers.is_some_and(|own| profile.identifier_layout == Some(own.layout)) {
-                add_step(MatchKey::Identifiers, &date_attributes, Difference::UnmappedFields);
+            match self.get_layouts(file) {
+                Some((own, other)) if own == other => {
+                    add_step(MatchKey::Identifiers, own_attributes, Difference::UnmappedFields);
+                }
+                Some(_) => add_step(
+                    MatchKey::Identifiers,
+                    &(own_attributes & &profile.attributes),
+                    Difference::None,
+                ),
+                None => {}
             }
             let difference = self.get_difference(file);
             if difference != Difference::Identifiers
@@ -200,7 +206,8 @@ impl<'a> Search<'a> {
         if files.is_empty() || !self.is_repeated.contains(&false) {
             return Ok(());
         }
-        let mut comparison = RowComparison::new(self.profile, step.key, &step.attributes);
+        let mut comparison =
+            RowComparison::new(self.profile, self.identifiers, step.key, &step.attributes);
         self.add_unmatched_rows(scanner, step, &files, &mut comparison).await?;
         let evidence = comparison.evaluate_matches(|row_index| {
             earlier_files.partition_point(|file| file.stored_rows.end <= row_index as u64)
@@ -210,7 +217,12 @@ impl<'a> Search<'a> {
             match_count >= file.profile.row_count
                 && match_count == comparison.list_stored_rows().count()
         });
-        match self.decide_step(step, evidence, match_count, contains_replaced_file) {
+        let has_incomparable_identifiers = step.key == MatchKey::Values
+            && step.difference != Difference::Identifiers
+            && self.get_reliability() != Reliability::Unreliable
+            && files.iter().any(|file| file.profile.identifier_layout.is_some());
+        let is_any_match_doubtful = contains_replaced_file || has_incomparable_identifiers;
+        match self.decide_step(step, evidence, match_count, is_any_match_doubtful) {
             Verdict::DifferentRecords => {
                 if step.key == MatchKey::Values && step.difference != Difference::Identifiers {
                     self.coincidence_count = self.coincidence_count.max(match_count);
@@ -241,12 +253,17 @@ impl<'a> Search<'a> {
         let mut indexes =
             (0..self.is_repeated.len()).map(|index| (!self.is_repeated[index]).then_some(index));
         scanner.scan_file(|batch| comparison.add_file_rows(batch, &mut indexes)).await?;
+        // A stored fingerprint covers its row's values, so only the dates need to be read with it.
+        let attributes = match step.key {
+            MatchKey::Values => step.attributes.clone(),
+            _ => [SERVICE_DATE].into(),
+        };
         for EarlierFile { stored_rows, .. } in files {
             let mut indexes = (stored_rows.start as usize..stored_rows.end as usize).map(|index| {
                 (self.stored_states[index] != StoredRowState::Repeated).then_some(index)
             });
             let add_batch = |batch: &_| comparison.add_stored_rows(batch, &mut indexes);
-            scanner.scan_stored_rows(stored_rows.clone(), &step.attributes, add_batch).await?;
+            scanner.scan_stored_rows(stored_rows.clone(), &attributes, add_batch).await?;
         }
         Ok(())
     }
@@ -256,13 +273,13 @@ impl<'a> Search<'a> {
         step: &Step,
         evidence: Evidence,
         match_count: usize,
-        contains_replaced_file: bool,
+        is_any_match_doubtful: bool,
     ) -> Verdict {
         use Evidence::{Conclusive, Probable};
         use MatchKey::{Identifiers, SourceRow};
         use Reliability::{Declared, Inferred, Shared};
         let names = self.identifiers.map_or(Vec::new(), |own| own.names.clone());
-        let is_copy = self.permuted_file.is_some_and(|file| file.profile.has_many_values());
+        let is_copy = self.permuted_file.is_some_and(|file| file.has_many_values());
         let is_repetition = evidence == Conclusive || evidence == Probable && is_copy;
         let cause = match (step.key, self.get_reliability(), step.difference) {
             _ if match_count == 0 => None,
@@ -277,7 +294,7 @@ impl<'a> Search<'a> {
             (.., Difference::Identifiers) => {
                 (evidence == Conclusive).then_some(AmbiguityCause::DifferentIdentifiers(names))
             }
-            _ => (evidence != Evidence::None || contains_replaced_file)
+            _ => (evidence != Evidence::None || is_any_match_doubtful)
                 .then_some(AmbiguityCause::NoIdentifier),
         };
         cause.map_or(Verdict::DifferentRecords, Verdict::Ambiguous)
@@ -322,9 +339,16 @@ impl<'a> Search<'a> {
         self.identifiers.map_or(Reliability::Unreliable, |identifiers| identifiers.reliability)
     }
 
-    fn get_difference(&self, EarlierFile { profile, .. }: &EarlierFile) -> Difference {
+    /// Returns the layouts of the file and of `other`, if they have the same identifier columns.
+    fn get_layouts(&self, other: &EarlierFile) -> Option<(IdentifierLayout, IdentifierLayout)> {
+        let layouts = self.profile.identifier_layout.zip(other.profile.identifier_layout);
+        layouts.filter(|(own, other)| own.names_hash == other.names_hash)
+    }
+
+    fn get_difference(&self, file @ EarlierFile { profile, .. }: &EarlierFile) -> Difference {
+        let has_all_columns = profile.attributes.is_subset(&self.profile.attributes);
         if self.get_reliability() != Reliability::Unreliable
-            && profile.identifier_layout == self.profile.identifier_layout
+            && self.get_layouts(file).is_some_and(|(own, other)| own == other || has_all_columns)
         {
             Difference::Identifiers
         } else if profile.has_fingerprints

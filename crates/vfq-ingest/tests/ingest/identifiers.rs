@@ -105,6 +105,24 @@ fn recognizes_a_record_whose_other_unmapped_fields_have_changed() {
 }
 
 #[test]
+fn record_is_not_counted_twice_after_a_mapped_column_is_added_or_removed() {
+    let format_narrow = |records| format_numbered_file("claim_id", records);
+    let format_wide =
+        |records| format_file("claim_id,age", records, |record| format!("{record},40"));
+    let equal_identifiers = EqualIdentifiers(vec!["claim_id".into()]);
+    assert_eq!(load_after(format_narrow(10..500), format_wide(500..800), ""), Ok(300));
+    assert_eq!(
+        load_after(format_narrow(10..500), format_wide(499..800), ""),
+        Err(equal_identifiers)
+    );
+    assert_eq!(
+        load_after(format_narrow(10..500), format_wide(499..800), "--id-column claim_id"),
+        Ok(300)
+    );
+    assert_eq!(load_after(format_wide(10..500), format_narrow(499..800), ""), Err(NoIdentifier));
+}
+
+#[test]
 fn row_numbers_and_missing_identifiers_never_drop_a_record() {
     for format_field in [|index: i64| index.to_string(), |_| String::new()] {
         let [earlier, input] = [0..400, 600..610].map(|records| {

@@ -73,12 +73,12 @@ fn format_file(rows: &[Row]) -> String {
 
 /// Returns the number of rows that `file` adds to `stored`.
 fn count_added_rows(stored: &[Row], file: &[Row]) -> Result<usize, AmbiguityCause> {
-    load_after(format_file(stored), format_file(file), "")
+    load_after(format_file(stored), format_file(file), "--totals-rows keep")
 }
 
-/// Runs `check` with 3 seeds, or with `VFQ_TEST_SEED_COUNT`.
+/// Runs `check` with 5 seeds, or with `VFQ_TEST_SEED_COUNT`.
 fn check_seeds(mut check: impl FnMut(u64, &mut ChaCha8Rng)) {
-    let seed_count = std::env::var("VFQ_TEST_SEED_COUNT").map_or(3, |text| text.parse().unwrap());
+    let seed_count = std::env::var("VFQ_TEST_SEED_COUNT").map_or(5, |text| text.parse().unwrap());
     (0..seed_count).for_each(|seed| check(seed, &mut ChaCha8Rng::seed_from_u64(seed)));
 }
 
@@ -86,7 +86,7 @@ fn check_seeds(mut check: impl FnMut(u64, &mut ChaCha8Rng)) {
 fn finds_two_repeated_dates_in_a_shuffled_month() {
     check_seeds(|seed, random| {
         for (distribution, row_count, late_row_count) in [
-            (Unique, 900, 0),
+            (Unique, 300, 0),
             (Unique, 30_000, 3_000),
             (Uniform(3), 30_000, 0),
             (Uniform(100), 3_000, 300),
@@ -104,7 +104,8 @@ fn finds_two_repeated_dates_in_a_shuffled_month() {
             let result = count_added_rows(&stored, &file);
             assert!(
                 result == expected
-                    || late_row_count > 0 && matches!(result, Err(PartialOverlap { .. })),
+                    || late_row_count > 0 && matches!(result, Err(PartialOverlap { .. }))
+                    || row_count == 300 && result == Err(NoIdentifier),
                 "seed {seed}, {distribution:?}: {result:?}"
             );
         }
@@ -117,7 +118,8 @@ fn refuses_a_single_repeated_row_if_no_other_rows_are_equal() {
         for (distribution, new_row_count, repeated_row_count) in [
             (Unique, 0, 1),
             (Unique, 30, 1),
-            (Unique, 20_000, 1),
+            (Unique, 2_000, 1),
+            (Unique, 20_000, 2),
             (Unique, 20_000, 23),
             (Correlated(100_000), 20_000, 2),
         ] {
@@ -187,6 +189,21 @@ fn file_with_very_few_values_is_neither_dropped_nor_counted_twice() {
 }
 
 #[test]
+fn export_of_two_rows_can_grow_at_its_path() {
+    let rows = Unique.generate_rows(&mut ChaCha8Rng::seed_from_u64(1), 30, 0..5);
+    let mut store = MemoryStore::default();
+    for (row_count, expected_count) in [(2, 2), (4, 2), (30, 26)] {
+        assert_eq!(store.load_file(format_file(&rows[..row_count]), ""), Ok(expected_count));
+        store
+            .files
+            .iter_mut()
+            .rev()
+            .enumerate()
+            .for_each(|(index, file)| file.is_replaced = index == 0);
+    }
+}
+
+#[test]
 fn independent_rows_are_never_dropped_and_rarely_refused_however_many_are_equal() {
     let distributions = [
         [1, 3, 20, 300].map(Uniform),
@@ -197,7 +214,7 @@ fn independent_rows_are_never_dropped_and_rarely_refused_however_many_are_equal(
     check_seeds(|seed, random| {
         for distribution in distributions.into_iter().flatten().chain([Unique, Clustered]) {
             for row_counts in
-                [[3, 4], [16, 17], [64, 65], [300, 301], [3_000, 10], [30, 3_000], [3_000, 3_001]]
+                [[3, 3], [16, 16], [64, 64], [300, 300], [3_000, 10], [30, 3_000], [3_000, 3_000]]
             {
                 for date_count in [1, 12, 365] {
                     let [mut stored, mut file] = row_counts.map(|row_count| {

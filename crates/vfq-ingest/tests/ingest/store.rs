@@ -49,6 +49,7 @@ impl MemoryStore {
             overlap.repetition.iter_mut().for_each(|rows| rows.remove_rows(&mut batch));
             let start = self.row_count;
             self.row_count += batch.rows.row_count as u64;
+            batch.identifier_hashes.clear();
             self.batches.push((start, batch));
         }
         if self.row_count > first_row {

@@ -17,7 +17,7 @@ use crate::commands::owner::classify_error;
 use crate::exit::{CommandResult, Failure};
 
 /// The format of the summary with which a file's load is committed.
-pub const PROFILE_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 3 };
+pub const PROFILE_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 4 };
 
 /// The earlier files and their loads, in the same order.
 #[derive(Default)]
@@ -88,7 +88,9 @@ impl RowScanner for Scanner<'_> {
         attributes: &BTreeSet<AttributeId>,
         mut visit: impl FnMut(&SourceBatch),
     ) -> CommandResult {
-        let visit_batch = |rows, fingerprints| visit(&SourceBatch { rows, fingerprints });
+        let visit_batch = |rows, fingerprints| {
+            visit(&SourceBatch { rows, fingerprints, identifier_hashes: Vec::new() })
+        };
         self.client.read_rows(rows, attributes, visit_batch).await.map_err(classify_error)
     }
 }
