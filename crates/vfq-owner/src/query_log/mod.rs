@@ -7,7 +7,7 @@
 mod definition;
 mod names;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -186,13 +186,22 @@ impl LogWriter {
     fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
         self.dropped_count += pending.dropped_count;
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
-        for entries in split_entries(&pending.entries, max_file_bytes as usize / 4) {
-            match self.append_record(context, entries, max_file_bytes) {
-                Ok(()) => self.dropped_count = 0,
-                Err(error) => {
+        let mut parts =
+            VecDeque::from_iter(split_entries(&pending.entries, max_file_bytes as usize / 4));
+        while let Some(entries) = parts.pop_front() {
+            let Err(error) = self.append_record(context, entries, max_file_bytes) else {
+                self.dropped_count = 0;
+                continue;
+            };
+            self.defined_views.clear();
+            match (error, decode_entries(entries).count()) {
+                // The definitions of the entries' views do not fit one file together.
+                (FileError::Invalid { .. }, 2..) => {
+                    parts = split_entries(entries, 1).chain(parts).collect()
+                }
+                (error, entry_count) => {
                     context.report_error(format_args!("cannot log queries: {error}"));
-                    self.dropped_count += decode_entries(entries).count() as u64;
-                    self.defined_views.clear();
+                    self.dropped_count += entry_count as u64;
                 }
             }
         }

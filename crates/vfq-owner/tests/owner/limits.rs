@@ -2,7 +2,10 @@
 
 use std::fs;
 
-use vfq_core::base_schema::AGE;
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
+use vfq_core::predicate::Predicate;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::ViewDefinition;
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{OwnerOptions, audit_owner};
 
@@ -60,6 +63,24 @@ async fn query_log_stays_within_its_limit_and_keeps_the_latest_requests() {
     assert!(sizes.iter().sum::<u64>() <= 2_000, "{sizes:?}");
     let versions = Vec::from_iter(list_queries(&network).iter().map(|query| query.version));
     assert!(versions.ends_with(&Vec::from_iter(380..400)), "{versions:?}");
+}
+
+#[tokio::test]
+async fn query_log_keeps_the_latest_request_if_the_requested_views_exceed_its_limit() {
+    let mut network = Network::start();
+    network.config.limits.query_log_bytes = 2_000;
+    let views = [1, 2, 3, 4].map(|offset: i64| {
+        let amounts = (0..60).map(|index| ValueSet::single((10 * index + offset).into()));
+        let filter = Predicate::In(DISPENSE_AMOUNT, ValueSet::union_all(&Vec::from_iter(amounts)));
+        network.declare_view(ViewDefinition { filter, ..define_view(&[]) })
+    });
+    let owner = network.start_loaded_owner(&[]).await;
+    for view in &views {
+        network.request_cells(view, 1).await.unwrap();
+    }
+    owner.shutdown().await;
+    let latest_view = list_queries(&network).pop().unwrap().view.unwrap();
+    assert_eq!(latest_view.definition, views[3].definition);
 }
 
 #[tokio::test]
