@@ -31,7 +31,7 @@ use self::incarnation::{Incarnation, Phase};
 use self::message::PeerMessage;
 use self::recovery::{Exemption, RecoveryRefusal};
 use self::replica::Replica;
-use self::sequencer::{AuthenticatedWrite, Sequencer, SignedWrites};
+use self::sequencer::{AuthenticatedWrite, Sequencer};
 use crate::key_set::check_key_set;
 use crate::state_machine::SealedLog;
 use crate::status::{NodeRole, NodeStatus};
@@ -56,11 +56,6 @@ pub(crate) trait Environment {
 
     /// Only the timestamps of seals depend on this.
     fn read_wall_clock_ms(&self) -> u64;
-
-    /// Calls [`SignedWrites::send_replies`], on any thread. The node does not wait for it.
-    fn answer_writes(&mut self, writes: SignedWrites) {
-        writes.send_replies();
-    }
 }
 
 pub(crate) struct NodeSettings {

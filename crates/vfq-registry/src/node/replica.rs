@@ -318,10 +318,8 @@ impl Replica {
         let log = Arc::new(log);
         // A client that holds a receipt must find its checkpoint on this node.
         environment.publish_log(Some(log.clone()));
-        if let Some(sequencer) = self.get_sequencer()
-            && let Some(writes) = sequencer.take_signed_writes(log)
-        {
-            environment.answer_writes(writes);
+        if let Some(sequencer) = self.get_sequencer() {
+            sequencer.answer_writes(&log);
         }
     }
 }

@@ -1,7 +1,6 @@
 //! The leader's queue: groups requests into batches, and answers writes once they are signed.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
@@ -52,17 +51,11 @@ pub(super) struct Sequencer {
     ticks_since_batch: Option<u64>,
     /// The replies of each proposed batch, by Raft index.
     proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
-    unsigned_writes: VecDeque<DecidedWrite>,
+    unsigned_writes: VecDeque<UnsignedWrite>,
 }
 
-/// The writes that the signed checkpoint of `log` is the first to cover.
-pub(crate) struct SignedWrites {
-    log: Arc<SealedLog>,
-    writes: Vec<DecidedWrite>,
-}
-
-/// An applied or rejected write. Its reply needs a checkpoint of at least `tree_size` leaves.
-struct DecidedWrite {
+/// An applied or rejected write that waits for a checkpoint of at least `tree_size` leaves.
+struct UnsignedWrite {
     tree_size: u64,
     result: Result<Applied, Rejection>,
     reply: WriteReply,
@@ -146,27 +139,19 @@ impl Sequencer {
     ) {
         let replies = self.proposed_replies.remove(&raft_index).unwrap_or_default();
         let writes = results.into_iter().zip(replies);
-        self.unsigned_writes.extend(writes.map(|(result, reply)| DecidedWrite {
+        self.unsigned_writes.extend(writes.map(|(result, reply)| UnsignedWrite {
             tree_size,
             result,
             reply,
         }));
     }
 
-    /// Removes the writes that the signed checkpoint of `log` covers, if there are any.
-    pub fn take_signed_writes(&mut self, log: Arc<SealedLog>) -> Option<SignedWrites> {
-        let count = self.unsigned_writes.partition_point(|write| write.tree_size <= log.get_size());
-        let writes = self.unsigned_writes.drain(..count).collect();
-        (count > 0).then_some(SignedWrites { log, writes })
-    }
-}
-
-impl SignedWrites {
-    /// Answers each write with its receipt or its rejection. It reads tiles from the disk.
-    pub fn send_replies(self) {
-        let Self { log, writes } = self;
+    /// Answers every write that the signed checkpoint of `log` covers.
+    pub fn answer_writes(&mut self, log: &SealedLog) {
         let reader = TileReader::new(&log.archive);
-        for write in writes {
+        while let Some(write) =
+            self.unsigned_writes.pop_front_if(|write| write.tree_size <= log.get_size())
+        {
             let outcome = match write.result {
                 Ok(Applied { index, leaf_count, .. }) => {
                     Receipt::build(&reader, log.get_checkpoint().clone(), index, leaf_count)
@@ -181,6 +166,8 @@ impl SignedWrites {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use vfq_core::testing::{build_genesis, derive_key};
 
     use super::*;
@@ -233,13 +220,12 @@ mod tests {
             let entry = RaftEntry { id: LogId { term: 1, index }, data };
             let applied = machine.apply_entry(&entry).unwrap().unwrap();
             sequencer.record_results(index, applied.sealed_log.get_size(), applied.results);
-            (Arc::new(applied.sealed_log), outcome)
+            (applied.sealed_log, outcome)
         });
         for (log, mut outcome) in batches {
             assert_eq!(outcome.try_recv(), Err(oneshot::error::TryRecvError::Empty));
-            sequencer.take_signed_writes(log.clone()).unwrap().send_replies();
+            sequencer.answer_writes(&log);
             assert!(matches!(outcome.try_recv(), Ok(Err(RequestError::Rejected(_)))));
-            assert!(sequencer.take_signed_writes(log).is_none());
         }
     }
 

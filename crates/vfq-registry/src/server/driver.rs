@@ -15,7 +15,7 @@ use vfq_core::sync::Nonce;
 use vfq_net::protocol::RequestError;
 
 use crate::node::message::PeerMessage;
-use crate::node::sequencer::{AuthenticatedWrite, SignedWrites};
+use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
 use crate::state_machine::SealedLog;
 use crate::{FaultHook, NodeStatus, RecoveryRefusal};
@@ -179,11 +179,6 @@ impl Environment for ServerEnvironment {
         time_ms.saturating_add_signed(
             self.fault_hook.as_ref().map_or(0, |hook| hook.get_clock_offset_ms()),
         )
-    }
-
-    /// The node's thread limits the rate of writes, so another one builds the receipts.
-    fn answer_writes(&mut self, writes: SignedWrites) {
-        tokio::task::spawn_blocking(|| writes.send_replies());
     }
 }
 
