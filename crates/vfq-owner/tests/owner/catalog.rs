@@ -121,6 +121,28 @@ async fn expired_view_leaves_with_the_next_append() {
 }
 
 #[tokio::test]
+async fn restart_replays_more_appends_than_one_pass_holds_while_views_change() {
+    let (network, batches) = (Network::start(), Vec::from_iter((1..=270).map(generate_batch)));
+    let options = OwnerOptions { max_replay_cost: u64::MAX, ..build_options() };
+    let (owner, mut previous_view) = (network.start_owner_with(options).await, None);
+    for (batches, attribute) in batches.chunks(90).zip([AGE, SEX, AGE]) {
+        let view = network.declare_view(define_view(&[DIAGNOSIS_CODE, attribute]));
+        network.wait_for_view(&view).await;
+        if let Some(id) = previous_view.replace(view.id) {
+            network.submit_action(Action::RetireView(id));
+        }
+        for batch in batches {
+            load_batch(&owner, batch).await.unwrap();
+        }
+    }
+    owner.shutdown().await;
+    let logged_root = network.get_root();
+    let _owner = network.start_loaded_owner(&[]).await;
+    assert_eq!(network.get_root(), logged_root);
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
 async fn declines_on_demand_view_beyond_the_budget() {
     let (mut network, batches) = (Network::start(), [generate_batch(20_000)]);
     network.config.limits.on_demand_view_bytes = 20_000;
