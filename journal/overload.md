@@ -61,6 +61,9 @@ p99, and more in the first seconds.
 The limiter alone also protects the servers here, and better, because two processes send all queries.
 It cannot do so for 800 analysts with one query each, so both mechanisms stay.
 
+With the final code and 8 s at each rate, confined owners refused nothing up to 500 queries/s, and had a goodput
+of 522 at 1,200. Confined coordinators refused nothing at 400 and 2% at 500, and had a goodput of 431 at 1,200.
+
 With the final code at 200 queries/s, none of these caused a refusal: all owners paused for 0.5 s, three
 coordinators paused for 0.7 s, one paused for 4 s (three times), and one killed. Packet loss and a
 bandwidth cap were not tried.
@@ -80,7 +83,8 @@ ran alternately, three times each. Cells are ranges for the second 10 s at 1,000
 
 A long queue makes larger batches, so a short one can cost goodput where owners are the limit. The
 scenario for analysts finished on neither commit. These runs also showed the first two failures below,
-and were not repeated after the fixes.
+and were not repeated after the fixes. A third of the analysts' scenario was: four generators on one core, at 200
+queries/s, answered 80 with a p50 of 663 ms and a p99 of 1,216 ms, and refused the rest within 122 ms at p99.
 
 ## What failed
 
