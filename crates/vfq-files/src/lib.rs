@@ -13,10 +13,13 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use toml::de::{DeTable, Deserializer};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::SecretKey;
 
 const SECRET_KEY_PREFIX: &str = "vfq-secret-key-v1:";
+/// The value of the key `version` in a TOML file.
+const TOML_VERSION: &str = "1";
 
 /// A file cannot be read or written.
 #[derive(Debug, thiserror::Error)]
@@ -136,16 +139,25 @@ pub fn create_private_directory(directory: &Path) -> Result<(), FileError> {
     sync_directory(parent)
 }
 
-/// Reads the TOML file at `path`.
+/// Reads the TOML file at `path`. A file without the key `version` has version 1.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = fs::read_to_string(path).map_err(FileError::with_path(path))?;
-    toml::from_str(&text).map_err(|error| FileError::invalid(path, error))
+    let mut table = DeTable::parse(&text).map_err(|error| FileError::invalid(path, error))?;
+    let version = table.get_mut().remove("version").map_or("1", |value| &text[value.span()]);
+    if version != TOML_VERSION {
+        let reason = format!("format version is {version}, expected {TOML_VERSION}");
+        return Err(FileError::invalid(path, reason));
+    }
+    T::deserialize(Deserializer::from(table)).map_err(|mut error| {
+        error.set_input(Some(&text));
+        FileError::invalid(path, error)
+    })
 }
 
-/// Writes `value` to `path` as TOML.
+/// Writes `value` to `path` as TOML, after the key `version`.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     let text = toml::to_string(value).map_err(|error| FileError::invalid(path, error))?;
-    write_atomically(path, text.as_bytes())
+    write_atomically(path, format!("version = {TOML_VERSION}\n{text}").as_bytes())
 }
 
 /// Resolves a `path` written in `config_file` against that file's directory.
@@ -204,6 +216,27 @@ mod tests {
     fn rejects_another_version() {
         let bytes = FileFormat { version: 2, ..FORMAT }.encode(&1u8);
         assert_eq!(FORMAT.decode::<u8>(&bytes).unwrap_err(), "format version is 2, expected 1");
+    }
+
+    #[test]
+    fn toml_version_is_written_optional_and_checked_before_the_content() {
+        type Content = std::collections::BTreeMap<String, u8>;
+        let (file, content) = (tempfile::NamedTempFile::new().unwrap(), [("a".into(), 1)].into());
+        let read_text = |text: &str| {
+            fs::write(&file, text).unwrap();
+            read_toml::<Content>(file.path()).map_err(|error| error.to_string())
+        };
+        assert_eq!(read_text("a = 1").as_ref(), Ok(&content));
+        write_toml(file.path(), &content).unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "version = 1\na = 1\n");
+        assert_eq!(read_text("\u{feff}version = 1\r\na = 1"), Ok(content));
+        for (text, expected) in [
+            ("version = 2\na = 'x'", "format version is 2, expected 1"),
+            ("version = 1\na = 'x'", "line 2, column 5"),
+        ] {
+            let message = read_text(text).unwrap_err();
+            assert!(message.contains(expected), "{message}");
+        }
     }
 
     #[test]

@@ -20,8 +20,8 @@ use vfq_files::{create_private_directory, generate_secret_key, write_secret_key,
 use vfq_registry::{RegistryConfig, write_genesis_file};
 
 use super::directory::{
-    ClusterDirectory, MANIFEST_VERSION, Manifest, ProcessKind, ProcessSpec, TRUST_FILE,
-    get_relative_data_directory, get_relative_key_file, get_relative_run_path,
+    ClusterDirectory, Manifest, ProcessKind, ProcessSpec, TRUST_FILE, get_relative_data_directory,
+    get_relative_key_file, get_relative_run_path,
 };
 use super::ports::PortAllocator;
 use super::settings::{ClusterSettings, LoadSettings, OWNER_REGIONS, Placement};
@@ -54,7 +54,6 @@ impl ClusterDirectory {
         let path = path.canonicalize()?;
         copy_code_lists(&path, &mut settings)?;
         let manifest = Manifest {
-            version: MANIFEST_VERSION,
             load_start_ms: read_unix_time_ms(),
             load,
             settings,

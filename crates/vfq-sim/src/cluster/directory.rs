@@ -17,7 +17,6 @@ use super::ports::PortAllocator;
 use super::settings::{ClusterSettings, LoadSettings};
 use crate::data::Dataset;
 
-pub(super) const MANIFEST_VERSION: u32 = 1;
 pub(super) const TRUST_FILE: &str = "trust.toml";
 const MANIFEST_FILE: &str = "cluster.toml";
 /// Thousands of simulated owners share one disk.
@@ -36,7 +35,6 @@ pub struct ClusterDirectory {
 /// The content of `cluster.toml`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Manifest {
-    pub version: u32,
     /// When `load` took effect, in milliseconds since 1970. Owner hosts derive their schedules from
     /// it, so they agree without communicating.
     pub load_start_ms: u64,
@@ -271,19 +269,7 @@ fn open_dataset(path: &Path, settings: &ClusterSettings) -> anyhow::Result<Datas
 }
 
 fn read_manifest(path: &Path) -> anyhow::Result<Manifest> {
-    #[derive(Deserialize)]
-    struct Header {
-        version: u32,
-    }
-
-    let path = path.join(MANIFEST_FILE);
-    let Header { version } = read_toml(&path)?;
-    ensure!(
-        version == MANIFEST_VERSION,
-        "{} has format version {version}, expected {MANIFEST_VERSION}",
-        path.display()
-    );
-    Ok(read_toml(&path)?)
+    Ok(read_toml(&path.join(MANIFEST_FILE))?)
 }
 
 #[cfg(test)]
@@ -314,13 +300,5 @@ mod tests {
         assert_eq!((directory.get_load().0, directory.settings().owner_count), (load, 6));
         let process = directory.find_process("owners-1").unwrap();
         assert_eq!((process.host.as_deref(), process.owners()), (Some("o1"), 3..6));
-    }
-
-    #[test]
-    fn reports_an_unknown_version_before_any_missing_field() {
-        let directory = tempfile::tempdir().unwrap();
-        std::fs::write(directory.path().join(MANIFEST_FILE), "version = 99").unwrap();
-        let error = read_manifest(directory.path()).unwrap_err();
-        assert!(error.to_string().contains("has format version 99"), "{error}");
     }
 }
