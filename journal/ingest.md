@@ -54,6 +54,12 @@ A totals row whose label was in an unmapped column loaded as a record. Skipping 
 total hip replacement, and arithmetic alone would drop the last of 30, 60 and 90 days. So only a last row whose sole text
 is such a label is skipped, and every other suspect is an error with an option that settles it.
 
+Two kinds were still loaded. A subtotal such as `Ann Total` passed if another column, such as the currency, had text too.
+And Parquet had no label check, so converting a spreadsheet made records of its totals row and its empty rows. That showed
+when 139 CSV variants were converted with DuckDB, pandas, Polars and PyArrow, to 520 files. Parquet now has the same checks.
+Its reader fell from 8.9 to 4.2 million rows/s on one thread, measured on different VMs, which is still seven times the
+rate at which an owner stores rows.
+
 ## Variants
 
 Of 328 generated variants of five files (two synthetic, three public exports), 256 gave the expected rows, 16 gave the

@@ -6,40 +6,54 @@ mapped columns, different patients have equal rows.
 
 | Option | Verdict |
 | --- | --- |
-| A key column | Exact, but it stores something derived from an unmapped identifier, and many exports have none. Not built |
 | Drop every row that equals a stored one | Loses records. Not built |
-| A digest of all rows, and of each prefix | Misses an export that is sorted by patient. Not built |
-| Compare every load with all stored rows | Reading 50M rows back takes 7 s of the owner's CPU, for each small append |
-| Samples decide which files overlap, and an exact multiset difference decides which rows are new | Chosen |
+| Each load stores its 64 least row hashes, which a new file is searched for | An independent check loaded a year and then its March, and got 10,862 rows for 10,000. Removed |
+| Compare the values of all stored rows of the file's dates, and test the matches against chance | Needed 24 scattered rows, or 8 of one date, so fewer counted twice. Kept for files without identifiers |
+| A required key column | Exact, but many exports have none, and the default would stay wrong. Kept as `--id-column` |
+| A keyed hash of the identifier alone | Would also find corrections, but links a patient's records on the owner's disk. Not built |
+| A keyed hash of the whole source row | Needs no names, but misses a record whose export date or status has changed. Half of the choice |
+| 48 bits from the identifiers and values, and 16 from the whole row | Chosen: 8 bytes a row |
 
-**The test.** A load stores its 64 least row hashes with their multiplicities, and hashes of its first and last 16 rows.
-Asking whether a sampled row *occurs* in the new file fails for few columns, where every row occurs. Asking whether it
-occurs *equally often* works for any columns: under a Poisson model that has a probability of at most 1/e.
+## Fingerprints
 
-**What I missed.** The first version looked up only the earlier files' samples. An independent check loaded a year and
-then its March, and got 10,862 rows for 10,000. The union of ten 3-row files, and a copy without one column, were counted
-twice too. The second version also looked up the new file's sample in up to a million stored rows. It still missed
-scattered rows under a fifth of the new file, and excerpts of larger files.
+One comparison runs three times, on the rows that are still unmatched: by whole rows, by identifiers, by values. It
+replaced the samples, the byte prefixes and a graph of which load repeated which.
 
-**Comparing all rows.** A load now stores its range of dates, and a new file is compared with all stored rows of the
-files that overlap it. A new day reads none. The hard part is the null hypothesis:
+Data cannot tell a claim number that differs from a row number that differs, so the names of columns decide. Only an
+identical row with a record's identifier is skipped by itself. A patient can have two identical records, and row numbers
+restart, so those matches are errors.
 
-| Test | Verdict |
+| What I missed | Found by | Fix |
+| --- | --- | --- |
+| I compared whole rows only if the unmapped columns had told two equal rows apart. A small file has no equal rows, so 2 repeated ones counted twice | Random quarters of a public prescribing export | Always compare them |
+| The hash covers the values, so after an export gained a mapped column, one repeated claim counted twice | The independent check | Hash the new rows in the earlier attributes. Where that is impossible, any equal row is an error |
+| I skipped a contained file at a significance of 5%. That dropped 30 distinct rows in 16 of 11,760 independent pairs, none in the first 3 seeds | 40 seeds | 5% only refuses; chance is estimated from both sides |
+
+## Chance
+
+| Test | Use |
 | --- | --- |
-| A larger sample against an estimated collision rate | Not built: with many rows, any error of the estimate is significant |
-| The same, with the weight of at most 64 rows | Kept, as the only test that finds 8 to 20 rows |
-| A row that occurs k times is stored k times with probability at most 1/sqrt(2πk) | Kept. It needs no estimate, and finds a repeated date in any columns |
-| A row that occurs twice in all is on both sides with probability at most 1/2 | Kept. It needs no estimate, and found 400 rows among 400,000 new and 10 million stored ones |
+| A row that occurs k times is stored k times with probability at most 1/sqrt(2πk) | At 10^-7. It needs no estimate, and finds a repeated date or file in any columns |
+| A row that occurs twice in all is on both sides with probability at most 1/2 | At 10^-7. It found 400 rows among 400,000 new and 10 million stored ones |
+| More matches than twice the estimated rate of equal rows | At 5%, for an error. It finds one row if equal rows are very rare |
 
-Two of my versions gave false matches in the seeded test. Comparing only the dates that both sides have makes sparse
-files look alike, so the dates between those count too. And an estimate of zero equal rows from 16 stored ones matched
-a pair with correlated columns at seed 29; adding 1 fixed that, and raised the smallest detected overlap from 4 rows to 8.
+Comparing only the dates that both sides have makes sparse files look alike, so the dates between those count too.
 
-**Error rates.** `VFQ_TEST_SEED_COUNT=300 cargo test -p vfq-ingest row_comparison` gives no false match in 90,300
-independent synthetic pairs, and no miss in 3,600 repetitions. The two fixes above came from the first 30 of those seeds.
+The price of the third test is refusals. `VFQ_TEST_SEED_COUNT=100 cargo test -p vfq-ingest overlap -- --nocapture` drops no
+row in 29,400 independent pairs with the same dates, and refuses 868. In an earlier run, two thirds of the refused pairs
+had only one distinct row. Of 200 synthetic daily files without identifiers, with a tenth of their rows late, 2 were
+refused. A repetition of 8 to about 20 rows, which used to be skipped, is now an error too.
 
-**Partial overlap is an error.** A file that omits stored rows and has others is a sliding window or a correction. The
-two look alike, and adding a corrected row counts its record twice, so the owner has to say which it is.
+What remains cannot be decided: a few scattered repetitions, without identifiers, among rows that are often equal.
 
-**Cost.** A 50M-row export with 500 more rows takes 59 s and 0.6 GB on 4 cores, against 42 s for its first load. By
-estimate, half of its 164 s of CPU is binary searches; an index on the top bits of the hashes was not tried.
+## Corrections
+
+A new export that omits stored rows and has others may have corrected them, and adding a corrected row counts its record
+twice. So that is an error, even with identifiers. A correction that arrives by itself is not noticed.
+
+## Cost
+
+[docs/ingest.md](../docs/ingest.md#throughput) has the figures. A growing export of 50 million rows went from 164 s of CPU and
+0.6 GB to 85 s and 0.4 GB, on another VM and another file, because a digest of its first rows replaces the comparison. One
+whose order has changed now holds both sides in memory, and takes 2.2 GB. Comparing a range of dates at a time would
+bound that, and was not tried.
