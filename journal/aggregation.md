@@ -66,7 +66,7 @@ network. The policy of the building threads changed every 20 s. Each figure is o
 | Niceness 3 | 24, 22, 21, 19 | 88, 71, 52, 49, 59, 136 | 526, 460, 163, 174, 233, 1,434 |
 | Niceness 3 on two of the cores | 19 | 43, 39, 44 | 122, 134, 130 |
 | Niceness 3, yielding after each batch | 13, 15 | 46, 49, 35 | 153, 180, 126 |
-| `SCHED_IDLE` (chosen) | 9, 10, 10 | 34, 33, 48, 47, 36, 59 | 109, 132, 161, 806, 97, 182 |
+| `SCHED_IDLE` (chosen at first) | 9, 10, 10 | 34, 33, 48, 47, 36, 59 | 109, 132, 161, 806, 97, 182 |
 
 Niceness 10 and 19 were little better than 3 in an earlier run with saturated cores: 11 to 14 s of waiting in 9 s, against
 5 to 6 s. A waking thread preempts an idle one at once, but waits for the end of any other's time slice. Two cores would cap
@@ -75,6 +75,16 @@ a demand of 1.8, and yielding does nothing for stored rows, whose batches are as
 Idle time can be nil. So a build that has not finished after 5 s and 1 µs a row is repeated at niceness 3, as are all builds
 of the next 30 s. An owner has one build in flight, which takes the views that are pending when it starts, so the backlog
 is bounded by the catalog.
+
+**The idle policy was later removed.** With a load average of 130 on 20 cores, one idle thread was not scheduled for 17 s,
+and 60 other threads of its process were blocked as long, presumably on the kernel's lock for the address space. Builds now
+run at niceness 3 and yield after each batch. The two were compared on 40 owners of 2.5M rows that built continuously on 2
+cores, in one run of 25 s each:
+
+| Policy | Standard p50 / p99 at 60 queries/s | At 150 queries/s | Seconds that proof threads waited |
+| --- | --- | --- | --- |
+| `SCHED_IDLE` | 21 / 133 ms | 53 / 524 ms | 3.7, 5.6 |
+| Niceness 3, yielding | 17 / 72 ms | 36 / 517 ms | 4.0, 6.9 |
 
 The same runs found four other delays:
 
@@ -118,7 +128,8 @@ A 3.4 GB CSV file in the page cache, on a 4-core VM. Reading the file takes 25 s
 
 The cells of all views would take about 3 GB, so views that do not fit wait for another pass. A pass decides that at its
 first segment: by the Good-Turing estimate, a view's cells grow as its rows to the power of the share of cells with one row.
-The remaining peak is the largest view while its tree is built.
+The remaining peak is the largest view while its tree is built. Making other large views wait before they group their rows
+did not lower it (1.47 GB against 1.47 to 1.56 GB). Freeing the committed trees first took an audit from 1.61 to 1.46 GB.
 
 At 300 queries/s of the full mix, with an append a minute and a backfill every 10 s:
 
@@ -131,6 +142,14 @@ At 300 queries/s of the full mix, with an append a minute and a backfill every 1
 **The target of 0.25 core is missed.** Proofs take 0.05, and nearly all the rest is the scan, at about 45 ns a row. A
 quarter of the scan decodes and numbers the dictionary that each block of 65,536 rows has for itself. One dictionary for each
 load would remove that, and is the next thing to try.
+
+Two cheaper attempts failed. On a faster machine, a scan for one view with five filters took 1.15 s of CPU:
+
+| Change | Scan | Kept |
+| --- | --- | --- |
+| Each dictionary stored as one text, sorted by length; lookups in a loop of their own; no zeroed buffers | 1.02, 1.09 s | No |
+| Blocks unpacked 8,192 rows at a time, to stay in the second-level cache | 1.14, 1.18 s | No |
+| Neither, measured again later | 1.01, 0.90 s | |
 
 ## Memory of simulated owners
 

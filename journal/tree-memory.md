@@ -88,7 +88,7 @@ into many small ones.
 An append of 250 rows to 229 views took 139 ms. By the profile about a third is BLAKE3, one input at a time, and most of
 the rest is decoding and encoding the changed leaves and the cache misses on the way to them. Hashing all changed pages
 across SIMD lanes would save an estimated quarter, but nodes would have to exist before their hashes do. It was not built:
-an owner appends about once a minute, which takes 0.2% of a core.
+an owner appends about once a minute, which takes 0.2% of a core. It was built later, for [restarts](restart.md).
 
 ## Not tried
 
