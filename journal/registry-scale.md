@@ -50,6 +50,48 @@ on the 8-core VM, it completed 15,600 and 17,400. I expected the consensus threa
 gained nothing measurable. The next step would be to let two followers relay entries to the other two, which would cut the
 leader's bytes by a third (estimate). It was not built: the peak load is 70 writes/s.
 
+## The consensus thread, on one machine
+
+The VMs varied too much to tell whether the larger roots had cost capacity. These runs used one otherwise idle 32-core AMD
+EPYC machine: five nodes pinned to 4 cores each, the load to 8, loopback and one shared disk. Each run was
+`registry_benchmark load --seconds 8 40000`. The builds of a series alternated, three runs each; compare only within a
+series. The tag `baseline` ran under today's load generator.
+
+| Series | Build | Completed a second: median (range) | Leader's consensus thread, CPU for each write |
+| --- | --- | --- | --- |
+| 1 | `baseline` | 27,400 (25,200 to 29,200) | 28.5 µs |
+| 1 | `c6e0d2c`, with the larger roots | 25,200 (24,000 to 26,300) | 29.3 µs |
+| 2 | `2ee36a8`, with the same registry as `c6e0d2c` | 27,400 (26,400 to 28,000) | 27.7 µs |
+| 2 | A alone: reuse the stored digest of the previous root | 27,800 (24,500 to 28,800) | 25.7 µs |
+| 2 | B alone: allocate the buffers of batches and entries once | 27,500 (27,100 to 28,700) | 26.7 µs |
+| 2 | C alone: build receipts on another thread | 26,200 (26,100 to 27,100) | 25.2 µs |
+| 2 | A, B and C | 28,700 (27,900 to 29,200) | 21.8 µs |
+| 3 | `baseline` | 28,400 (28,000 to 30,500) | 27.8 µs |
+| 3 | `16cfe05`: A and B, which were kept | 28,500 (27,700 to 29,000) | 24.5 µs |
+
+So capacity had fallen by about 8%, and now equals that of `baseline`. A and B each save CPU, but neither changes the rate
+by more than the noise.
+
+Without a real network, the consensus thread is the limit. In series 1 the leader's ran 76 to 82% of the time, and waited
+for the disk 10 to 13%. A profile on a loaded machine, with the data on tmpfs, divided its CPU time as follows.
+
+| Work | Share |
+| --- | --- |
+| Hashing roots and state rows. Each root was hashed twice | 14% |
+| The row log's consistency proof | 14% |
+| Appending to the archive | 13% |
+| Receipts | 10% |
+| Decoding the write, and encoding it again as a leaf | 13% |
+| Compaction | 6% |
+| Growing buffers, within these and other steps | 6% |
+
+I tried C a second time, because its first trial was within the noise. It again gained nothing by itself, and was removed
+(commit `0b03bb5` has it). The cause is not established: followers apply the same batches before they sign, and C does not
+help them. Compressing batches was not tried. Real updates are hashes and signatures, and only the benchmark's owners share
+their proofs, so the gain would have been false.
+
+None of this reduces the leader's bytes, which remain the estimated limit on small VMs.
+
 ## Twenty million entries
 
 Four rounds of 5 million updates without consistency proofs, so that the log fit the disk (14 GB). Between rounds, at 70
