@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use vfq_core::keys::PublicKey;
 
@@ -42,7 +43,10 @@ const RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// An adaptive limit on the queries that fetch proofs at once. Clones share it, so give one to all
 /// sessions of a process.
 #[derive(Clone)]
-pub struct ConcurrencyLimiter(Arc<Mutex<State>>);
+pub struct ConcurrencyLimiter {
+    state: Arc<Mutex<State>>,
+    refetch_permits: Arc<Semaphore>,
+}
 
 /// Counts as one unfinished query until it is dropped.
 pub(crate) struct QueryGuard<'a>(&'a ConcurrencyLimiter);
@@ -93,7 +97,7 @@ impl Default for ConcurrencyLimiter {
 
 impl ConcurrencyLimiter {
     fn new(min_limit: usize) -> Self {
-        Self(Arc::new(Mutex::new(State {
+        let state = Arc::new(Mutex::new(State {
             min_limit,
             query_count: 0,
             fetch_count: 0,
@@ -103,13 +107,14 @@ impl ConcurrencyLimiter {
             peak_count: 0,
             samples: Vec::new(),
             mode: Mode::Unlimited { reference_count: 0, has_grown: false },
-        })))
+        }));
+        Self { state, refetch_permits: Arc::new(Semaphore::new(min_limit)) }
     }
 
     /// Fails if the limit is reached. The fetches of the busiest other analyst do not count, so one
     /// that floods causes only its own refusals.
     pub(crate) fn admit_query(&self, analyst: PublicKey) -> Result<QueryGuard<'_>, QueryError> {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.update_mode();
         if let Mode::Limited { limit, end_time } = &mut state.mode {
             let others = state.counts_by_analyst.iter().filter(|(key, _)| **key != analyst);
@@ -127,8 +132,14 @@ impl ConcurrencyLimiter {
         Ok(QueryGuard(self))
     }
 
+    /// Waits until a query whose checkpoint has expired may move to a newer one. If a long queue of
+    /// them shared the CPU, each would miss the next checkpoint too, and none would ever finish.
+    pub(crate) async fn acquire_refetch_permit(&self) -> SemaphorePermit<'_> {
+        self.refetch_permits.acquire().await.expect("the semaphore stays open")
+    }
+
     pub(crate) fn start_fetch(&self, analyst: PublicKey) -> FetchGuard<'_> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         *state.counts_by_analyst.entry(analyst).or_default() += 1;
         state.fetch_count += 1;
         FetchGuard { limiter: self, analyst, initial_fetch_count: Some(state.fetch_count) }
@@ -137,7 +148,7 @@ impl ConcurrencyLimiter {
 
 impl Drop for QueryGuard<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().query_count -= 1;
+        self.0.state.lock().query_count -= 1;
     }
 }
 
@@ -145,7 +156,7 @@ impl FetchGuard<'_> {
     /// Records that half of the coordinators have served the fetch. Later calls have no effect.
     pub fn record_latency(&mut self, latency: Duration) {
         let Some(fetch_count) = self.initial_fetch_count.take() else { return };
-        let mut state = self.limiter.0.lock();
+        let mut state = self.limiter.state.lock();
         state.samples.push((latency, fetch_count));
         // Under heavy overload few fetches end, and waiting for more would let the queue grow.
         let has_samples = state.samples.len() >= MIN_SAMPLE_COUNT || state.is_growing();
@@ -157,7 +168,7 @@ impl FetchGuard<'_> {
 
 impl Drop for FetchGuard<'_> {
     fn drop(&mut self) {
-        let mut state = self.limiter.0.lock();
+        let mut state = self.limiter.state.lock();
         state.fetch_count -= 1;
         state.counts_by_analyst.entry(self.analyst).and_modify(|count| *count -= 1);
     }

@@ -66,6 +66,7 @@ impl Session {
         let mut code_search: Option<CodeSearch> = None;
         // Holds a round's proofs for the next round, however large they are.
         let mut carried_proofs = ProofCache::new(0);
+        let mut refetch_permit = None;
         loop {
             let mut planned = plan_statements(self, sqls, options, &mut stats).await?;
             code_search = code_search.or_else(|| CodeSearch::new(&planned, options));
@@ -92,6 +93,9 @@ impl Session {
                 carried_proofs.store_proofs(verifier.scans());
             }
             if is_outdated {
+                if let (None, Some((limiter, _))) = (&refetch_permit, self.limiter()) {
+                    refetch_permit = Some(limiter.acquire_refetch_permit().await);
+                }
                 continue;
             }
 

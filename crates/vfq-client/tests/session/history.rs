@@ -49,6 +49,21 @@ async fn moves_a_slow_query_to_a_newer_checkpoint_by_refetching_changed_owners()
 }
 
 #[tokio::test]
+async fn moves_more_expired_queries_than_may_continue_at_once() {
+    let network = MockNetwork::start();
+    let (session, options) = (network.connect().await, require_coverage(1.0));
+    let pinned_size = session.state().tree_size();
+    network.lock().before_next_proof =
+        Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1)));
+    let query_count = 6 * std::thread::available_parallelism().unwrap().get() + 12;
+    let queries = (0..query_count).map(|_| session.query(COUNT_ALL, &options));
+    for answer in futures::future::try_join_all(queries).await.unwrap() {
+        assert!(answer.checkpoint().size() > pinned_size);
+        assert_eq!(get_counts(&answer), [count_rows_except(&[])]);
+    }
+}
+
+#[tokio::test]
 async fn syncs_before_a_query_after_a_suspend() {
     let network = MockNetwork::start();
     let session = network.connect().await;
