@@ -125,7 +125,8 @@ async fn fixed_pool_of_workers_is_never_refused() {
 #[tokio::test(start_paused = true)]
 async fn flooding_analyst_causes_only_its_own_refusals() {
     let (limiter, [flooder, other]) = (build_limiter(), [0, 1].map(|byte| PublicKey([byte; 32])));
-    limiter.state.lock().mode = Mode::Limited { limit: 16, end_time: Instant::now() + RECOVERY_TIME };
+    limiter.state.lock().mode =
+        Mode::Limited { limit: 16, end_time: Instant::now() + RECOVERY_TIME };
     let _guards: Vec<_> = (0..100).map(|_| limiter.start_fetch(flooder)).collect();
     assert_eq!([flooder, other].map(|key| limiter.admit_query(key).is_ok()), [false, true]);
 }

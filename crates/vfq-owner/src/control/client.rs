@@ -56,7 +56,10 @@ impl ControlClient {
         match connect_socket.await {
             Ok(connection) => Ok(Some(Self { connection, network_timeout, temporary_owner: None })),
             Err(error)
-                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ConnectionRefused) =>
+                if matches!(
+                    error.kind(),
+                    ErrorKind::NotFound | ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset
+                ) =>
             {
                 Ok(None)
             }
