@@ -71,3 +71,20 @@ and a reported failure overrides every pass.
 Code sets also got three of the four on-demand slots to themselves. Their paths no longer grow with single-use views, and
 their slot hashes stay the same, which the proof cache needs. A session's waiting queries now share one sync every 0.8 s
 instead of each making five a second. Neither was measured by itself.
+
+At first a statement's result was recorded for all its on-demand views, and a pass over three owners spared that session
+the check of the other 3,997. The verifier now returns a result for each checked scan, and a pass needs 90% of the owners.
+
+## The cost of a cross-check
+
+At peak load, 60 of 871 first answers took over 20 s. Their median verification time was over 1.2 s, against 0.2 s for
+the faster ones, at nearly the same size. The comparison decoded, allocated and sorted every group's key for each owner.
+It now decodes a key once, compares by index, and does not hash a proof again.
+
+| `vfq verify` at 400 owners, three alternating runs on a busy machine | Before | After |
+| --- | --- | --- |
+| 18 saved wide answers | 1,595 to 1,772 ms | 1,124 to 1,366 ms |
+| One of them with 160 groups | 174 to 183 ms | 52 to 71 ms |
+
+The rest is decoding each leaf twice. Keeping each owner's totals from the first pass would halve that, for an estimated
+100 MB at 4,000 owners and 250 groups. That was not built.

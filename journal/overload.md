@@ -86,6 +86,15 @@ scenario for analysts finished on neither commit. These runs also showed the fir
 and were not repeated after the fixes. A third of the analysts' scenario was: four generators on one core, at 200
 queries/s, answered 80 with a p50 of 663 ms and a p99 of 1,216 ms, and refused the rest within 122 ms at p99.
 
+## Queries that outlive their checkpoint
+
+On a starved machine, one generator held 200 to 400 admitted queries and finished 3 in 40 s. Each round of a query took
+longer than a checkpoint stays fresh, so all of them refetched, and missed the next checkpoint too. Such queries now
+continue 12 at a time (on two cores). With 250 heavy queries at once over 300 owners, on a core shared with eight busy
+loops, 51 were answered before and 244 after (one run each). The other six failed for lack of a fresh checkpoint.
+
+A bound on all fetches was rejected by reasoning: one session's slow link, or a stalled owner, would hold every permit.
+
 ## What failed
 
 - **Starting congestion at the target backlog of 60 ms.** At 300 queries/s, about 80% of capacity, the
@@ -111,4 +120,5 @@ too old for a queue of 60 ms.
 - The queries of the first one to two seconds of a sudden overload are admitted. That is the price of
   ignoring stalls. Refusals also continue for about a second after the load ends.
 - Up to an eighth of the owners can be overloaded without any refusal, and every query waits for them.
+- A batch that takes seconds to submit looks like overload. Of 1,192 heavy queries at once on one core, 66 to 72% were refused.
 - A refusal ignores the query's cost. Refusing large answers first would answer more queries.

@@ -2,7 +2,7 @@
 //! Coordinators cannot see that queue.
 //!
 //! There is no limit until fetches are slow and the number of queries keeps growing. So a lone
-//! query, one batch, a fixed pool of workers and the queue after a stall are never refused.
+//! query, a short batch, a fixed pool of workers and the queue after a stall are never refused.
 
 #[cfg(test)]
 mod tests;
