@@ -55,7 +55,8 @@ async fn moves_more_expired_queries_than_may_continue_at_once() {
     let pinned_size = session.state().tree_size();
     network.lock().before_next_proof =
         Some(|backend| backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1)));
-    let query_count = 6 * std::thread::available_parallelism().unwrap().get() + 12;
+    // A session refuses more than 256 fetches at once.
+    let query_count = (6 * std::thread::available_parallelism().unwrap().get() + 12).min(256);
     let queries = (0..query_count).map(|_| session.query(COUNT_ALL, &options));
     for answer in futures::future::try_join_all(queries).await.unwrap() {
         assert!(answer.checkpoint().size() > pinned_size);
