@@ -4,8 +4,11 @@ Models that wrote none of the product's code recorded what analysts and owners s
 under load, and checked the record against each promise. No fault run broke P1 to P6 or returned a wrong value. Ordinary
 use did: overlapping files were counted twice, and a truncated pipe was stored (findings 10 and 11, both fixed).
 
-The last commit checked is b59fb2a. **It fails one liveness check:** after a power loss, 24 busy owners that share 4 cores
-needed 16.0 s to answer, against a limit of 10 s (finding 14). Its 43,695 answers all had true values.
+4f99f0a passed on three networks of nine VMs each: 62,762 answers, all with true values, and no violation. The slowest
+recovery was that of 24 busy owners on 4 cores after a power loss: 8.0 s, against a limit of 10 s (finding 14).
+
+The last commit checked is a00b5ca, which adds a fix to the client and one to the owner's control socket. It passed with
+42,727 answers, but **only on one machine**.
 
 ## Promises and checks
 
@@ -27,6 +30,12 @@ needed 16.0 s to answer, against a limit of 10 s (finding 14). Its 43,695 answer
 | Python and the proxy give the same verified answers | P2 to P5 on their answers. Without a majority, they may answer from their last checkpoint for at most 10 s |
 | A file is loaded completely or not at all, and no record twice | The user checks and file sequences below |
 | Exports load; SQL equals DuckDB's; the schema grows live; owners' limits hold; unmapped columns are not stored; the proxy needs its token | The user checks |
+| Statements of one call share their owners; `max_excluded_count` is right; no honest owner is accused | Each recorded answer. At the end, `vfq owner audit` passes on the standalone owners |
+| Overload or a lossy network costs only time | P1 to P5 meanwhile, and resumption afterwards |
+| After a power loss with a node missing, the registry waits for an operator | A node reports `needs_operator`, and nothing is confirmed. `vfq registry recover` refuses a wrong list, and loses no write with the right one |
+| A fork stops a session and the monitor, with evidence | A user check restores every node from an old backup |
+| An altered saved answer is rejected | A user check flips one bit in each of 3,000 copies, and recomputes their checksums |
+| An owner survives damaged files, a stale duplicate and a reset; a lost majority can be replaced; rosters, `join`, quotas, masking, escaping, the query log, metrics, psql and R work as documented | The user checks |
 
 ## Method
 
@@ -39,17 +48,21 @@ Python sessions and a proxy repeat recent statements, which exercises their proo
 select the standalone owners and are compared with SQLite on the generated rows. The rest count all owners' rows and are
 compared with the log. `vfq chaos record` adds 20 queries/s, which `vfq chaos check` judges.
 
-To show that the checks can fail, the checker alters each record in 18 ways, such as a count off by one, a stale answer
-or a write without a majority. It detected all 18 in each run below, except for two [script errors](#errors-in-the-scripts).
+To show that the checks can fail, the checker alters each record in 24 to 26 ways (18 up to b59fb2a), at least one for each
+rule: a count off by one, a stale answer, a write without a majority. It detected all of them in each run below, except for
+three [script errors](#errors-in-the-scripts). The revocation probe also runs on a key that stays enrolled. The user checks have no
+such alterations.
 
 | Setup | Faults |
 | --- | --- |
 | Nine VMs | Real symmetric, one-way and three-way partitions. Power loss, which drops unsynced writes and the restart mark, on one node and on all servers and owners. An old backup while the newest nodes are cut off. Kills and pauses of the leader, a coordinator and owners. A paused majority, two empty disks, flipped bits, full disks, an owner's old backup, and clock jumps of an hour on all machines, the analysts' too |
+| Extended | The same, and a flood of 4,000 queries/s, a revocation while a coordinator is cut off from the registry, disaster recovery, a lossy network with slow disks, and analysts and then owners cut off. One more loop sends pairs of statements |
+| Namespaces | Nine network namespaces on one machine. Partitions and full disks are real. A power loss is a kill, and there are no clock jumps, packet loss or slow disks |
 | Sequential, one VM | The same, with partitions through relays, and kills instead of power loss and the three-way partition |
-| Overlapping, one VM | Three sequences of 20 random faults about 1 s apart, in which at most two nodes lose data. A restart on a full disk |
-| Membership, one machine | A network from `vfq steward` and `vfq party`, with only the standalone owners. Revocations; key rotations of an analyst, owners, a coordinator, the leader, and a node while another is down; both coordinators replaced; a node replaced; a rolling restart; a majority and then everything killed |
-| User checks | 34 checks on six owners of 200,000 to 400,000 rows: 154 statements against DuckDB, mostly most-frequent-code tables; three public exports; Go's log checker; 18 kills during loads in three formats; 12 kills around a watched directory; disk, upload and disclosure limits; the console's API |
-| File sequences | Up to 50 sequences of overlapping or independent files. Each must give the true count or exit code 2 |
+| Overlapping, one machine | Three sequences of 20 random faults about 1 s apart, in which at most two nodes lose data. A restart on a full disk |
+| Membership, on one machine unless stated | A network from `vfq steward` and `vfq party`, with only the standalone owners. Revocations; key rotations of an analyst, owners, a coordinator, the leader, and a node while another is down; both coordinators replaced; a node replaced; a rolling restart; a majority and then everything killed |
+| User checks | 74 checks (34 up to b59fb2a), most on six owners of 200,000 to 400,000 rows: 226 statements against DuckDB; three public exports; Go's log checker; 18 kills during loads in three formats; 12 kills around a watched directory; disk, upload and disclosure limits; the console's API |
+| File sequences | Up to 75 sequences of overlapping or independent files. Each must give the true count or exit code 2 |
 
 ## Runs
 
@@ -65,6 +78,16 @@ or a write without a majority. It detected all 18 in each run below, except for 
 | b59fb2a | Nine VMs | 53101 | 27,770 | 6,588 | 16.0 s | Fail: finding 14 |
 | b59fb2a | Overlapping | 55102 | 4,801 | 1,362 | 4.4 s | Pass |
 | b59fb2a | Membership | 55103 | 11,124 | 2,523 | 1.8 s | Pass |
+| c6e0d2c | Extended, namespaces on an overloaded machine | 56901 | 20,077 | 4,631 | 17.8 s | Fail: finding 14 |
+| b6e351a | Nine VMs, four faults | 56904 | 4,927 | 1,325 | 5.5 s | Pass |
+| 4f99f0a | Nine VMs | 53101 | 23,884 | 5,252 | 8.0 s | Pass; finding 20 |
+| 4f99f0a | Extended, nine VMs | 56101 | 28,067 | 6,014 | 5.6 s | Pass |
+| 4f99f0a | Membership, nine VMs | 56103 | 10,811 | 3,113 | 1.8 s | Pass |
+| 4f99f0a | Overlapping | 56102 | 6,846 | 1,777 | 2.3 s | Pass |
+| 4f99f0a | Extended, namespaces | 56104 | 23,612 | 5,197 | 3.3 s | Pass |
+| a00b5ca | Overlapping | 57102 | 7,294 | 1,824 | 2.0 s | Pass |
+| a00b5ca | Membership, namespaces | 57103 | 12,245 | 2,818 | 2.1 s | Pass |
+| a00b5ca | Extended, namespaces | 57104 | 23,188 | 4,842 | 3.9 s | Pass |
 
 da6f7d8 did not compile, and was built with the two files that 8475a5e added. A sequential run on f0161b4 was stopped
 unchecked after two minutes, to free its VM for b59fb2a.
@@ -72,6 +95,15 @@ unchecked after two minutes, to free its VM for b59fb2a.
 The second run of seed 53101 differs from the first, because the fault injection was unavailable for several minutes. It
 lacks the three-way partition and the registry's old backup, and one minority partition lasted about 4 minutes. The power
 loss came later, with more rows, and lasted seconds instead of 4 minutes.
+
+The third run of seed 53101 has the same workload and every fault of the first two. Their schedules had not been kept, so
+the order differs. Its power loss came at 140,000 rows for each owner, and lasted 2 s.
+
+The VM runs of 4f99f0a lost three minutes to an interruption, and the budget then allowed only one power loss on all machines
+instead of two. Run 56101 also lacks the lossy network and the cut-off analysts and owners. Only run 56904 had the lossy
+network, along with a paused coordinator, a three-way partition and a power loss at 135,000 rows, of which 113,000 were initial.
+
+In run 56101, 38% of the flood's 31,802 queries were refused as overload, and none of the other analysts' queries.
 
 A session whose proofs are all cached answered for up to 4.8 s after its key was revoked. The command line stopped at once.
 
@@ -83,9 +115,11 @@ A session whose proofs are all cached answered for up to 4.8 s after its key was
 | 7764801 | 53201, 53202: pass | 33 of 34 | 45, none wrong |
 | f0161b4 | | 34 of 34 | 50, none wrong |
 | b59fb2a | 55201, 55202: pass | 33 of 34 | 50, none wrong |
+| 4f99f0a | 56201, 56202: pass | 74 of 74 | 75, none wrong |
+| a00b5ca | 57201, 57202: pass | 74 of 74 | 75, none wrong |
 
 Seeds that end in 202 ran one fault at a time, and the others `--concurrency 4`. The three failed user checks are explained
-below. Four sequences of independent files with very few distinct values are refused until `--repeated-rows` decides.
+below. On a00b5ca, 15 sequences are refused until `--repeated-rows` decides. Six of those have no repeated record.
 
 ### Earlier rounds
 
@@ -113,13 +147,17 @@ These used only the command line and CSV files.
 | 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Fixed, in the checker. The authors' reading of the history agrees: a process sends one write at a time for an owner, and the surviving process kept writing for this one, so the unreturned write was the killed duplicate's. Its rows had already been acknowledged. Events now name their process and the injector records the kill, so only the death of a write's own process excuses it. Before, the start of a duplicate also excused a write of the original |
 | 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of that fault. That machine's injector ran 0.30 s ahead of the recorder's | Fixed in the scripts: injectors start at one absolute time. The tolerance is unchanged |
 | 9 | The proof cache is on by default, but was off in every fault test | Fixed: f58371e |
-| 10 | Rows counted twice, with exit code 0: a month out of a loaded year, a sliding window ordered by patient, the union of small daily files, and a file with one column fewer | Fixed: 1a3578f, 7454367. Records have no identifier, so [a few scattered repetitions](../docs/ingest.md#repeated-files-and-rows) still count twice |
+| 10 | Rows counted twice, with exit code 0: a month out of a loaded year, a sliding window ordered by patient, the union of small daily files, and a file with one column fewer | Fixed: 1a3578f, 7454367. Since 25ea4ba, identifiers are compared too. Without them, [a few scattered repetitions](../docs/ingest.md#chance) among common values still count twice |
 | 11 | A pipe that ended inside its last value stored 46 for 468.89, and the complete retry was refused | Fixed: 1a3578f |
 | 12 | An owner replayed up to 1,300 small appends at a restart. Six owners of 2,200 rows needed 8.6 s | Fixed: 65dcd95. 3.1 s at f0161b4 |
 | 13 | A new coordinator reported ready before owners had dialed it. Revoking the old one at once excluded healthy owners for 0.2 s | Fixed: 547d011 |
-| 14 | After power loss, 24 busy owners on 4 cores needed 12.0 s to answer, and `vfq chaos check` reported 26 liveness violations. Each restored its last 15 s of versions before it served any. The first guess, that finding 15 was the cause, was wrong: in a local comparison, default options were slower, at 10.8 to 11.8 s against 7.6 s | **Open.** b59fb2a serves the newest versions first, which cut that local restart to 5.3 to 6.2 s. But the repeat on nine VMs took 16.0 s, with 90 violations. It had an estimated 125,000 rows for each owner instead of 70,000, and the longer replays of 225d3b4, so the two runs are not comparable. The registry needed 1.5 s and the small standalone owners 3.0 s |
+| 14 | After power loss, 24 busy owners on 4 cores needed 12.0 s to answer, and `vfq chaos check` reported 26 liveness violations. Each restored its last 15 s of versions before it served any. The first guess, that finding 15 was the cause, was wrong: in a local comparison, default options were slower, at 10.8 to 11.8 s against 7.6 s | Fixed: 8950034 replays all appends in one traversal, and the repeat took 8.0 s. The margin is small: another VM took 5.6 s with as many rows. The first fix had failed. b59fb2a serves the newest versions first, which cut that local restart to 5.3 to 6.2 s. But the repeat on nine VMs took 16.0 s, with 90 violations. It had an estimated 125,000 rows for each owner instead of 70,000, and the longer replays of 225d3b4, so the two runs are not comparable. The registry needed 1.5 s and the small standalone owners 3.0 s |
 | 15 | After the unit of the replay cost changed, owners under `vfq chaos` wrote a snapshot at nearly every version, so crashes rarely met a replay | Fixed: 225d3b4 |
 | 16 | After a failed attempt, `vfq owner watch` loads a later file first. A reload after a restore needs that order, and only the log of `watch` has it | The wrong order is refused, and the logged order restored the exact totals. Keep that log |
+| 17 | With 200 threads on one Python session, 3 of 600 queries failed for lack of a fresh checkpoint, on a healthy network. Callers timed out in the queue for the sync lock | Fixed: ecd7a62. It occurred in one of three runs before, and in neither run since |
+| 18 | After an export gained a mapped column, a repeated record counted twice despite its `claim_id`. A growing export of very few rows was refused | Fixed: ff1ac3e. Under a new name, such a small export is still refused, as documented |
+| 19 | A burst of requests that exceeded half of the query log's limit was not logged | Fixed: bdaa506. No check covers it |
+| 20 | One load exited with 1 instead of 5, because its owner was killed while it connected. Nothing was stored. Found by reading the record, since no rule covers a load's exit code | Fixed: a00b5ca. The race was not reproduced |
 
 ### Errors in the scripts
 
@@ -131,6 +169,8 @@ These used only the command line and CSV files.
 - On b59fb2a the script reloaded files in the order of their names: finding 16.
 - In the second run of 53101, both checkers first ran before the owners' records had been copied, and failed. The same
   record was checked again once it was complete.
+- In run 56904, the alterations did not finish, because one needs a fault that this short run lacks.
+- In a rehearsal, the process that fills a disk outlived its fault and filled the disk again. It is now killed first.
 
 ## Changes to fault tests
 
@@ -147,7 +187,13 @@ These used only the command line and CSV files.
 | b81f0e9 | Turns the proof cache off in `vfq chaos` and the audit tests | The same checks, but not on the default path. f58371e adds a session with the cache to `vfq chaos` |
 | 792d2d6 | Changes the unit of the replay cost, and so the workload, without touching a test | Less strict, and missed in the review of diffs. Restored in 225d3b4, which is accepted |
 | 688d219, 7bb1a8e, bed6642 | Tests follow the new grace period, shedding by queueing time, and the removed hedge backoff | Accepted: they follow deliberate changes of the product |
-| f0e5233 | The upload limit test expects over 0 bytes before the refusal, instead of over 500 | Slightly less strict. The upper bound, which is the promise, is unchanged |
+| f0e5233 | The upload limit test expects over 0 bytes before the refusal, instead of over 500 | Slightly less strict. 9d5a5d0 replaces it with a stricter bound |
+| 8950034 | Excuses any missing superseded version after 10 s, even before a restart | Less strict. a2d87b9 excuses only an unknown version after its documented retention |
+| d53164c | A benchmark test turns the client's concurrency limit off | Less strict. Accepted, since `vfq chaos` keeps the limit |
+| 7ad5893 | The DuckDB comparison allows a sync 600 s instead of 10 | Less strict, and probably hid finding 17 |
+| 25ea4ba | Other file sizes and fewer seeds in the tests of repeated rows | Less strict. Restored in ff1ac3e. The tests now allow 5% of independent files to be refused, and need two repeated rows among 20,000 |
+| a6fc5df, 68ad6ae | Tests repeat a request after an overload refusal or a timeout | Accepted: the results are checked as before |
+| 1dd7f59, da37761, 945aed7, 4f27994, 5a48f2a | Remove races, or follow deliberate changes of the product | Accepted |
 
 ## Not covered
 
@@ -160,10 +206,13 @@ Every required fault has a test, but these are outside `vfq chaos`, and so not t
 
 This check did not cover:
 
-- Faults with more than 30 owners (200 in earlier rounds), overload and load shedding, or a slow network. So it says
-  nothing about the targets at 4,000 owners.
-- A real suspend, disaster recovery, R, the console in a browser, and the audit's detection of false views.
-- Independent dishonest parties. Those runs use the product's own injector and checker, and a flipped bit in a saved answer
-  tests only its checksum.
+- a00b5ca on separate machines, or a lossy network after b6e351a.
+- Faults with more than 30 owners, apart from offline ones among 200. So it says nothing about the targets at 4,000 owners,
+  and it repeats no benchmark figure.
+- The thresholds of load shedding, most limits of the protocol and the registry, and the group limit.
+- A real suspend, the console in a browser, the systemd units, and the audit's detection of false views.
+- Independent dishonest owners and coordinators. Those runs use the product's own injector and checker.
 - The product's test suite, the 10,000 statements against DuckDB, the 10,000 simulation seeds and the fuzzers, which were
   not rerun.
+
+On VMs, the end of a partition is recorded up to 1 s late, so those resumption times are that much too short. The slowest is 2.5 s.
