@@ -15,11 +15,11 @@ For one standard query over 4,000 owners. Floors are estimates.
 | An owner's proof | 2 to 3 µs | 5.1 µs | 4.3 µs | [Tree layout](tree-layout.md) |
 | An owner's whole reply, with sockets and TLS | 8 µs | 15.3 µs | Not measured again | [Tail latency](tail-latency.md) |
 | A coordinator, for each proof | 4.5 µs | 8.0 µs | 7.8 µs in the mix, with syncs | [Tail latency](tail-latency.md) |
-| Verification | 0.8 ms of hashing | 15.8 ms | 8.3 ms | [Verification](verification-speed.md) |
+| Verification | 0.8 ms of hashing | 15.8 ms | 7.8 ms | [Verification](verification-speed.md) |
 | State sync, for each root, in isolation | 8 µs | 26.4 µs | 11.8 µs | [State sync](state-sync.md) |
 | 70 new views on 3M rows | 40 ms | 1,198 ms | 146 ms | [Aggregation](aggregation.md) |
 | An append of 250 rows | | 28 ms for 41 views | 120 ms for 235 | [Tree memory](tree-memory.md) |
-| A registry write | 22,000 to 29,000 a second | 18,600 to 21,200 | 14,400 to 19,300 | [Registry](registry-scale.md) |
+| A registry write | 22,000 to 29,000 a second | 18,600 to 21,200 | 15,700 to 19,600 | [Registry](registry-scale.md) |
 
 ## Runs
 
@@ -31,11 +31,24 @@ All have 4,000 owners of 1 to 5M rows on 105 machines, the simulated WAN and 300
 | `e78a41a`, first 5 minutes | The full catalog, one pass for all pending views, the receive window, shared cross-check results, the new records | 379 / 1,931 ms | 0.02% |
 | `e78a41a`, one minute after those, no cache | | 370 / 788 ms | 0 |
 | `7764801`, ten minutes after the warm-up | Builds in idle time and a cheaper scan; large proofs on an owner's second connection | 283 / 589 ms | 0 |
+| `a00b5ca`, likewise | Cheaper appends and cross-checks; builds that yield instead of running in idle time; admission control | 275 / 582 ms | 0 |
 
 A full-size run costs too much to repeat for each change, so these rows do not separate them.
 
 At `e78a41a`, an owner machine had no idle time: 45% went to new views, 21% to appends and 19% to serving. The LAN median
 was 229 ms, against 80 to 94 ms without any builds. Niceness had not kept the builds away from the threads that serve.
+
+| `7764801` and `a00b5ca`, on different seeds and hosts | Before | After |
+| --- | --- | --- |
+| First answer from a new view at peak: p50, and share over 20 s | 17.3 s, 6.9% | 13.5 s, 0.1% |
+| Verification of a wide answer | 86 ms | 65 ms |
+| Standard p99 at 400, 500 and 600 queries/s (before: no cache) | 594, 840, 1,096 ms | 623, 839, 1,104 ms |
+| Standard p99 at 50, 100 and 200 queries/s | 594, 569, 559 ms | Not run |
+| Overload: refused share, and standard p99 | At 800: 0.5%, 5.8 s | At 900: 27%, 1.7 s among the answered |
+| LAN, standard p50 and p99 | 133, 313 ms in 3 minutes | 121, 432 ms in 40 s |
+
+The LAN p99 may be a regression from dropping the idle scheduling policy, which could freeze a process. One short run just
+after all owners reconnected cannot tell.
 
 ## What only the full size showed
 
@@ -45,8 +58,8 @@ was 229 ms, against 80 to 94 ms without any builds. Niceness had not kept the bu
 - **No session could connect at 10,000 owners.** 512 sessions fetched the whole state at once. The likely cause is that each
   hedged twice, and all three copies then timed out. Timeouts now stretch while a reply is arriving.
 - **Revoked coordinators that keep running can block a first sync.** With 28 or more of 56 revoked and still in the
-  configuration, some sessions tried six silent ones and gave up. That spoiled a first attempt at the scaling runs, and is
-  not fixed: the runbook stops a coordinator after revoking it.
+  configuration, some sessions tried six silent ones and gave up. That spoiled a first attempt at the scaling runs. A
+  first sync now doubles its attempts while nothing arrives.
 
 ## Soaks
 
@@ -59,7 +72,5 @@ until the end of the run. With the future boxed, it stayed flat for the 46 minut
 - **New views are the bottleneck.** 1.4 queries a second wait for one. That keeps every owner scanning its rows and
   publishing every 10 s, which causes most of the state sync. A burst, a flood of views or a restarting machine
   delays first answers to 25 to 46 s. Real owners do not share cores, so the simulation overstates this.
-- **Overload queues more than it refuses.** At twice the sustained rate only 0.5% was refused, and the standard p99 was 5.8 s.
-  Coordinators shed load by the queueing time of owners' connections. They do not see a queue on an analyst's machine,
-  which is probably where this one was. That was not profiled. Where coordinators are the limit they do refuse, but goodput
-  falls: 14 of them answered 495 queries/s of 500, 465 of 700 and 345 of 850.
+- **Admitted queries are slow under [overload](overload.md):** 2.8 times the normal p99 at 900 queries/s. Coordinators made
+  85% of the refusals, and analysts' own processes the rest.
