@@ -91,19 +91,19 @@ pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
             });
         }
         let completed = tokio::select! {
-                    biased;
-                    completed = attempts.next() => completed,
-                    () = &mut deadline => break,
-                    () = &mut hedge_timer => {
-        hedge_timer.set(sleep_longer_while(timeouts.hedge_delay, is_receiving));
-                        if timeouts.is_exhaustive && !is_receiving() {
-                            concurrency = 2 * attempts.len();
-                        } else if concurrency < MAX_CONCURRENT_ATTEMPTS {
-                            concurrency += 1;
-                        }
-                        continue;
-                    }
-                };
+            biased;
+            completed = attempts.next() => completed,
+            () = &mut deadline => break,
+            () = &mut hedge_timer => {
+                hedge_timer.set(sleep_longer_while(timeouts.hedge_delay, is_receiving));
+                if timeouts.is_exhaustive && !is_receiving() {
+                    concurrency = 2 * attempts.len();
+                } else if concurrency < MAX_CONCURRENT_ATTEMPTS {
+                    concurrency += 1;
+                }
+                continue;
+            }
+        };
         let Some((index, result)) = completed else { break };
         active_indexes.lock().remove(&index);
         match result {
