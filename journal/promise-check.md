@@ -7,8 +7,9 @@ use did: overlapping files were counted twice, and a truncated pipe was stored (
 4f99f0a passed on three networks of nine VMs each: 62,762 answers, all with true values, and no violation. The slowest
 recovery was that of 24 busy owners on 4 cores after a power loss: 8.0 s, against a limit of 10 s (finding 14).
 
-The last commit checked is a00b5ca, which adds a fix to the client and one to the owner's control socket. It passed with
-42,727 answers, but **only on one machine**.
+The last commit checked is a00b5ca, which adds a fix to the client and one to the owner's control socket. It passed on
+two networks of nine VMs each, with every planned fault: 34,031 answers, all with true values, no violation, and a slowest
+recovery of 6.2 s. It also passed on one machine, with 42,727 answers.
 
 ## Promises and checks
 
@@ -88,6 +89,8 @@ such alterations.
 | a00b5ca | Overlapping | 57102 | 7,294 | 1,824 | 2.0 s | Pass |
 | a00b5ca | Membership, namespaces | 57103 | 12,245 | 2,818 | 2.1 s | Pass |
 | a00b5ca | Extended, namespaces | 57104 | 23,188 | 4,842 | 3.9 s | Pass |
+| a00b5ca | Extended, nine VMs | 57101 | 22,809 | 5,017 | 6.2 s | Pass |
+| a00b5ca | Membership, nine VMs | 57105 | 11,222 | 2,741 | 2.1 s | Pass |
 
 da6f7d8 did not compile, and was built with the two files that 8475a5e added. A sequential run on f0161b4 was stopped
 unchecked after two minutes, to free its VM for b59fb2a.
@@ -104,6 +107,12 @@ instead of two. Run 56101 also lacks the lossy network and the cut-off analysts 
 network, along with a paused coordinator, a three-way partition and a power loss at 135,000 rows, of which 113,000 were initial.
 
 In run 56101, 38% of the flood's 31,802 queries were refused as overload, and none of the other analysts' queries.
+
+Run 57101 has the whole extended schedule, including the faults that run 56101 lacks. Service resumed 5.3 s and 6.2 s after
+its two power losses on all servers and owners, at 77,000 and 127,000 rows for each owner. Of the flood's 31,953 queries,
+6% were refused as overload, and none of the other analysts' queries. Processor speeds differ between VMs by up to a factor
+of 2, so neither figure shows a gain over 4f99f0a. Two loads failed with an exit code other than 5, both during an owner's
+restore. One exited with 1, because the injector deleted its data directory while it ran. The other exited with 2: finding 4.
 
 A session whose proofs are all cached answered for up to 4.8 s after its key was revoked. The command line stopped at once.
 
@@ -206,7 +215,7 @@ Every required fault has a test, but these are outside `vfq chaos`, and so not t
 
 This check did not cover:
 
-- a00b5ca on separate machines, or a lossy network after b6e351a.
+- Finding 14's seed, 53101, after 4f99f0a, or more than about 11 s of a lossy network on a00b5ca.
 - Faults with more than 30 owners, apart from offline ones among 200. So it says nothing about the targets at 4,000 owners,
   and it repeats no benchmark figure.
 - The thresholds of load shedding, most limits of the protocol and the registry, and the group limit.
@@ -215,4 +224,4 @@ This check did not cover:
 - The product's test suite, the 10,000 statements against DuckDB, the 10,000 simulation seeds and the fuzzers, which were
   not rerun.
 
-On VMs, the end of a partition is recorded up to 1 s late, so those resumption times are that much too short. The slowest is 2.5 s.
+On VMs, the end of a partition is recorded up to 1 s late, so those resumption times are that much too short. The slowest is 3.9 s.
