@@ -20,6 +20,7 @@ pub mod plan;
 pub mod predicate;
 pub mod query;
 pub mod root;
+pub mod row_scan;
 pub mod rows;
 pub mod scan;
 pub mod schema;

@@ -1,0 +1,123 @@
+//! Row scans: a filter, a grouping and sums on one owner's rows, independent of any view.
+//!
+//! An on-demand result states the cells of a row scan, and a row proof shows that they are true.
+//! [`RowScan::add_rows`] defines those cells.
+
+mod cells;
+mod partition;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::cells::{CellAccumulator, CellCodec, CellError};
+pub use self::partition::{Classes, Partition};
+use crate::aggregate::Aggregate;
+use crate::hash::{Hash, hash_value};
+use crate::ids::AttributeId;
+use crate::predicate::{MAX_PREDICATE_DEPTH, Predicate};
+use crate::rows::RowBatch;
+use crate::schema::Attribute;
+use crate::value::Value;
+use crate::view::{MAX_DIMENSIONS, MAX_MEASURES};
+
+/// The totals of each group that has a row. A key has one value for each of [`RowScan::groups`].
+pub type Cells = BTreeMap<Vec<Value>, Aggregate>;
+
+/// Selects rows and adds them up by group.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowScan {
+    /// The condition on raw values.
+    pub filter: Predicate<AttributeId>,
+    /// The grouping keys, by strictly ascending attribute.
+    pub groups: Vec<RowGrouping>,
+    /// The numeric attributes that are summed, strictly ascending. Rows are always counted.
+    pub measures: Vec<AttributeId>,
+}
+
+/// One grouping key of a [`RowScan`].
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RowGrouping {
+    /// The attribute.
+    pub attribute: AttributeId,
+    /// Maps the attribute's values to keys.
+    pub partition: Partition,
+}
+
+/// The reason that a row scan does not apply to a schema.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum RowScanError {
+    #[error("attribute id {0} is not in the schema")]
+    UnknownAttribute(AttributeId),
+    #[error("the grouping of attribute id {0} does not apply to its type")]
+    InvalidPartition(AttributeId),
+    #[error("a scan has at most {MAX_DIMENSIONS} groups, by strictly ascending attribute")]
+    InvalidGroups,
+    #[error("a scan has at most {MAX_MEASURES} measures: numeric attributes in ascending order")]
+    InvalidMeasures,
+    #[error("filter depth {0} exceeds {MAX_PREDICATE_DEPTH}")]
+    FilterTooDeep(usize),
+}
+
+impl RowScan {
+    /// Returns every attribute that the scan reads.
+    pub fn attributes(&self) -> BTreeSet<AttributeId> {
+        let mut attributes = self.filter.columns();
+        attributes.extend(self.groups.iter().map(|grouping| grouping.attribute));
+        attributes.extend(&self.measures);
+        attributes
+    }
+
+    /// Returns the hash by which results and proofs name the scan.
+    pub fn compute_digest(&self) -> Hash {
+        hash_value("vfq/row-scan/v1", self)
+    }
+
+    /// Checks that every attribute and partition applies to `schema`. Call this on any scan received.
+    pub fn validate(&self, schema: &[Attribute]) -> Result<(), RowScanError> {
+        let Self { filter, groups, measures } = self;
+        if filter.depth() > MAX_PREDICATE_DEPTH {
+            return Err(RowScanError::FilterTooDeep(filter.depth()));
+        }
+        if let Some(&id) = self.attributes().last().filter(|id| id.index() >= schema.len()) {
+            return Err(RowScanError::UnknownAttribute(id));
+        }
+        let get_type = |id: AttributeId| &schema[id.index()].value_type;
+        if groups.len() > MAX_DIMENSIONS
+            || !groups.is_sorted_by(|left, right| left.attribute < right.attribute)
+        {
+            return Err(RowScanError::InvalidGroups);
+        }
+        if measures.len() > MAX_MEASURES
+            || !measures.is_sorted_by(|left, right| left < right)
+            || measures.iter().any(|&id| get_type(id).numeric_scale().is_none())
+        {
+            return Err(RowScanError::InvalidMeasures);
+        }
+        match groups.iter().find(|group| !group.partition.is_valid_for(get_type(group.attribute))) {
+            Some(group) => Err(RowScanError::InvalidPartition(group.attribute)),
+            None => Ok(()),
+        }
+    }
+
+    /// Adds the matching rows of `batch` to `cells`, one row at a time. The scan must be valid.
+    pub fn add_rows(&self, batch: &RowBatch, cells: &mut Cells) {
+        for row_index in 0..batch.row_count {
+            let get_value = |attribute| batch.get_value(attribute, row_index);
+            if !self.filter.evaluate(&|attribute, set| set.contains(&get_value(attribute))) {
+                continue;
+            }
+            let key = self.groups.iter().map(|key| key.partition.apply(&get_value(key.attribute)));
+            let cell =
+                cells.entry(key.collect()).or_insert_with(|| Aggregate::zero(self.measures.len()));
+            cell.count += 1;
+            for (total, &measure) in cell.measures.iter_mut().zip(&self.measures) {
+                if let Value::Integer(value) = get_value(measure) {
+                    total.non_null_count += 1;
+                    total.sum += i128::from(value);
+                }
+            }
+        }
+    }
+}
