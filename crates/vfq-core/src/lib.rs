@@ -24,6 +24,7 @@ pub mod row_scan;
 pub mod rows;
 pub mod scan;
 pub mod schema;
+pub mod spelling;
 pub mod state;
 pub mod sync;
 pub mod table;
