@@ -4,7 +4,8 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use vfq_client::ClientConfig;
-use vfq_core::entry::Write;
+use vfq_core::entry::{Action, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::SecretKey;
 use vfq_core::state::RegistryState;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
@@ -89,6 +90,20 @@ impl Steward {
             self.store_network()?;
         }
         Ok(self.network)
+    }
+
+    /// Raises the network to [`FormatVersion::CURRENT`], and returns the version that it had.
+    pub async fn upgrade_network(&self) -> Result<FormatVersion, AdminError> {
+        let mut session = RegistrySession::new(&self.network, &self.key);
+        let state = session.fetch_state().await?;
+        let version = state.catalog().format_version();
+        if version < FormatVersion::CURRENT {
+            let action = Action::Upgrade(FormatVersion::CURRENT);
+            session
+                .submit_writes(&[Write::sign_request(action, state.catalog(), &self.key)])
+                .await?;
+        }
+        Ok(version)
     }
 
     /// Signs the changes of members and owners, and checks them against the registry's rules.

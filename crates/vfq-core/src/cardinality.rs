@@ -1,7 +1,7 @@
 //! Estimates of view sizes from the schema alone.
 //!
 //! Owners publish no statistics, so these describe typical health records. They affect only which
-//! view a query uses, never its result.
+//! view a query uses, never its result. No admission rule uses them, so they can be tuned.
 
 use crate::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT};
 use crate::level::Level;

@@ -6,6 +6,7 @@
 use crate::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::entry::{Action, Genesis, MemberEnrollment, OwnerEnrollment, Role, Write};
+use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, OwnerId};
 use crate::keys::{SecretKey, Signed};
@@ -96,6 +97,11 @@ impl TestRegistry {
             views: build_default_views(size),
             ..build_genesis(owner_count)
         })
+    }
+
+    /// Starts from [`build_genesis`], with `format_version`.
+    pub fn with_format_version(owner_count: u32, format_version: FormatVersion) -> Self {
+        Self::from_genesis(Genesis { format_version, ..build_genesis(owner_count) })
     }
 
     /// Starts from an edited result of [`build_genesis`], and seals it.

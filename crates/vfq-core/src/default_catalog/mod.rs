@@ -18,7 +18,7 @@ use crate::ids::AttributeId;
 use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::schema::{Attribute, ValueType};
-use crate::state::{ATTRIBUTE_VIEW_SLOT, StandingView};
+use crate::state::StandingView;
 use crate::view::{Dimension, ViewDefinition};
 
 /// How much of each owner's memory a network spends on standing views.
@@ -50,9 +50,6 @@ pub enum CatalogSize {
 
 /// The slot of the views that serve few queries each.
 pub const SHARED_SLOT: u8 = 15;
-
-/// The most keys in the automatic view of a numeric attribute.
-const MAX_NUMERIC_KEY_COUNT: i64 = 20_000;
 
 const DAY: Dimension = Dimension::new(SERVICE_DATE, Level::Exact);
 const MONTH: Dimension = Dimension::new(SERVICE_DATE, Level::Month);
@@ -167,27 +164,6 @@ pub fn is_code_condition(condition: &Predicate<AttributeId>, schema: &[Attribute
 pub fn is_code_set_view(definition: &ViewDefinition, schema: &[Attribute]) -> bool {
     CODE_SET_VIEWS.contains(&(&definition.dimensions, &definition.measures))
         && is_code_condition(&definition.filter, schema)
-}
-
-/// Returns the standing views that the announcement of the attribute `id` of `schema` creates.
-///
-/// Registry nodes and monitors replay this function, so changing its result changes the log format.
-pub fn build_attribute_views(id: AttributeId, schema: &[Attribute]) -> Vec<StandingView> {
-    let build = |dimensions: &[Dimension], measures: &[AttributeId]| {
-        build_view(ATTRIBUTE_VIEW_SLOT, dimensions, measures, schema)
-    };
-    let exact = Dimension::new(id, Level::Exact);
-    match schema[id.index()].value_type {
-        ValueType::Integer { min, max } | ValueType::Decimal { min, max, .. } => {
-            let level = match (max - min) / MAX_NUMERIC_KEY_COUNT {
-                0 => Level::Exact,
-                excess => Level::Bucket(10i64.pow(excess.ilog10() + 1)),
-            };
-            vec![build(&[Dimension::new(id, level)], &[id]), build(&[MONTH], &[id])]
-        }
-        ValueType::Date => vec![build(&[exact], AMOUNT)],
-        _ => vec![build(&[exact], COUNT), build(&[exact, YEAR], AMOUNT)],
-    }
 }
 
 fn build_view(

@@ -7,6 +7,7 @@ use crate::base_schema::build_base_schema;
 use crate::checkpoint::{RegistryKeySet, VerifierKey, compute_network_id};
 use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::disclosure::DisclosureLimit;
+use crate::format_version::{FormatVersion, Versioned};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signed};
 use crate::schema::Attribute;
@@ -14,7 +15,10 @@ use crate::state::StandingView;
 
 /// The initial state of a network, signed by its steward.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedGenesis", from = "EncodedGenesis")]
 pub struct Genesis {
+    /// The rules that the network starts with.
+    pub format_version: FormatVersion,
     /// The name of the log. A steward must not use one origin for two networks.
     pub origin: String,
     /// The key that admits members and registry keys.
@@ -77,6 +81,7 @@ impl Genesis {
         let network = compute_network_id(origin, &steward_key.public_key());
         let key_set = RegistryKeySet { sequence: 0, first_index: 0, keys: registry_keys };
         Self {
+            format_version: FormatVersion::CURRENT,
             origin: origin.to_owned(),
             steward_key: steward_key.public_key(),
             key_set: Signed::sign(key_set, network, steward_key),
@@ -104,6 +109,44 @@ impl Signed<Genesis> {
     /// Returns the first leaves of the log.
     pub fn to_leaves(&self) -> Vec<Vec<u8>> {
         Entry::Genesis(Box::new(self.clone())).to_leaves()
+    }
+}
+
+type EncodedGenesis = (
+    Versioned<String>,
+    PublicKey,
+    Signed<RegistryKeySet>,
+    Limits,
+    Vec<Attribute>,
+    Vec<StandingView>,
+    Vec<Signed<MemberEnrollment>>,
+    Vec<Signed<OwnerEnrollment>>,
+);
+
+impl From<Genesis> for EncodedGenesis {
+    fn from(genesis: Genesis) -> Self {
+        let Genesis { steward_key, key_set, limits, attributes, views, members, owners, .. } =
+            genesis;
+        let origin = Versioned(genesis.format_version, genesis.origin);
+        (origin, steward_key, key_set, limits, attributes, views, members, owners)
+    }
+}
+
+impl From<EncodedGenesis> for Genesis {
+    fn from(encoded: EncodedGenesis) -> Self {
+        let (origin, steward_key, key_set, limits, attributes, views, members, owners) = encoded;
+        let Versioned(format_version, origin) = origin;
+        Self {
+            format_version,
+            origin,
+            steward_key,
+            key_set,
+            limits,
+            attributes,
+            views,
+            members,
+            owners,
+        }
     }
 }
 

@@ -16,7 +16,7 @@ pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use genesis::{Genesis, Limits};
 pub use write::{Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, Write};
 
-/// The version of the leaf format and of the rules that apply entries to the state.
+/// The version of the leaf format. The network's format version selects the admission rules.
 pub const LOG_FORMAT_VERSION: u8 = 1;
 /// The longest leaf that a C2SP entry bundle can hold.
 pub const MAX_LEAF_BYTES: usize = u16::MAX as usize;

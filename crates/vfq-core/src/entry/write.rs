@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, MemberEnrollment, OwnerEnrollment};
 use crate::checkpoint::RegistryKeySet;
+use crate::format_version::FormatVersion;
 use crate::hash::Hash;
 use crate::ids::{NetworkId, OwnerId, ViewId};
 use crate::keys::{
@@ -130,6 +131,8 @@ pub enum Action {
     RetireView(ViewId),
     /// Steward only: lets an owner restart from an empty row log, and lifts its suspension.
     ResetOwner(OwnerId),
+    /// Steward only: raises the network's format version by one, to this one.
+    Upgrade(FormatVersion),
 }
 
 /// The facts of a fraud proof that must still hold when its report is applied.

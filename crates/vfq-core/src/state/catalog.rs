@@ -10,6 +10,7 @@ use super::DeltaError;
 use super::table::{Row, Table};
 use crate::checkpoint::{RegistryKeySet, compute_network_id};
 use crate::entry::{Limits, MemberEnrollment};
+use crate::format_version::{FormatVersion, Versioned};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{AttributeId, MemberId, NetworkId, ViewId};
 use crate::keys::{PublicKey, Signed};
@@ -114,13 +115,17 @@ pub struct CatalogDelta {
     pub coordinators: Vec<Row<Signed<MemberEnrollment>>>,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedCounters", from = "EncodedCounters")]
 pub(super) struct Counters {
+    pub format_version: FormatVersion,
     pub tree_size: u64,
     pub clock_ms: u64,
     pub timestamp_ms: u64,
     pub view_count: u32,
 }
+
+type EncodedCounters = (Versioned<u64>, u64, u64, u32);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Settings {
@@ -144,6 +149,11 @@ impl Catalog {
     /// Returns the identifier that every signature binds.
     pub fn network(&self) -> NetworkId {
         self.network
+    }
+
+    /// Returns the version of the rules that the network follows.
+    pub fn format_version(&self) -> FormatVersion {
+        self.counters.format_version
     }
 
     /// Returns the name of the log.
@@ -235,9 +245,15 @@ impl Catalog {
 
 /// Hashing and synchronization.
 impl Catalog {
-    pub(super) fn new(settings: Settings) -> Self {
+    pub(super) fn new(format_version: FormatVersion, settings: Settings) -> Self {
         let mut catalog = Self {
-            counters: Counters::default(),
+            counters: Counters {
+                format_version,
+                tree_size: 0,
+                clock_ms: 0,
+                timestamp_ms: 0,
+                view_count: 0,
+            },
             network: compute_network_id(&settings.origin, &settings.steward_key),
             settings: Table::default(),
             attribute_table: Table::default(),
@@ -281,7 +297,8 @@ impl Catalog {
         let mut catalog = match previous {
             Some(previous) => previous.clone(),
             None => {
-                Self::new(delta.settings.first().ok_or(DeltaError::MissingSettings)?.value.clone())
+                let settings = delta.settings.first().ok_or(DeltaError::MissingSettings)?;
+                Self::new(delta.counters.format_version, settings.value.clone())
             }
         };
         catalog.counters = delta.counters;
@@ -427,6 +444,20 @@ impl Catalog {
 
     fn settings(&self) -> &Settings {
         self.settings.get(0).expect("Catalog::new stores the settings")
+    }
+}
+
+impl From<Counters> for EncodedCounters {
+    fn from(counters: Counters) -> Self {
+        let tree_size = Versioned(counters.format_version, counters.tree_size);
+        (tree_size, counters.clock_ms, counters.timestamp_ms, counters.view_count)
+    }
+}
+
+impl From<EncodedCounters> for Counters {
+    fn from(encoded: EncodedCounters) -> Self {
+        let (Versioned(format_version, tree_size), clock_ms, timestamp_ms, view_count) = encoded;
+        Self { format_version, tree_size, clock_ms, timestamp_ms, view_count }
     }
 }
 

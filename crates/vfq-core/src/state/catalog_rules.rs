@@ -5,10 +5,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::error::check_limit;
+use super::attribute_views::build_attribute_views;
+use super::error::{check_limit, check_sequence};
 use super::{Catalog, Rejection, StandingView, ViewKind, ViewRecord};
-use crate::default_catalog::{build_attribute_views, is_code_set_view};
+use crate::default_catalog::is_code_set_view;
 use crate::encoding::encode;
+use crate::format_version::FormatVersion;
 use crate::ids::{AttributeId, ViewId};
 use crate::root::VIEW_SLOT_COUNT;
 use crate::schema::{Attribute, find_attribute};
@@ -29,6 +31,15 @@ pub const MAX_VIEWS: u64 = 32_768;
 pub const MAX_DEFINITION_BYTES: u64 = 700_000;
 
 impl Catalog {
+    /// Raises the format version to `version`, and removes the on-demand views.
+    pub(super) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
+        check_sequence("format version", version as u64, self.format_version() as u64 + 1)?;
+        self.counters.format_version = version;
+        let ids: Vec<_> = self.list_on_demand_views().map(|record| record.view.id).collect();
+        ids.into_iter().for_each(|id| self.remove_view(id));
+        Ok(())
+    }
+
     /// Returns the identifier of `attribute`, which is added with its standing views if it is new.
     pub(super) fn adopt_attribute(
         &mut self,
@@ -46,7 +57,7 @@ impl Catalog {
         check_limit("attribute_count", self.attributes().len() as u64 + 1, MAX_ATTRIBUTES)?;
         let mut catalog = self.clone();
         let id = catalog.push_attribute(attribute.clone());
-        for view in build_attribute_views(id, catalog.attributes()) {
+        for view in build_attribute_views(id, &attribute.value_type) {
             catalog.declare_standing_view(&view)?;
         }
         *self = catalog;

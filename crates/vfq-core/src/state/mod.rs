@@ -6,6 +6,7 @@
 //! The rules here decide whether a key may make a write. They assume that the write's signature
 //! and any evidence in it are valid, which `vfq_verify::authenticate_write` checks.
 
+mod attribute_views;
 mod catalog;
 mod catalog_rules;
 mod delta;
@@ -175,8 +176,17 @@ impl RegistryState {
 impl RegistryState {
     /// Verifies the signatures in `genesis`, and returns the state after its leaves.
     pub fn from_genesis(genesis: &Signed<Genesis>) -> Result<Self, Rejection> {
-        let Genesis { origin, steward_key, key_set, limits, attributes, views, members, owners } =
-            genesis.body.clone();
+        let Genesis {
+            origin,
+            steward_key,
+            key_set,
+            limits,
+            attributes,
+            views,
+            members,
+            owners,
+            ..
+        } = genesis.body.clone();
         let network = genesis.body.network();
         let mut batch = SignatureBatch::new();
         batch.add(genesis, network, &steward_key);
@@ -195,8 +205,8 @@ impl RegistryState {
         let leaves = genesis.to_leaves();
         check_limit("genesis size in bytes", count_bytes(&leaves), MAX_ENTRY_BYTES as u64)?;
 
-        let mut state =
-            Self::with_catalog(Catalog::new(Settings { origin, steward_key, key_set, limits }));
+        let settings = Settings { origin, steward_key, key_set, limits };
+        let mut state = Self::with_catalog(Catalog::new(genesis.body.format_version, settings));
         state.check_key_set(&state.catalog.key_set().body, 0)?;
         for attribute in attributes {
             state.catalog.push_attribute(attribute);

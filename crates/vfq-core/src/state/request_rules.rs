@@ -101,6 +101,7 @@ impl RegistryState {
                 catalog.record_cross_check(catalog.require_view(view)?.view.id, has_passed)
             }
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
+            Action::Upgrade(version) => catalog.upgrade_format(*version)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
             Action::ReportFraud { accusation, .. } => self.suspend_owner(*accusation)?,
@@ -111,7 +112,10 @@ impl RegistryState {
 
 fn requires_steward(action: &Action) -> bool {
     match action {
-        Action::DeclareStandingView(_) | Action::RetireView(_) | Action::ResetOwner(_) => true,
+        Action::DeclareStandingView(_)
+        | Action::RetireView(_)
+        | Action::ResetOwner(_)
+        | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)
         | Action::ReportCrossCheck { .. }

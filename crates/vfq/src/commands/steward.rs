@@ -10,6 +10,7 @@ use vfq_admin::{
 };
 use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::entry::Genesis;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::NetworkId;
 use vfq_files::read_toml;
 
@@ -48,6 +49,12 @@ pub enum StewardCommand {
         /// The parties, as `vfq steward list` names them
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
+    },
+    /// Move the network to the current format version, once every server runs this release
+    Upgrade {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
     },
     /// List all parties, and the network ID. As CSV, the list is a roster
     List {
@@ -113,6 +120,7 @@ impl StewardCommand {
             Self::Revoke { change, names } => {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
+            Self::Upgrade { config } => block_on(upgrade_network(&config)),
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
                 steward.connect().await?;
@@ -188,6 +196,19 @@ impl RosterArguments {
         notices.iter().for_each(|notice| print_notice(notice));
         Ok(rows)
     }
+}
+
+async fn upgrade_network(config_file: &Path) -> CommandResult {
+    let current = FormatVersion::CURRENT;
+    let previous = Steward::open(config_file)?.upgrade_network().await?;
+    if previous == current {
+        return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
+    }
+    Ok(writeln!(
+        stdout(),
+        "Upgraded the network from format version {previous} to {current}. Owners now commit to \
+         their rows."
+    )?)
 }
 
 fn report_outdated_rows(membership: &Membership, rows: &[RosterRow]) {

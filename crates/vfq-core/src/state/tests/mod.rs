@@ -2,12 +2,14 @@ mod challenges;
 mod enrollments;
 mod replay;
 mod roots;
+mod upgrade;
 mod views;
 
 use super::*;
 use crate::base_schema::{AGE, DAYS_SUPPLY, SERVICE_DATE, SEX};
 use crate::encoding::{decode, encode};
 use crate::entry::{Accusation, Action, Limits, MemberEnrollment, OwnerEnrollment};
+use crate::format_version::FormatVersion;
 use crate::ids::{AttributeId, ViewId};
 use crate::keys::{SecretKey, Signable};
 use crate::level::Level;

@@ -142,12 +142,13 @@ fn replay_rejects_leaves_that_no_correct_registry_appends() {
     }
 }
 
-/// Existing logs must keep replaying, so a change of this root needs a new `LOG_FORMAT_VERSION`.
+/// Existing logs must keep replaying, so this root of a version 1 log never changes.
 #[test]
 fn log_with_every_kind_of_write_matches_test_vector() {
     let views =
         vec![StandingView { definition: build_definition(0), slot: 3, estimated_cell_count: 4 }];
-    let mut registry = TestRegistry::from_genesis(Genesis { views, ..build_genesis(20) });
+    let genesis = Genesis { format_version: FormatVersion::V1, views, ..build_genesis(20) };
+    let mut registry = TestRegistry::from_genesis(genesis);
     let value_types = [
         ValueType::Category { values: None },
         ValueType::Code { system: CodeSystem::Plain, max_length: 12 },

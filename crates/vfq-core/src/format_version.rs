@@ -1,0 +1,113 @@
+//! The format version of a network, which selects the admission rules of its log.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The rules that a network follows. The genesis sets it, and only the steward raises it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+pub enum FormatVersion {
+    /// The rules of release 0.1.0.
+    V1 = 1,
+    /// Roots commit to their rows, and rounds replace on-demand views.
+    V2 = 2,
+}
+
+impl FormatVersion {
+    /// The version of a new network.
+    pub const CURRENT: Self = Self::V2;
+}
+
+/// The first field of a structure that had no version in [`FormatVersion::V1`], with its version.
+///
+/// In version 1, it is encoded as the field alone. In later ones, the field's default value and the
+/// version precede it, so the default must not be a valid value of the field.
+pub(crate) struct Versioned<T>(pub FormatVersion, pub T);
+
+impl From<FormatVersion> for u8 {
+    fn from(version: FormatVersion) -> Self {
+        version as Self
+    }
+}
+
+impl TryFrom<u8> for FormatVersion {
+    type Error = String;
+
+    fn try_from(number: u8) -> Result<Self, String> {
+        match number {
+            1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
+            _ => Err(format!("format version {number} is not supported")),
+        }
+    }
+}
+
+impl fmt::Display for FormatVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        u8::from(*self).fmt(formatter)
+    }
+}
+
+impl<T: Serialize + Default> Serialize for Versioned<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self(FormatVersion::V1, field) => (field,).serialize(serializer),
+            Self(version, field) => (T::default(), version, field).serialize(serializer),
+        }
+    }
+}
+
+impl<'de, T: Deserialize<'de> + Default + PartialEq> Deserialize<'de> for Versioned<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, VersionedVisitor(PhantomData))
+    }
+}
+
+struct VersionedVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de> + Default + PartialEq> Visitor<'de> for VersionedVisitor<T> {
+    type Value = Versioned<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a field with an optional format version")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let first: T = read_field(&mut fields)?;
+        if first != T::default() {
+            return Ok(Versioned(FormatVersion::V1, first));
+        }
+        match read_field(&mut fields)? {
+            FormatVersion::V1 => Err(A::Error::custom("format version 1 is never encoded")),
+            version => Ok(Versioned(version, read_field(&mut fields)?)),
+        }
+    }
+}
+
+/// Reads the next element of `fields`, which must exist.
+pub(crate) fn read_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+    fields: &mut A,
+) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("a field is missing"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::{decode, encode};
+
+    #[test]
+    fn version_1_keeps_the_encoding_of_the_field() {
+        for (version, bytes) in [(FormatVersion::V1, &[7][..]), (FormatVersion::V2, &[0, 2, 7])] {
+            assert_eq!(encode(&Versioned(version, 7u64)), bytes);
+            let decoded: Versioned<u64> = decode(bytes).unwrap();
+            assert_eq!((decoded.0, decoded.1), (version, 7));
+        }
+        for bytes in [&[0, 1, 7][..], &[0, 3, 7], &[0, 2], &[0]] {
+            assert!(decode::<Versioned<u64>>(bytes).is_err(), "{bytes:?}");
+        }
+    }
+}
