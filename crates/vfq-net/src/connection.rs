@@ -3,19 +3,20 @@
 //! After the TLS handshake the listener sends one byte: [`ADMITTED`] or a [`Refusal`].
 
 use std::io;
+use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
+use tokio::net::lookup_host;
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
 use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::frame::{FrameReader, FrameWriter};
-use crate::limits::{CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT};
+use crate::limits::HANDSHAKE_TIMEOUT;
 use crate::shape::LinkShape;
-use crate::socket::Socket;
+use crate::socket::{Socket, open_stream};
 use crate::tls::{build_client_config, get_peer_key};
 
 pub(crate) const ADMITTED: u8 = 0;
@@ -80,9 +81,20 @@ impl Connection {
     }
 }
 
-/// Connects to `endpoint` and authenticates as `key`, within the connect and handshake timeouts.
+/// Connects to `endpoint` and authenticates as `key`. Name resolution, the TCP handshake and the
+/// TLS handshake each have their own timeout.
 pub async fn connect(endpoint: &Endpoint, key: &SecretKey) -> Result<Connection, ConnectError> {
-    connect_to_any_key(&endpoint.address, vec![endpoint.public_key], key, None).await
+    connect_with_timeout(endpoint, key, HANDSHAKE_TIMEOUT).await
+}
+
+/// [`connect`], with `handshake_timeout` for the TLS handshake and admission.
+pub async fn connect_with_timeout(
+    endpoint: &Endpoint,
+    key: &SecretKey,
+    handshake_timeout: Duration,
+) -> Result<Connection, ConnectError> {
+    let server_keys = vec![endpoint.public_key];
+    connect_to_any_key(&endpoint.address, server_keys, key, None, handshake_timeout).await
 }
 
 pub(crate) async fn connect_to_any_key(
@@ -90,12 +102,12 @@ pub(crate) async fn connect_to_any_key(
     server_keys: Vec<PublicKey>,
     key: &SecretKey,
     shape: Option<LinkShape>,
+    handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
-    let socket = Socket::new(stream.map_err(io::Error::from)??, shape)?;
-    // Boxing keeps the handshake's state out of the long-lived task that calls this function.
+    // Boxing keeps the handshakes' state out of the long-lived task that calls this function.
+    let socket = Socket::new(Box::pin(open_stream(lookup_host(address))).await?, shape)?;
     let handshake = Box::pin(run_handshake(socket, key, server_keys));
-    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(io::Error::from)?
+    timeout(handshake_timeout, handshake).await.map_err(io::Error::from)?
 }
 
 async fn run_handshake(

@@ -18,7 +18,7 @@ mod shape;
 mod socket;
 mod tls;
 
-pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect};
+pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};
 pub use link::{Link, LinkError, LinkOptions, LinkStatus, ProofStream, Prover, ResponseStream};
 pub use listener::Listener;
 pub use registry_client::RegistryClient;

@@ -23,7 +23,10 @@ pub const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 pub const LISTEN_BACKLOG: i32 = 4096;
 /// The age at which a handshake is closed while all handshake slots are in use.
 pub const HANDSHAKE_EVICTION_AGE: Duration = Duration::from_secs(2);
-/// The timeout for name resolution and the TCP handshake.
+/// The timeout for name resolution. By default the resolver waits 5 s for each of up to three
+/// nameservers, in two rounds.
+pub const RESOLVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The timeout for the TCP handshake with one address.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout for the TLS handshake and admission.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);

@@ -1,6 +1,7 @@
 //! The byte stream below TLS: a TCP socket with large reads and optional traffic shaping.
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -9,7 +10,9 @@ use bytes::{Buf, BytesMut};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
+use crate::limits::{CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
 use crate::shape::{LinkShape, Shaper};
 
 /// The size of one `read` system call. rustls by itself reads 4 KiB at a time.
@@ -44,6 +47,26 @@ impl Socket {
         self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
+}
+
+/// Connects to the first address from `resolution` that accepts. Each step has its own timeout, so
+/// a silent nameserver or address delays the connection but does not prevent it.
+pub async fn open_stream(
+    resolution: impl Future<Output = io::Result<impl IntoIterator<Item = SocketAddr>>>,
+) -> io::Result<TcpStream> {
+    let addresses = timeout(RESOLVE_TIMEOUT, resolution).await.map_err(|_| {
+        let message = format!("the host name was not resolved within {RESOLVE_TIMEOUT:?}");
+        io::Error::new(io::ErrorKind::TimedOut, message)
+    })??;
+    let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
+    for address in addresses {
+        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => last_error = error,
+            Err(elapsed) => last_error = elapsed.into(),
+        }
+    }
+    Err(last_error)
 }
 
 /// Reads the bytes that are available. An empty result is the end of the stream.
@@ -113,5 +136,30 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.as_mut().poll_flush(context))?;
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The time after which glibc asks the second nameserver.
+    const NAMESERVER_TIMEOUT: Duration = Duration::from_secs(5);
+
+    #[tokio::test]
+    async fn connects_after_a_silent_nameserver_and_a_silent_address() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        // The kernel drops connection requests while the backlog is full.
+        SockRef::from(&listeners[0]).listen(0).unwrap();
+        let _queued_stream = TcpStream::connect(addresses[0]).await.unwrap();
+        let resolution = async {
+            tokio::time::sleep(NAMESERVER_TIMEOUT).await;
+            Ok(addresses)
+        };
+        assert_eq!(open_stream(resolution).await.unwrap().peer_addr().unwrap(), addresses[1]);
     }
 }

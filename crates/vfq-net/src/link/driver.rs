@@ -15,8 +15,9 @@ use super::{LinkError, LinkOptions, LinkStatus, Prover};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
 use crate::frame::{FrameError, FrameWriter};
 use crate::limits::{
-    BUSY_PING_INTERVAL, CONNECT_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES, MAX_RECONNECT_DELAY,
-    MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT, SERVER_IDLE_TIMEOUT,
+    BUSY_PING_INTERVAL, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES,
+    MAX_RECONNECT_DELAY, MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT,
+    SERVER_IDLE_TIMEOUT,
 };
 use crate::proofs::{MissingReason, Outcome, append_item, decode_items};
 use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
@@ -109,8 +110,13 @@ impl Driver {
     async fn connect(&mut self, key: &SecretKey) -> Result<Connection, ConnectError> {
         let Endpoint { address, public_key } = self.endpoint.clone();
         let server_keys = [&[public_key], &self.additional_keys.borrow()[..]].concat();
-        let mut attempt =
-            pin!(connect_to_any_key(&address, server_keys, key, self.options.shape.clone()));
+        let mut attempt = pin!(connect_to_any_key(
+            &address,
+            server_keys,
+            key,
+            self.options.shape.clone(),
+            HANDSHAKE_TIMEOUT
+        ));
         let status = self.status.borrow().clone();
         let error = if let LinkStatus::Disconnected(error) = status {
             error

@@ -16,7 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
-use vfq_net::{Connection, Endpoint, Listener, Refusal, connect};
+use vfq_net::{Connection, Endpoint, Listener, Refusal, connect_with_timeout};
 
 use super::driver::{DriverHandle, Input};
 use crate::node::message::PeerMessage;
@@ -67,10 +67,10 @@ pub(super) async fn run_dialer(
 ) {
     loop {
         let endpoint = Endpoint { address: address.clone(), public_key: driver.get_node_key(peer) };
-        let attempt = timeout(PEER_TIMEOUT, connect(&endpoint, &key)).await;
+        let attempt = connect_with_timeout(&endpoint, &key, PEER_TIMEOUT).await;
         // The node resends whatever is still needed.
         while queue.try_recv().is_ok() {}
-        match attempt.unwrap_or_else(|elapsed| Err(io::Error::from(elapsed).into())) {
+        match attempt {
             Ok(connection) => {
                 let Err(error) = send_messages(&driver, connection, peer, &mut queue).await;
                 tracing::info!(peer, address, %error, "lost the connection to a registry node");
