@@ -22,7 +22,7 @@ use crate::blocking::run_blocking;
 use crate::clock::{Clock, measure_cpu_time};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator, run_attempts};
-use crate::session_file::{FORK_EVIDENCE_FORMAT, Replacement, SessionFile};
+use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
 
 /// The time without an update after which a second coordinator is asked.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
@@ -72,7 +72,7 @@ impl Synchronizer {
             coordinators,
             timeout,
             clock,
-            file: session_path.map(|path| SessionFile { path }),
+            file: session_path.map(SessionFile::new),
             sync_lock: tokio::sync::Mutex::default(),
             latest: watch::Sender::default(),
             stats: Mutex::default(),
@@ -181,16 +181,7 @@ impl Synchronizer {
         // Each checkpoint that another process has stored meanwhile is compared with this one.
         let checkpoint = snapshot.state.checkpoint();
         let mut expected = known.map(|known| known.checkpoint().body().clone());
-        loop {
-            let stored = match file.replace_state(expected, &snapshot.state).await? {
-                Replacement::Stored => break,
-                Replacement::Conflict(stored) => stored,
-                // The nonce alone keeps checkpoints in order, so the session can go on.
-                Replacement::Locked => {
-                    tracing::warn!("{} is locked and was not updated", file.path.display());
-                    break;
-                }
-            };
+        while let Some(stored) = file.replace_checkpoint(expected, &snapshot.state).await {
             if let Ok(other) = VerifiedCheckpoint::verify(&self.trust, &stored) {
                 self.verify_consistency([checkpoint, &other]).await?;
                 if other.size() >= checkpoint.size() {

@@ -204,3 +204,32 @@ async fn one_coordinator_cannot_discredit_the_trust_file() {
         network.connect().await;
     }
 }
+
+#[tokio::test]
+async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
+    let network = MockNetwork::start().with_session_file();
+    let session = network.connect().await;
+    let read_file = || std::fs::read(network.config.session_file.as_ref().unwrap()).unwrap();
+    let first_content = read_file();
+    fork_around(&network, session.sync()).await.unwrap();
+    assert_eq!(read_file(), first_content);
+    drop(session);
+    let restarted = network.connect_within(Duration::from_secs(60)).await;
+    assert!(matches!(restarted, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn answers_while_the_session_cannot_be_stored_and_stores_it_afterwards() {
+    for name in ["analyst.session.lock", "analyst.session.checkpoint"] {
+        let network = MockNetwork::start().with_session_file();
+        // A directory at the path fails the write, as a full disk does.
+        let unwritable_path = network.directory.path().join(name);
+        std::fs::create_dir(&unwritable_path).unwrap();
+        let session = network.connect().await;
+        let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+        assert_eq!(get_counts(&answer), [count_rows_except(&[])]);
+        std::fs::remove_dir(&unwritable_path).unwrap();
+        session.sync().await.unwrap();
+        assert!(network.config.session_file.as_ref().unwrap().exists());
+    }
+}
