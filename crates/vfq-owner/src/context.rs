@@ -34,6 +34,7 @@ pub struct Progress {
     pub stored_row_count: u64,
     pub row_loss: Option<RowLoss>,
     pub last_error: Option<String>,
+    pub publication_error: Option<String>,
 }
 
 /// One owner.
@@ -188,6 +189,14 @@ impl Context {
                 tracing::warn!("{message}");
                 progress.last_error = Some(message);
             }
+            false
+        });
+    }
+
+    /// Records why the next version cannot be published, or with `None` that it can.
+    pub fn set_publication_error(&self, error: Option<String>) {
+        self.progress.send_if_modified(|progress| {
+            progress.publication_error = error;
             false
         });
     }

@@ -139,6 +139,7 @@ pub(crate) fn get_status(context: &Context) -> Status {
         retained_version_count,
         coordinators,
         last_error: progress.last_error.clone(),
+        publication_error: progress.publication_error.clone(),
     }
 }
 

@@ -47,6 +47,8 @@ pub struct Status {
     pub coordinators: Vec<CoordinatorStatus>,
     /// The latest failure since the last published root.
     pub last_error: Option<String>,
+    /// Set while the next version cannot be stored, or the registry rejects it.
+    pub publication_error: Option<String>,
 }
 
 /// The connection to one coordinator.

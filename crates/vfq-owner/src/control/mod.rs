@@ -30,7 +30,7 @@ use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 3;
+const PROTOCOL_VERSION: u8 = 4;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 
 type Connection = Framed<UnixStream, LengthDelimitedCodec>;

@@ -136,6 +136,11 @@ impl Publisher {
                 && (head.version.root().row_count < row_count || head.backfill.is_some())
         });
         if !needs_version {
+            let is_idle =
+                |head: &Head| head.publication.is_some() && head.backfill_job.is_terminated();
+            if backfill_start_time.is_none() && self.head.as_ref().is_some_and(is_idle) {
+                self.context.set_publication_error(None);
+            }
             return Ok(backfill_start_time);
         }
         if Instant::now() < self.earliest_version_time {
@@ -240,6 +245,7 @@ impl Publisher {
             let is_new = progress.publication.as_ref() != Some(publication);
             if is_new {
                 (progress.publication, progress.last_error) = (Some(publication.clone()), None);
+                progress.publication_error = None;
             }
             is_new
         });
@@ -355,6 +361,7 @@ impl Publisher {
             return std::future::pending().await;
         }
         self.context.report_error(&error);
+        self.context.set_publication_error(Some(error.to_string()));
         if let OwnerError::InvalidFile(_) = error {
             let job = self
                 .context
@@ -377,6 +384,7 @@ async fn submit_root(context: Arc<Context>, update: RootUpdate) -> Publication {
         let version = update.root.body.version;
         context.report_error(format_args!("cannot publish version {version}: {error}"));
         if error.as_rejection().is_some() {
+            context.set_publication_error(Some(error.to_string()));
             sleep(REJECTION_DELAY).await;
         }
         sleep_before_retry().await;

@@ -39,6 +39,8 @@ struct FaultyDisk {
 #[derive(Default)]
 struct DiskState {
     operation_count: usize,
+    /// While it is set, every operation fails.
+    is_full: bool,
     /// The synced content of each inode.
     contents: Vec<Vec<u8>>,
     inodes: BTreeMap<PathBuf, usize>,
@@ -82,6 +84,7 @@ impl FaultyDisk {
         let index = state.operation_count;
         state.operation_count += 1;
         match self.fault {
+            _ if state.is_full => {}
             Fault::Kill | Fault::PowerLoss if index > self.fault_index => {}
             _ if index != self.fault_index => return operation(&mut state, false),
             Fault::FailedWrite => {}
@@ -229,4 +232,28 @@ async fn recovers_from_kill_at_every_operation() {
 #[tokio::test]
 async fn recovers_from_power_loss_at_every_operation() {
     inject_at_every_operation(Fault::PowerLoss).await;
+}
+
+#[tokio::test]
+async fn reports_that_it_cannot_publish_until_its_disk_has_space() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let (fault, state) = (Fault::FailedWrite, Mutex::default());
+    let disk = Arc::new(FaultyDisk { fault, fault_index: usize::MAX, state });
+    let owner =
+        network.start_owner_with(OwnerOptions { disk: disk.clone(), ..build_options() }).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    assert_eq!(owner.get_status().publication_error, None);
+
+    disk.state.lock().is_full = true;
+    let view = network.declare_view(define_view(&[AGE]));
+    wait_until(|| owner.get_status().publication_error.is_some()).await;
+    let first_failure_count = disk.state.lock().operation_count;
+    wait_until(|| {
+        assert!(owner.get_status().publication_error.is_some(), "cleared between attempts");
+        disk.state.lock().operation_count > first_failure_count + 1
+    })
+    .await;
+    disk.state.lock().is_full = false;
+    network.wait_for_view(&view).await;
+    wait_until(|| owner.get_status().publication_error.is_none()).await;
 }

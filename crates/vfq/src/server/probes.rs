@@ -124,6 +124,9 @@ impl Probe for OwnerHandle {
             let error = status.coordinators.into_iter().find_map(|coordinator| coordinator.error);
             bail!(error.unwrap_or_else(|| "no coordinator is connected".into()));
         }
+        if let Some(error) = status.publication_error {
+            bail!("the owner cannot publish: {error}");
+        }
         ensure!(status.is_ready, "the owner cannot answer at its logged root yet");
         match status.registry_status {
             Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),

@@ -19,6 +19,7 @@ fn write_status(output: &mut impl Write, status: &Status) -> fmt::Result {
     let state = match (&status.row_loss, status.registry_status) {
         (Some(loss), _) => format!("not answering: {loss}"),
         (None, None) => "waiting for a fresh checkpoint".to_owned(),
+        (None, Some(_)) if status.publication_error.is_some() => "cannot publish".to_owned(),
         (None, Some(_)) if !status.is_ready => "building or publishing its views".to_owned(),
         (None, Some(registry_status)) => format!("ready (registry status: {registry_status:?})"),
     };
