@@ -86,6 +86,10 @@ pub enum Problem {
     // The value is not shown, because it may be a secret key.
     #[error("public_key must be 64 hexadecimal digits, but has {0} characters or other symbols")]
     InvalidPublicKey(usize),
+    #[error(
+        "public_key is not an Ed25519 point of prime order; use the row that `vfq party init` prints"
+    )]
+    WeakPublicKey,
     #[error("{column} {value:?} must be HOST:PORT, with a port from 1 to {max_port}")]
     InvalidAddress { column: &'static str, value: String, max_port: u16 },
     #[error("max_rows {value:?} must be a whole number from 1 to {max}")]

@@ -150,6 +150,9 @@ impl Planner {
     }
 
     fn check_conflicts(&self, party: &Party) -> Result<(), Problem> {
+        if !party.public_key.has_prime_order() {
+            return Err(Problem::WeakPublicKey);
+        }
         if let Some(holder) = self.key_holders.get(&party.public_key)
             && (*holder != party.name
                 || self.membership.retired_keys.contains_key(&party.public_key))

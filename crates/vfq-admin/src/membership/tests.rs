@@ -2,7 +2,8 @@ use super::*;
 use crate::{Problem, Problems, RosterRow};
 
 fn build_row(name: &str, key_byte: u8, role: PartyRole) -> RosterRow {
-    Party { name: name.into(), public_key: PublicKey([key_byte; 32]), role }.into()
+    Party { name: name.into(), public_key: SecretKey::from_seed([key_byte; 32]).public_key(), role }
+        .into()
 }
 
 fn build_owner(name: &str, key_byte: u8, kind: &str, max_rows: Option<u64>) -> RosterRow {
@@ -101,7 +102,9 @@ fn rotation_changes_only_the_key_of_an_owner() {
 #[test]
 fn rejects_rows_that_conflict_with_the_membership_or_each_other() {
     let analyst = |name, key_byte| build_row(name, key_byte, PartyRole::Analyst);
+    let weak_party = Party { public_key: PublicKey([0; 32]), ..analyst("bob", 9).party };
     let cases = [
+        (vec![weak_party.into()], Problem::WeakPublicKey),
         (vec![analyst("alice", 9)], Problem::OtherKeyEnrolled("alice".into())),
         (vec![analyst("bob", 4)], Problem::KeyInUse("north".into())),
         (vec![analyst("bob", 9), analyst("carol", 9)], Problem::KeyInUse("bob".into())),

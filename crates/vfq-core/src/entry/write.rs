@@ -200,6 +200,18 @@ impl Write {
         Self::Request(Signed::sign(request, catalog.network(), key))
     }
 
+    /// Returns the keys to which the write gives authority.
+    pub fn list_admitted_keys(&self) -> Vec<PublicKey> {
+        match self {
+            Self::EnrollOwner(Signed { body, .. }) if !body.is_revoked => vec![body.public_key],
+            Self::EnrollMember(Signed { body, .. }) if !body.is_revoked => vec![body.public_key],
+            Self::InstallKeySet(Signed { body, .. }) => {
+                body.keys.iter().map(|key| key.public_key).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the leaves that hold the write.
     pub fn to_leaves(&self) -> Vec<Vec<u8>> {
         Entry::Write(self.clone()).to_leaves()

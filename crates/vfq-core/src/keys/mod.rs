@@ -9,6 +9,7 @@ mod batch;
 use std::fmt;
 use std::str::FromStr;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,14 @@ impl SecretKey {
 pub struct PublicKey(#[serde(with = "hex_or_raw")] pub [u8; 32]);
 
 impl PublicKey {
+    /// Returns whether the key is a point of prime order, as that of every [`SecretKey`] is.
+    /// Anyone can sign under a key of small order, and adding such a point to a revoked key gives
+    /// another key for the same secret.
+    pub fn has_prime_order(&self) -> bool {
+        let point = CompressedEdwardsY(self.0).decompress();
+        point.is_some_and(|point| point.is_torsion_free() && !point.is_small_order())
+    }
+
     /// Verifies a `signature` made by [`SecretKey::sign_bytes`].
     pub fn verify_bytes(
         &self,
@@ -153,6 +162,17 @@ mod tests {
 
     impl Signable for u8 {
         const DOMAIN: &'static str = "vfq/test/v1";
+    }
+
+    #[test]
+    fn only_keys_of_secret_keys_have_prime_order() {
+        let key = SecretKey::from_seed([1; 32]).public_key();
+        let point = CompressedEdwardsY(key.0).decompress().unwrap();
+        for (index, torsion) in curve25519_dalek::constants::EIGHT_TORSION.iter().enumerate() {
+            assert!(!PublicKey(torsion.compress().0).has_prime_order());
+            assert_eq!(PublicKey((point + torsion).compress().0).has_prime_order(), index == 0);
+        }
+        assert!(!PublicKey([2; 32]).has_prime_order());
     }
 
     #[test]

@@ -9,7 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::keys::SignatureBatch;
-use vfq_core::state::RegistryState;
+use vfq_core::state::{RegistryState, Rejection};
 use vfq_net::protocol::RequestError;
 use vfq_verify::{authenticate_write, verify_evidence};
 
@@ -120,13 +120,22 @@ fn authenticate_batch(state: &RegistryState, writes: Vec<QueuedWrite>) -> Vec<Au
         queued.write.queue_signature(&mut batch, state.network(), state.catalog().steward_key());
     }
     let check_write = if batch.verify().is_ok() { verify_evidence } else { authenticate_write };
-    let authentic_writes =
-        writes.into_iter().filter_map(|queued| match check_write(state, &queued.write) {
+    let authentic_writes = writes.into_iter().filter_map(|queued| {
+        match check_write(state, &queued.write).and_then(|()| check_keys(&queued.write)) {
             Ok(()) => Some(queued.submission),
             Err(rejection) => {
                 let _ = queued.submission.reply.send(Err(RequestError::Rejected(rejection)));
                 None
             }
-        });
+        }
+    });
     authentic_writes.collect()
+}
+
+/// This is no rule of the state, so a log that already holds such a key still replays.
+fn check_keys(write: &Write) -> Result<(), Rejection> {
+    match write.list_admitted_keys().iter().find(|key| !key.has_prime_order()) {
+        Some(key) => Err(Rejection::Malformed(format!("key {key} is not a point of prime order"))),
+        None => Ok(()),
+    }
 }

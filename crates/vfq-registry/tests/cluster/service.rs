@@ -3,7 +3,7 @@
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::Rejection;
 use vfq_core::testing::derive_key;
@@ -104,6 +104,17 @@ async fn every_node_resumes_a_feed_without_a_snapshot() {
         leaves.iter().for_each(|leaf| frontier.push(LogHasher::hash_leaf(leaf)));
         assert_eq!(frontier.root(), checkpoint.body.root);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejects_the_enrollment_of_a_small_order_key() {
+    let cluster = Cluster::start(1).await;
+    let mut enrollment = cluster.genesis.members[0].body.clone();
+    (enrollment.sequence, enrollment.public_key) = (1, PublicKey([0; 32]));
+    let signed = Signed::sign(enrollment, cluster.genesis.network(), &derive_key("steward", 0));
+    let result =
+        submit_write(&cluster.connect_client("steward"), &Write::EnrollMember(signed)).await;
+    assert!(result.unwrap_err().to_string().contains("not a point of prime order"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
