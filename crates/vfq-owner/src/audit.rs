@@ -114,12 +114,13 @@ impl AuditReport {
         // The journal is read first, before a running owner can move far beyond `root`.
         let (mut records, _) = read_journal(&config.data_directory)?;
         records.retain(|record| record.root().version <= root.version);
-        let restored = Replay::new(config.data_directory.clone(), catalog.clone(), records, 1)
-            .restore_versions(&aggregator, 1);
+        let mut replay = Replay::new(config.data_directory.clone(), catalog.clone(), records, 1);
+        let restored = replay.restore_versions(&aggregator, 1);
         if compute_row_log_root(rows, identity, root.row_count)? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
         }
-        let version = restored?.pop().filter(|version| version.root() == root);
+        let version =
+            restored?.pop().filter(|version| replay.records()[version.record_index].root() == root);
         let version = version.ok_or(OwnerError::NotReproducible { version: root.version })?;
         let (views, committed_hashes): (Vec<_>, Vec<_>) = Vec::from_iter(version.views.iter())
             .into_par_iter()

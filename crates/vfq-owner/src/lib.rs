@@ -34,6 +34,7 @@ mod prover;
 mod publisher;
 mod query_log;
 mod replay;
+mod row_index;
 mod row_log;
 mod status;
 mod storage;

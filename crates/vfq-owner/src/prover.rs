@@ -158,7 +158,8 @@ mod tests {
             );
             let update =
                 RootUpdate { root, public_key: key.public_key(), row_log_proof: Vec::new() };
-            served.insert(Arc::new(Version { update, reset_count: 0, views: ViewMap::default() }));
+            let (views, index) = (ViewMap::default(), Default::default());
+            served.insert(Arc::new(Version { update, reset_count: 0, views, index }));
         }
         let start = Instant::now();
         let mut list_versions = |logged_version, seconds| {

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use vfq_core::state::Catalog;
 use vfq_tree::{BuildTask, ViewMap, ViewTree};
@@ -15,7 +14,6 @@ use crate::aggregation::{Aggregator, ViewBudget};
 use crate::error::OwnerError;
 use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::{list_snapshots, read_snapshot};
-use crate::version::Version;
 
 /// The most appends in one pass. A filtered view reads the filter's whole bitmap for each of them.
 const MAX_PASS_APPENDS: usize = 256;
@@ -30,6 +28,13 @@ pub struct Replay {
     /// The base of the last restored version. Versions from one base share their unchanged nodes.
     base: Option<Base>,
     newest_snapshot_version: Option<u64>,
+}
+
+/// The trees of a journaled version.
+pub struct RestoredViews {
+    /// The index into [`Replay::records`].
+    pub record_index: usize,
+    pub views: ViewMap,
 }
 
 /// The trees of a snapshot, and those that later records add.
@@ -82,7 +87,7 @@ impl Replay {
         &mut self,
         aggregator: &Aggregator,
         max_count: usize,
-    ) -> Result<Vec<Arc<Version>>, OwnerError> {
+    ) -> Result<Vec<RestoredViews>, OwnerError> {
         let start = self.pending.end.saturating_sub(max_count).max(self.pending.start);
         let mut versions = Vec::new();
         while start < self.pending.end {
@@ -100,7 +105,7 @@ impl Replay {
         &mut self,
         aggregator: &Aggregator,
         start: usize,
-    ) -> Result<Vec<Arc<Version>>, OwnerError> {
+    ) -> Result<Vec<RestoredViews>, OwnerError> {
         let base = match self.base.take().filter(|base| base.first_index < self.pending.end) {
             Some(base) => base,
             None => self.load_base(aggregator)?,
@@ -116,7 +121,7 @@ impl Replay {
             if views.slot_hashes() != record.root().view_slots {
                 return Err(OwnerError::NotReproducible { version: record.root().version });
             }
-            versions.push(Version::new(record, views));
+            versions.push(RestoredViews { record_index: index, views });
         }
         self.pending.end = start;
         Ok(versions)

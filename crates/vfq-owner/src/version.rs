@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use vfq_core::entry::RootUpdate;
 use vfq_core::root::OwnerRoot;
+use vfq_index::RowIndex;
 use vfq_tree::{ViewMap, ViewTree};
 
 use crate::storage::journal::VersionRecord;
@@ -13,6 +14,7 @@ use crate::storage::journal::VersionRecord;
 pub const RETENTION: Duration = Duration::from_secs(60);
 
 /// A signed root with the trees that it commits to.
+#[derive(Clone)]
 pub struct Version {
     /// The write that publishes the version.
     pub update: RootUpdate,
@@ -20,12 +22,19 @@ pub struct Version {
     pub reset_count: u32,
     /// The trees. Versions share the nodes that did not change.
     pub views: ViewMap,
+    /// Exactly the rows of the root. Versions share the segments that did not change.
+    pub index: RowIndex,
 }
 
 impl Version {
-    /// Combines `record` with its trees.
-    pub fn new(record: &VersionRecord, views: ViewMap) -> Arc<Self> {
-        Arc::new(Self { update: record.update.clone(), reset_count: record.reset_count, views })
+    /// Combines `record` with its trees and its row index.
+    pub fn new(record: &VersionRecord, views: ViewMap, index: RowIndex) -> Arc<Self> {
+        Arc::new(Self {
+            update: record.update.clone(),
+            reset_count: record.reset_count,
+            views,
+            index,
+        })
     }
 
     /// Returns the root.

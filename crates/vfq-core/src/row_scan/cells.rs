@@ -3,6 +3,10 @@
 //! The encoder is the adversary. Decoded cells have distinct keys of the scan's domains, at most
 //! the owner's `row_count` rows in all, and sums within the measures' ranges.
 
+use std::collections::BTreeMap;
+
+use smallvec::{SmallVec, smallvec};
+
 use super::{Cells, RowScan, RowScanError};
 use crate::aggregate::Aggregate;
 use crate::encoding::{decode, encode};
@@ -35,7 +39,27 @@ pub struct CellCodec {
 #[derive(Debug, Clone)]
 pub struct CellAccumulator {
     codec: CellCodec,
-    totals: GroupTotals,
+    groups: BTreeMap<GroupKey, GroupSummary>,
+}
+
+/// The total of one group over owners, and the size of its largest contributions.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GroupSummary {
+    /// The sum of the owners' cells.
+    pub total: Aggregate,
+    /// The greatest count of any one owner.
+    pub max_count: u64,
+    /// One entry for each measure.
+    pub magnitudes: SmallVec<[MeasureMagnitude; 2]>,
+}
+
+/// The absolute values of the owners' sums of one measure in one group.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MeasureMagnitude {
+    /// The greatest of them.
+    pub max_absolute_sum: u64,
+    /// Their sum.
+    pub total_absolute_sum: u128,
 }
 
 impl CellCodec {
@@ -89,32 +113,54 @@ impl CellCodec {
 impl CellAccumulator {
     /// Starts without any group.
     pub fn new(codec: CellCodec) -> Self {
-        Self { codec, totals: GroupTotals::new() }
+        Self { codec, groups: BTreeMap::new() }
     }
 
     /// Adds what [`CellCodec::decode_cells`] accepts to the groups of the owners' `partition`.
-    /// After an error the totals are unchanged.
+    /// Returns the owner's total count. After an error the totals are unchanged.
     pub fn add_cells(
         &mut self,
         partition: u32,
         bytes: &[u8],
         row_count: u64,
-    ) -> Result<(), CellError> {
+    ) -> Result<u64, CellError> {
+        let mut total_count = 0;
         for (values, cell) in self.codec.decode_cells(bytes, row_count)? {
-            let total = (self.totals.entry(GroupKey { partition, values }))
-                .or_insert_with(|| Aggregate::zero(cell.measures.len()));
-            *total = total.checked_add(&cell).expect("2^32 valid owners cannot overflow");
+            let group = self.groups.entry(GroupKey { partition, values }).or_insert(GroupSummary {
+                total: Aggregate::zero(cell.measures.len()),
+                max_count: 0,
+                magnitudes: smallvec![MeasureMagnitude::default(); cell.measures.len()],
+            });
+            group.total =
+                group.total.checked_add(&cell).expect("2^32 valid owners cannot overflow");
+            group.max_count = group.max_count.max(cell.count);
+            for (magnitude, measure) in group.magnitudes.iter_mut().zip(&cell.measures) {
+                let absolute_sum = measure.sum.unsigned_abs();
+                magnitude.max_absolute_sum = magnitude.max_absolute_sum.max(absolute_sum as u64);
+                magnitude.total_absolute_sum += absolute_sum;
+            }
+            total_count += cell.count;
         }
-        Ok(())
+        Ok(total_count)
     }
 
     /// Returns the number of groups that have a row.
     pub fn group_count(&self) -> usize {
-        self.totals.len()
+        self.groups.len()
+    }
+
+    /// Iterates over the groups that have a row, in no particular order.
+    pub fn list_groups(&self) -> impl Iterator<Item = (GroupKey, GroupSummary)> {
+        self.groups.iter().map(|(key, group)| (key.clone(), group.clone()))
+    }
+
+    /// Returns the totals so far.
+    pub fn get_totals(&self) -> GroupTotals {
+        self.list_groups().map(|(key, group)| (key, group.total)).collect()
     }
 
     /// Returns the totals.
     pub fn finish(self) -> GroupTotals {
-        self.totals
+        self.get_totals()
     }
 }

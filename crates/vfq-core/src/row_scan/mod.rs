@@ -4,13 +4,15 @@
 //! [`RowScan::add_rows`] defines those cells.
 
 mod cells;
+mod cost;
 mod partition;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::cells::{CellAccumulator, CellCodec, CellError};
+pub use self::cells::{CellAccumulator, CellCodec, CellError, GroupSummary, MeasureMagnitude};
+pub use self::cost::ScanCost;
 pub use self::partition::{Classes, Partition};
 use crate::aggregate::Aggregate;
 use crate::hash::{Hash, hash_value};

@@ -316,7 +316,7 @@ impl Publisher {
     /// name it before its receipt arrives.
     fn set_head(&mut self, version: Arc<Version>) {
         let altered = (self.context.alter_views(&version.views))
-            .map(|views| Arc::new(Version { views, update: version.update.clone(), ..*version }));
+            .map(|views| Arc::new(Version { views, ..Version::clone(&version) }));
         self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
         self.context.coordinators.set_serving(true);
         self.snapshots.write_snapshot_if_due(&self.context, &version);

@@ -13,6 +13,7 @@ use crate::backfill::Backfill;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::error::OwnerError;
+use crate::row_index::extend_index;
 use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::StoredView;
 use crate::version::Version;
@@ -49,6 +50,8 @@ pub fn create_version(
     let trees = kept_trees.chain(trees.into_iter().map(|tree| (tree, built_row_count)));
     let tasks = trees.map(|(tree, first_row)| BuildTask::new(tree, first_row..row_count));
     let views = context.create_aggregator(&rows).extend_trees(tasks)?;
+    let base_index = previous.map(|previous| previous.index.clone()).unwrap_or_default();
+    let index = extend_index(context, &base_index, row_count)?;
 
     let read_row_log = |rows| context.access_rows(|store| store.read_row_log(rows));
     let mut row_log = read_row_log(0..next_root.base_row_count)?;
@@ -75,6 +78,6 @@ pub fn create_version(
         removed_views,
         added_views,
     };
-    let version = Version::new(&record, views);
+    let version = Version::new(&record, views, index);
     Ok((record, version))
 }

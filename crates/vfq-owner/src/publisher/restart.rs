@@ -3,11 +3,13 @@
 //! The owner serves as soon as it has the last two versions, one of which is the logged one. It
 //! then restores the earlier ones that a fresh checkpoint may still name, and reports itself ready.
 
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio_util::task::AbortOnDropHandle;
+use vfq_index::RowIndex;
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
@@ -15,7 +17,8 @@ use crate::backfill::list_declined_views;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::error::OwnerError;
-use crate::replay::Replay;
+use crate::replay::{Replay, RestoredViews};
+use crate::row_index::build_indexes;
 use crate::storage::journal::{VersionRecord, read_journal};
 use crate::version::Version;
 use crate::workers::Queue;
@@ -81,9 +84,12 @@ impl Publisher {
         let directory = self.context.config.data_directory.clone();
         let mut replay = Replay::new(directory, state.catalog().clone(), records, version_count);
         let job = self.context.run_job(Queue::Foreground, move |context| {
-            Ok((restore_versions(context, &mut replay, NEWEST_VERSION_COUNT)?, replay))
+            let first_index = replay.records().len().saturating_sub(version_count);
+            let indexes = build_indexes(context, &replay.records()[first_index..])?;
+            let versions = restore_versions(context, &mut replay, &indexes, NEWEST_VERSION_COUNT)?;
+            Ok((versions, replay, indexes))
         });
-        let (versions, replay) = match job.await {
+        let (versions, replay, indexes) = match job.await {
             Err(error @ (OwnerError::NotReproducible { .. } | OwnerError::InvalidFile(_))) => {
                 tracing::warn!(%error, "cannot restore the last version; rebuilding the views");
                 return Ok(Restart::Complete);
@@ -103,8 +109,8 @@ impl Publisher {
             return Ok(Restart::Complete);
         }
         // As a future of the publisher, it could hold a worker's permit that the publisher awaits.
-        let job =
-            self.context.spawn_to_completion(restore_predecessors(self.context.clone(), replay));
+        let job = restore_predecessors(self.context.clone(), replay, indexes);
+        let job = self.context.spawn_to_completion(job);
         Ok(Restart::RestoringPredecessors { restored_version, job: AbortOnDropHandle::new(job) })
     }
 }
@@ -112,12 +118,13 @@ impl Publisher {
 async fn restore_predecessors(
     context: Arc<Context>,
     mut replay: Replay,
+    indexes: BTreeMap<u64, RowIndex>,
 ) -> Result<Vec<Arc<Version>>, OwnerError> {
     // The queue is first-in, first-out, so owners that share the workers restore their heads first.
     context.run_job(Queue::Foreground, |_| Ok(())).await?;
     let job = context.run_job(Queue::Background, move |context| {
         let version_count = count_predecessors(replay.records());
-        restore_versions(context, &mut replay, version_count)
+        restore_versions(context, &mut replay, &indexes, version_count)
     });
     job.await
 }
@@ -126,6 +133,7 @@ async fn restore_predecessors(
 fn restore_versions(
     context: &Context,
     replay: &mut Replay,
+    indexes: &BTreeMap<u64, RowIndex>,
     max_count: usize,
 ) -> Result<Vec<Arc<Version>>, OwnerError> {
     let root = replay.records().last().expect("the journal has a record").root();
@@ -135,7 +143,12 @@ fn restore_versions(
         return Err(OwnerError::NotReproducible { version: root.version });
     }
     let rows = context.access_rows(|store| store.select_rows(0..root.row_count));
-    replay.restore_versions(&context.create_aggregator(&rows), max_count)
+    let restored = replay.restore_versions(&context.create_aggregator(&rows), max_count)?;
+    let versions = restored.into_iter().map(|RestoredViews { record_index, views }| {
+        let record = &replay.records()[record_index];
+        Version::new(record, views, indexes[&record.root().version].clone())
+    });
+    Ok(versions.collect())
 }
 
 /// Returns how many versions before the last two a fresh checkpoint may still name.

@@ -1,0 +1,106 @@
+//! Estimates of what a row scan costs an owner, from the scan and the schema alone.
+//!
+//! Owners publish no statistics, so these describe typical health records. They affect only how
+//! scans are scheduled, never a result. The arithmetic is in integers, so every machine agrees.
+
+use super::{Partition, RowGrouping, RowScan};
+use crate::base_schema::{AGE, CARE_SETTING, DIAGNOSIS_CODE, DRUG_CODE, PAYER, SERVICE_DATE, SEX};
+use crate::cardinality::estimate_key_count;
+use crate::ids::AttributeId;
+use crate::level::Level;
+use crate::predicate::Predicate;
+use crate::schema::Attribute;
+use crate::value::Value;
+use crate::value_set::ValueSet;
+use crate::view::Dimension;
+
+/// The share that stands for every row.
+const WHOLE: u64 = 1 << 16;
+const HISTORY_DAYS: u64 = 3_650;
+
+/// The expected cost of one scan at one owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ScanCost {
+    /// The time to decode and evaluate the scan and to encode its cells, in microseconds.
+    pub evaluation_us: u64,
+    /// The size of the encoded cells.
+    pub result_bytes: u64,
+}
+
+impl RowScan {
+    /// Estimates the cost at an owner with `row_count` rows. The scan must be valid for `schema`.
+    pub fn estimate_cost(&self, schema: &[Attribute], row_count: u64) -> ScanCost {
+        let scale = |count: u64, share: u64| count.saturating_mul(share) / WHOLE;
+        let [date_share, diagnosis_share, drug_share] =
+            [SERVICE_DATE, DIAGNOSIS_CODE, DRUG_CODE].map(|id| estimate_share(&self.filter, id));
+        let selected_row_count =
+            scale(scale(row_count, date_share), diagnosis_share.min(drug_share));
+        let key_count = self.groups.iter().fold(1, |product: u64, grouping| {
+            let share = estimate_share(&self.filter, grouping.attribute);
+            product.saturating_mul(scale(estimate_group_count(grouping, schema), share) + 1)
+        });
+        let cell_count = key_count.min(selected_row_count);
+        let (mut set_count, mut boundary_count) = (0, 0);
+        self.filter.visit_sets(&mut |_, set| {
+            set_count += 1;
+            boundary_count += set.boundaries().len() as u64;
+        });
+        let is_population = |id| [SERVICE_DATE, AGE, SEX, CARE_SETTING, PAYER].contains(id);
+        let read_row_count =
+            match self.measures.is_empty() && self.attributes().iter().all(is_population) {
+                true => selected_row_count / 50,
+                false => selected_row_count,
+            };
+        let measure_count = self.measures.len() as u64;
+        let row_ps = 200 + 100 * set_count + 300 * (self.groups.len() as u64 + measure_count);
+        let evaluation_ns =
+            (read_row_count.saturating_mul(row_ps) / 1_000) + cell_count * 10 + boundary_count * 60;
+        ScanCost {
+            evaluation_us: 3 + evaluation_ns / 1_000,
+            result_bytes: 4 + cell_count * (2 + 4 * measure_count),
+        }
+    }
+}
+
+/// Estimates the share of rows that the conditions on `attribute` leave.
+fn estimate_share(filter: &Predicate<AttributeId>, attribute: AttributeId) -> u64 {
+    let estimate = |operand| estimate_share(operand, attribute);
+    match filter {
+        Predicate::In(id, set) if *id == attribute => estimate_set_share(attribute, set),
+        Predicate::In(..) => WHOLE,
+        Predicate::And(operands) => operands.iter().map(estimate).min().unwrap_or(WHOLE),
+        Predicate::Or(operands) => operands.iter().map(estimate).sum(),
+    }
+    .min(WHOLE)
+}
+
+fn estimate_set_share(attribute: AttributeId, set: &ValueSet) -> u64 {
+    let shares = set.ranges().map(|range| match (attribute, range) {
+        (SERVICE_DATE, (Value::Integer(start), Some(Value::Integer(end)))) => {
+            end.abs_diff(*start).min(HISTORY_DAYS) * WHOLE / HISTORY_DAYS
+        }
+        (DIAGNOSIS_CODE | DRUG_CODE, (Value::Text(start), Some(Value::Text(end)))) => {
+            let pairs = start.bytes().zip(end.bytes());
+            match pairs.enumerate().find(|(_, (first, last))| first != last) {
+                Some((index @ 0..3, (first, last))) => {
+                    u64::from(last.abs_diff(first)) * WHOLE / [16, 64, 256][index]
+                }
+                _ => WHOLE / 2_048,
+            }
+        }
+        _ => WHOLE,
+    });
+    shares.sum()
+}
+
+fn estimate_group_count(grouping: &RowGrouping, schema: &[Attribute]) -> u64 {
+    let attribute = grouping.attribute;
+    let estimate = |level| estimate_key_count(Dimension { attribute, level }, schema) as u64;
+    match &grouping.partition {
+        Partition::Level(level) => estimate(*level),
+        Partition::Week => estimate(Level::Exact) / 7,
+        Partition::Classes(classes) => {
+            classes.classes.iter().max().map_or(1, |&class| u64::from(class) + 1)
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Builds the row index of each version from the stored rows.
+//!
+//! A version owns an immutable [`RowIndex`] of exactly its rows, so an evaluation waits for neither
+//! the disk nor a writer. A version without a predecessor starts from an empty index.
+
+use std::collections::BTreeMap;
+
+use vfq_index::RowIndex;
+
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::storage::journal::VersionRecord;
+
+/// Returns the index of the first `row_count` stored rows, of which `base` holds a prefix.
+pub fn extend_index(
+    context: &Context,
+    base: &RowIndex,
+    row_count: u64,
+) -> Result<RowIndex, OwnerError> {
+    base.extend(row_count, |rows, visit| {
+        if context.cancellation.is_cancelled() {
+            return Err(OwnerError::Stopped);
+        }
+        let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
+        Ok(stored_rows.read_rows(rows, None, visit)?)
+    })
+}
+
+/// Returns the index of each of the consecutive `records`, by version number.
+pub fn build_indexes(
+    context: &Context,
+    records: &[VersionRecord],
+) -> Result<BTreeMap<u64, RowIndex>, OwnerError> {
+    let mut index = RowIndex::default();
+    let indexes = records.iter().map(|record| {
+        index = extend_index(context, &index, record.root().row_count)?;
+        Ok((record.root().version, index.clone()))
+    });
+    indexes.collect()
+}
