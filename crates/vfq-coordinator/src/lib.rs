@@ -12,6 +12,7 @@ mod mirror;
 mod nonces;
 mod request_metrics;
 mod requests;
+mod row_proofs;
 mod server;
 
 use std::io;
@@ -128,6 +129,7 @@ impl Coordinator {
             nonces: NonceBatcher::start(mirror.clone(), registry.clone(), &mut tasks),
             mirror,
             registry,
+            row_proofs: row_proofs::RowProofRelay::default(),
             open_requests: TaskTracker::new(),
             fault_hook: options.fault_hook,
         });

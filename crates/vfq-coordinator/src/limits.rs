@@ -65,6 +65,9 @@ pub const MIN_STALL_AGE: Duration = Duration::from_millis(1500);
 /// The age of an unanswered request at which any owner is stalled.
 pub const MAX_STALL_AGE: Duration = Duration::from_secs(4);
 
+/// The silence about a row-proof task after which its owner is stalled.
+pub const ROW_PROOF_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The longest time that a sync waits for its checkpoint.
 pub const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time without a checkpoint after which the mirror follows one more registry node.

@@ -17,6 +17,7 @@ impl RequestTimer {
         let kind = match request {
             Request::Prove(_) => "prove",
             Request::Admit => "admit",
+            Request::ProveRows(_) => "prove_rows",
             Request::Sync(_) => "sync",
             Request::Submit(_) => "submit",
             _ => "other",

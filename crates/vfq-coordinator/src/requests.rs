@@ -20,6 +20,7 @@ use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
 use crate::request_metrics::RequestTimer;
+use crate::row_proofs::RowProofRelay;
 use crate::{FaultHook, Interception};
 
 /// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
@@ -35,6 +36,7 @@ pub struct Backend {
     pub registry: RegistryClient,
     pub nonces: NonceBatcher,
     pub fan_out: FanOut,
+    pub row_proofs: RowProofRelay,
     /// Closed once the coordinator shuts down.
     pub open_requests: TaskTracker,
     pub fault_hook: Option<Arc<dyn FaultHook>>,
@@ -99,6 +101,18 @@ impl RequestHandler {
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
+        // Analysts cause these requests, so they do not count against the owner's rate.
+        let subscriptions = &backend.row_proofs.subscriptions;
+        match (request, peer.principal) {
+            (Request::SubscribeRowProofs, Principal::Owner(owner)) => {
+                match subscriptions.subscribe_owner(owner, responder).await {}
+            }
+            (Request::ReportRowProofs(reports), Principal::Owner(owner)) => {
+                subscriptions.deliver_reports(owner, reports);
+                return Ok(Response::Done);
+            }
+            (other, _) => request = other,
+        }
         let _open_request = backend.open_requests.token();
         if backend.open_requests.is_closed() {
             return Err(RequestError::Unavailable("the coordinator is shutting down".into()));
@@ -134,6 +148,14 @@ impl RequestHandler {
             }
             (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
                 Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
+            }
+            (Request::ProveRows(request), Principal::Analyst(analyst)) => {
+                if backend.mirror.get_age() > MAX_MIRROR_AGE {
+                    return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
+                }
+                let alter = |response| backend.apply_fault_hook(response);
+                backend.row_proofs.collect_proofs(analyst, request, &responder, &alter).await?;
+                Response::Done
             }
             (Request::ListMembers, _) => self.list_members(),
             _ => return Err(RequestError::Forbidden),

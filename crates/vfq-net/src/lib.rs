@@ -13,6 +13,7 @@ mod listener;
 pub mod proofs;
 pub mod protocol;
 mod registry_client;
+pub mod row_proofs;
 mod server;
 mod shape;
 mod socket;

@@ -15,6 +15,7 @@ use vfq_core::state::{RegistryState, Rejection};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 
 use crate::proofs::{ProofChunk, ProveRequest};
+use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
 /// Identifies an unfinished request on one connection. The dialer chooses it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -94,6 +95,13 @@ pub enum Request {
     /// To a coordinator: asks whether the analyst should start a query now. The result is
     /// [`Response::Done`] or [`RequestError::Overloaded`]. It reserves nothing.
     Admit,
+    /// To a coordinator. Yields [`Response::RowProof`] until every target has a final outcome, and
+    /// then [`Response::Done`].
+    ProveRows(RowProofRequest),
+    /// From an owner to a coordinator. Yields [`Response::RowProofCommand`], and never ends.
+    SubscribeRowProofs,
+    /// From an owner to a coordinator. The result is [`Response::Done`].
+    ReportRowProofs(Vec<(TaskId, TaskReport)>),
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -140,6 +148,10 @@ pub enum Response {
     Consistency(PrefixProof),
     /// Each member's latest enrollment.
     Members(Vec<Signed<MemberEnrollment>>),
+    /// An outcome for one target of a [`Request::ProveRows`].
+    RowProof(OwnerId, RowProofOutcome),
+    /// To an owner: a command for one of its row-proof tasks.
+    RowProofCommand(TaskId, TaskCommand),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -4,3 +4,4 @@ mod access;
 mod fan_out;
 mod fixture;
 mod mirror;
+mod row_proofs;

@@ -44,6 +44,8 @@ pub struct Driver {
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
     open_requests: FxHashMap<RequestId, (ResponseSink, OwnedSemaphorePermit)>,
+    /// A request that is always open, and therefore does not make the link busy.
+    subscription: Option<RequestId>,
     is_serving: Option<bool>,
 }
 
@@ -63,6 +65,7 @@ impl Driver {
             options,
             commands,
             open_requests: FxHashMap::default(),
+            subscription: None,
             is_serving: None,
         }
     }
@@ -169,7 +172,8 @@ impl Driver {
                 () = &mut timer => {
                     let has_received = reader.take_progress();
                     self.is_receiving.send_replace(has_received && reader.has_partial_frame());
-                    if heartbeat.advance(has_received, !self.open_requests.is_empty())? {
+                    let is_busy = self.open_requests.keys().any(|&id| Some(id) != self.subscription);
+                    if heartbeat.advance(has_received, is_busy)? {
                         writer.queue_message(&ClientMessage::Ping);
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
@@ -184,6 +188,9 @@ impl Driver {
     fn handle_command(&mut self, command: Command, writer: &mut FrameWriter) {
         match command {
             Command::Start(id, request, sink, slot) => {
+                if let Request::SubscribeRowProofs = *request {
+                    self.subscription = Some(id);
+                }
                 self.open_requests.insert(id, (sink, slot));
                 writer.queue_message(&ClientMessage::Request(id, *request));
             }

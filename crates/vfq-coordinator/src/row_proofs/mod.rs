@@ -1,0 +1,206 @@
+//! Relays requests for row proofs to owners, and their proofs to analysts.
+//!
+//! Owners schedule the proving themselves. The relay bounds what one analyst can make it send and
+//! hold: the rate of tasks, and the bytes of proofs that the analyst has not read.
+
+mod subscription;
+
+use std::collections::HashSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
+use vfq_core::encoding::decode;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::state::MAX_ENROLLMENTS;
+use vfq_net::Responder;
+use vfq_net::limits::MAX_SCAN_BYTES;
+use vfq_net::proofs::MissingReason;
+use vfq_net::protocol::{RequestError, Response};
+use vfq_net::row_proofs::{
+    HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, PART_BYTES, RowProofOutcome, RowProofRequest,
+    RowProofTask, TaskReport,
+};
+
+use self::subscription::Subscriptions;
+
+/// The rate at which one analyst's scans may reach any one owner.
+const SCAN_BYTES_PER_OWNER_SECOND: f64 = (256 << 10) as f64;
+/// The rate at which they may reach all owners together.
+const SCAN_BYTES_PER_SECOND: f64 = (8 << 20) as f64;
+/// Shorter scans count as this size, for the work that does not depend on their size.
+const MIN_CHARGED_SCAN_BYTES: usize = 512;
+/// An analyst may exceed those rates by the bytes of this much time.
+const SCAN_BURST: Duration = Duration::from_secs(4);
+/// The most bytes of one request's proofs in transfer, and the most that wait for the analyst.
+const WINDOW_BYTES: usize = 4 << 20;
+/// The most of the window that one owner can hold.
+const MAX_OWNER_WINDOW_BYTES: usize = WINDOW_BYTES / 32;
+const UNSENT_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The state of the relay.
+#[derive(Default)]
+pub struct RowProofRelay {
+    pub subscriptions: Subscriptions,
+    /// When each analyst's requests would end at the sustained rate (generic cell rate algorithm).
+    charged_until: Mutex<FxHashMap<MemberId, Instant>>,
+}
+
+/// The way back to the analyst of one request.
+struct Delivery<'a> {
+    responder: &'a Responder,
+    alter_response: &'a (dyn Fn(Response) -> Response + Sync),
+    window: Semaphore,
+}
+
+impl RowProofRelay {
+    /// Sends one final outcome for each target to `responder`, through `alter_response`. Dropping
+    /// the future cancels the owners' tasks.
+    pub async fn collect_proofs(
+        &self,
+        analyst: MemberId,
+        request: RowProofRequest,
+        responder: &Responder,
+        alter_response: &(dyn Fn(Response) -> Response + Sync),
+    ) -> Result<(), RequestError> {
+        check_request(&request)?;
+        self.charge_request(analyst, &request, Instant::now())?;
+        let RowProofRequest { scans, targets, priority } = request;
+        let first_part_bytes = PART_BYTES.min(WINDOW_BYTES / targets.len().max(1)) as u32;
+        let delivery =
+            &Delivery { responder, alter_response, window: Semaphore::new(WINDOW_BYTES) };
+        let relays = targets.into_iter().map(|(owner, version)| {
+            let task =
+                RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
+            async move {
+                let result = self.run_task(owner, task, delivery).await;
+                delivery.send_outcome(owner, result.unwrap_or_else(RowProofOutcome::Missing));
+            }
+        });
+        FuturesUnordered::from_iter(relays).collect::<()>().await;
+        Ok(())
+    }
+
+    fn charge_request(
+        &self,
+        analyst: MemberId,
+        request: &RowProofRequest,
+        now: Instant,
+    ) -> Result<(), RequestError> {
+        let mut accounts = self.charged_until.lock();
+        let charged_until = accounts.entry(analyst).or_insert(now);
+        if *charged_until >= now + SCAN_BURST {
+            let reason = "the analyst exceeds its rate of requests for row proofs";
+            return Err(RequestError::Overloaded(reason.into()));
+        }
+        let rate =
+            SCAN_BYTES_PER_OWNER_SECOND.min(SCAN_BYTES_PER_SECOND / request.targets.len() as f64);
+        let seconds = request.scans.len().max(MIN_CHARGED_SCAN_BYTES) as f64 / rate;
+        *charged_until = now.max(*charged_until) + Duration::from_secs_f64(seconds);
+        Ok(())
+    }
+
+    /// Returns the final outcome of `task`.
+    async fn run_task(
+        &self,
+        owner: OwnerId,
+        task: RowProofTask,
+        delivery: &Delivery<'_>,
+    ) -> Result<RowProofOutcome, MissingReason> {
+        let mut task = self.subscriptions.start_task(owner, task)?;
+        let (mut reply, mut window_share) = (Vec::new(), None);
+        loop {
+            let (bytes, remaining_bytes) = match task.receive_report().await? {
+                TaskReport::Part { bytes, remaining_bytes } => (bytes, remaining_bytes as usize),
+                TaskReport::Missing(reason) => return Err(reason),
+                TaskReport::Busy => return Ok(RowProofOutcome::Busy),
+                // An owner that holds a share of the window must not keep it without progress.
+                TaskReport::Accepted if window_share.is_some() => {
+                    return Err(MissingReason::Stalled);
+                }
+                TaskReport::Accepted => {
+                    delivery.send_outcome(owner, RowProofOutcome::Accepted);
+                    continue;
+                }
+            };
+            reply.extend_from_slice(&bytes);
+            if reply.len() + remaining_bytes > MAX_PROVED_CELLS_BYTES {
+                return Err(MissingReason::TooLarge);
+            }
+            if remaining_bytes == 0 {
+                return decode(&reply).map(RowProofOutcome::Proof).or(Err(MissingReason::Stalled));
+            }
+            if window_share.is_none() {
+                window_share = Some(delivery.reserve_window(owner, remaining_bytes).await);
+            } else if bytes.len() < PART_BYTES {
+                return Err(MissingReason::Stalled);
+            }
+            task.request_part();
+        }
+    }
+}
+
+impl Delivery<'_> {
+    fn send_outcome(&self, owner: OwnerId, outcome: RowProofOutcome) {
+        self.responder.send((self.alter_response)(Response::RowProof(owner, outcome)));
+    }
+
+    /// Waits until the analyst can take `size_bytes` more, and meanwhile repeats `owner`'s heartbeat.
+    async fn reserve_window(&self, owner: OwnerId, size_bytes: usize) -> SemaphorePermit<'_> {
+        let mut reservation = pin!(async {
+            let share =
+                self.window.acquire_many(size_bytes.min(MAX_OWNER_WINDOW_BYTES) as u32).await;
+            while self.responder.unsent_bytes() > WINDOW_BYTES {
+                sleep(UNSENT_BYTES_POLL_INTERVAL).await;
+            }
+            share.expect("the semaphore stays open")
+        });
+        loop {
+            match timeout(HEARTBEAT_INTERVAL, &mut reservation).await {
+                Ok(share) => return share,
+                Err(_) => self.send_outcome(owner, RowProofOutcome::Accepted),
+            }
+        }
+    }
+}
+
+fn check_request(
+    RowProofRequest { scans, targets, .. }: &RowProofRequest,
+) -> Result<(), RequestError> {
+    let reason = if scans.len() > MAX_SCAN_BYTES {
+        format!("the scans have {} bytes, the limit is {MAX_SCAN_BYTES}", scans.len())
+    } else if targets.len() > MAX_ENROLLMENTS as usize {
+        format!("target count {} exceeds the limit of {MAX_ENROLLMENTS}", targets.len())
+    } else if targets.iter().map(|(owner, _)| owner).collect::<HashSet<_>>().len() < targets.len() {
+        "an owner occurs twice in the targets".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(RequestError::Invalid(reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_net::row_proofs::Priority;
+
+    use super::*;
+
+    #[test]
+    fn each_analyst_has_its_own_rate_which_falls_with_the_target_count() {
+        let (relay, now) = (RowProofRelay::default(), Instant::now());
+        let count_admitted = |analyst, target_count, now| {
+            let targets = (0..target_count).map(|owner| (OwnerId(owner), 1)).collect();
+            let request = RowProofRequest::new(&[], targets, Priority::Save);
+            std::iter::from_fn(|| relay.charge_request(MemberId(analyst), &request, now).ok())
+                .count()
+        };
+        assert_eq!(count_admitted(0, 1, now), 2_048);
+        assert_eq!(count_admitted(1, 4_096, now), 16);
+        assert_eq!(count_admitted(1, 4_096, now + Duration::from_secs(1)), 4);
+    }
+}

@@ -1,0 +1,116 @@
+//! The relay of row proofs, with owners that the tests drive message by message.
+
+use bytes::Bytes;
+use vfq_core::encoding::encode;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_net::proofs::MissingReason;
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::row_proofs::{
+    PART_BYTES, Priority, ProvedCells, RowProofOutcome, RowProofRequest, TaskCommand, TaskId,
+    TaskReport,
+};
+use vfq_net::{Link, LinkError, ResponseStream};
+
+use crate::fixture::{Host, run_with_timeout, start_network};
+
+struct MockOwner {
+    link: Link,
+    commands: ResponseStream,
+}
+
+impl MockOwner {
+    async fn connect(host: &Host, owner: u32) -> Self {
+        let link = host.connect("owner", owner);
+        let commands = link.send_request(Request::SubscribeRowProofs);
+        // Requests start in order, so the subscription exists once this one ends.
+        link.call(Request::ReportRowProofs(Vec::new())).await.unwrap();
+        Self { link, commands }
+    }
+
+    async fn receive_command(&mut self) -> (TaskId, TaskCommand) {
+        match run_with_timeout(self.commands.receive_response()).await.unwrap() {
+            Response::RowProofCommand(id, command) => (id, command),
+            other => panic!("unexpected response {other:?}"),
+        }
+    }
+
+    async fn send_report(&self, id: TaskId, report: TaskReport) {
+        self.link.call(Request::ReportRowProofs(vec![(id, report)])).await.unwrap();
+    }
+}
+
+fn request_proofs(link: &Link, owners: &[u32]) -> ResponseStream {
+    let targets = owners.iter().map(|&owner| (OwnerId(owner), 7)).collect();
+    link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, Priority::Save)))
+}
+
+async fn receive_outcome(outcomes: &mut ResponseStream) -> (u32, RowProofOutcome) {
+    match run_with_timeout(outcomes.receive_response()).await.unwrap() {
+        Response::RowProof(owner, outcome) => (owner.0, outcome),
+        other => panic!("unexpected response {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn assembles_parts_and_reports_absent_and_silent_owners() {
+    let (_network, host, _coordinator) = start_network(3).await;
+    let (mut owner, silent_owner) =
+        (MockOwner::connect(&host, 0).await, MockOwner::connect(&host, 1).await);
+    let mut outcomes = request_proofs(&host.connect("analyst", 1), &[0, 1, 2]);
+    let (id, TaskCommand::Start(task)) = owner.receive_command().await else { panic!("no task") };
+    assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 7, Priority::Save));
+    silent_owner.send_report(id, TaskReport::Missing(MissingReason::Declined)).await;
+
+    let expected =
+        ProvedCells { cells: vec!["cells".into()], proof: vec![7; 3 * PART_BYTES].into() };
+    let mut reply = Bytes::from(encode(&expected));
+    while !reply.is_empty() {
+        let bytes = reply.split_to(PART_BYTES.min(reply.len()));
+        owner
+            .send_report(id, TaskReport::Part { bytes, remaining_bytes: reply.len() as u32 })
+            .await;
+        if !reply.is_empty() {
+            assert_eq!(owner.receive_command().await, (id, TaskCommand::SendPart));
+        }
+    }
+    let mut actual = Vec::new();
+    for _ in 0..3 {
+        actual.push(receive_outcome(&mut outcomes).await);
+    }
+    actual.sort_by_key(|(owner, _)| *owner);
+    let [stalled, offline] =
+        [MissingReason::Stalled, MissingReason::Offline].map(RowProofOutcome::Missing);
+    assert_eq!(actual, [(0, RowProofOutcome::Proof(expected)), (1, stalled), (2, offline)]);
+    assert!(matches!(outcomes.receive_response().await, Ok(Response::Done)));
+}
+
+#[tokio::test]
+async fn forwards_acceptance_cancellation_and_disconnection() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let (mut owner, analyst) = (MockOwner::connect(&host, 0).await, host.connect("analyst", 0));
+    let mut outcomes = request_proofs(&analyst, &[0]);
+    let (id, _) = owner.receive_command().await;
+    owner.send_report(id, TaskReport::Accepted).await;
+    assert_eq!(receive_outcome(&mut outcomes).await, (0, RowProofOutcome::Accepted));
+    drop(outcomes);
+    assert_eq!(owner.receive_command().await, (id, TaskCommand::Cancel));
+
+    let mut outcomes = request_proofs(&analyst, &[0]);
+    owner.receive_command().await;
+    drop(owner);
+    let offline = RowProofOutcome::Missing(MissingReason::Offline);
+    assert_eq!(receive_outcome(&mut outcomes).await, (0, offline));
+}
+
+#[tokio::test]
+async fn refuses_repeated_targets_and_other_roles() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let (analyst, owner) = (host.connect("analyst", 0), host.connect("owner", 0));
+    let error = request_proofs(&analyst, &[0, 0]).receive_response().await.unwrap_err();
+    assert!(matches!(error, LinkError::Request(RequestError::Invalid(_))), "{error}");
+    for mut responses in
+        [request_proofs(&owner, &[0]), analyst.send_request(Request::SubscribeRowProofs)]
+    {
+        assert_eq!(responses.receive_response().await.unwrap_err(), RequestError::Forbidden.into());
+    }
+}

@@ -1,0 +1,121 @@
+//! The messages of the row-proof service.
+//!
+//! An owner subscribes to [`TaskCommand`]s at each of its coordinators, and answers with
+//! [`TaskReport`]s in any order. The coordinator fetches a proof in parts, so that it neither
+//! occupies the owner's uplink for long nor arrives faster than the analyst reads.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::encode;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::row_scan::RowScan;
+
+use crate::proofs::MissingReason;
+
+/// The interval at which an owner repeats that it has accepted an unfinished task.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// The size of every part of a proof but the first and the last.
+pub const PART_BYTES: usize = 32 << 10;
+/// The largest encoded [`ProvedCells`].
+pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
+
+/// An analyst's request for one row proof from each of several owners.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowProofRequest {
+    /// An encoded list of [`RowScan`]s, which the coordinator does not parse.
+    pub scans: Bytes,
+    /// Distinct owners, each with the version of its root to prove against.
+    pub targets: Vec<(OwnerId, u64)>,
+    /// Selects the owners' queue.
+    pub priority: Priority,
+}
+
+/// Why an analyst needs a row proof, most urgent first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Priority {
+    /// An answer waits for the proof of a large contribution.
+    DefaultRule,
+    /// An answer is proved in full.
+    Save,
+    /// Nobody waits for the proof.
+    Background,
+}
+
+/// What a coordinator reports about one target of a [`RowProofRequest`]. Nothing in it is verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowProofOutcome {
+    /// The owner works on the proof. Repeats every [`HEARTBEAT_INTERVAL`] until a final outcome.
+    Accepted,
+    /// The owner's reply. Final.
+    Proof(ProvedCells),
+    /// There will be no proof through this coordinator. Final.
+    Missing(MissingReason),
+    /// This analyst has too many unfinished tasks at the owner, and should ask again later. Final.
+    Busy,
+}
+
+/// An owner's cells for each scan of a request, and their proof.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvedCells {
+    /// For each scan, the result of [`CellCodec::encode_cells`](vfq_core::row_scan::CellCodec).
+    pub cells: Vec<Bytes>,
+    /// The row proof of all of `cells`.
+    pub proof: Bytes,
+}
+
+/// Identifies a task at one coordinator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId(pub u64);
+
+/// One owner's part of a [`RowProofRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowProofTask {
+    /// The member that asked, according to the coordinator.
+    pub analyst: MemberId,
+    /// The version of the owner's root to prove against.
+    pub version: u64,
+    /// Selects the queue.
+    pub priority: Priority,
+    /// [`RowProofRequest::scans`], not yet validated.
+    pub scans: Bytes,
+    /// The most bytes in the first [`TaskReport::Part`], which needs no [`TaskCommand::SendPart`].
+    pub first_part_bytes: u32,
+}
+
+/// A coordinator's message to an owner about one task.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskCommand {
+    /// Starts the task.
+    Start(RowProofTask),
+    /// Asks for the next [`TaskReport::Part`].
+    SendPart,
+    /// Abandons the task.
+    Cancel,
+}
+
+/// An owner's message to a coordinator about one task.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskReport {
+    /// See [`RowProofOutcome::Accepted`].
+    Accepted,
+    /// The next bytes of the encoded [`ProvedCells`].
+    Part {
+        /// The bytes.
+        bytes: Bytes,
+        /// The size of all later parts. The task ends at 0.
+        remaining_bytes: u32,
+    },
+    /// Ends the task without a proof.
+    Missing(MissingReason),
+    /// See [`RowProofOutcome::Busy`].
+    Busy,
+}
+
+impl RowProofRequest {
+    /// Asks each of `targets` for one proof of all of `scans`.
+    pub fn new(scans: &[RowScan], targets: Vec<(OwnerId, u64)>, priority: Priority) -> Self {
+        Self { scans: encode(scans).into(), targets, priority }
+    }
+}
