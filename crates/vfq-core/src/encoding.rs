@@ -41,6 +41,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     }
 }
 
+/// Serializes a byte slice at once. Serde's default encodes the same bytes, but one at a time.
+pub fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
 /// Serde adapter for 32 bytes: hexadecimal in text formats, raw bytes in the binary encoding.
 pub(crate) mod hex_or_raw {
     use super::*;

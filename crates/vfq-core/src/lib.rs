@@ -1,6 +1,7 @@
 //! Schema, query model, log entries, registry state rules and encodings. No I/O and no clock.
 
 pub mod aggregate;
+pub mod assignment;
 pub mod base_schema;
 pub mod batch_hash;
 pub mod bounds;
@@ -17,10 +18,12 @@ pub mod interner;
 pub mod keys;
 pub mod level;
 pub mod merkle;
+pub mod owner_set;
 pub mod plan;
 pub mod predicate;
 pub mod query;
 pub mod root;
+pub mod round;
 pub mod row_scan;
 pub mod rows;
 pub mod scan;

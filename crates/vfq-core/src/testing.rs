@@ -15,6 +15,7 @@ use crate::merkle::{
     prove_consistency,
 };
 use crate::root::{OwnerRoot, VIEW_SLOT_COUNT};
+use crate::round::{EntryProof, ResultRoots, Round, RoundId, RoundProof};
 use crate::schema::{Attribute, MAX_ROW_COUNT};
 use crate::state::{Applied, MAX_CLOCK_STEP_MS, RegistryState, Rejection};
 use crate::sync::{
@@ -214,6 +215,25 @@ impl TestRegistry {
             self.state.network(),
             &derive_key("owner", owner.0),
         ))
+    }
+
+    /// Logs and seals `round`.
+    pub fn open_round(&mut self, round: &Round) -> (RoundId, RoundProof) {
+        let (id, manifest) = (RoundId(self.log.size()), round.to_manifest());
+        let leaves = self.state.open_round(manifest.compute_digest());
+        self.append_leaves(&leaves.expect("the format version has rounds"));
+        self.seal(Vec::new());
+        let entry_proof = self.log.prove_inclusion(id.0, id.checkpoint_size());
+        (id, RoundProof { manifest, entry_proof: entry_proof.expect("the log holds every leaf") })
+    }
+
+    /// Logs and seals `entry`.
+    pub fn log_result_roots(&mut self, entry: ResultRoots) -> Result<EntryProof, Rejection> {
+        let (index, leaves) = (self.log.size(), self.state.admit_result_roots(&entry)?);
+        self.append_leaves(&leaves);
+        let checkpoint = self.seal(Vec::new()).checkpoint.signed.clone();
+        Ok(EntryProof::build(&self.log, checkpoint, index, entry)
+            .expect("the log holds every leaf"))
     }
 
     /// Appends a seal 100 ms after the last one, and signs the checkpoint.

@@ -4,7 +4,6 @@
 //! This crate authenticates peers but verifies no payload: callers check every checkpoint, receipt
 //! and proof that it delivers. `docs/protocol.md` specifies the protocol.
 
-pub mod assignment;
 mod connection;
 pub mod frame;
 pub mod limits;
@@ -25,3 +24,4 @@ pub use listener::Listener;
 pub use registry_client::RegistryClient;
 pub use server::{Responder, Service, serve_connection, serve_requests};
 pub use shape::LinkShape;
+pub use vfq_core::assignment;

@@ -4,8 +4,8 @@
 //! allocation, since a coordinator handles about a million items a second.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
-use vfq_core::encoding::DecodeError;
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::{DecodeError, serialize_bytes};
 use vfq_core::ids::{MemberId, OwnerId};
 
 /// An analyst's request for one proof from each of several owners.
@@ -134,11 +134,6 @@ pub fn decode_items<'a, T: Deserialize<'a>>(
             Ok(item)
         })
     })
-}
-
-/// Serde's default for a slice encodes the same bytes, but one at a time.
-fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
 }
 
 #[cfg(test)]

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{DecodeError, decode, encode, encode_into};
 use crate::hash::Hash;
 use crate::keys::Signed;
+use crate::round::ResultRoots;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use genesis::{Genesis, Limits};
 pub use write::{Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, Write};
@@ -40,6 +41,10 @@ pub enum Entry {
     Seal(Seal),
     /// An admitted write.
     Write(Write),
+    /// Opens a round. It holds the digest of the round's [`Manifest`](crate::round::Manifest).
+    Round(Hash),
+    /// Admits result roots of a round.
+    ResultRoots(ResultRoots),
 }
 
 /// Commits to the registry state, and proves to clients that the checkpoint is recent.

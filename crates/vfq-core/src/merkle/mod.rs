@@ -4,6 +4,7 @@
 //! Verification trusts nothing in a proof, and rejects missing and surplus hashes.
 
 mod frontier;
+mod multiproof;
 mod proof;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use sha2::{Digest, Sha256};
 
 use crate::hash::Hash;
 pub use frontier::Frontier;
+pub use multiproof::{MultiproofLayout, PrunedTree};
 pub use proof::{
     NodeReader, compute_root, compute_root_from_inclusion, prove_consistency, prove_inclusion,
     verify_consistency, verify_inclusion,

@@ -3,7 +3,9 @@
 //! Applying a delta checks only its structure. The receiver must compare the resulting root with
 //! the one in a verified seal.
 
-use serde::de::Error as _;
+use std::fmt;
+
+use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::owner_entry::{OwnerEntry, RecordDigests};
@@ -11,6 +13,7 @@ use super::{
     Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState,
     RootPatch, Row, RowProof, hash_state,
 };
+use crate::format_version::read_field;
 use crate::hash::Hash;
 use crate::ids::{MemberId, NetworkId, OwnerId};
 
@@ -200,17 +203,41 @@ impl OwnerState {
     }
 }
 
-/// A snapshot for a registry node: the whole state, with the recent requests.
+/// A snapshot for a registry node: the whole state, with the recent requests and, from format
+/// version 2 on, the open rounds.
 impl Serialize for RegistryState {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.delta_since(0), &self.recent_requests).serialize(serializer)
+        let common = (self.delta_since(0), &self.recent_requests);
+        match self.require_rounds() {
+            Ok(()) => (common, &self.open_rounds).serialize(serializer),
+            Err(_) => (common,).serialize(serializer),
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for RegistryState {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (delta, recent_requests) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { recent_requests, ..Self::apply_delta(None, &delta).map_err(D::Error::custom)? })
+        deserializer.deserialize_tuple(2, SnapshotVisitor)
+    }
+}
+
+struct SnapshotVisitor;
+
+impl<'de> Visitor<'de> for SnapshotVisitor {
+    type Value = RegistryState;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a snapshot of the registry state")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<RegistryState, A::Error> {
+        let (delta, recent_requests) = read_field(&mut fields)?;
+        let mut state = RegistryState::apply_delta(None, &delta).map_err(A::Error::custom)?;
+        state.recent_requests = recent_requests;
+        if state.require_rounds().is_ok() {
+            state.open_rounds = read_field(&mut fields)?;
+        }
+        Ok(state)
     }
 }
 

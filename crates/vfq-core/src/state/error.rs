@@ -8,6 +8,7 @@ use crate::entry::LeafError;
 use crate::hash::Hash;
 use crate::ids::{OwnerId, ViewId};
 use crate::keys::PublicKey;
+use crate::round::RoundId;
 use crate::schema::{Attribute, AttributeError};
 use crate::view::ViewError;
 
@@ -60,6 +61,14 @@ pub enum Rejection {
     UnknownChallenge(u64),
     #[error("invalid evidence: {0}")]
     InvalidEvidence(String),
+    #[error(
+        "a statement without a standing view needs format version 2: run `vfq steward upgrade`"
+    )]
+    RoundsUnsupported,
+    #[error("round {0} is unknown or has expired")]
+    RoundNotOpen(RoundId),
+    #[error("owner {owner} already has a result root in this lane of round {round}")]
+    SecondResultRoot { owner: OwnerId, round: RoundId },
 }
 
 impl Rejection {

@@ -17,6 +17,7 @@ mod owner_rules;
 mod records;
 mod request_rules;
 mod root_patch;
+mod round_rules;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,7 @@ use self::catalog::Settings;
 use self::error::check_limit;
 use self::owner_entry::OwnerEntry;
 use self::request_rules::RecentRequests;
+use self::round_rules::OpenRounds;
 use self::table::{RowProof, Table};
 use crate::base_schema::build_base_schema;
 use crate::checkpoint::is_valid_note_name;
@@ -72,6 +74,7 @@ pub struct RegistryState {
     /// The holder of the key in each current enrollment, revoked ones included.
     key_holders: Arc<HashMap<PublicKey, KeyHolder>>,
     recent_requests: RecentRequests,
+    open_rounds: OpenRounds,
     decoder: EntryDecoder,
 }
 
@@ -260,6 +263,7 @@ impl RegistryState {
         counters.clock_ms +=
             timestamp_ms.saturating_sub(counters.timestamp_ms).clamp(1, MAX_CLOCK_STEP_MS);
         counters.timestamp_ms = timestamp_ms;
+        self.open_rounds.expire_rounds(counters.clock_ms);
         if counters.clock_ms / EXPIRY_INTERVAL_MS > previous_clock_ms / EXPIRY_INTERVAL_MS {
             self.recent_requests.expire_requests(counters.clock_ms);
             self.catalog.expire_views();
@@ -289,6 +293,8 @@ impl RegistryState {
                     return Err(ReplayError::Repeated(applied.index));
                 }
             }
+            Entry::Round(manifest_digest) => drop(self.open_round(*manifest_digest)?),
+            Entry::ResultRoots(roots) => drop(self.admit_result_roots(roots)?),
             Entry::Seal(seal) => {
                 check_limit(
                     "nonce root count",
@@ -314,6 +320,7 @@ impl RegistryState {
             owners: Table::default(),
             key_holders: Arc::default(),
             recent_requests: RecentRequests::default(),
+            open_rounds: OpenRounds::default(),
             decoder: EntryDecoder::default(),
         }
     }

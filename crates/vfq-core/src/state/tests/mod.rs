@@ -2,6 +2,7 @@ mod challenges;
 mod enrollments;
 mod replay;
 mod roots;
+mod rounds;
 mod upgrade;
 mod views;
 

@@ -1,10 +1,10 @@
 //! Assigns each owner to two coordinators by rendezvous hashing.
 //!
 //! Owners and clients compute the assignment independently from the registry's state, so the
-//! weight function is part of the protocol.
+//! weight function is part of the protocol. It also orders the leaves of logged result roots.
 
-use vfq_core::ids::OwnerId;
-use vfq_core::keys::PublicKey;
+use crate::ids::OwnerId;
+use crate::keys::PublicKey;
 
 /// Returns the indexes of `owner`'s primary and secondary coordinator within `coordinator_keys`.
 ///
@@ -38,7 +38,7 @@ mod tests {
 
     fn generate_keys(count: u8) -> Vec<PublicKey> {
         (0..count)
-            .map(|index| vfq_core::keys::SecretKey::from_seed([index; 32]).public_key())
+            .map(|index| crate::keys::SecretKey::from_seed([index; 32]).public_key())
             .collect()
     }
 
