@@ -4,6 +4,7 @@
 //! what is true is made by `vfq-verify`. `docs/querying.md` describes the behavior.
 
 mod answer;
+mod answer_file;
 pub mod audit;
 mod blocking;
 mod clock;
@@ -22,7 +23,11 @@ mod settings;
 mod synchronizer;
 mod view_usage;
 
-pub use answer::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_saved_answer};
+pub use answer::{Answer, AnswerStats};
+pub use answer_file::{
+    ANSWER_FORMAT, ANSWER_FORMAT_V1, SavedAnswer, SavedAnswerV1, verify_answer_file,
+    verify_saved_answer,
+};
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};

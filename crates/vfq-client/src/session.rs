@@ -180,6 +180,10 @@ impl Session {
         });
     }
 
+    pub(crate) fn key(&self) -> &SecretKey {
+        &self.0.key
+    }
+
     pub(crate) fn view_usage(&self) -> &ViewUsage {
         &self.0.view_usage
     }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::{Hash, hash_value};
-use vfq_core::state::{Catalog, CrossCheckStatus, REQUEST_LIFETIME_MS, ViewRecord};
-use vfq_core::view::{View, ViewDefinition};
+use vfq_core::state::{Catalog, REQUEST_LIFETIME_MS};
+use vfq_core::view::ViewDefinition;
 use vfq_files::FileFormat;
 
 const USAGE_FORMAT: FileFormat = FileFormat { magic: b"vfq-view-usage\n", version: 1 };
@@ -39,31 +39,6 @@ impl ViewUsage {
         let path = session_path.map(|path| path.with_added_extension("views"));
         let content = path.as_ref().and_then(|path| USAGE_FORMAT.read(path).ok());
         Self { path, content: Mutex::new(content.unwrap_or_default()) }
-    }
-
-    /// Returns whether an answer from the on-demand view `record` is cross-checked by default.
-    ///
-    /// Another analyst's report spares the check only for a query that has not waited for the
-    /// view, since owners know the question of a waiting query when they commit. After a failure
-    /// the checks continue, so that later answers exclude that owner too.
-    pub fn needs_cross_check(&self, record: &ViewRecord, has_waited: bool) -> bool {
-        let own_result = self.content.lock().cross_checks.get(&record.view.digest).copied();
-        match (record.cross_check_status, own_result) {
-            (CrossCheckStatus::Failed, _) | (CrossCheckStatus::Unchecked, None) => true,
-            (_, Some(has_passed)) => !has_passed,
-            (CrossCheckStatus::Passed, None) => has_waited,
-        }
-    }
-
-    pub fn record_cross_check(&self, view: &View, has_passed: bool, catalog: &Catalog) {
-        let mut content = self.content.lock();
-        let views = &mut content.cross_checks;
-        if views.insert(view.digest, has_passed) != Some(has_passed) {
-            views.retain(|digest, _| {
-                catalog.views().iter().any(|other| other.view.digest == *digest)
-            });
-            self.store_content(&content);
-        }
     }
 
     /// Counts a query that `definition` would have served better, and returns whether they recur.
@@ -108,7 +83,7 @@ fn hash_definition(definition: &ViewDefinition) -> Hash {
 #[cfg(test)]
 mod tests {
     use vfq_core::testing::TestRegistry;
-    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+    use vfq_files::fixtures::get_fixture_path;
 
     use super::*;
 
@@ -118,15 +93,7 @@ mod tests {
         let catalog = registry.state().catalog();
         let record = &catalog.views()[0];
         let definition = &record.view.definition;
-        if should_regenerate_fixtures() {
-            let usage =
-                ViewUsage { content: Mutex::default(), ..ViewUsage::open(Some(&session_path)) };
-            usage.record_cross_check(&record.view, true, catalog);
-            assert!(usage.admit_learning(definition, catalog));
-            assert!((1..RECURRENCE_COUNT).all(|_| !usage.record_occurrence(definition, catalog)));
-        }
         let usage = ViewUsage { path: None, ..ViewUsage::open(Some(&session_path)) };
-        assert!(!usage.needs_cross_check(record, true));
         assert!(!usage.admit_learning(definition, catalog));
         assert!(usage.record_occurrence(definition, catalog));
     }

@@ -142,7 +142,7 @@ fn plan_scans(sql: &str, state: &RegistryState) -> Result<Option<Vec<BoundScan>>
     let options =
         PlanOptions { min_coverage: 1.0, standing_only: true, accept_incomplete_views: false };
     match plan_query(&query, state, &options).map(|planned| planned.outcome) {
-        Ok(Outcome::Ready(plan)) => Ok(Some(bind_plan(&query, &plan, state)?.scans)),
+        Ok(Outcome::Ready(plan)) => Ok(Some(bind_plan(&query, &plan, state)?.view_scans)),
         _ => Ok(None),
     }
 }

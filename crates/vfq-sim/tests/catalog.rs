@@ -218,7 +218,7 @@ impl Network {
                 let size = self.measure_plan(query, &plan).unwrap();
                 let records = self.registry.state().catalog().views().par_iter();
                 let plans =
-                    records.map(|record| Plan { views: vec![record.view.id; plan.views.len()] });
+                    records.map(|record| Plan::Views(vec![record.view.id; plan.views().len()]));
                 optimal_total += plans
                     .filter_map(|plan| self.measure_plan(query, &plan))
                     .reduce(|| size, f64::min);
@@ -243,7 +243,8 @@ impl Network {
     /// Returns `None` if `plan` does not compute `query`.
     fn measure_plan(&self, query: &Query, plan: &Plan) -> Option<f64> {
         let mut proofs = Vec::new();
-        for BoundScan { scan, .. } in bind_plan(query, plan, self.registry.state()).ok()?.scans {
+        for BoundScan { scan, .. } in bind_plan(query, plan, self.registry.state()).ok()?.view_scans
+        {
             self.owners.iter().try_for_each(|(_, trees)| trees.prove(&scan, &mut proofs)).ok()?;
         }
         Some(self.scale_to_network(proofs.len()))

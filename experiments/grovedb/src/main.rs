@@ -107,7 +107,7 @@ fn plan_statements(
         let Outcome::Ready(plan) = plan_query(&query, state, &options)?.outcome else {
             bail!("no standing view serves {}", statement.sql);
         };
-        for bound in bind_plan(&query, &plan, state)?.scans {
+        for bound in bind_plan(&query, &plan, state)?.view_scans {
             scans_by_view.entry(bound.view.id).or_default().push((statement.shape, bound.scan));
         }
     }

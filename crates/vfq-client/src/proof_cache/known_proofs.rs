@@ -60,7 +60,7 @@ impl KnownProofs {
                     tracing::debug!("rejected the cached proof of owner {owner}: {error}");
                 }
                 let scan = &verifier.scans()[scan_index];
-                for (_, proof) in batch.iter().filter(|(owner, _)| scan.has_proof(*owner)) {
+                for (_, proof) in batch.iter().filter(|(owner, _)| scan.slots().is_filled(*owner)) {
                     stats.cached_proof_count += 1;
                     stats.cached_bytes += proof.len() as u64;
                 }
@@ -92,7 +92,7 @@ impl KnownScan {
     fn new(mut matcher: ScanMatcher, scan: &ScanProofs) -> Self {
         let prefixes = vec![Bytes::new(); scan.commitments().len()];
         let mut known = Self { whole_proofs: Vec::new(), prefixes };
-        for (owner, _) in scan.list_missing() {
+        for (owner, _) in scan.slots().list_missing() {
             let Some((bytes, is_whole)) = matcher.find_shared_bytes(owner) else { continue };
             let bytes = matcher.cached.bytes.slice_ref(bytes);
             if is_whole {

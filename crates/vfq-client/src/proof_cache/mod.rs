@@ -72,7 +72,7 @@ impl ProofCache {
     /// Stores the verified proofs of `scans`.
     pub fn store_proofs(&self, scans: &[ScanProofs]) {
         for scan in scans {
-            let proof_bytes = scan.list_proofs().map(|(_, proof)| proof.len()).sum();
+            let proof_bytes = scan.slots().list_filled().map(|(_, proof)| proof.len()).sum();
             let size_bytes = CachedScan::compute_size(proof_bytes, scan.commitments().len());
             if proof_bytes == 0 || size_bytes > self.capacity_bytes / MAX_SCAN_SHARE_DIVISOR {
                 continue;
@@ -106,7 +106,7 @@ impl CachedScan {
         let mut proofs: Vec<_> =
             slot_hashes.map(|slot_hash| CachedProof { slot_hash, byte_range: 0..0 }).collect();
         let mut bytes = Vec::with_capacity(proof_bytes);
-        for (owner, proof) in scan.list_proofs() {
+        for (owner, proof) in scan.slots().list_filled() {
             proofs[owner.index()].byte_range = bytes.len()..bytes.len() + proof.len();
             bytes.extend_from_slice(proof);
         }

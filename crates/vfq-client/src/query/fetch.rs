@@ -79,7 +79,10 @@ pub(super) async fn fetch_proofs(
     let routes = table.get_routes(Preference::for_proof_size(limits.expected_proof_bytes));
     let scans = verifier.scans();
     let owners_by_scan = scans.iter().map(|scan| {
-        scan.list_missing().map(|(owner, _)| owner).filter(|owner| owner.index() < routes.len())
+        scan.slots()
+            .list_missing()
+            .map(|(owner, _)| owner)
+            .filter(|owner| owner.index() < routes.len())
     });
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
@@ -199,9 +202,11 @@ impl Fetch<'_> {
         }
         let mut unavailable_owners = self.table.unavailable_owners.lock();
         for scan in self.verifier.scans() {
-            unavailable_owners.retain(|&owner| !scan.has_proof(owner));
-            let missing =
-                scan.list_missing().filter(|(_, reason)| matches!(reason, Offline | Stalled));
+            unavailable_owners.retain(|&owner| !scan.slots().is_filled(owner));
+            let missing = scan
+                .slots()
+                .list_missing()
+                .filter(|(_, reason)| matches!(reason, Offline | Stalled));
             unavailable_owners.extend(missing.map(|(owner, _)| owner));
         }
     }
@@ -338,7 +343,7 @@ impl Fetch<'_> {
     /// Records which proofs of `batch` the verifier has accepted.
     fn record_batch(&mut self, scan_index: usize, mut batch: Vec<ReceivedProof>) {
         let scan = &self.verifier.scans()[scan_index];
-        for invalid in batch.extract_if(.., |proof| scan.needs_proof(proof.owner)) {
+        for invalid in batch.extract_if(.., |proof| scan.slots().is_missing(proof.owner)) {
             self.scatter.record_failure(
                 invalid.request,
                 invalid.owner,

@@ -2,8 +2,6 @@
 //! that checkpoint is still fresh.
 
 mod admission;
-mod code_search;
-mod cross_check;
 mod fetch;
 mod options;
 mod pacer;
@@ -15,16 +13,12 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, ReportedReason, VerifiedAnswer, validate_request,
-};
+use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
 
 use self::admission::request_admission;
-use self::code_search::CodeSearch;
 use self::fetch::{FetchLimits, fetch_proofs};
 pub use self::options::{CrossCheckMode, Progress, QueryOptions};
 use self::planning::{PlannedQuery, plan_statements};
-use crate::blocking::run_blocking;
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::{KnownProofs, ProofCache};
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
@@ -63,19 +57,14 @@ impl Session {
         let _guard = self.limiter().map(|(limiter, key)| limiter.admit_query(key)).transpose()?;
         request_admission(&synchronizer.coordinators.get_table()).await?;
         let mut stats = AnswerStats::default();
-        let mut code_search: Option<CodeSearch> = None;
         // Holds a round's proofs for the next round, however large they are.
         let mut carried_proofs = ProofCache::new(0);
         let mut refetch_permit = None;
         loop {
-            let mut planned = plan_statements(self, sqls, options, &mut stats).await?;
-            code_search = code_search.or_else(|| CodeSearch::new(&planned, options));
-            code_search.iter().for_each(|search| search.plan_round(&mut planned));
-            let PlannedQuery { snapshot, statements, estimated_bytes } = planned;
+            let PlannedQuery { snapshot, statements, estimated_bytes } =
+                plan_statements(self, sqls, options, &mut stats).await?;
             let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
-            let has_cross_checks =
-                statements.iter().any(|(other, _)| !other.cross_checks.is_empty());
             let mut verifier =
                 AnswerVerifier::new(&snapshot.state, options.get_policy(), statements)
                     .map_err(QueryError::InvalidRequest)?;
@@ -87,35 +76,28 @@ impl Session {
             self.collect_proofs(&mut verifier, &known, estimated_bytes, options, &mut stats)
                 .await?;
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
-            let is_outdated = !is_fresh();
-            if is_outdated || code_search.is_some() {
+            if !is_fresh() {
                 carried_proofs = ProofCache::new(usize::MAX);
                 carried_proofs.store_proofs(verifier.scans());
-            }
-            if is_outdated {
                 if let (None, Some((limiter, _))) = (&refetch_permit, self.limiter()) {
                     refetch_permit = Some(limiter.acquire_refetch_permit().await);
                 }
                 continue;
             }
 
-            let result = finish_answer(verifier, has_cross_checks, &mut stats).await;
-            if code_search.as_mut().is_some_and(|search| search.continue_after(&result)) {
-                continue;
-            }
+            let result = measure_cpu_time(&mut stats.verify_cpu_time, || verifier.finish());
             let summary = match &result {
                 Ok(verified) => verified.summary(),
                 Err(AnswerError::Refused(summary)) => summary,
                 Err(error) => return Err(QueryError::InvalidRequest(error.clone())),
             };
-            cross_check::record_cross_checks(self, summary);
             // This is the moment of acceptance. The process may have been suspended since the
             // first test, which only avoids discarding proofs.
             synchronizer.check_history()?;
             if is_fresh() {
                 stats.latency = start.elapsed();
                 return match result {
-                    Ok(verified) => Ok(Answer { verified, stats }),
+                    Ok(verified) => Ok(Answer::new(verified, stats, self.key())),
                     Err(_) => Err(QueryError::Refused { summary: summary.clone().into(), stats }),
                 };
             }
@@ -151,7 +133,7 @@ impl Session {
             }
             limits.max_proof_bytes = MAX_PROOF_BYTES;
         }
-        let reasons = verifier.scans().iter().flat_map(|scan| scan.list_missing());
+        let reasons = verifier.scans().iter().flat_map(|scan| scan.slots().list_missing());
         let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
         match failures.max_by_key(|(_, reason)| *reason) {
             Some((owner, reason))
@@ -169,18 +151,4 @@ impl Session {
             _ => Ok(()),
         }
     }
-}
-
-/// Cross-checks compare totals owner by owner, which would delay this thread's other tasks.
-async fn finish_answer(
-    verifier: AnswerVerifier,
-    has_cross_checks: bool,
-    stats: &mut AnswerStats,
-) -> Result<VerifiedAnswer, AnswerError> {
-    let mut cpu_time = stats.verify_cpu_time;
-    let finish = move || (measure_cpu_time(&mut cpu_time, || verifier.finish()), cpu_time);
-    let result;
-    (result, stats.verify_cpu_time) =
-        if has_cross_checks { run_blocking(finish).await } else { finish() };
-    result
 }

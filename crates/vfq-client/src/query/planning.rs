@@ -12,7 +12,6 @@ use vfq_sql::{
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::Statement;
 
-use super::cross_check::add_cross_checks;
 use super::view_wait::{ViewWait, poll_state};
 use super::{Progress, QueryOptions};
 use crate::synchronizer::Snapshot;
@@ -52,7 +51,7 @@ pub(super) async fn plan_statements(
         PlanOptions { min_coverage, standing_only, accept_incomplete_views: false };
     let mut snapshot = session.get_recent_snapshot().await?;
     let mut wait = ViewWait::default();
-    let mut draft = loop {
+    let draft = loop {
         let state = &snapshot.state;
         let draft = Draft::new(sqls, state, &plan_options)?;
         let is_ready = draft.required_views.is_empty();
@@ -82,11 +81,7 @@ pub(super) async fn plan_statements(
     };
 
     draft.maintain_views(session, &snapshot.state);
-    let mut statements: Vec<_> = draft.statements.into_iter().zip(draft.queries).collect();
-    let is_first_use =
-        |record: &ViewRecord| session.view_usage().needs_cross_check(record, stats.waited_for_view);
-    draft.estimated_bytes +=
-        add_cross_checks(&mut statements, &snapshot.state, options.cross_check, is_first_use);
+    let statements = draft.statements.into_iter().zip(draft.queries).collect();
     Ok(PlannedQuery { snapshot, statements, estimated_bytes: draft.estimated_bytes })
 }
 
@@ -120,7 +115,7 @@ impl Draft {
     /// Returns the on-demand views that the statements use, and the declared views that they await.
     fn list_on_demand_views<'a>(&self, state: &'a VerifiedState) -> Vec<&'a ViewRecord> {
         let catalog = state.catalog();
-        let used = self.statements.iter().flat_map(|statement| &statement.plan.views);
+        let used = self.statements.iter().flat_map(|statement| statement.plan.views());
         let required = self.required_views.iter().map(|other| catalog.find_view(&other.definition));
         let used = used
             .filter_map(|&id| catalog.get_view(id))

@@ -1,7 +1,6 @@
 //! Runs real sessions over TLS against mock coordinators, which can misbehave.
 
 mod answers;
-mod code_search;
 mod faults;
 mod history;
 mod network;

@@ -73,7 +73,7 @@ async fn sweep_yields_the_proofs_of_a_session_without_a_cache() {
         let uncached = count_days(&uncached_session, month, 1 + step).await;
         assert_eq!(answer.contributions(), uncached.contributions());
         assert_eq!(uncached.stats.cached_bytes, 0);
-        answer.to_saved().verify(session.trust()).unwrap();
+        vfq_client::verify_answer_file(answer.encode_file(), session.trust()).unwrap();
         received_bytes += answer.stats.answer_bytes;
         uncached_bytes += uncached.stats.answer_bytes;
     }

@@ -3,17 +3,27 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use super::{BoundPlan, Quantity};
+use super::{BoundPlan, BoundRowScan, Quantity};
 use crate::aggregate::{Aggregate, MeasureTotal};
-use crate::query::{HavingColumn, Query, QueryColumn, Term};
+use crate::query::{HavingColumn, OwnerColumn, Query, QueryColumn, Term};
+use crate::row_scan::RowScan;
 use crate::scan::{GroupKey, GroupTotals};
 use crate::table::{Cell, CellType, ResultColumn, ResultRow, ResultTable};
 use crate::value::Value;
-use crate::view::View;
 
 /// The totals of one result group. The sum of [`Quantity::Rows`] is that of `owner_id` if the
 /// query aggregates it. Any other quantity that only counts has a sum of 0.
 type Totals = BTreeMap<Quantity, MeasureTotal>;
+
+/// A result, and the groups of the scans that its rows depend on.
+#[derive(Debug, Clone)]
+pub struct Evaluation {
+    /// The result.
+    pub table: ResultTable,
+    /// For each scan and each of its groups in key order, the returned cell that the group adds
+    /// to, if any. Returned rows that differ only in a key on `owner_id` count as one cell.
+    pub cell_indexes: Vec<Vec<Option<usize>>>,
+}
 
 impl BoundPlan {
     /// Returns the query that the plan computes.
@@ -21,12 +31,24 @@ impl BoundPlan {
         &self.query
     }
 
-    /// Builds the result from `scan_totals`, the verifier's output for each of `scans`.
-    pub fn build_table(&self, scan_totals: Vec<GroupTotals>) -> ResultTable {
+    /// Keeps those measures of a cell of the scan with `scan_index` that its row scan has.
+    pub fn select_measures(&self, scan_index: usize, cell: &mut Aggregate) {
+        if let Some(view_scan) = self.view_scans.get(scan_index) {
+            let selected = &self.row_scans[scan_index].scan.measures;
+            let mut attributes = view_scan.view.definition.measures.iter();
+            cell.measures.retain(|_| attributes.next().is_some_and(|id| selected.contains(id)));
+        }
+    }
+
+    /// Builds the result from `scan_totals`, the totals of each of `row_scans`.
+    pub fn evaluate(&self, scan_totals: &[GroupTotals]) -> Evaluation {
         let query = &self.query;
         let mut rows = Vec::new();
-        for (keys, totals) in self.merge_totals(scan_totals) {
-            let evaluate = |term| self.evaluate_term(term, &keys, &totals);
+        let list_keys =
+            |totals: &GroupTotals| totals.keys().map(|key| self.evaluate_keys(key)).collect();
+        let scan_keys: Vec<Vec<_>> = scan_totals.iter().map(list_keys).collect();
+        for (keys, totals) in self.merge_totals(scan_totals, &scan_keys) {
+            let evaluate = |term| self.evaluate_term(term, keys, &totals);
             let is_kept = query.having.evaluate(&|column, set| match column {
                 HavingColumn::Key(index) => set.contains(&keys[index]),
                 HavingColumn::Difference(left, right) => {
@@ -44,10 +66,10 @@ impl BoundPlan {
                 };
                 let sort_terms =
                     query.order.iter().map(|key| key.term).chain((0..keys.len()).map(Term::Key));
-                rows.push((sort_terms.map(evaluate).collect::<Vec<_>>(), row));
+                rows.push((sort_terms.map(evaluate).collect::<Vec<_>>(), keys, row));
             }
         }
-        rows.sort_by(|(left, _), (right, _)| self.compare_rows(left, right));
+        rows.sort_by(|(left, ..), (right, ..)| self.compare_rows(left, right));
         let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
         let columns = query.outputs.iter().map(|output| ResultColumn {
@@ -55,28 +77,48 @@ impl BoundPlan {
             term: output.term,
             cell_type: self.get_cell_type(output.term),
         });
-        ResultTable {
-            columns: columns.collect(),
-            rows: rows.into_iter().skip(offset).take(limit).map(|(_, row)| row).collect(),
+        let (mut cells, mut returned_rows) = (BTreeMap::new(), Vec::new());
+        for (_, keys, row) in rows.into_iter().skip(offset).take(limit) {
+            let next_index = cells.len();
+            cells.entry(self.omit_owner_id(keys)).or_insert(next_index);
+            returned_rows.push(row);
+        }
+        let find_cell = |keys: &Vec<Value>| cells.get(&self.omit_owner_id(keys)).copied();
+        Evaluation {
+            table: ResultTable { columns: columns.collect(), rows: returned_rows },
+            cell_indexes: scan_keys
+                .iter()
+                .map(|keys| keys.iter().map(find_cell).collect())
+                .collect(),
         }
     }
 
-    fn merge_totals(&self, scan_totals: Vec<GroupTotals>) -> BTreeMap<Vec<Value>, Totals> {
-        assert_eq!(scan_totals.len(), self.scans.len(), "each scan needs its totals");
-        let mut groups = BTreeMap::<_, Totals>::new();
+    fn omit_owner_id<'a>(&self, keys: &'a [Value]) -> Vec<&'a Value> {
+        let keys = self.query.groups.iter().zip(keys);
+        let keys = keys.filter(|(group, _)| group.column != QueryColumn::Owner(OwnerColumn::Id));
+        keys.map(|(_, key)| key).collect()
+    }
+
+    /// Adds up `scan_totals` by `scan_keys`, the result group of each of their groups.
+    fn merge_totals<'a>(
+        &self,
+        scan_totals: &[GroupTotals],
+        scan_keys: &'a [Vec<Vec<Value>>],
+    ) -> BTreeMap<&'a [Value], Totals> {
+        assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
+        let mut groups = BTreeMap::<&[Value], Totals>::new();
         if self.query.groups.is_empty() {
-            groups.insert(Vec::new(), Totals::new());
+            groups.insert(&[], Totals::new());
         }
         let aggregates_owner_id = self.query.aggregates_owner_id();
-        for ((scan, role), scan_totals) in self.scans.iter().zip(&self.scan_roles).zip(scan_totals)
-        {
-            for (key, aggregate) in scan_totals {
-                let totals = groups.entry(self.evaluate_keys(&key)).or_default();
+        for (index, BoundRowScan { scan, .. }) in self.row_scans.iter().enumerate() {
+            for ((key, aggregate), keys) in scan_totals[index].iter().zip(&scan_keys[index]) {
+                let totals = groups.entry(keys).or_default();
                 let last_key = self.partitions[key.partition as usize].last();
                 let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
-                for &quantity in &role.quantities {
+                for &quantity in &self.quantities[index] {
                     let total = totals.entry(quantity).or_default();
-                    let addend = select_total(quantity, &scan.view, &aggregate, owner_id);
+                    let addend = select_total(quantity, scan, aggregate, owner_id);
                     *total = total.checked_add(addend).expect(
                         "2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow",
                     );
@@ -151,14 +193,14 @@ impl BoundPlan {
 
 fn select_total(
     quantity: Quantity,
-    view: &View,
+    scan: &RowScan,
     aggregate: &Aggregate,
     owner_id: Option<i64>,
 ) -> MeasureTotal {
     match quantity {
         Quantity::Measure(id) => {
-            let index = view.definition.measures.binary_search(&id);
-            aggregate.measures[index.expect("binding checked that the view has the measure")]
+            let index = scan.measures.binary_search(&id);
+            aggregate.measures[index.expect("binding gave the scan its measures")]
         }
         Quantity::Values(_) | Quantity::Rows => {
             let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));

@@ -1,6 +1,6 @@
 //! Plans, and the check that a plan computes its query.
 //!
-//! A plan only chooses views. [`bind_plan`] derives the scans from the query, so no plan, however
+//! A plan only chooses views, or none. [`bind_plan`] derives the scans from the query, so no plan, however
 //! it was made, can change what the result means.
 
 mod evaluation;
@@ -15,18 +15,20 @@ use serde::{Deserialize, Serialize};
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::ids::{AttributeId, OwnerId, ViewId};
-use crate::predicate::Predicate;
 use crate::query::Query;
+use crate::row_scan::RowScan;
 use crate::scan::Scan;
 use crate::state::{Catalog, RegistryState};
 use crate::value::Value;
-use crate::view::{Dimension, View};
+use crate::view::{Dimension, MAX_MEASURES, View};
 
 /// The planner's choices.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plan {
-    /// The view for each of [`Decomposition::subqueries`].
-    pub views: Vec<ViewId>,
+pub enum Plan {
+    /// Owners prove scans of these views, one for each of [`Decomposition::subqueries`].
+    Views(Vec<ViewId>),
+    /// Owners evaluate the row scans, and commit their results in a round.
+    OnDemand,
 }
 
 /// The scans that compute a query at one registry state.
@@ -36,10 +38,12 @@ pub struct BoundPlan {
     pub selected_owners: Vec<OwnerId>,
     /// The attributes that an owner must hold to contribute.
     pub required_attributes: BTreeSet<AttributeId>,
-    /// The scans. Their targets can lack the view or an attribute.
-    pub scans: Vec<BoundScan>,
-    /// What each of `scans` contributes to the result.
-    pub scan_roles: Vec<ScanRole>,
+    /// The scans. Their targets can lack an attribute.
+    pub row_scans: Vec<BoundRowScan>,
+    /// For [`Plan::Views`], the scan of a view that totals the same rows as each of `row_scans`.
+    pub view_scans: Vec<BoundScan>,
+    /// The quantities that the result takes from each of `row_scans`.
+    quantities: Vec<Vec<Quantity>>,
     query: Query,
     catalog: Catalog,
     partitions: Vec<Vec<Value>>,
@@ -57,14 +61,13 @@ pub struct BoundScan {
     pub targets: Vec<(OwnerId, u32)>,
 }
 
-/// The meaning of one scan in terms of rows.
+/// A row scan with the owners that must answer it.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct ScanRole {
-    /// The scan totals exactly the rows that satisfy this condition.
-    pub row_filter: Predicate<AttributeId>,
-    /// The quantities that the result takes from the scan.
-    pub quantities: Vec<Quantity>,
-    owner_class: usize,
+pub struct BoundRowScan {
+    /// What each target totals.
+    pub scan: RowScan,
+    /// The owners, ascending, each with its partition.
+    pub targets: Vec<(OwnerId, u32)>,
 }
 
 /// The reason that a plan does not compute a query.
@@ -86,7 +89,19 @@ pub enum PlanError {
     UnsuitableView(ViewId),
 }
 
-/// Derives the scans with which the views of `plan` compute `query`.
+impl Plan {
+    /// Returns whether owners answer in a round.
+    pub fn is_on_demand(&self) -> bool {
+        !matches!(self, Self::Views(_))
+    }
+
+    /// Returns the views that the plan reads.
+    pub fn views(&self) -> &[ViewId] {
+        if let Self::Views(views) = self { views } else { &[] }
+    }
+}
+
+/// Derives the scans with which `plan` computes `query`.
 pub fn bind_plan(
     query: &Query,
     plan: &Plan,
@@ -94,42 +109,62 @@ pub fn bind_plan(
 ) -> Result<BoundPlan, PlanError> {
     let Decomposition { subqueries, owner_classes, partitions, dimensions } =
         Decomposition::new(query, state)?;
-    if plan.views.len() != subqueries.len() {
-        return Err(PlanError::WrongViewCount(plan.views.len(), subqueries.len()));
-    }
-    let (mut scans, mut scan_roles) = (Vec::<BoundScan>::new(), Vec::<ScanRole>::new());
-    for (subquery, &id) in subqueries.into_iter().zip(&plan.views) {
-        let view = &state.catalog().get_view(id).ok_or(PlanError::UnsuitableView(id))?.view;
-        let scan = subquery.build_scan(view).ok_or(PlanError::UnsuitableView(id))?;
-        let Subquery { owner_class, filter, quantity, .. } = subquery;
-        let mut earlier = scans.iter().zip(&mut scan_roles);
-        match earlier.find(|(bound, role)| role.owner_class == owner_class && bound.scan == scan) {
-            Some((_, role)) => role.quantities.push(quantity),
-            None => {
-                scans.push(BoundScan {
-                    view: view.clone(),
-                    scan,
-                    targets: owner_classes[owner_class].clone(),
-                });
-                scan_roles.push(ScanRole {
-                    row_filter: filter,
-                    quantities: vec![quantity],
-                    owner_class,
-                });
-            }
-        }
+    if !plan.is_on_demand() && plan.views().len() != subqueries.len() {
+        return Err(PlanError::WrongViewCount(plan.views().len(), subqueries.len()));
     }
     let mut selected_owners: Vec<_> =
         owner_classes.iter().flatten().map(|&(owner, _)| owner).collect();
     selected_owners.sort();
-    Ok(BoundPlan {
+    let mut bound = BoundPlan {
         selected_owners,
         required_attributes: query.list_attributes(),
-        scans,
-        scan_roles,
+        row_scans: Vec::new(),
+        view_scans: Vec::new(),
+        quantities: Vec::new(),
         query: query.clone(),
         catalog: state.catalog().clone(),
         partitions,
         dimensions,
-    })
+    };
+    for (index, subquery) in subqueries.iter().enumerate() {
+        let targets = &owner_classes[subquery.owner_class];
+        let bind_view = |&id: &ViewId| {
+            let view = &state.catalog().get_view(id).ok_or(PlanError::UnsuitableView(id))?.view;
+            let scan = subquery.build_scan(view).ok_or(PlanError::UnsuitableView(id))?;
+            Ok(BoundScan { view: view.clone(), scan, targets: targets.clone() })
+        };
+        bound.add_subquery(subquery, plan.views().get(index).map(bind_view).transpose()?, targets);
+    }
+    Ok(bound)
+}
+
+impl BoundPlan {
+    /// Assigns the quantity of `subquery` to an earlier scan of the same rows, or to a new one.
+    fn add_subquery(
+        &mut self,
+        subquery: &Subquery,
+        view_scan: Option<BoundScan>,
+        targets: &[(OwnerId, u32)],
+    ) {
+        let scan = subquery.build_row_scan();
+        let shared_index = match &view_scan {
+            Some(view_scan) => self.view_scans.iter().position(|earlier| earlier == view_scan),
+            None => self.row_scans.iter().position(|earlier| {
+                (&earlier.scan.filter, &earlier.scan.groups) == (&scan.filter, &scan.groups)
+                    && earlier.targets == targets
+                    && earlier.scan.measures.len() + scan.measures.len() <= MAX_MEASURES
+            }),
+        };
+        if let Some(index) = shared_index {
+            let measures = &mut self.row_scans[index].scan.measures;
+            measures.extend(scan.measures);
+            measures.sort();
+            measures.dedup();
+            self.quantities[index].push(subquery.quantity);
+        } else {
+            self.row_scans.push(BoundRowScan { scan, targets: targets.to_vec() });
+            self.view_scans.extend(view_scan);
+            self.quantities.push(vec![subquery.quantity]);
+        }
+    }
 }

@@ -8,6 +8,7 @@ use crate::ids::{AttributeId, OwnerId};
 use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::query::{Query, Term};
+use crate::row_scan::{Partition, RowGrouping, RowScan};
 use crate::scan::{Grouping, Scan};
 use crate::schema::Attribute;
 use crate::state::RegistryState;
@@ -83,6 +84,17 @@ impl Decomposition {
 }
 
 impl Subquery {
+    /// Returns the row scan that totals the subquery's rows.
+    pub fn build_row_scan(&self) -> RowScan {
+        let groups = self.groups.iter().map(|&Dimension { attribute, level }| RowGrouping {
+            attribute,
+            partition: Partition::Level(level),
+        });
+        let measures =
+            if let Quantity::Measure(id) = self.quantity { vec![id] } else { Vec::new() };
+        RowScan { filter: self.filter.clone(), groups: groups.collect(), measures }
+    }
+
     /// Returns the scan of `view` that totals exactly the subquery's rows, if there is one.
     pub fn build_scan(&self, view: &View) -> Option<Scan> {
         let definition = &view.definition;

@@ -12,7 +12,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use vfq_client::report::{escape_for_terminal, list_attributes};
 use vfq_client::{
-    ANSWER_FORMAT, Answer, ErrorKind, QueryError, QueryOptions, QuerySettings, Report, SavedAnswer,
+    Answer, ErrorKind, QueryError, QueryOptions, QuerySettings, Report, verify_answer_file,
 };
 use vfq_core::table::Cell;
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, SqlError, split_statements};
@@ -90,13 +90,7 @@ impl Console {
         let min_cell_count = query.map(parse_count).transpose()?;
         let bytes = read_body(body, MAX_UPLOAD_BYTES).await?;
         let trust = self.backend.session.trust().clone();
-        let verify_answer = move || {
-            ANSWER_FORMAT
-                .decode::<SavedAnswer>(&bytes)
-                .map_err(QueryError::InvalidAnswer)?
-                .verify(&trust)
-        };
-        let result = run_blocking(verify_answer).await?;
+        let result = run_blocking(move || verify_answer_file(bytes, &trust)).await?;
         let outcome = match async { Ok((result?, self.backend.session.sync().await?)) }.await {
             Ok((answer, current_state)) => {
                 let discredited = answer.report_discredited_owners(&current_state);
@@ -115,7 +109,7 @@ impl Console {
 
     pub(super) async fn download_saved_answer(&self, id: &str) -> HttpResult {
         let retained = self.find_answer(id)?;
-        let bytes = run_blocking(move || ANSWER_FORMAT.encode(&retained.answer.to_saved())).await?;
+        let bytes = run_blocking(move || retained.answer.encode_file()).await?;
         Ok(build_response("application/octet-stream", bytes))
     }
 

@@ -152,7 +152,7 @@ pub fn plan_query(
     views_to_learn.retain(is_new);
     views_to_learn_if_recurring.retain(is_new);
     let outcome = if required_views.is_empty() {
-        Outcome::Ready(Plan { views: choices.iter().map(|choice| choice.view.id).collect() })
+        Outcome::Ready(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()))
     } else {
         Outcome::NeedsViews(required_views)
     };

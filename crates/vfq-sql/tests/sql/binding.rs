@@ -38,7 +38,7 @@ fn accepts_a_view_only_if_it_determines_the_result() {
         let mut network = Network::new(1);
         let view = network.declare_view(view_clauses);
         let query = network.parse_query(&format_count(query_clauses));
-        let error = bind_plan(&query, &Plan { views: vec![view] }, network.registry.state()).err();
+        let error = bind_plan(&query, &Plan::Views(vec![view]), network.registry.state()).err();
         let expected = (!is_valid).then_some(PlanError::UnsuitableView(view));
         assert_eq!(error, expected, "`{view_clauses}` for `{query_clauses}`");
     }
@@ -55,7 +55,7 @@ fn rejects_a_missing_measure_an_unknown_view_and_a_wrong_view_count() {
         (vec![view], PlanError::WrongViewCount(1, 2)),
     ] {
         assert_eq!(
-            bind_plan(&query, &Plan { views }, network.registry.state()).unwrap_err(),
+            bind_plan(&query, &Plan::Views(views), network.registry.state()).unwrap_err(),
             expected
         );
     }
@@ -73,7 +73,7 @@ fn rejects_a_query_that_does_not_match_the_schema() {
     for edit in edits {
         let mut query = network.parse_query(&format_count("GROUP BY age"));
         edit(&mut query);
-        let result = bind_plan(&query, &Plan { views: vec![ViewId(0)] }, network.registry.state());
+        let result = bind_plan(&query, &Plan::Views(vec![ViewId(0)]), network.registry.state());
         assert_eq!(result.unwrap_err(), PlanError::InvalidQuery);
     }
 }
@@ -84,11 +84,11 @@ fn owner_conditions_select_owners_and_their_scans() {
     let view = network.declare_view("GROUP BY age");
     let query =
         network.parse_query(&format_count("WHERE owner_id <> 3 AND (owner_id = 1 OR age > 50)"));
-    let plan = bind_plan(&query, &Plan { views: vec![view; 2] }, network.registry.state()).unwrap();
+    let plan = bind_plan(&query, &Plan::Views(vec![view; 2]), network.registry.state()).unwrap();
     assert_eq!(plan.selected_owners, [0, 1, 2].map(OwnerId));
-    assert_eq!(plan.scans[0].targets, [(OwnerId(0), 0), (OwnerId(2), 0)]);
-    assert_eq!(plan.scans[1].targets, [(OwnerId(1), 0)]);
-    assert_eq!([0, 1].map(|index| plan.scans[index].scan.filter.is_true()), [false, true]);
+    assert_eq!(plan.view_scans[0].targets, [(OwnerId(0), 0), (OwnerId(2), 0)]);
+    assert_eq!(plan.view_scans[1].targets, [(OwnerId(1), 0)]);
+    assert_eq!([0, 1].map(|index| plan.view_scans[index].scan.filter.is_true()), [false, true]);
 }
 
 #[test]

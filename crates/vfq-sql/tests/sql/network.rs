@@ -68,9 +68,10 @@ impl Network {
 
     /// Returns the distinct views that `sql` reads, or `None` if it has to wait.
     pub fn list_planned_views(&self, sql: &str) -> Option<Vec<ViewId>> {
-        let Outcome::Ready(mut plan) = self.plan_query(sql).unwrap().outcome else { return None };
-        plan.views.dedup();
-        Some(plan.views)
+        let Outcome::Ready(plan) = self.plan_query(sql).unwrap().outcome else { return None };
+        let mut views = plan.views().to_vec();
+        views.dedup();
+        Some(views)
     }
 
     #[track_caller]

@@ -5,20 +5,19 @@
 //! owner appear as excluded. Freshness needs a clock and is the caller's concern.
 
 mod bound_statement;
-mod code_ranking;
-mod comparison;
 mod coverage;
-mod cross_check;
 mod exclusion;
 mod scan_proofs;
+mod scan_results;
+mod slots;
 mod verified;
 mod verifier;
+pub mod version1;
 
-pub use code_ranking::{CodeRanking, PrefixBound};
-pub use comparison::CrossCheckResult;
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
-pub use cross_check::{BoundCrossCheck, CrossCheck};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
-pub use scan_proofs::{ContributionError, ScanContributions, ScanProofs};
+pub use scan_proofs::ScanProofs;
+pub use scan_results::ScanResults;
+pub use slots::{ContributionError, ScanContributions, Slots};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

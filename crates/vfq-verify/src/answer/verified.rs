@@ -9,8 +9,8 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::table::ResultTable;
 
 use super::{
-    Coverage, CoveragePolicy, CoverageReport, CrossCheck, CrossCheckResult, Exclusion,
-    ExclusionReason, PrefixBound, ReportedReason, ScanContributions,
+    Coverage, CoveragePolicy, CoverageReport, Exclusion, ExclusionReason, ReportedReason,
+    ScanContributions,
 };
 use crate::proof::MAX_SCAN_GROUPS;
 use crate::{VerifiedCheckpoint, VerifiedState};
@@ -20,18 +20,14 @@ use crate::{VerifiedCheckpoint, VerifiedState};
 pub struct Statement {
     /// The SQL text.
     pub sql: String,
-    /// The views that compute the result.
+    /// Where owners take their contributions from.
     pub plan: Plan,
-    /// The standing views against which the plan's scans are checked.
-    pub cross_checks: Vec<CrossCheck>,
-    /// For a most-frequent-code table, what spares the plan's scans the rare codes.
-    pub prefix_bound: Option<PrefixBound>,
 }
 
 impl Statement {
-    /// Returns a statement that `plan` alone answers.
+    /// Creates a statement.
     pub fn new(sql: &str, plan: Plan) -> Self {
-        Self { sql: sql.to_owned(), plan, cross_checks: Vec::new(), prefix_bound: None }
+        Self { sql: sql.to_owned(), plan }
     }
 }
 
@@ -58,8 +54,6 @@ pub struct AnswerSummary {
     pub policy: CoveragePolicy,
     /// One or more statements. An owner that is excluded from one is included in none.
     pub statements: Vec<StatementSummary>,
-    /// One element for each scan, of any statement, that was cross-checked.
-    pub cross_checks: Vec<CrossCheckResult>,
 }
 
 /// One statement of an [`AnswerSummary`].

@@ -3,23 +3,25 @@
 use bytes::Bytes;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::{BoundScan, PlanError};
+use vfq_core::plan::PlanError;
 use vfq_core::query::Query;
-use vfq_core::scan::ScanError;
+use vfq_core::row_scan::RowScanError;
+use vfq_core::scan::{GroupTotals, ScanError};
 use vfq_core::state::{OwnerRecord, OwnerStatus};
+use vfq_core::table::ResultTable;
 
-use super::bound_statement::BoundStatement;
+use super::bound_statement::{BoundStatement, ScanList};
 use super::coverage::Participant;
 use super::{
-    AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope, CrossCheck,
-    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, Statement, StatementSummary,
-    VerifiedAnswer,
+    AnswerSummary, Basis, ContributionError, CoveragePolicy, CoverageReport, CoverageScope,
+    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, ScanResults, Slots, Statement,
+    StatementSummary, VerifiedAnswer,
 };
 use crate::VerifiedState;
 
 /// The most statements in one answer.
 pub const MAX_STATEMENTS: usize = 64;
-/// The most scans in one answer, cross-checks included.
+/// The most scans in one answer.
 pub const MAX_SCANS: usize = 1_024;
 
 /// The reason that there is no verified answer.
@@ -36,12 +38,8 @@ pub enum AnswerError {
     Plan(PlanError),
     #[error(transparent)]
     Scan(#[from] ScanError),
-    #[error("view {} cannot cross-check scan {}", .0.view, .0.scan_index)]
-    InvalidCrossCheck(CrossCheck),
-    #[error("the prefix bound does not apply to the statement")]
-    InvalidPrefixBound,
-    #[error("a code of an unopened prefix could belong in the result")]
-    IncompleteRanking,
+    #[error(transparent)]
+    RowScan(#[from] RowScanError),
     #[error("there are contributions to {actual} scans, but the plans have {expected} scans")]
     ScanCount { expected: usize, actual: usize },
     #[error("the contribution of owner {owner} is rejected: {error}")]
@@ -60,6 +58,7 @@ pub struct AnswerVerifier {
     /// Indexed by owner id, with the exclusions that follow from the state alone.
     participants: Vec<Option<Participant>>,
     scans: Vec<ScanProofs>,
+    round_scans: Vec<ScanResults>,
 }
 
 /// Checks the parts of a request that do not depend on the registry state.
@@ -81,24 +80,48 @@ impl AnswerVerifier {
         statements: Vec<(Statement, Query)>,
     ) -> Result<Self, AnswerError> {
         validate_request(policy, statements.len())?;
-        let mut scans = Vec::new();
+        let mut scans = ScanList::default();
         let statements = (statements.into_iter())
             .map(|(statement, query)| BoundStatement::new(statement, &query, state, &mut scans))
             .collect::<Result<Vec<_>, _>>()?;
-        let participants = assess_owners(state, policy.scope, &statements, &scans);
-        let expect_proofs = |mut scan: BoundScan| {
-            scan.targets.retain(|(owner, _)| {
-                participants[owner.index()].is_some_and(|other| other.exclusion.is_none())
-            });
-            ScanProofs::new(state, scan)
-        };
-        let scans = scans.into_iter().map(expect_proofs).collect::<Result<_, _>>()?;
-        Ok(Self { state: state.clone(), policy, statements, participants, scans })
+        Self::with_scans(state, policy, statements, scans)
     }
 
-    /// Returns the scans of all plans and cross-checks.
+    pub(super) fn with_scans(
+        state: &VerifiedState,
+        policy: CoveragePolicy,
+        statements: Vec<BoundStatement>,
+        mut scans: ScanList,
+    ) -> Result<Self, AnswerError> {
+        let participants = assess_owners(state, policy.scope, &statements, &scans);
+        let view_targets = scans.view_scans.iter_mut().map(|scan| &mut scan.targets);
+        for targets in
+            view_targets.chain(scans.round_scans.iter_mut().map(|scan| &mut scan.targets))
+        {
+            targets.retain(|(owner, _)| {
+                participants[owner.index()].is_some_and(|other| other.exclusion.is_none())
+            });
+        }
+        let view_scans = scans.view_scans.into_iter().map(|scan| ScanProofs::new(state, scan));
+        let round_scans = scans.round_scans.into_iter().map(|scan| ScanResults::new(state, scan));
+        Ok(Self {
+            state: state.clone(),
+            scans: view_scans.collect::<Result<_, _>>()?,
+            round_scans: round_scans.collect::<Result<_, _>>()?,
+            policy,
+            statements,
+            participants,
+        })
+    }
+
+    /// Returns the scans that owners answer with tree proofs.
     pub fn scans(&self) -> &[ScanProofs] {
         &self.scans
+    }
+
+    /// Returns the scans that owners answer in a round.
+    pub fn round_scans(&self) -> &[ScanResults] {
+        &self.round_scans
     }
 
     /// Returns the version of the root that a proof from `owner` must match.
@@ -117,7 +140,7 @@ impl AnswerVerifier {
 
     /// Records why the contribution of `owner` to one scan is missing, if it is.
     pub fn report_failure(&mut self, scan_index: usize, owner: OwnerId, reason: ReportedReason) {
-        self.scans[scan_index].report_failure(owner, reason);
+        self.scans[scan_index].slots.report_failure(owner, reason);
     }
 
     /// Adds the result of [`VerifiedAnswer::contributions`]. Every proof must be valid, and every
@@ -133,8 +156,7 @@ impl AnswerVerifier {
             if let Some((owner, error)) = scan.add_contributions(saved.proofs).into_iter().next() {
                 return Err(AnswerError::Contribution { owner, error });
             }
-            saved.failures.iter().for_each(|&(owner, reason)| scan.report_failure(owner, reason));
-            if !scan.list_failures().eq(saved.failures) {
+            if !scan.slots.report_saved_failures(&saved.failures) {
                 return Err(AnswerError::UnreportedExclusion(index));
             }
         }
@@ -142,7 +164,7 @@ impl AnswerVerifier {
     }
 
     /// Returns whether the contributions so far meet the threshold, or would if the missing ones
-    /// arrived whose reason satisfies `is_expected`. Cross-checks are not evaluated.
+    /// arrived whose reason satisfies `is_expected`.
     pub fn is_coverage_met(&self, is_expected: impl Fn(ReportedReason) -> bool) -> bool {
         let participants = self.exclude_missing_owners(is_expected);
         self.statements.iter().all(|statement| {
@@ -151,35 +173,48 @@ impl AnswerVerifier {
         })
     }
 
-    /// Excludes every owner that lacks a contribution or fails a cross-check, and computes the
-    /// results from the others.
+    /// Excludes every owner that lacks a contribution, and computes the results from the others.
     pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
-        let mut participants = self.exclude_missing_owners(|_| false);
-        let cross_checks: Vec<_> =
-            self.statements.iter().flat_map(|bound| bound.run_cross_checks(&self.scans)).collect();
-        for &owner in cross_checks.iter().flat_map(|result| &result.failed_owners) {
-            exclude_owner(&mut participants, owner, ExclusionReason::CrossCheckFailed);
-        }
+        let participants = self.exclude_missing_owners(|_| false);
         let summarize = |bound: &BoundStatement| StatementSummary {
             statement: bound.statement.clone(),
             attributes: bound.plan.required_attributes.clone(),
-            basis: bound.find_basis(&self.state),
+            basis: if bound.round_scan_range.is_empty() {
+                Basis::Standing
+            } else {
+                Basis::OnDemand
+            },
             owners: CoverageReport::new(&bound.plan.selected_owners, &participants),
         };
         let statements = self.statements.iter().map(summarize).collect();
-        let summary =
-            AnswerSummary { state: self.state, policy: self.policy, statements, cross_checks };
+        let summary = AnswerSummary { state: self.state, policy: self.policy, statements };
         if summary.find_uncovered_statement().is_some() {
             return Err(AnswerError::Refused(Box::new(summary)));
         }
 
-        let exclusions = summary.statements.iter().flat_map(|statement| &statement.owners.excluded);
-        let excluded: Vec<_> = exclusions.map(|exclusion| exclusion.owner).collect();
-        let (mut totals, contributions): (Vec<_>, _) =
+        let excluded = list_excluded_owners(&participants);
+        let (mut view_totals, contributions): (Vec<_>, _) =
             self.scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
-        let tables = self.statements.iter().map(|bound| bound.build_table(&mut totals));
-        let tables = tables.collect::<Result<_, _>>()?;
-        Ok(VerifiedAnswer { summary, tables, contributions })
+        let (mut round_totals, _): (Vec<_>, Vec<_>) =
+            self.round_scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
+        let tables = self.statements.iter().map(|bound| {
+            let totals = (view_totals[bound.view_scan_range.clone()].iter_mut())
+                .chain(&mut round_totals[bound.round_scan_range.clone()]);
+            build_table(bound, totals.map(std::mem::take).collect())
+        });
+        Ok(VerifiedAnswer { summary, tables: tables.collect(), contributions })
+    }
+
+    /// Excludes `owner` whatever it has contributed.
+    pub(super) fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
+        exclude_owner(&mut self.participants, owner, reason);
+    }
+
+    /// Computes the result of a `statement` on views, over the owners that are now included.
+    pub(super) fn compute_view_table(&self, statement: &BoundStatement) -> ResultTable {
+        let excluded = list_excluded_owners(&self.exclude_missing_owners(|_| false));
+        let scans = self.scans[statement.view_scan_range.clone()].iter();
+        build_table(statement, scans.map(|scan| scan.recompute_totals(&excluded)).collect())
     }
 
     fn exclude_missing_owners(
@@ -187,7 +222,9 @@ impl AnswerVerifier {
         is_expected: impl Fn(ReportedReason) -> bool,
     ) -> Vec<Option<Participant>> {
         let mut participants = self.participants.clone();
-        for (owner, reason) in self.scans.iter().flat_map(ScanProofs::list_failures) {
+        let slots = (self.scans.iter().map(ScanProofs::slots))
+            .chain(self.round_scans.iter().map(ScanResults::slots));
+        for (owner, reason) in slots.flat_map(Slots::list_failures) {
             if reason == ReportedReason::TooManyGroups || !is_expected(reason) {
                 exclude_owner(&mut participants, owner, ExclusionReason::Reported(reason));
             }
@@ -196,12 +233,25 @@ impl AnswerVerifier {
     }
 }
 
+fn build_table(statement: &BoundStatement, mut scan_totals: Vec<GroupTotals>) -> ResultTable {
+    for (scan_index, totals) in scan_totals.iter_mut().enumerate() {
+        totals.values_mut().for_each(|cell| statement.plan.select_measures(scan_index, cell));
+    }
+    statement.plan.evaluate(&scan_totals).table
+}
+
+/// Returns the excluded owners in ascending order.
+fn list_excluded_owners(participants: &[Option<Participant>]) -> Vec<OwnerId> {
+    let owners = (0..).map(OwnerId).zip(participants);
+    owners.filter_map(|(owner, other)| other.as_ref()?.exclusion.map(|_| owner)).collect()
+}
+
 /// Finds the owners that cannot contribute, whatever they send.
 fn assess_owners(
     state: &VerifiedState,
     scope: CoverageScope,
     statements: &[BoundStatement],
-    scans: &[BoundScan],
+    scans: &ScanList,
 ) -> Vec<Option<Participant>> {
     let records: Vec<_> = state.owners().collect();
     let mut participants: Vec<_> = records.iter().copied().map(assess_status).collect();
@@ -218,7 +268,7 @@ fn assess_owners(
             }
         }
     }
-    for scan in scans {
+    for scan in &scans.view_scans {
         for &(owner, _) in &scan.targets {
             if !records[owner.index()].has_view(&scan.view) {
                 exclude_owner(&mut participants, owner, ExclusionReason::MissingView);

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT};
+use vfq_core::base_schema::DISPENSE_AMOUNT;
 use vfq_core::entry::{Action, OwnerEnrollment, Write};
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
@@ -9,10 +9,9 @@ use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
 use vfq_core::testing::{TestRegistry, derive_key};
-use vfq_sql::{parse_query, parse_view};
+use vfq_sql::parse_query;
 use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, CrossCheck, PrefixBound, Statement,
-    VerifiedAnswer,
+    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, Statement, VerifiedAnswer,
 };
 use vfq_verify::proof::MAX_SCAN_GROUPS;
 
@@ -47,7 +46,7 @@ fn bind_statement(
 }
 
 fn create_verifier(registry: &TestRegistry, min_coverage: f64) -> AnswerVerifier {
-    let statement = Statement::new(SQL, Plan { views: vec![ViewId(0)] });
+    let statement = Statement::new(SQL, Plan::Views(vec![ViewId(0)]));
     bind_statement(registry, statement, min_coverage).unwrap()
 }
 
@@ -67,7 +66,7 @@ fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
         for batch in order.map(|index| proofs[index].clone()).chunks(batch_size) {
             assert_eq!(verifier.add_contributions(0, batch.to_vec()), []);
         }
-        assert_eq!(verifier.scans()[0].list_missing().count(), 0, "{order:?}");
+        assert_eq!(verifier.scans()[0].slots().list_missing().count(), 0, "{order:?}");
         let answer = verifier.finish().unwrap();
         assert_eq!(list_exclusions(&answer), [1, 3, 4].map(|id| format!("{id} too_many_groups")));
         let counts = answer.table().rows.iter().map(|row| row.record_counts[0]);
@@ -116,28 +115,4 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     assert_eq!(list_exclusions(&answer), ["2 challenge_overdue", "3 no_root"]);
     assert_eq!((answer.coverage().owners, answer.coverage().rows), (1.0 / 3.0, 0.25));
     assert_eq!(Vec::from_iter(answer.table().rows.iter().map(|row| row.record_counts[0])), [1]);
-}
-
-#[test]
-fn only_a_standing_view_can_bound_another_scan() {
-    const RANKING: &str =
-        "SELECT diagnosis_code, COUNT(*) FROM records GROUP BY 1 ORDER BY 2 DESC LIMIT 1";
-    let mut registry = start_registry(1, DIAGNOSIS_CODE);
-    let view_sql = "SELECT COUNT(*) FROM records GROUP BY diagnosis_code, sex";
-    let definition = parse_view(view_sql, registry.state().catalog().attributes()).unwrap();
-    let declaration = Action::DeclareView { definition, estimated_cell_count: 1 };
-    registry.submit_action(declaration, &derive_key("analyst", 0)).unwrap();
-    let (standing_view, on_demand_view) = (ViewId(0), ViewId(1));
-    let statement = Statement::new(RANKING, Plan { views: vec![on_demand_view] });
-    for view in [standing_view, on_demand_view] {
-        let (plan, opened_prefixes) = (Plan { views: vec![view] }, vec!["E11".into()]);
-        let prefix_bound = Some(PrefixBound { prefix_length: 3, plan, opened_prefixes });
-        let cross_checks = vec![CrossCheck { scan_index: 0, view }];
-        for bounded in [
-            Statement { prefix_bound, ..statement.clone() },
-            Statement { cross_checks, ..statement.clone() },
-        ] {
-            assert_eq!(bind_statement(&registry, bounded, 0.0).is_ok(), view == standing_view);
-        }
-    }
 }

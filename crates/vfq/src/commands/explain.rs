@@ -88,7 +88,7 @@ impl Explanation {
         };
         let mut steps: Vec<_> = match planned.outcome {
             Outcome::Ready(plan) => {
-                let scans = bind_plan(query, &plan, state)?.scans;
+                let scans = bind_plan(query, &plan, state)?.view_scans;
                 scans.iter().map(|scan| Step::from_scan(scan, state)).collect()
             }
             Outcome::NeedsViews(requests) => {

@@ -1,7 +1,6 @@
 //! Tests of audits and of the monitor on a running network.
 
 mod commands;
-mod cross_check;
 mod dishonest;
 mod fixture;
 mod framing;

@@ -92,7 +92,7 @@ fn plan_scan(sql: &str, state: &RegistryState) -> Result<BoundScan> {
     let Outcome::Ready(plan) = plan_query(&query, state, &options)?.outcome else {
         bail!("no standing view serves {sql:?}");
     };
-    let mut scans = bind_plan(&query, &plan, state)?.scans;
+    let mut scans = bind_plan(&query, &plan, state)?.view_scans;
     ensure!(scans.len() == 1, "{sql:?} has {} scans, expected 1", scans.len());
     Ok(scans.remove(0))
 }

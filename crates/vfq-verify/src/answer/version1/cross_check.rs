@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use vfq_core::bounds::{Bound, bound_filter};
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
-use vfq_core::plan::{BoundPlan, Quantity, ScanRole};
+use vfq_core::plan::BoundPlan;
+use vfq_core::row_scan::RowScan;
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::state::{Catalog, ViewKind};
 use vfq_core::value::Value;
@@ -26,7 +27,7 @@ pub struct CrossCheck {
 
 /// The scans of a standing view that bound one scan of another view.
 #[derive(Debug, Clone)]
-pub struct BoundCrossCheck {
+pub(super) struct BoundCrossCheck {
     /// The cells that may hold matching rows, then, if that is another non-empty set, the cells
     /// that hold only matching rows.
     pub scans: Vec<Scan>,
@@ -50,8 +51,8 @@ struct SharedGroup {
 impl BoundCrossCheck {
     /// Returns `None` unless `check` names a scan of `plan` and an unfiltered standing view.
     pub fn new(check: CrossCheck, plan: &BoundPlan, catalog: &Catalog) -> Option<Self> {
-        let checked = plan.scans.get(check.scan_index)?;
-        let ScanRole { row_filter, quantities, .. } = &plan.scan_roles[check.scan_index];
+        let checked = plan.view_scans.get(check.scan_index)?;
+        let RowScan { filter: row_filter, measures, .. } = &plan.row_scans[check.scan_index].scan;
         let standing = catalog.get_view(check.view)?;
         let (view, definition) = (&standing.view, &standing.view.definition);
         if standing.kind != ViewKind::Standing || !definition.filter.is_true() {
@@ -77,10 +78,7 @@ impl BoundCrossCheck {
         let is_exact = lower_index == Some(0)
             && shared_groups.len() == groups.len()
             && shared_groups.iter().all(|group| group.standing.level == group.key_level)
-            && quantities.iter().all(|quantity| match quantity {
-                Quantity::Measure(attribute) => definition.measures.contains(attribute),
-                Quantity::Values(_) | Quantity::Rows => true,
-            });
+            && measures.iter().all(|attribute| definition.measures.contains(attribute));
 
         let groups: Vec<_> = shared_groups.iter().map(|group| group.standing).collect();
         let build_scan = |filter| Scan { view: view.id, filter, groups: groups.clone() };

@@ -3,27 +3,16 @@
 //! A [`ScanVerifier`] keeps only the sum over owners, so the accepted proofs are read again, one at
 //! a time. A group's key is decoded and matched with the other view's once, not once per owner.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 
 use vfq_core::aggregate::Aggregate;
 use vfq_core::bounds::is_valid_subset;
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::OwnerId;
 use vfq_core::value::Value;
 use vfq_core::view::View;
 
 use super::{BoundCrossCheck, ScanProofs};
 use crate::proof::ScanVerifier;
-
-/// The outcome of all cross-checks of one scan.
-#[derive(Debug, Clone)]
-pub struct CrossCheckResult {
-    /// The view that the scan reads.
-    pub view: ViewId,
-    /// The number of owners that were compared with their standing views.
-    pub checked_owner_count: usize,
-    /// Those of them that contradict a standing view.
-    pub failed_owners: BTreeSet<OwnerId>,
-}
 
 /// One owner's totals, by the index of a group that both views distinguish.
 type SharedTotals = HashMap<usize, Aggregate>;
@@ -42,13 +31,13 @@ struct Comparison<'a> {
 /// Runs the `checks` of the scan `checked`, each of which comes with the proofs of its own scans.
 ///
 /// An owner that lacks one of the proofs is skipped, since the answer excludes it anyway.
-pub(super) fn compare_owners(
+pub(super) fn list_contradicting_owners(
     checked: &ScanProofs,
     checks: &[(&BoundCrossCheck, &[ScanProofs])],
-) -> CrossCheckResult {
-    let mut owners: Vec<_> = checked.list_proofs().map(|(owner, _)| owner).collect();
+) -> Vec<OwnerId> {
+    let mut owners: Vec<_> = checked.slots().list_filled().map(|(owner, _)| owner).collect();
     for standing in checks.iter().flat_map(|(_, scans)| *scans) {
-        owners.retain(|&owner| standing.has_proof(owner));
+        owners.retain(|&owner| standing.slots().is_filled(owner));
     }
     let mut comparisons: Vec<_> =
         checks.iter().map(|&(check, scans)| Comparison::new(check, scans)).collect();
@@ -57,8 +46,7 @@ pub(super) fn compare_owners(
         let totals = checked.read_owner_totals(&mut reader, owner);
         !comparisons.iter_mut().all(|other| other.is_within_bounds(owner, view, &reader, &totals))
     });
-    let failed_owners = failed_owners.collect();
-    CrossCheckResult { view: view.id, checked_owner_count: owners.len(), failed_owners }
+    failed_owners.collect()
 }
 
 impl<'a> Comparison<'a> {

@@ -4,29 +4,28 @@
 //! over all codes, if it is full and its last count exceeds the count of every other prefix.
 
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::AttributeId;
+use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
-use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::query::{GroupExpression, HavingColumn, Output, Query, QueryColumn, SortKey, Term};
 use vfq_core::table::ResultTable;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
-/// The client's choices for a [`CodeRanking`].
+/// The client's choices for a table of the most frequent codes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixBound {
     /// The number of characters in a prefix.
     pub prefix_length: u8,
     /// The standing views that count the rows of each prefix.
-    pub plan: Plan,
+    pub views: Vec<ViewId>,
     /// The prefixes whose codes are counted one by one.
     pub opened_prefixes: Vec<Value>,
 }
 
 /// A query of the form `GROUP BY code ORDER BY COUNT(*) DESC LIMIT limit` that selects the count.
 #[derive(Debug, Clone)]
-pub struct CodeRanking {
+pub(super) struct CodeRanking {
     query: Query,
     attribute: AttributeId,
     limit: u64,
@@ -46,11 +45,6 @@ impl CodeRanking {
             count_index: query.outputs.iter().position(|output| output.term == Term::CountRows)?,
             query: query.clone(),
         })
-    }
-
-    /// Returns the ranked attribute.
-    pub fn attribute(&self) -> AttributeId {
-        self.attribute
     }
 
     /// Returns the query, restricted to the codes that start with one of `opened_prefixes`.

@@ -1,0 +1,159 @@
+//! The files from which anyone with the trust file can verify an answer again.
+
+use std::path::Path;
+use std::time::Instant;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::ids::MemberId;
+use vfq_core::keys::{PublicKey, Signable, Signed};
+use vfq_core::state::Principal;
+use vfq_core::sync::StateUpdate;
+use vfq_files::{FileError, FileFormat, write_atomically};
+use vfq_sql::parse_query;
+use vfq_verify::answer::{
+    AnswerVerifier, CoveragePolicy, ScanContributions, Statement, VerifiedAnswer, validate_request,
+    version1,
+};
+use vfq_verify::{Trust, VerifiedState};
+
+use crate::answer::Origin;
+use crate::clock::measure_cpu_time;
+use crate::{Answer, AnswerStats, QueryError};
+
+/// The format of a file that holds one signed [`SavedAnswer`].
+pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 2 };
+/// The format of a file that holds one [`SavedAnswerV1`].
+pub const ANSWER_FORMAT_V1: FileFormat = FileFormat { version: 1, ..ANSWER_FORMAT };
+
+/// The inputs of an answer. Results and exclusions are not stored: verification recomputes them.
+///
+/// The analyst signs it, because valid inputs stay valid when an owner is removed from them.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SavedAnswer {
+    /// The key of the analyst who accepted the answer.
+    pub author: PublicKey,
+    /// The checkpoint and the whole registry state that it seals.
+    pub state: StateUpdate,
+    /// The coverage that was required.
+    pub policy: CoveragePolicy,
+    /// The statements with their plans.
+    pub statements: Vec<Statement>,
+    /// The contributions to each view scan.
+    pub scans: Vec<ScanContributions>,
+}
+
+/// The unsigned predecessor of [`SavedAnswer`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are those of SavedAnswer")]
+pub struct SavedAnswerV1 {
+    pub state: StateUpdate,
+    pub policy: CoveragePolicy,
+    pub statements: Vec<version1::SavedStatement>,
+    pub scans: Vec<ScanContributions>,
+}
+
+impl Signable for SavedAnswer {
+    const DOMAIN: &'static str = "vfq/saved-answer/v2";
+}
+
+impl Answer {
+    /// Returns the content of the answer's file, which shows the cells of each owner.
+    pub fn encode_file(&self) -> Bytes {
+        match &self.origin {
+            Origin::File { content, .. } => content.clone(),
+            Origin::Session(key) => {
+                let saved = SavedAnswer::new(self, key.public_key());
+                ANSWER_FORMAT
+                    .encode(&Signed::sign(saved, self.summary().state.network(), key))
+                    .into()
+            }
+        }
+    }
+
+    /// Writes [`Self::encode_file`] to `path`, which only its creator can read.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        // The write renames a new file over `path`, which would destroy a device, a pipe or a link.
+        if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
+            return Err(FileError::invalid(path, "expected the path of a regular file"));
+        }
+        write_atomically(path, &self.encode_file())
+    }
+}
+
+/// Reads and verifies a file that [`Answer::save`] wrote.
+pub fn verify_saved_answer(path: &Path, trust: &Trust) -> Result<Answer, QueryError> {
+    let content = std::fs::read(path).map_err(FileError::with_path(path));
+    verify_answer_file(content.map_err(QueryError::Input)?.into(), trust)
+}
+
+/// Makes every check of a live query except freshness. Needs no network and no clock.
+pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, QueryError> {
+    let start = Instant::now();
+    let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
+    let (verified, author) = measure_cpu_time(&mut stats.verify_cpu_time, || {
+        if let Ok(saved) = ANSWER_FORMAT_V1.decode::<SavedAnswerV1>(&content) {
+            return Ok((saved.verify(trust)?, None));
+        }
+        let signed = ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
+        SavedAnswer::verify(signed, trust).map(|(verified, author)| (verified, Some(author)))
+    })?;
+    stats.latency = start.elapsed();
+    Ok(Answer { verified, stats, origin: Origin::File { content, author } })
+}
+
+impl SavedAnswer {
+    fn new(answer: &VerifiedAnswer, author: PublicKey) -> Self {
+        let summary = answer.summary();
+        Self {
+            author,
+            state: summary.state.to_update(),
+            policy: summary.policy,
+            statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
+            scans: answer.contributions().to_vec(),
+        }
+    }
+
+    fn verify(
+        signed: Signed<Self>,
+        trust: &Trust,
+    ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
+        signed.verify(trust.network(), &signed.body.author).map_err(|_| {
+            report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
+        })?;
+        let Self { author, state, policy, statements, scans } = signed.body;
+        validate_request(policy, statements.len()).map_err(report_invalid)?;
+        let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
+        let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
+            return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
+        };
+        let parse_statement = |statement: Statement| {
+            let query = parse_query(&statement.sql, state.catalog().attributes());
+            query.map(|query| (statement, query)).map_err(report_invalid)
+        };
+        let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
+        let verified = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
+            verifier.add_saved_contributions(scans)?;
+            verifier.finish()
+        });
+        Ok((verified.map_err(report_invalid)?, author))
+    }
+}
+
+impl SavedAnswerV1 {
+    fn verify(self, trust: &Trust) -> Result<VerifiedAnswer, QueryError> {
+        let Self { state, policy, statements, scans } = self;
+        validate_request(policy, statements.len()).map_err(report_invalid)?;
+        let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
+        let parse_statement = |statement: version1::SavedStatement| {
+            let query = parse_query(&statement.sql, state.catalog().attributes());
+            query.map(|query| (statement, query)).map_err(report_invalid)
+        };
+        let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
+        version1::verify_answer(&state, policy, statements, scans).map_err(report_invalid)
+    }
+}
+
+fn report_invalid(error: impl ToString) -> QueryError {
+    QueryError::InvalidAnswer(error.to_string())
+}
