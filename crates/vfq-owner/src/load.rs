@@ -52,10 +52,20 @@ impl<R: Read> ContentHasher<R> {
         Self { content, hasher: blake3::Hasher::new_derive_key("vfq/load-content/v1") }
     }
 
+    /// Returns the key of the bytes that have been read.
+    pub fn get_prefix_id(&self) -> LoadId {
+        LoadId(Hash(self.hasher.finalize().into()))
+    }
+
+    /// Returns the wrapped reader. Bytes that are read through it are not hashed.
+    pub fn get_mut(&mut self) -> &mut R {
+        &mut self.content
+    }
+
     /// Reads any remaining bytes, and returns the key of the whole content.
     pub fn finish(mut self) -> io::Result<LoadId> {
-        self.hasher.update_reader(self.content)?;
-        Ok(LoadId(Hash(self.hasher.finalize().into())))
+        self.hasher.update_reader(&mut self.content)?;
+        Ok(self.get_prefix_id())
     }
 }
 
@@ -84,6 +94,8 @@ pub struct LoadDescription {
     /// The bytes with which the load was committed.
     #[serde(with = "serde_bytes")]
     pub summary: Vec<u8>,
+    /// A hash of this load and all earlier ones, with which data derived from them is validated.
+    pub history_digest: u64,
 }
 
 /// The result of beginning a load.

@@ -19,7 +19,7 @@ use vfq_core::schema::Attribute;
 use vfq_files::FileError;
 
 use super::server::serve_client;
-use super::{Connection, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
+use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath, frame_stream};
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
@@ -134,11 +134,11 @@ impl ControlClient {
         self.send_request(Request::CommitLoad { summary }).await
     }
 
-    /// Returns the loads that precede any missing row, in order.
-    pub async fn list_loads(&mut self) -> Result<Vec<LoadDescription>, OwnerError> {
+    /// Returns the loads from the one that holds `row_index` to the first missing row.
+    pub async fn list_loads(&mut self, row_index: u64) -> Result<Vec<LoadDescription>, OwnerError> {
         let mut loads = Vec::<LoadDescription>::new();
         loop {
-            let first_row = loads.last().map_or(0, |load| load.stored.rows.end);
+            let first_row = loads.last().map_or(row_index, |load| load.stored.rows.end);
             let page: Vec<LoadDescription> =
                 self.send_request(Request::ListLoads { first_row }).await?;
             if page.is_empty() {
@@ -146,6 +146,19 @@ impl ControlClient {
             }
             loads.extend(page);
         }
+    }
+
+    /// Returns the load that holds each of `row_indexes`, or `None` from the first missing row on.
+    pub async fn describe_loads(
+        &mut self,
+        row_indexes: &[u64],
+    ) -> Result<Vec<Option<LoadDescription>>, OwnerError> {
+        let mut loads = Vec::new();
+        for page in row_indexes.chunks(MAX_LISTED_LOADS) {
+            let request = Request::DescribeLoads { row_indexes: page.into() };
+            loads.append(&mut self.send_request(request).await?);
+        }
+        Ok(loads)
     }
 
     /// Passes the `attributes` of the stored `rows` to `visit`, in order, with the fingerprint of

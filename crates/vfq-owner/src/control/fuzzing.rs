@@ -31,6 +31,7 @@ pub fn build_control_requests() -> Vec<Vec<u8>> {
         Request::CommitLoad { summary: vec![1, 2, 3] },
         Request::WaitUntilPublished(StoredLoad { id, rows: 5..9 }),
         Request::ListLoads { first_row: 5 },
+        Request::DescribeLoads { row_indexes: vec![5, 9] },
         Request::ReadRows { rows: 5..9, attributes: [AGE].into() },
     ]);
     requests.map(|request| encode(&(PROTOCOL_VERSION, Duration::from_secs(30), request))).collect()

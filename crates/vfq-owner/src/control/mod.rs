@@ -32,6 +32,8 @@ const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
 const PROTOCOL_VERSION: u8 = 4;
 const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The most loads in one response.
+const MAX_LISTED_LOADS: usize = 1024;
 
 type Connection = Framed<UnixStream, LengthDelimitedCodec>;
 
@@ -45,6 +47,7 @@ enum Request {
     WaitUntilPublished(StoredLoad),
     ListLoads { first_row: u64 },
     ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
+    DescribeLoads { row_indexes: Vec<u64> },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

@@ -16,7 +16,10 @@ use tokio::time::timeout;
 use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
 
-use super::{Connection, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath, frame_stream};
+use super::{
+    Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath,
+    frame_stream,
+};
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
@@ -29,8 +32,6 @@ const MAX_CLIENTS: usize = 256;
 /// A silent client is disconnected after this time, so that its load cannot block all others.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// The most loads in one response.
-const MAX_LISTED_LOADS: usize = 1024;
 /// The most rows in one response.
 const MAX_READ_ROWS: u64 = 1 << 18;
 
@@ -160,8 +161,15 @@ async fn handle_request(
         }
         Request::ListLoads { first_row } => {
             let job = context.run_job(Queue::Disk, move |context| {
-                Ok(context
-                    .access_rows(|store| store.describe_loads(first_row, MAX_LISTED_LOADS))?)
+                Ok(context.access_rows(|store| store.list_loads(first_row, MAX_LISTED_LOADS))?)
+            });
+            encode_success(job.await?)
+        }
+        Request::DescribeLoads { row_indexes } => {
+            let job = context.run_job(Queue::Disk, move |context| {
+                let loads = (row_indexes.into_iter().take(MAX_LISTED_LOADS))
+                    .map(|row_index| context.access_rows(|store| store.describe_load(row_index)));
+                Ok(loads.collect::<Result<Vec<_>, _>>()?)
             });
             encode_success(job.await?)
         }

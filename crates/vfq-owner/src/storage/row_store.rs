@@ -107,11 +107,7 @@ impl RowStore {
 
     /// Returns the number of rows before the first missing one.
     pub fn row_count(&self) -> u64 {
-        let mut row_count = self.verified_prefix.rows().end;
-        while let Some(entry) = self.index.loads.get(&row_count) {
-            row_count = entry.rows.end;
-        }
-        row_count
+        self.index.row_count()
     }
 
     /// Returns the result of the last comparison with the logged row log.
@@ -172,22 +168,33 @@ impl RowStore {
 impl RowStore {
     /// Returns the stored load with the idempotency key `id`.
     pub fn find_load(&self, id: LoadId) -> Option<StoredLoad> {
-        let entry = self.index.loads.values().rev().find(|entry| entry.id == id)?;
-        Some(StoredLoad { id, rows: entry.rows.clone() })
+        self.index.find_load(id).map(|entry| StoredLoad { id, rows: entry.rows.clone() })
     }
 
-    /// Describes the first `max_count` loads from `first_row` on that precede any missing row.
-    pub fn describe_loads(
+    /// Describes the load that holds `row_index`, unless that row or an earlier one is missing.
+    pub fn describe_load(&self, row_index: u64) -> Result<Option<LoadDescription>, FileError> {
+        let Some((entry, history_digest)) = self.index.find_in_history(row_index) else {
+            return Ok(None);
+        };
+        let LoadRecord { id, name, summary, row_log, .. } = self.read_load(entry.rows.start)?;
+        let stored = StoredLoad { id, rows: row_log.rows() };
+        Ok(Some(LoadDescription { stored, name, summary, history_digest }))
+    }
+
+    /// Describes up to `max_count` consecutive loads, from the one that holds `row_index`.
+    pub fn list_loads(
         &self,
-        first_row: u64,
+        mut row_index: u64,
         max_count: usize,
     ) -> Result<Vec<LoadDescription>, FileError> {
-        let entries = self.index.loads.range(first_row..self.row_count().max(first_row));
-        let descriptions = entries.take(max_count).map(|(&first_row, _)| {
-            let LoadRecord { id, name, summary, row_log, .. } = self.read_load(first_row)?;
-            Ok(LoadDescription { stored: StoredLoad { id, rows: row_log.rows() }, name, summary })
-        });
-        descriptions.collect()
+        let mut loads = Vec::new();
+        while loads.len() < max_count
+            && let Some(load) = self.describe_load(row_index)?
+        {
+            row_index = load.stored.rows.end;
+            loads.push(load);
+        }
+        Ok(loads)
     }
 
     /// Starts a load, and returns the index of its first row.

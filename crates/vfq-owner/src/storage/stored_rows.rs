@@ -3,7 +3,7 @@
 //! Rows arrive in loads. A load is a series of column records followed by one [`LoadRecord`] that
 //! lists them, so it exists only once that last record does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::decode;
+use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{RowBatch, RowSource};
 use vfq_files::FileError;
@@ -69,6 +70,8 @@ pub(super) struct LoadEntry {
     pub id: LoadId,
     pub rows: Range<u64>,
     pub extent: Extent,
+    /// A hash of the load's name, summary and rows.
+    digest: u64,
 }
 
 /// The intact loads of a `rows` file. Damaged loads leave gaps in the row indexes.
@@ -81,6 +84,9 @@ pub(super) struct LoadIndex {
     pub secret_fingerprint: Option<u64>,
     /// The end of the last record that is not a column. Later bytes belong to no load.
     pub file_length: u64,
+    first_row_by_id: HashMap<LoadId, u64>,
+    /// For each load before the first gap, the end of its rows and a hash of all loads up to it.
+    history: Vec<(u64, u64)>,
 }
 
 impl LoadIndex {
@@ -119,7 +125,8 @@ impl LoadIndex {
                 }
                 self.secret_fingerprint = Some(load.secret_fingerprint);
                 self.unconfirmed.insert(rows.start);
-                self.loads.insert(rows.start, LoadEntry { id: load.id, rows, extent });
+                let digest = compute_digest(&(&load.name, &load.summary, &load.row_log));
+                self.insert_load(LoadEntry { id: load.id, rows, extent, digest });
             }
             RowRecord::Confirm { row_count } => {
                 self.unconfirmed.retain(|first_row| self.loads[first_row].rows.end > *row_count);
@@ -139,8 +146,41 @@ impl LoadIndex {
         entries
     }
 
+    /// Returns the number of rows before the first gap.
+    pub fn row_count(&self) -> u64 {
+        self.history.last().map_or(0, |&(end, _)| end)
+    }
+
+    pub fn find_load(&self, id: LoadId) -> Option<&LoadEntry> {
+        self.loads.get(self.first_row_by_id.get(&id)?)
+    }
+
+    /// Returns the load that holds `row_index` and a hash of all loads up to it, unless a gap
+    /// precedes it.
+    pub fn find_in_history(&self, row_index: u64) -> Option<(&LoadEntry, u64)> {
+        let index = self.history.partition_point(|&(end, _)| end <= row_index);
+        let &(_, history_digest) = self.history.get(index)?;
+        Some((self.loads.range(..=row_index).next_back()?.1, history_digest))
+    }
+
+    fn insert_load(&mut self, entry: LoadEntry) {
+        self.first_row_by_id.insert(entry.id, entry.rows.start);
+        self.loads.insert(entry.rows.start, entry);
+        while let Some(entry) =
+            self.loads.get(&self.row_count()).filter(|entry| !entry.rows.is_empty())
+        {
+            let history_digest = compute_digest(&(self.history.last(), entry.digest));
+            self.history.push((entry.rows.end, history_digest));
+        }
+    }
+
     fn remove_load(&mut self, first_row: u64) {
-        self.loads.remove(&first_row);
+        if let Some(entry) = self.loads.remove(&first_row) {
+            self.history.truncate(self.history.partition_point(|&(end, _)| end <= first_row));
+            if self.first_row_by_id.get(&entry.id) == Some(&first_row) {
+                self.first_row_by_id.remove(&entry.id);
+            }
+        }
         self.unconfirmed.remove(&first_row);
     }
 }
@@ -202,6 +242,11 @@ impl Block {
             Some(bytes.as_chunks().0.get(rows)?.iter().copied().map(u64::from_le_bytes).collect())
         })
     }
+}
+
+fn compute_digest(value: &impl Serialize) -> u64 {
+    let hash = hash_value("vfq/load-history/v1", value);
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 fn read_column<T>(

@@ -9,7 +9,7 @@ use crate::exit::CommandResult;
 use crate::output::escape_for_terminal;
 
 pub async fn print_loads(config: ConfigArgument) -> CommandResult {
-    let loads = config.connect_to_owner().await?.list_loads().await.map_err(classify_error)?;
+    let loads = config.connect_to_owner().await?.list_loads(0).await.map_err(classify_error)?;
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["first_row", "row_count", "file"])?;
     for LoadDescription { stored, name, .. } in loads {

@@ -36,9 +36,10 @@ impl FileHistory {
     /// Lists the files before any missing row, so that a reload decides as the first load did.
     pub async fn fetch(client: &mut ControlClient, input: &Input) -> CommandResult<Self> {
         let mut history = Self::default();
-        let loads = client.list_loads().await.map_err(classify_error)?;
+        let loads = client.list_loads(0).await.map_err(classify_error)?;
         let replaced_index = loads.iter().rposition(|load| input.has_path(&load.name));
-        for (index, LoadDescription { stored, name, summary }) in loads.into_iter().enumerate() {
+        for (index, LoadDescription { stored, name, summary, .. }) in loads.into_iter().enumerate()
+        {
             if !summary.is_empty() {
                 let profile = (PROFILE_FORMAT.decode(&summary))
                     .map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?;
