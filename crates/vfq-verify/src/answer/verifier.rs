@@ -13,7 +13,7 @@ use vfq_core::table::ResultTable;
 use super::bound_statement::{BoundStatement, ScanList};
 use super::coverage::Participant;
 use super::{
-    AnswerSummary, Basis, ContributionError, CoveragePolicy, CoverageReport, CoverageScope,
+    AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope,
     ExclusionReason, ReportedReason, ScanContributions, ScanProofs, ScanResults, Slots, Statement,
     StatementSummary, VerifiedAnswer,
 };
@@ -179,11 +179,7 @@ impl AnswerVerifier {
         let summarize = |bound: &BoundStatement| StatementSummary {
             statement: bound.statement.clone(),
             attributes: bound.plan.required_attributes.clone(),
-            basis: if bound.round_scan_range.is_empty() {
-                Basis::Standing
-            } else {
-                Basis::OnDemand
-            },
+            basis: bound.find_basis(&self.state),
             owners: CoverageReport::new(&bound.plan.selected_owners, &participants),
         };
         let statements = self.statements.iter().map(summarize).collect();
