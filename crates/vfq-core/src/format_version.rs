@@ -1,4 +1,5 @@
-//! The format version of a network, which selects the admission rules of its log.
+//! The format version of a network, which selects the admission rules of its log, and the
+//! encodings with which later versions add fields while those of version 1 stay unchanged.
 
 use std::fmt;
 use std::marker::PhantomData;
@@ -26,6 +27,15 @@ impl FormatVersion {
 /// In version 1, it is encoded as the field alone. In later ones, the field's default value and the
 /// version precede it, so the default must not be a valid value of the field.
 pub(crate) struct Versioned<T>(pub FormatVersion, pub T);
+
+/// The fields of a version 1 structure, followed by later ones if [`Extensible::is_extended`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Extended<Base, Extension>(pub Base, pub Option<Extension>);
+
+/// Fields whose values tell whether an extension follows them.
+pub(crate) trait Extensible {
+    fn is_extended(&self) -> bool;
+}
 
 impl From<FormatVersion> for u8 {
     fn from(version: FormatVersion) -> Self {
@@ -84,6 +94,42 @@ impl<'de, T: Deserialize<'de> + Default + PartialEq> Visitor<'de> for VersionedV
             FormatVersion::V1 => Err(A::Error::custom("format version 1 is never encoded")),
             version => Ok(Versioned(version, read_field(&mut fields)?)),
         }
+    }
+}
+
+impl<B: Serialize + Extensible, E: Serialize> Serialize for Extended<B, E> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        assert_eq!(self.0.is_extended(), self.1.is_some(), "the base announces its extension");
+        match self {
+            Self(base, None) => (base,).serialize(serializer),
+            Self(base, Some(extension)) => (base, extension).serialize(serializer),
+        }
+    }
+}
+
+impl<'de, B: Deserialize<'de> + Extensible, E: Deserialize<'de>> Deserialize<'de>
+    for Extended<B, E>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, ExtendedVisitor(PhantomData))
+    }
+}
+
+struct ExtendedVisitor<B, E>(PhantomData<(B, E)>);
+
+impl<'de, B: Deserialize<'de> + Extensible, E: Deserialize<'de>> Visitor<'de>
+    for ExtendedVisitor<B, E>
+{
+    type Value = Extended<B, E>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("fields with an optional extension")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let base: B = read_field(&mut fields)?;
+        let extension = base.is_extended().then(|| read_field(&mut fields)).transpose()?;
+        Ok(Extended(base, extension))
     }
 }
 

@@ -5,7 +5,9 @@
 
 use crate::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use crate::default_catalog::{CatalogSize, build_default_views};
-use crate::entry::{Action, Genesis, MemberEnrollment, OwnerEnrollment, Role, Write};
+use crate::entry::{
+    Action, Genesis, MemberEnrollment, OwnerEnrollment, Role, RootUpdate, RowTransition, Write,
+};
 use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, OwnerId};
@@ -14,7 +16,7 @@ use crate::merkle::{
     Blake3Hasher, LogHasher, MerkleError, MerkleWindow, NodeReader, TreeHasher, compute_root,
     prove_consistency,
 };
-use crate::root::{OwnerRoot, VIEW_SLOT_COUNT};
+use crate::root::{OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
 use crate::round::{EntryProof, ResultRoots, Round, RoundId, RoundProof};
 use crate::schema::{Attribute, MAX_ROW_COUNT};
 use crate::state::{Applied, MAX_CLOCK_STEP_MS, RegistryState, Rejection};
@@ -197,11 +199,12 @@ impl TestRegistry {
             view_count: self.state.catalog().view_count(),
             attribute_count: record.attributes.len() as u32,
             view_slots,
+            row_commitment: None,
         };
         (root, prove_consistency(&UniformTree, next.base_row_count, row_count).unwrap_or_default())
     }
 
-    /// Signs and submits the result of [`Self::build_root`].
+    /// Submits the result of [`Self::build_root`] and [`Self::sign_usable_root`].
     pub fn publish_root(
         &mut self,
         owner: OwnerId,
@@ -209,12 +212,27 @@ impl TestRegistry {
         view_slots: [Hash; VIEW_SLOT_COUNT],
     ) -> Result<Receipt, Rejection> {
         let (root, proof) = self.build_root(owner, row_count, view_slots);
-        self.submit(&Write::sign_root(
-            root,
-            proof,
-            self.state.network(),
-            &derive_key("owner", owner.0),
-        ))
+        self.submit(&self.sign_usable_root(root, proof, &derive_key("owner", owner.0)))
+    }
+
+    /// Signs `root`. If the network requires a row commitment and `root` has none, it gets one that
+    /// no proof opens. The row transition has no proof, so only this registry admits the write.
+    pub fn sign_usable_root(
+        &self,
+        mut root: OwnerRoot,
+        row_log_proof: Vec<Hash>,
+        key: &SecretKey,
+    ) -> Write {
+        let (network, public_key) = (self.state.network(), key.public_key());
+        if self.state.catalog().format_version() > FormatVersion::V1 {
+            let (hash, segment_row_counts) = (root.row_log_root, [root.row_count as u32].into());
+            root.row_commitment.get_or_insert(RowCommitment { hash, segment_row_counts });
+        }
+        let record = self.state.get_owner(root.owner).expect("owner is enrolled");
+        let base = record.get_next_root(network).get_transition_base();
+        let row_transition = RowTransition { base, ..RowTransition::default() };
+        let root = Signed::sign(root, network, key);
+        Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof, row_transition }))
     }
 
     /// Logs and seals `round`.

@@ -61,7 +61,7 @@ pub fn build_writes() -> Vec<Write> {
         StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 10 };
     let keys = vec![vec![Value::Null; catalog.views()[0].view.definition.dimensions.len()]];
     let mut writes = vec![
-        Write::sign_root(next_root, row_log_proof, network, &owner),
+        registry.sign_usable_root(next_root, row_log_proof, &owner),
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
         Write::sign_request(

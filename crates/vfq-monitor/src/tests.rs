@@ -63,7 +63,9 @@ fn start_monitor() -> (TestRegistry, Monitor) {
 /// Returns a copy of `registry` with a root of `row_count` rows and `seal_count` more seals.
 fn extend_log(registry: &TestRegistry, row_count: u64, seal_count: u64) -> TestRegistry {
     let mut registry = registry.clone();
-    registry.publish_root(OwnerId(0), row_count, Default::default()).unwrap();
+    let (root, proof) = registry.build_root(OwnerId(0), row_count, Default::default());
+    let write = Write::sign_root(root, proof, registry.state().network(), &derive_key("owner", 0));
+    registry.submit(&write).unwrap();
     registry.advance_clock(seal_count * 2_000);
     registry
 }

@@ -156,8 +156,12 @@ mod tests {
                 registry.state().network(),
                 &key,
             );
-            let update =
-                RootUpdate { root, public_key: key.public_key(), row_log_proof: Vec::new() };
+            let update = RootUpdate {
+                root,
+                public_key: key.public_key(),
+                row_log_proof: Vec::new(),
+                row_transition: Default::default(),
+            };
             let (views, index) = (ViewMap::default(), Default::default());
             served.insert(Arc::new(Version { update, reset_count: 0, views, index }));
         }

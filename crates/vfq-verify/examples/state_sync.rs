@@ -79,7 +79,7 @@ fn sign_root(registry: &TestRegistry, owner: OwnerId, is_append: bool) -> Write 
     let (added_rows, first_slot) = if is_append { (250, 0) } else { (0, VIEW_SLOT_COUNT - 1) };
     slots[first_slot..].fill(hash_value("slot", &state.tree_size()));
     let (root, proof) = registry.build_root(owner, row_count + added_rows, slots);
-    Write::sign_root(root, proof, state.network(), &derive_key("owner", owner.0))
+    registry.sign_usable_root(root, proof, &derive_key("owner", owner.0))
 }
 
 /// Prints the cost of one update, and returns the state that it leads to.

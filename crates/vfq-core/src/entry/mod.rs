@@ -15,7 +15,9 @@ use crate::keys::Signed;
 use crate::round::ResultRoots;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use genesis::{Genesis, Limits};
-pub use write::{Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, Write};
+pub use write::{
+    Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, RowTransition, Write,
+};
 
 /// The version of the leaf format. The network's format version selects the admission rules.
 pub const LOG_FORMAT_VERSION: u8 = 1;

@@ -3,11 +3,12 @@
 //! Each write names the key that signed it, so its signature can be checked without the state, in
 //! batches and off the consensus thread. The admission rules then check that key's authority.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, MemberEnrollment, OwnerEnrollment};
 use crate::checkpoint::RegistryKeySet;
-use crate::format_version::FormatVersion;
+use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
 use crate::ids::{NetworkId, OwnerId, ViewId};
 use crate::keys::{
@@ -40,6 +41,7 @@ pub enum Write {
 
 /// An owner's next root.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedRootUpdate", from = "EncodedRootUpdate")]
 pub struct RootUpdate {
     /// The root.
     pub root: Signed<OwnerRoot>,
@@ -47,7 +49,22 @@ pub struct RootUpdate {
     pub public_key: PublicKey,
     /// The consistency proof from the previous root's row log to this one's.
     pub row_log_proof: Vec<Hash>,
+    /// Encoded, and required, only if `root` has a row commitment.
+    pub row_transition: RowTransition,
 }
+
+/// Shows that a root's row commitment holds every row of the previous one.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowTransition {
+    /// The previous commitment and its row count. The proof is verified against this without the
+    /// state, and the admission rules compare it with the logged root.
+    pub base: Option<(Hash, u64)>,
+    /// The result of `vfq_row_proof::prove_transition`.
+    pub proof: Bytes,
+}
+
+type RootUpdateFields = (Signed<OwnerRoot>, PublicKey, Vec<Hash>);
+type EncodedRootUpdate = Extended<RootUpdateFields, RowTransition>;
 
 /// States that an owner holds an attribute from now on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,7 +168,7 @@ pub struct Accusation {
 }
 
 impl Write {
-    /// Signs `root` as its owner's next version.
+    /// Signs `root` as its owner's next version, without a row transition.
     pub fn sign_root(
         root: OwnerRoot,
         row_log_proof: Vec<Hash>,
@@ -159,7 +176,8 @@ impl Write {
         key: &SecretKey,
     ) -> Self {
         let (root, public_key) = (Signed::sign(root, network, key), key.public_key());
-        Self::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof }))
+        let row_transition = RowTransition::default();
+        Self::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof, row_transition }))
     }
 
     /// Signs the announcement of `attribute` by `owner`.
@@ -259,6 +277,26 @@ impl Write {
             }
             Self::Request(signed) => (split_signed(signed, network), signed.body.author),
         }
+    }
+}
+
+impl Extensible for RootUpdateFields {
+    fn is_extended(&self) -> bool {
+        self.0.body.row_commitment.is_some()
+    }
+}
+
+impl From<RootUpdate> for EncodedRootUpdate {
+    fn from(update: RootUpdate) -> Self {
+        let fields = (update.root, update.public_key, update.row_log_proof);
+        let row_transition = fields.is_extended().then_some(update.row_transition);
+        Self(fields, row_transition)
+    }
+}
+
+impl From<EncodedRootUpdate> for RootUpdate {
+    fn from(Extended((root, public_key, row_log_proof), transition): EncodedRootUpdate) -> Self {
+        Self { root, public_key, row_log_proof, row_transition: transition.unwrap_or_default() }
     }
 }
 

@@ -37,7 +37,7 @@ pub use error::{DeltaError, Rejection, ReplayError};
 pub use owner_rules::{MAX_ATTRIBUTES_PER_AUTHOR, MAX_CHALLENGE_KEYS};
 pub use records::{
     AnnouncedAttribute, Challenge, ChallengeStatus, MemberRecord, NextRoot, OwnerRecord,
-    OwnerStatus, Principal, Suspension,
+    OwnerStatus, Principal, RootState, Suspension,
 };
 pub use request_rules::REQUEST_LIFETIME_MS;
 pub use root_patch::RootPatch;

@@ -4,14 +4,16 @@ use super::error::{check_limit, check_sequence};
 use super::owner_entry::OwnerEntry;
 use super::{
     Admission, AnnouncedAttribute, Challenge, ChallengeStatus, NextRoot, OwnerRecord,
-    RegistryState, Rejection, Suspension,
+    RegistryState, Rejection, RootState, Suspension,
 };
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::encoding::encode;
 use crate::entry::{Accusation, Announcement, ChallengeAnswer, RootUpdate};
+use crate::format_version::FormatVersion;
 use crate::ids::{OwnerId, ViewId};
 use crate::keys::{PublicKey, Signable};
 use crate::merkle::{Blake3Hasher, verify_consistency};
+use crate::root::MAX_SEGMENT_COUNT;
 use crate::scan::Scan;
 use crate::schema::find_attribute;
 use crate::value::Value;
@@ -34,7 +36,7 @@ impl RegistryState {
     pub(super) fn update_root(&mut self, update: &RootUpdate) -> Result<Admission, Rejection> {
         let root = &update.root.body;
         let record = self.require_owner(root.owner)?;
-        if record.root.as_ref() == Some(&update.root) && !record.is_reset {
+        if record.root.as_ref() == Some(&update.root) && record.root_state != RootState::Reset {
             return Ok(Admission::Repeated(record.root_index));
         }
         authorize_owner(record, &update.public_key)?;
@@ -67,7 +69,7 @@ impl RegistryState {
             root: Some(update.root.clone()),
             root_index: self.tree_size(),
             root_enrollment: None,
-            is_reset: false,
+            root_state: self.check_row_commitment(update, &next)?,
             ..record.clone()
         };
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
@@ -80,6 +82,45 @@ impl RegistryState {
         }
         self.set_owner(record);
         Ok(Admission::New)
+    }
+
+    /// An owner that has yet to commit to its rows can publish roots, which no answer uses. So a
+    /// root that was signed before the upgrade is still admitted after it.
+    fn check_row_commitment(
+        &self,
+        update: &RootUpdate,
+        next: &NextRoot,
+    ) -> Result<RootState, Rejection> {
+        let (root, base) = (&update.root.body, next.get_transition_base());
+        let violation = match (self.catalog.format_version(), &root.row_commitment) {
+            (FormatVersion::V1, None) => return Ok(RootState::Usable),
+            (FormatVersion::V1, Some(_)) => "a row commitment needs format version 2",
+            (_, None) if base.is_none() => return Ok(RootState::LacksRowCommitment),
+            (_, None) => "the root lacks a row commitment, but the logged root has one",
+            (_, Some(_)) if update.row_transition.base != base => {
+                "the row transition does not start from the logged row commitment"
+            }
+            (_, Some(commitment)) => {
+                let segment_count = commitment.segment_row_counts.len() as u64;
+                check_limit("segment count", segment_count, MAX_SEGMENT_COUNT as u64)?;
+                return Ok(RootState::Usable);
+            }
+        };
+        Err(Rejection::Malformed(violation.into()))
+    }
+
+    /// Raises the format version, after which every current root lacks its row commitment.
+    pub(super) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
+        self.catalog.upgrade_format(version)?;
+        for record in self.owners.clone().iter().map(OwnerEntry::record) {
+            if record.current_root().is_some() {
+                self.set_owner(OwnerRecord {
+                    root_state: RootState::LacksRowCommitment,
+                    ..record.clone()
+                });
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn announce_attribute(
@@ -123,7 +164,7 @@ impl RegistryState {
     pub(super) fn reset_owner(&mut self, owner: OwnerId) -> Result<(), Rejection> {
         let mut record = self.require_owner(owner)?.clone();
         record.reset_count += 1;
-        record.is_reset = true;
+        record.root_state = RootState::Reset;
         record.withdrawn_views.clear();
         record.challenge = None;
         record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);

@@ -8,7 +8,7 @@ use crate::hash::Hash;
 use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
 use crate::keys::{Signable, Signed};
 use crate::merkle::{Blake3Hasher, TreeHasher};
-use crate::root::OwnerRoot;
+use crate::root::{OwnerRoot, RowCommitment};
 use crate::scan::Scan;
 use crate::view::View;
 
@@ -53,14 +53,25 @@ pub struct OwnerRecord {
     pub attributes: Vec<AnnouncedAttribute>,
     /// The number of times that the steward has reset the owner.
     pub reset_count: u32,
-    /// Whether the steward has reset the owner since `root`.
-    pub is_reset: bool,
+    /// Whether `root` still counts.
+    pub root_state: RootState,
     /// Every fraud proof against the owner, oldest first. A reset does not erase them.
     pub suspensions: Vec<Suspension>,
     /// The latest challenge.
     pub challenge: Option<Box<Challenge>>,
     /// The views that the owner has withdrawn in answer to challenges since its last reset.
     pub withdrawn_views: Vec<ViewId>,
+}
+
+/// Whether the latest root of an owner still counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RootState {
+    /// Answers can use the root, if there is one.
+    Usable,
+    /// The steward has reset the owner since the root.
+    Reset,
+    /// The root lacks the row commitment that the network's format version requires.
+    LacksRowCommitment,
 }
 
 /// An attribute that an owner has announced.
@@ -131,7 +142,7 @@ pub enum OwnerStatus {
 }
 
 /// What an owner's next root must continue from.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct NextRoot {
     /// The required `version`.
     pub version: u64,
@@ -141,6 +152,26 @@ pub struct NextRoot {
     pub base_row_count: u64,
     /// The root of the row log to extend.
     pub base_row_log_root: Hash,
+    /// The row commitment to extend.
+    pub base_row_commitment: Option<RowCommitment>,
+}
+
+impl NextRoot {
+    /// Returns what the successor of `root` must continue from.
+    pub fn follow_root(root: &OwnerRoot, network: NetworkId) -> Self {
+        Self {
+            version: root.version + 1,
+            previous_root: root.compute_digest(network),
+            base_row_count: root.row_count,
+            base_row_log_root: root.row_log_root,
+            base_row_commitment: root.row_commitment.clone(),
+        }
+    }
+
+    /// Returns the required `base` of the root's row transition.
+    pub fn get_transition_base(&self) -> Option<(Hash, u64)> {
+        self.base_row_commitment.as_ref().map(|commitment| (commitment.hash, self.base_row_count))
+    }
 }
 
 impl OwnerRecord {
@@ -153,7 +184,7 @@ impl OwnerRecord {
             root_enrollment: None,
             attributes: Vec::new(),
             reset_count: 0,
-            is_reset: false,
+            root_state: RootState::Usable,
             suspensions: Vec::new(),
             challenge: None,
             withdrawn_views: Vec::new(),
@@ -185,7 +216,7 @@ impl OwnerRecord {
 
     /// Returns the latest root, unless a reset has discarded it.
     pub fn current_root(&self) -> Option<&OwnerRoot> {
-        self.root.as_ref().filter(|_| !self.is_reset).map(|root| &root.body)
+        self.root.as_ref().filter(|_| self.root_state != RootState::Reset).map(|root| &root.body)
     }
 
     /// Returns the root that answers use, if the owner is [`OwnerStatus::Active`].
@@ -261,6 +292,7 @@ impl OwnerRecord {
             base_row_log_root: self
                 .current_root()
                 .map_or_else(Blake3Hasher::hash_empty, |root| root.row_log_root),
+            base_row_commitment: self.current_root().and_then(|root| root.row_commitment.clone()),
         }
     }
 

@@ -101,7 +101,7 @@ impl RegistryState {
                 catalog.record_cross_check(catalog.require_view(view)?.view.id, has_passed)
             }
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
-            Action::Upgrade(version) => catalog.upgrade_format(*version)?,
+            Action::Upgrade(version) => self.upgrade_format(*version)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
             Action::ReportFraud { accusation, .. } => self.suspend_owner(*accusation)?,

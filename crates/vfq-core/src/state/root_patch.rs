@@ -2,17 +2,22 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::format_version::{Extended, Extensible};
 use crate::hash::Hash;
 use crate::keys::{Signature, Signed};
-use crate::root::{OwnerRoot, VIEW_SLOT_COUNT};
+use crate::root::{OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
 
 /// The hashes of a root: the view slots, `row_log_root` and `previous_root`, in this order.
 const HASH_COUNT: usize = VIEW_SLOT_COUNT + 2;
-const _: () = assert!(HASH_COUNT < u64::BITS as usize);
+/// The bit of `hash_mask` that announces a new row commitment.
+const ROW_COMMITMENT_BIT: u64 = 1 << HASH_COUNT;
 
 /// A signed root without what follows from an earlier one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RootPatch {
+pub struct RootPatch(Extended<PatchFields, RowCommitment>);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct PatchFields {
     version: u64,
     row_count: u64,
     view_count: u32,
@@ -33,12 +38,17 @@ pub(super) struct ChangeIndexes {
     record_index: u64,
     /// For each hash of the root, the log index from which a party can derive it.
     hash_indexes: [u64; HASH_COUNT],
+    row_commitment_index: u64,
 }
 
 impl ChangeIndexes {
     /// Records that the entry at `log_index` may have changed everything.
     pub fn new(log_index: u64) -> Self {
-        Self { record_index: log_index, hash_indexes: [log_index; HASH_COUNT] }
+        Self {
+            record_index: log_index,
+            hash_indexes: [log_index; HASH_COUNT],
+            row_commitment_index: log_index,
+        }
     }
 
     /// Records that `next` has replaced `previous`. Each comes with its log index.
@@ -52,6 +62,9 @@ impl ChangeIndexes {
             if old != new {
                 *hash_index = next_index;
             }
+        }
+        if previous.row_commitment != next.row_commitment {
+            self.row_commitment_index = next_index;
         }
         if previous.version.checked_add(1) == Some(next.version) {
             self.hash_indexes[HASH_COUNT - 1] = previous_index;
@@ -70,7 +83,10 @@ impl ChangeIndexes {
         hashes.extend(select_items(hash_mask, list_hashes(&root.body)));
         let OwnerRoot { version, row_count, view_count, attribute_count, .. } = root.body;
         let signature = root.signature;
-        Some(RootPatch {
+        let row_commitment =
+            root.body.row_commitment.clone().filter(|_| self.row_commitment_index >= tree_size);
+        let hash_mask = hash_mask | row_commitment.as_ref().map_or(0, |_| ROW_COMMITMENT_BIT);
+        let fields = PatchFields {
             version,
             row_count,
             view_count,
@@ -78,7 +94,8 @@ impl ChangeIndexes {
             hash_mask,
             hashes,
             signature,
-        })
+        };
+        Some(RootPatch(Extended(fields, row_commitment)))
     }
 }
 
@@ -89,8 +106,11 @@ impl RootPatch {
         earlier: &OwnerRoot,
         earlier_digest: Hash,
     ) -> Option<Signed<OwnerRoot>> {
-        let Self { version, row_count, view_count, attribute_count, hash_mask, .. } = *self;
-        if hash_mask >> HASH_COUNT != 0 || hash_mask.count_ones() as usize != self.hashes.len() {
+        let Extended(fields, row_commitment) = &self.0;
+        let PatchFields { version, row_count, view_count, attribute_count, signature, .. } =
+            *fields;
+        let hash_mask = fields.hash_mask & !ROW_COMMITMENT_BIT;
+        if hash_mask >> HASH_COUNT != 0 || hash_mask.count_ones() as usize != fields.hashes.len() {
             return None;
         }
         let mut body = OwnerRoot {
@@ -99,14 +119,21 @@ impl RootPatch {
             row_count,
             view_count,
             attribute_count,
+            row_commitment: row_commitment.as_ref().or(earlier.row_commitment.as_ref()).cloned(),
             ..*earlier
         };
         let targets =
             body.view_slots.iter_mut().chain([&mut body.row_log_root, &mut body.previous_root]);
         select_items(hash_mask, targets)
-            .zip(&self.hashes)
+            .zip(&fields.hashes)
             .for_each(|(target, hash)| *target = *hash);
-        Some(Signed { body, signature: self.signature })
+        Some(Signed { body, signature })
+    }
+}
+
+impl Extensible for PatchFields {
+    fn is_extended(&self) -> bool {
+        self.hash_mask & ROW_COMMITMENT_BIT != 0
     }
 }
 

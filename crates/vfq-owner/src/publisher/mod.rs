@@ -174,12 +174,7 @@ impl Publisher {
             }
             publication = &mut head.submission => {
                 let root = head.publication.insert(publication).root();
-                *next_root = NextRoot {
-                    version: root.version + 1,
-                    previous_root: root.compute_digest(context.identity.trust.network()),
-                    base_row_count: root.row_count,
-                    base_row_log_root: root.row_log_root,
-                };
+                *next_root = NextRoot::follow_root(root, context.identity.trust.network());
             }
         }
         Ok(())
@@ -284,7 +279,7 @@ impl Publisher {
         if previous.is_none() {
             self.snapshots.restart().await;
         }
-        let (state, next_root) = (state.clone(), self.next_root);
+        let (state, next_root) = (state.clone(), self.next_root.clone());
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let (record, version) = create_version(
                 context,

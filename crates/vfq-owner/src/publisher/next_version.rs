@@ -68,11 +68,17 @@ pub fn create_version(
         view_count,
         attribute_count,
         view_slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
+        row_commitment: None,
     };
     let key = &context.identity.key;
     let root = Signed::sign(root, state.catalog().network(), key);
     let record = VersionRecord {
-        update: RootUpdate { root, public_key: key.public_key(), row_log_proof },
+        update: RootUpdate {
+            root,
+            public_key: key.public_key(),
+            row_log_proof,
+            row_transition: Default::default(),
+        },
         reset_count: state.record().reset_count,
         created_at_ms: read_wall_clock_ms(),
         removed_views,

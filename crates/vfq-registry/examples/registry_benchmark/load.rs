@@ -10,7 +10,7 @@ use tokio::time::{Instant, interval_at, sleep, sleep_until};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
-use vfq_core::keys::{SecretKey, Signable};
+use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{compute_root, prove_consistency};
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, RegistryState};
@@ -158,6 +158,7 @@ impl Owner {
         let row_count = base_row_count.max(INITIAL_ROW_COUNT) + appended_row_count;
         let proof = prove_consistency(&UniformTree, base_row_count, row_count);
         let root = OwnerRoot {
+            row_commitment: None,
             owner: self.id,
             version,
             previous_root,
@@ -167,12 +168,7 @@ impl Owner {
             attribute_count: 0,
             view_slots: std::array::from_fn(|_| Hash(rand::random())),
         };
-        self.next_root = NextRoot {
-            version: version + 1,
-            previous_root: root.compute_digest(self.network),
-            base_row_count: row_count,
-            base_row_log_root: root.row_log_root,
-        };
+        self.next_root = NextRoot::follow_root(&root, self.network);
         Write::sign_root(root, proof.expect("the tree has every node"), self.network, &self.key)
     }
 }

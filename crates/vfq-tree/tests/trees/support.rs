@@ -51,6 +51,7 @@ pub fn build_tree(view: &Arc<View>, batches: &[RowBatch]) -> ViewTree {
 
 pub fn build_root(row_count: u64, view_slots: [Hash; VIEW_SLOT_COUNT]) -> OwnerRoot {
     OwnerRoot {
+        row_commitment: None,
         owner: OwnerId(0),
         version: 1,
         previous_root: Hash::ZERO,

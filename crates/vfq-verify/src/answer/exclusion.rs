@@ -27,6 +27,8 @@ pub enum ExclusionReason {
     ChallengeOverdue,
     /// The owner has no logged root.
     NoRoot,
+    /// The owner has not committed to its rows since the network's upgrade.
+    NoRowCommitment,
     /// The owner's root lacks an attribute that the query reads.
     MissingAttribute,
     /// The owner's root lacks a view that the plan reads.
@@ -91,6 +93,7 @@ impl fmt::Display for ExclusionReason {
             Self::Suspended => "suspended",
             Self::ChallengeOverdue => "challenge_overdue",
             Self::NoRoot => "no_root",
+            Self::NoRowCommitment => "no_row_commitment",
             Self::MissingAttribute => "missing_attribute",
             Self::MissingView => "missing_view",
             Self::CrossCheckFailed => "cross_check_failed",

@@ -113,7 +113,7 @@ fn receipt_proves_only_its_own_write() {
     let (mut registry, trust, _) = start_session();
     let [write, other_write] = [11, 12].map(|row_count| {
         let (root, proof) = registry.build_root(OWNER, row_count, SLOTS);
-        Write::sign_root(root, proof, trust.network(), &derive_key("owner", 0))
+        registry.sign_usable_root(root, proof, &derive_key("owner", 0))
     });
     let receipt = registry.submit(&write).unwrap();
     registry.advance_clock(100_000);

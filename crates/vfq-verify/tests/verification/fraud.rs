@@ -137,7 +137,7 @@ fn root_under_a_key_that_the_steward_did_not_enroll_is_no_evidence() {
     // A dishonest quorum logs the enrollment anyway.
     registry.apply_write(&forgery).unwrap();
     let (root, row_log_proof) = registry.build_root(OWNER, 1, SLOTS);
-    registry.submit(&Write::sign_root(root, row_log_proof, trust.network(), &key)).unwrap();
+    registry.submit(&registry.sign_usable_root(root, row_log_proof, &key)).unwrap();
     let state = VerifiedState::restore(&trust, &registry.build_update(SyncScope::Full, 0)).unwrap();
     let root = LoggedRoot::from_state(&state, OWNER).unwrap();
     assert_eq!(root.verify(&trust), Err(EvidenceError::InvalidSignature(1)));

@@ -2,7 +2,7 @@ use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, RootUpdate, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::Signed;
+use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
 use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
@@ -46,6 +46,15 @@ fn seal_false_delta(
     update.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
     update.prefix_proof = Some(PrefixProof::build(&log, known.tree_size(), log.size()).unwrap());
     update
+}
+
+/// Returns an update that names `public_key`, but is signed with `key`.
+fn sign_root_as(registry: &TestRegistry, key: &SecretKey, public_key: PublicKey) -> Write {
+    let (root, proof) = registry.build_root(OWNER, 11, SLOTS);
+    let Write::UpdateRoot(update) = registry.sign_usable_root(root, proof, key) else {
+        unreachable!()
+    };
+    Write::UpdateRoot(Box::new(RootUpdate { public_key, ..*update }))
 }
 
 #[test]
@@ -106,10 +115,7 @@ fn rejects_root_signed_with_the_key_that_a_rotation_replaced() {
     registry.submit(&Write::EnrollOwner(enrollment)).unwrap();
     for (key, expected) in [(new_key, None), (old_key, Some(SyncError::InvalidRecordSignature))] {
         let mut branch = registry.clone();
-        let (root, row_log_proof) = branch.build_root(OWNER, 11, SLOTS);
-        let root = Signed::sign(root, trust.network(), &key);
-        let write = Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof }));
-        branch.apply_write(&write).unwrap();
+        branch.apply_write(&sign_root_as(&branch, &key, public_key)).unwrap();
         branch.seal(Vec::new());
         let update = branch.build_update(SyncScope::Full, known.tree_size());
         assert_eq!(VerifiedState::advance(&trust, Some(&known), &update).err(), expected);
@@ -280,14 +286,9 @@ fn registry_quorum_cannot_forge_or_roll_back_records() {
 #[test]
 fn rejects_patch_that_owner_did_not_sign() {
     let (mut registry, trust, known) = start_session();
-    let (root, row_log_proof) = registry.build_root(OWNER, 11, SLOTS);
-    let (root, public_key) = (
-        Signed::sign(root, trust.network(), &derive_key("registry", 0)),
-        derive_key("owner", 0).public_key(),
-    );
-    registry
-        .apply_write(&Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof })))
-        .unwrap();
+    let write =
+        sign_root_as(&registry, &derive_key("registry", 0), derive_key("owner", 0).public_key());
+    registry.apply_write(&write).unwrap();
     registry.seal(Vec::new());
     let update = registry.build_update(SyncScope::Full, known.tree_size());
     assert!(matches!(&update.delta.records, RecordsDelta::Full { roots, .. } if roots.len() == 1));

@@ -64,7 +64,7 @@ impl TestRegistry {
     ) -> Write {
         let (mut root, proof) = self.build_root(OWNER, row_count, SLOTS);
         edit(&mut root);
-        Write::sign_root(root, proof, self.state().network(), key)
+        self.sign_usable_root(root, proof, key)
     }
 
     fn sign_owner_change(&self, edit: impl FnOnce(&mut OwnerEnrollment)) -> Write {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::root::{MAX_SEGMENT_COUNT, RowCommitment};
 
 const UPGRADE: Action = Action::Upgrade(FormatVersion::V2);
 
@@ -38,4 +39,41 @@ fn state_root_binds_the_version() {
     let root = state.root();
     state.catalog.counters.format_version = FormatVersion::V1;
     assert_ne!(state.root(), root);
+}
+
+#[test]
+fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
+    let (mut registry, key) =
+        (TestRegistry::with_format_version(1, FormatVersion::V1), derive_key("owner", 0));
+    let sign_uncommitted_root = |registry: &TestRegistry| {
+        let (root, proof) = registry.build_root(OWNER, 5, SLOTS);
+        Write::sign_root(root, proof, registry.state().network(), &key)
+    };
+    assert_rejected!(
+        registry,
+        TestRegistry::new(1).sign_root(5, &key, |_| ()),
+        Rejection::Malformed(_)
+    );
+    registry.submit(&sign_uncommitted_root(&registry)).unwrap();
+    assert_eq!(registry.get_record().root_state, RootState::Usable);
+    for write in [registry.sign_action("steward", UPGRADE), sign_uncommitted_root(&registry)] {
+        registry.submit(&write).unwrap();
+        assert_eq!(registry.get_record().root_state, RootState::LacksRowCommitment);
+    }
+    registry.publish_root(OWNER, 5, SLOTS).unwrap();
+    assert_eq!(registry.get_record().root_state, RootState::Usable);
+
+    assert_rejected!(registry, sign_uncommitted_root(&registry), Rejection::Malformed(_));
+    let Write::UpdateRoot(update) = registry.sign_root(9, &key, |_| ()) else { unreachable!() };
+    let (hash, row_count) = update.row_transition.base.unwrap();
+    for base in [None, Some((Hash::ZERO, row_count)), Some((hash, row_count - 1))] {
+        let mut update = update.clone();
+        update.row_transition.base = base;
+        assert_rejected!(registry, Write::UpdateRoot(update), Rejection::Malformed(_));
+    }
+    let segment_row_counts = vec![0; MAX_SEGMENT_COUNT + 1].into();
+    let commitment = Some(RowCommitment { hash, segment_row_counts });
+    let write = registry.sign_root(9, &key, |root| root.row_commitment = commitment);
+    assert_rejected!(registry, write, Rejection::LimitExceeded { .. });
+    registry.submit_with_retry(Write::UpdateRoot(update));
 }
