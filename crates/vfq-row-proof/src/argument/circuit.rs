@@ -1,0 +1,195 @@
+//! Proves the sum, over the rows of a table, of formulas of piecewise linear functions of columns.
+
+use std::ops::Range;
+use std::slice;
+
+use ark_ff::Field;
+
+use super::lookup::{Column, Lookup, run_lookups};
+use super::session::{Linear, Session};
+use super::sumcheck::run_sumcheck;
+use super::table::{Pages, Table};
+use crate::chunk_tree::ChunkHeader;
+use crate::error::Result;
+use crate::field::{HALF, ONE, Scalar, iterate_powers};
+use crate::generators::CHUNK_ROW_BITS;
+use crate::prover::{CircuitWitness, ProductProver};
+
+/// The most factors in a product, and so the highest degree of a round polynomial.
+pub const MAX_FACTOR_COUNT: usize = 6;
+
+/// A function of a row. Every formula is zero on padding.
+#[derive(Debug, Clone)]
+pub enum Formula {
+    /// 1 for every row.
+    One,
+    Leaf(Leaf),
+    /// The product of 1 to [`MAX_FACTOR_COUNT`] factors, or 1 minus that product.
+    Product {
+        factors: Vec<Formula>,
+        is_complemented: bool,
+    },
+}
+
+/// A sum of step functions and of multiples of keys.
+#[derive(Debug, Clone, Default)]
+pub struct Leaf {
+    pub steps: Vec<Step>,
+    /// Pairs of a slot and its coefficient. Each slot belongs to one of the circuit's columns.
+    pub slot_weights: Vec<(usize, Scalar)>,
+}
+
+/// The function that is `value` where `column` has a key in `pieces`, and zero elsewhere.
+#[derive(Debug, Clone)]
+pub struct Step {
+    pub column: usize,
+    pub pieces: Range<usize>,
+    pub value: Scalar,
+}
+
+pub struct Circuit {
+    pub columns: Vec<Column>,
+    /// The formulas that are summed, each with its weight. None is complemented.
+    pub outputs: Vec<(Scalar, Formula)>,
+}
+
+impl Formula {
+    /// Nests any number of `factors` within [`MAX_FACTOR_COUNT`].
+    pub fn from_factors(mut factors: Vec<Self>, is_complemented: bool) -> Self {
+        if factors.is_empty() {
+            factors.push(Self::One);
+        }
+        while factors.len() > MAX_FACTOR_COUNT {
+            let groups = factors.chunks(MAX_FACTOR_COUNT);
+            factors = groups.map(|group| Self::from_factors(group.to_vec(), false)).collect();
+        }
+        Self::Product { factors, is_complemented }
+    }
+
+    /// Returns the factors of a product, or else the formula itself.
+    fn list_factors(&self) -> &[Self] {
+        match self {
+            Self::Product { factors, .. } => factors,
+            _ => slice::from_ref(self),
+        }
+    }
+
+    pub fn count_leaves(&self) -> usize {
+        match self {
+            Self::Product { factors, .. } => factors.iter().map(Self::count_leaves).sum(),
+            _ => 1,
+        }
+    }
+}
+
+impl Circuit {
+    /// Constrains variable 0 to the weighted sum of the outputs over the rows of `headers`.
+    ///
+    /// `secrets` are the pages of `headers`, and the blinding factor of that variable.
+    pub fn commit_total(
+        &self,
+        session: &mut Session,
+        headers: &[ChunkHeader],
+        secrets: Option<(Pages, Scalar)>,
+    ) -> Result<()> {
+        let (pages, blinding) = secrets.unzip();
+        let table = Table::from_headers(session, headers, pages);
+        let lookups: Vec<_> =
+            self.columns.iter().map(|column| Lookup::new(column, headers)).collect();
+        let witness = session.is_prover().then(|| CircuitWitness::new(&table, &lookups));
+        let row_mask = table.create_row_mask();
+
+        // A multilinear extension at (1/2, ..., 1/2) is the mean over all positions.
+        let mut point = vec![HALF; CHUNK_ROW_BITS + table.chunk_bits()];
+        let mut products: Products =
+            self.outputs.iter().map(|(weight, output)| (*weight, output.list_factors())).collect();
+        let mut prover = witness.as_ref().map(|witness| witness.start_sumcheck(&products, &point));
+        let scale = HALF.pow([point.len() as u64]);
+        let total = prover.as_mut().map(|prover| prover.compute_claim() / scale);
+        let mut claim = Linear::default()
+            .add_scaled(scale, &session.allocate_first_variable(total.zip(blinding))?);
+        let (evaluations, weights, mask_value) = loop {
+            let evaluations;
+            (evaluations, point) = reduce_products(session, &products, claim, &point, prover)?;
+            let weights = table.compute_weights(&point);
+            let mask_value = table.sum_public_terms(&row_mask, &weights);
+            if !evaluations.iter().any(|(formula, _)| matches!(formula, Formula::Product { .. })) {
+                break (evaluations, weights, mask_value);
+            }
+            (products, claim) =
+                combine_evaluations(evaluations, session.draw_challenge()?, mask_value);
+            prover = witness.as_ref().map(|witness| witness.start_sumcheck(&products, &point));
+        };
+
+        let indexed_columns = witness.as_ref().map(|witness| witness.columns.as_slice());
+        let interval_weights = run_lookups(session, &table, &lookups, indexed_columns, &point)?;
+        for (formula, value) in evaluations {
+            let (mut expected, mut openings) = (Linear::from_constant(mask_value), Vec::new());
+            if let Formula::Leaf(Leaf { steps, slot_weights }) = formula {
+                (expected, openings) =
+                    (Linear::default(), table.open_slots(slot_weights, &weights));
+                for step in steps {
+                    let intervals = lookups[step.column].find_intervals(&step.pieces);
+                    interval_weights[step.column].add_weight(&mut expected, intervals, step.value);
+                }
+            }
+            session.constrain_zero(expected.add_scaled(-ONE, &value), openings);
+        }
+        Ok(())
+    }
+}
+
+/// Formulas, each with the claimed value of its multilinear extension.
+type Evaluations<'a> = Vec<(&'a Formula, Linear)>;
+
+/// Lists of factors, each with the weight of its product.
+pub type Products<'a> = Vec<(Scalar, &'a [Formula])>;
+
+/// Returns the degree of the sum of `products` in each variable.
+pub fn find_degree(products: &Products) -> usize {
+    products.iter().map(|(_, factors)| factors.len()).max().unwrap_or(1)
+}
+
+/// Combines `evaluations`, by powers of `base`, into one claim on a sum of products.
+/// `mask_value` is the extension of [`Formula::One`] at the same point.
+fn combine_evaluations(
+    evaluations: Evaluations,
+    base: Scalar,
+    mask_value: Scalar,
+) -> (Products, Linear) {
+    let (mut products, mut claim) = (Vec::new(), Linear::default());
+    for ((formula, value), mut weight) in evaluations.into_iter().zip(iterate_powers(base)) {
+        claim = claim.add_scaled(weight, &value);
+        if matches!(formula, Formula::Product { is_complemented: true, .. }) {
+            weight = -weight;
+            claim.constant += weight * mask_value;
+        }
+        products.push((weight, formula.list_factors()));
+    }
+    (products, claim)
+}
+
+/// Reduces `claim`, the extension of the sum of `products` at `point`, to claims on their factors
+/// at the returned point.
+fn reduce_products<'a>(
+    session: &mut Session,
+    products: &Products<'a>,
+    claim: Linear,
+    point: &[Scalar],
+    mut prover: Option<ProductProver>,
+) -> Result<(Evaluations<'a>, Vec<Scalar>)> {
+    let degree = find_degree(products);
+    let (mut claim, point) = run_sumcheck(session, claim, point, degree, prover.as_mut())?;
+    let mut values = prover.iter().flat_map(|prover| prover.list_evaluations());
+    let mut evaluations = Vec::new();
+    for &(weight, factors) in products {
+        let variables: Vec<_> =
+            factors.iter().map(|_| session.allocate_variable(values.next())).collect();
+        evaluations.extend(factors.iter().zip(variables.clone()));
+        let product =
+            variables.into_iter().reduce(|left, right| session.allocate_product(left, right));
+        claim = claim.add_scaled(-weight, &product.expect("a product has a factor"));
+    }
+    session.constrain_zero(claim, Vec::new());
+    Ok((evaluations, point))
+}

@@ -1,0 +1,139 @@
+//! The GKR protocol for a sum of fractions, with one fraction for each position of some tables.
+
+use std::cmp::Reverse;
+
+use super::session::{Linear, Session};
+use super::sumcheck::run_sumcheck;
+use super::table::{LANE_BITS, RowFunction, Table, split_point};
+use crate::error::Result;
+use crate::field::{ONE, Scalar, build_eq_table, compute_dot_product, evaluate_eq};
+use crate::generators::CHUNK_ROW_BITS;
+use crate::prover::FractionTree;
+
+/// Series share a tree up to this many chunks, which bounds the prover's memory.
+const MAX_TREE_CHUNK_COUNT: usize = 1 << 12;
+
+/// One fraction for each position in the chunks of `table`, padding included.
+pub struct Series<'a> {
+    pub table: &'a Table,
+    pub numerator: Numerator<'a>,
+    pub denominator: RowFunction,
+}
+
+pub enum Numerator<'a> {
+    /// A function without `slot_weights`.
+    Public(RowFunction),
+    /// eq(point, position).
+    Eq(&'a [Scalar]),
+    /// Variable `start + position`, plus `offset`. The verifier has no `values`.
+    Variables { start: usize, values: Option<&'a [Scalar]>, offset: Scalar },
+}
+
+/// Returns a function that is constrained to the sum of all fractions of `series`.
+pub fn sum_fractions(session: &mut Session, mut series: Vec<Series>) -> Result<Linear> {
+    // In descending order, each series starts at a multiple of its padded size.
+    series.sort_by_key(|series| Reverse(series.table.chunk_bits()));
+    let (mut sum, mut series) = (Linear::default(), series.into_iter().peekable());
+    while series.peek().is_some() {
+        let (mut leaves, mut chunk_count) = (Vec::new(), 0);
+        while let Some(series) = series.next_if(|_| chunk_count < MAX_TREE_CHUNK_COUNT) {
+            let first_chunk = chunk_count;
+            chunk_count += 1 << series.table.chunk_bits();
+            leaves.push((first_chunk, series));
+        }
+        let depth = CHUNK_ROW_BITS + chunk_count.next_power_of_two().ilog2() as usize;
+        sum = sum.add_scaled(ONE, &sum_tree(session, &leaves, depth)?);
+    }
+    Ok(sum)
+}
+
+/// Sums 2^`depth` fractions: each series of `leaves` from its first chunk, and 0/1 elsewhere.
+fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> Result<Linear> {
+    let mut tree = session.is_prover().then(|| FractionTree::new(leaves, depth));
+    let (mut sum, mut roots) = (Linear::default(), Vec::new());
+    let root_values = tree.as_ref().map(FractionTree::compute_roots);
+    for lane in 0..1 << LANE_BITS {
+        let [quotient, denominator] = [0, 1]
+            .map(|index| session.allocate_variable(root_values.map(|values| values[index][lane])));
+        sum = sum.add_scaled(ONE, &quotient);
+        roots.push([session.allocate_product(quotient, denominator.clone()), denominator]);
+    }
+    let mut point = session.draw_challenges(LANE_BITS)?;
+    let mut claims = interpolate_fractions(&roots, &point);
+    while point.len() < depth {
+        let weight = session.draw_challenge()?;
+        let mut layer = tree.as_mut().map(|tree| tree.pop_layer(weight, &point));
+        let [numerator, denominator] = claims;
+        let claim = numerator.add_scaled(weight, &denominator);
+        let (claim, challenges) = run_sumcheck(session, claim, &point, 2, layer.as_mut())?;
+        let values = layer.map(|layer| layer.get_children());
+        let children = [0, 1].map(|side| {
+            [0, 1].map(|index| session.allocate_variable(values.map(|values| values[side][index])))
+        });
+        let [[left_numerator, left_denominator], [right_numerator, right_denominator]] =
+            children.clone();
+        let left = left_numerator.add_scaled(weight, &left_denominator);
+        session.constrain_products(
+            vec![[right_denominator, left], [left_denominator, right_numerator]],
+            claim,
+        );
+        point = [vec![session.draw_challenge()?], challenges].concat();
+        claims = interpolate_fractions(&children, &point[..1]);
+    }
+    constrain_leaves(session, leaves, &point, claims);
+    Ok(sum)
+}
+
+/// Returns the multilinear extensions of the numerators and of the denominators at `point`.
+fn interpolate_fractions(fractions: &[[Linear; 2]], point: &[Scalar]) -> [Linear; 2] {
+    let weights = build_eq_table(ONE, point);
+    [0, 1].map(|index| {
+        let terms = fractions.iter().zip(&weights);
+        terms.fold(Linear::default(), |sum, (term, &weight)| sum.add_scaled(weight, &term[index]))
+    })
+}
+
+/// Requires `claims` to be the extensions of the leaves' numerators and denominators at `point`.
+fn constrain_leaves(
+    session: &mut Session,
+    leaves: &[(usize, Series)],
+    point: &[Scalar],
+    claims: [Linear; 2],
+) {
+    let [mut numerator, mut denominator] =
+        claims.map(|claim| Linear::default().add_scaled(-ONE, &claim));
+    denominator.constant += ONE;
+    let (chunk_point, mut openings) = (split_point(point).1, Vec::new());
+    for run in leaves.chunk_by(|(_, left), (_, right)| std::ptr::eq(left.table, right.table)) {
+        let table = run[0].1.table;
+        let (weights, mut slot_weights) = (table.compute_weights(point), Vec::new());
+        let table_weight: Scalar = weights.chunks.iter().sum();
+        for (first_chunk, series) in run {
+            let bits =
+                (table.chunk_bits()..).map(|bit| Scalar::from((first_chunk >> bit) % 2 == 1));
+            let scale = evaluate_eq(&chunk_point[table.chunk_bits()..], bits);
+            let public_sum = table.sum_public_terms(&series.denominator, &weights);
+            denominator.constant += scale * (public_sum - table_weight);
+            let terms = series.denominator.slot_weights.iter();
+            slot_weights.extend(terms.map(|&(slot, weight)| (slot, weight * scale)));
+            let public_sum = match &series.numerator {
+                Numerator::Public(function) => table.sum_public_terms(function, &weights),
+                Numerator::Eq(other_point) => {
+                    let other = table.compute_weights(other_point);
+                    compute_dot_product(&weights.chunks, &other.chunks)
+                        * compute_dot_product(&weights.rows, &other.rows)
+                }
+                &Numerator::Variables { start, offset, .. } => {
+                    let products = (weights.chunks.iter().map(|weight| scale * weight))
+                        .flat_map(|weight| weights.rows.iter().map(move |row| weight * row));
+                    numerator.terms.extend((start..).zip(products));
+                    offset * table_weight
+                }
+            };
+            numerator.constant += scale * public_sum;
+        }
+        openings.extend(table.open_slots(&slot_weights, &weights));
+    }
+    session.constrain_zero(numerator, Vec::new());
+    session.constrain_zero(denominator, openings);
+}

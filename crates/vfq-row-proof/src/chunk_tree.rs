@@ -1,0 +1,193 @@
+//! The Merkle tree over a segment's chunks, whose code bounds let a proof omit subtrees.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE};
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::AttributeId;
+
+use crate::error::{Result, VerifyError, require};
+use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint};
+use crate::layout::{MIN_SORTED_ROW_COUNT, SegmentSummary, count_chunks, validate_segment};
+
+/// The attributes that have bounds. The identifier of each is also its slot in column group 0.
+pub const BOUNDED_ATTRIBUTES: [AttributeId; 2] = [DIAGNOSIS_CODE, DRUG_CODE];
+/// The low key bits that a bound omits. It keeps 3 characters of a diagnosis and 5 of a drug.
+pub const SUFFIX_BITS: [u32; 2] = [35, 21];
+const MAX_CODE_KEY: u64 = (1 << 56) - 1;
+
+/// The least and the greatest key prefix of each of [`BOUNDED_ATTRIBUTES`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Bounds(pub [[u64; 2]; 2]);
+
+/// A chunk's commitment for each column group of its segment.
+pub type Commitments = SmallVec<[EncodedPoint; 1]>;
+
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct TreeNode {
+    pub digest: Hash,
+    pub bounds: Bounds,
+}
+
+/// A segment's chunk tree, with some subtrees replaced by their digests.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PrunedTree {
+    pub row_count: u64,
+    pub column_groups: Vec<u32>,
+    /// The chunks and omitted subtrees, from left to right.
+    pub items: Vec<TreeItem>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TreeItem {
+    /// For each pair of bounds that differs from the previous item's: the least prefix minus the
+    /// previous greatest, and the greatest minus the least.
+    pub bounds_changes: [Option<(i64, u64)>; 2],
+    pub content: ItemContent,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum ItemContent {
+    Chunk(Commitments),
+    Omitted { chunk_count: u32, digest: Hash },
+}
+
+/// A chunk that a proof opens.
+#[derive(Debug, Clone)]
+pub struct ChunkHeader {
+    pub row_count: usize,
+    pub bounds: Bounds,
+    /// The commitment of each requested column group. It is the identity if the segment has none.
+    pub commitments: Commitments,
+}
+
+impl Bounds {
+    pub const ALL: Self =
+        Self([[0, MAX_CODE_KEY >> SUFFIX_BITS[0]], [0, MAX_CODE_KEY >> SUFFIX_BITS[1]]]);
+
+    /// Returns the least and the greatest key of `attribute`, if it has bounds.
+    pub fn get_key_range(&self, attribute: AttributeId) -> Option<[u64; 2]> {
+        let index = BOUNDED_ATTRIBUTES.iter().position(|&bounded| bounded == attribute)?;
+        let ([first, last], shift) = (self.0[index], SUFFIX_BITS[index]);
+        Some([first << shift, ((last + 1) << shift) - 1])
+    }
+
+    /// Returns the narrowest bounds that contain both operands.
+    pub fn join(self, other: Self) -> Self {
+        let pairs = [0, 1].map(|index| (self.0[index], other.0[index]));
+        Self(pairs.map(|(left, right)| [left[0].min(right[0]), left[1].max(right[1])]))
+    }
+
+    /// Returns the [`TreeItem::bounds_changes`] that lead from `previous` to these bounds.
+    pub fn list_changes(self, previous: Self) -> [Option<(i64, u64)>; 2] {
+        [0, 1].map(|index| {
+            let ([first, last], previous) = (self.0[index], previous.0[index]);
+            ([first, last] != previous)
+                .then(|| (first.wrapping_sub(previous[1]) as i64, last.wrapping_sub(first)))
+        })
+    }
+
+    /// Returns `None` if the result is not within [`Self::ALL`]. It cannot be empty.
+    fn apply_changes(mut self, changes: [Option<(i64, u64)>; 2]) -> Option<Self> {
+        for ((pair, change), [_, max]) in self.0.iter_mut().zip(changes).zip(Self::ALL.0) {
+            if let Some((offset, width)) = change {
+                let first = pair[1].checked_add_signed(offset)?;
+                *pair = [first, first.checked_add(width).filter(|&last| last <= max)?];
+            }
+        }
+        Some(self)
+    }
+}
+
+impl TreeNode {
+    pub fn from_chunk(commitments: &[EncodedPoint], bounds: Bounds) -> Self {
+        Self { digest: hash_value("vfq/row-proof/chunk/v1", commitments), bounds }
+    }
+
+    pub fn from_children(children: [Self; 2]) -> Self {
+        let bounds = children[0].bounds.join(children[1].bounds);
+        Self { digest: hash_value("vfq/row-proof/node/v1", &children), bounds }
+    }
+
+    pub fn compute_segment_digest(&self) -> Hash {
+        hash_value("vfq/row-proof/segment/v1", self)
+    }
+}
+
+/// Returns the chunks of the two children of the node that covers at least two `chunks`.
+pub fn split_chunks(chunks: &Range<usize>) -> [Range<usize>; 2] {
+    let middle = chunks.start + chunks.len().next_power_of_two() / 2;
+    [chunks.start..middle, middle..chunks.end]
+}
+
+impl PrunedTree {
+    /// Recomputes the segment's summary, and appends the opened chunks to `headers`.
+    ///
+    /// Fails if `is_selected` holds for the bounds of an omitted subtree.
+    pub fn open_chunks(
+        &self,
+        requested_groups: &[u32],
+        is_selected: &dyn Fn(&Bounds) -> bool,
+        headers: &mut Vec<ChunkHeader>,
+    ) -> Result<SegmentSummary> {
+        let Self { row_count, ref column_groups, ref items } = *self;
+        validate_segment(row_count, column_groups)?;
+        let (mut nodes, mut bounds, mut remaining_count) =
+            (Vec::new(), Bounds::ALL, row_count as usize);
+        for item in items {
+            bounds = (bounds.apply_changes(item.bounds_changes))
+                .ok_or(VerifyError::Malformed("a bound is not a code prefix"))?;
+            require(
+                row_count >= MIN_SORTED_ROW_COUNT || bounds == Bounds::ALL,
+                "a segment below MIN_SORTED_ROW_COUNT has bounds",
+            )?;
+            let (chunk_count, node) = match &item.content {
+                ItemContent::Omitted { .. } if is_selected(&bounds) => {
+                    return Err(VerifyError::OmittedChunk);
+                }
+                &ItemContent::Omitted { chunk_count, digest } => {
+                    (chunk_count as usize, TreeNode { digest, bounds })
+                }
+                ItemContent::Chunk(commitments) => {
+                    require(
+                        commitments.len() == column_groups.len(),
+                        "a chunk does not have one commitment for each column group",
+                    )?;
+                    let find_commitment = |group| {
+                        column_groups
+                            .binary_search(group)
+                            .map_or([0; 32], |index| commitments[index])
+                    };
+                    headers.push(ChunkHeader {
+                        row_count: remaining_count.min(CHUNK_ROW_COUNT),
+                        bounds,
+                        commitments: requested_groups.iter().map(find_commitment).collect(),
+                    });
+                    (1, TreeNode::from_chunk(commitments, bounds))
+                }
+            };
+            remaining_count =
+                remaining_count.saturating_sub(chunk_count.saturating_mul(CHUNK_ROW_COUNT));
+            nodes.push((chunk_count, node));
+        }
+        let mut nodes = nodes.as_slice();
+        let root = (assemble_subtree(0..count_chunks(row_count), &mut nodes))
+            .filter(|_| nodes.is_empty())
+            .ok_or(VerifyError::Malformed("the tree items do not cover the segment"))?;
+        let digest = root.compute_segment_digest();
+        Ok(SegmentSummary { row_count, column_groups: column_groups.clone(), digest })
+    }
+}
+
+/// Consumes the leading (chunk count, node) pairs of `nodes` that cover `chunks`.
+fn assemble_subtree(chunks: Range<usize>, nodes: &mut &[(usize, TreeNode)]) -> Option<TreeNode> {
+    let (&(chunk_count, node), rest) = nodes.split_first()?;
+    if chunk_count == chunks.len() {
+        *nodes = rest;
+        return Some(node);
+    }
+    let [left, right] = (chunks.len() > 1).then(|| split_chunks(&chunks))?;
+    Some(TreeNode::from_children([assemble_subtree(left, nodes)?, assemble_subtree(right, nodes)?]))
+}

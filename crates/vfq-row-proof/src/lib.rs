@@ -1,0 +1,34 @@
+//! Row commitments, and zero-knowledge proofs that cells are a scan's result on committed rows.
+//!
+//! `docs/row-proofs.md` is the specification. The owner is the adversary: it builds every
+//! commitment and every proof.
+//!
+//! The prover and the verifier run the same protocol code, in which each secret is an `Option`
+//! that the verifier leaves empty. Only secrets reach the `prover` module, so verification uses
+//! library arithmetic alone and no `unsafe` code of this crate.
+
+mod argument;
+mod chunk_tree;
+mod column;
+mod error;
+mod field;
+mod generators;
+mod layout;
+mod prover;
+mod scan_plan;
+mod scan_proof;
+#[cfg(test)]
+mod tests;
+mod transition;
+
+pub use self::error::{ProveError, VerifyError};
+pub use self::generators::prepare_generators;
+pub use self::layout::{
+    Layout, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, RootContext, SegmentSummary,
+};
+pub use self::prover::{
+    BlindingKey, CommittedRows, ProvedCells, SealedSegment, SegmentSource, prove_scans,
+    prove_transition, run_without_simd, seal_segment,
+};
+pub use self::scan_proof::{ScanClaim, estimate_proving_cost_us, verify_scan_batch, verify_scans};
+pub use self::transition::{MAX_TRANSITION_PROOF_BYTES, verify_transition};

@@ -1,0 +1,200 @@
+//! Pedersen commitments, by the bucket method with one vector of integers in each lane.
+
+use std::array::from_fn;
+use std::sync::LazyLock;
+
+use ark_ff::PrimeField;
+
+use super::curve::{AffinePoint, Points};
+use super::vector::{LANE_COUNT, Vector, Words, dispatch, has_simd};
+use crate::field::{Scalar, ZERO, encode_scalar};
+use crate::generators::{
+    BLINDING_INDEX, CHUNK_ROW_COUNT, EncodedPoint, GENERATOR_COUNT, GENERATORS, PAGE_SIZE,
+    sum_multiples,
+};
+
+/// The width of a signed digit.
+const WINDOW_BITS: usize = 8;
+/// The greatest magnitude of a digit.
+const BUCKET_COUNT: usize = 1 << (WINDOW_BITS - 1);
+/// The digits of a `u64`, with the last carry.
+const WINDOW_COUNT: usize = 64 / WINDOW_BITS + 1;
+/// The bucket method has a fixed cost that fewer scalars do not repay.
+const MIN_BUCKET_TERM_COUNT: usize = 20;
+
+/// Each generator, then the blinding generator times 256^index for each byte of a scalar, with
+/// the negation of each.
+static BASES: LazyLock<Vec<[AffinePoint; 2]>> = LazyLock::new(|| {
+    let shift = |&point: &_| Some((0..8).fold(point, |point, _| point + point));
+    let multiples = std::iter::successors(Some(GENERATORS[BLINDING_INDEX]), shift).take(32);
+    let points = GENERATORS.iter().copied().chain(multiples);
+    let encodings: Vec<_> = points.map(|point| point.compress().0).collect();
+    let decode =
+        |encodings: &[_]| Points::decode(from_fn(|lane| encodings[lane % encodings.len()]));
+    encodings.chunks(LANE_COUNT).flat_map(|encodings| decode(encodings).to_affine()).collect()
+});
+
+/// A committed vector of [`PAGE_SIZE`] integers.
+#[derive(Debug, Clone)]
+pub struct Page {
+    pub values: Vec<u64>,
+    pub blinding: Scalar,
+    pub commitment: EncodedPoint,
+}
+
+/// A nonzero digit: its window, then its magnitude in descending order, then the index of its
+/// signed base.
+#[derive(Clone, Copy, Default)]
+struct Digit(u32);
+
+impl Default for Page {
+    /// The page of zeros, whose commitment is the identity.
+    fn default() -> Self {
+        Self { values: vec![0; PAGE_SIZE], blinding: ZERO, commitment: [0; 32] }
+    }
+}
+
+impl Page {
+    pub fn get_slot(&self, slot: usize) -> &[u64] {
+        &self.values[slot * CHUNK_ROW_COUNT..][..CHUNK_ROW_COUNT]
+    }
+
+    pub fn get_slot_mut(&mut self, slot: usize) -> &mut [u64] {
+        &mut self.values[slot * CHUNK_ROW_COUNT..][..CHUNK_ROW_COUNT]
+    }
+}
+
+impl Digit {
+    fn bucket(self) -> usize {
+        self.0 as usize >> 16
+    }
+
+    fn magnitude(self) -> usize {
+        BUCKET_COUNT - self.bucket() % BUCKET_COUNT
+    }
+}
+
+/// Sets the commitment of each of `pages` from its values and its blinding factor.
+pub fn commit_pages(pages: &mut [Page]) {
+    for pages in pages.chunks_mut(LANE_COUNT) {
+        // A single page is spread over all lanes.
+        let lanes_per_page = if pages.len() == 1 { LANE_COUNT } else { 1 };
+        let sums = sum_digits(&from_fn(|lane| {
+            pages.get(lane / lanes_per_page).map_or_else(Vec::new, |page| {
+                let bytes = encode_scalar(page.blinding).map(u64::from);
+                let terms =
+                    page.values.iter().copied().enumerate().chain((GENERATOR_COUNT..).zip(bytes));
+                sort_digits(terms.filter(|(index, _)| (index ^ lane) & (lanes_per_page - 1) == 0))
+            })
+        }));
+        let encodings = if pages.len() == 1 { sum_lanes(sums, 0) } else { sums }.encode();
+        pages.iter_mut().zip(encodings).for_each(|(page, encoding)| page.commitment = encoding);
+    }
+}
+
+/// Returns the sum of each scalar times the generator at its index.
+pub fn commit_scalars(terms: impl IntoIterator<Item = (usize, Scalar)>) -> EncodedPoint {
+    let terms: Vec<_> = terms.into_iter().filter(|&(_, scalar)| scalar != ZERO).collect();
+    if terms.len() < MIN_BUCKET_TERM_COUNT || !has_simd() {
+        let terms = terms.into_iter().map(|(index, scalar)| (scalar, &GENERATORS[index]));
+        return sum_multiples(terms).compress().0;
+    }
+    // Each lane takes 32 bits of every scalar.
+    let terms: Vec<_> =
+        terms.into_iter().map(|(index, scalar)| (index, scalar.into_bigint().0)).collect();
+    let sums = sum_digits(&from_fn(|lane| {
+        let get_bits = |words: &[u64; 4]| u64::from((words[lane / 2] >> (lane % 2 * 32)) as u32);
+        sort_digits(terms.iter().map(|(index, words)| (*index, get_bits(words))))
+    }));
+    sum_lanes(sums, 32).encode()[0]
+}
+
+/// Returns, in lane 0, the sum of each lane times 2^(`lane_bits` * lane).
+fn sum_lanes(mut points: Points<Words>, lane_bits: usize) -> Points<Words> {
+    for distance in [1, 2, 4] {
+        let mut high = points;
+        (0..LANE_COUNT - distance).for_each(|lane| high.copy_lane(lane, &points, lane + distance));
+        points = high.shift_and_add(lane_bits * distance, &points);
+    }
+    points
+}
+
+/// Returns the digits of (base index, integer) `terms` in bucket order.
+fn sort_digits(terms: impl Iterator<Item = (usize, u64)>) -> Vec<Digit> {
+    let mut digits = Vec::with_capacity(5 * PAGE_SIZE);
+    let mut offsets = [0_u16; WINDOW_COUNT * BUCKET_COUNT + 1];
+    terms.for_each(|(index, mut value)| {
+        let mut last_bucket = BUCKET_COUNT;
+        while value != 0 {
+            let digit = value as i8;
+            if digit != 0 {
+                let bucket = last_bucket - usize::from(digit.unsigned_abs());
+                offsets[bucket + 1] += 1;
+                digits.push(Digit((bucket << 16 | index << 1) as u32 | u32::from(digit < 0)));
+            }
+            value = (value >> WINDOW_BITS) + u64::from(digit < 0);
+            last_bucket += BUCKET_COUNT;
+        }
+    });
+    (1..offsets.len()).for_each(|bucket| offsets[bucket] += offsets[bucket - 1]);
+    let mut sorted = vec![Digit::default(); digits.len()];
+    for digit in digits {
+        sorted[usize::from(offsets[digit.bucket()])] = digit;
+        offsets[digit.bucket()] += 1;
+    }
+    sorted
+}
+
+/// Returns the sum of each lane's digits times their bases.
+fn sum_digits(digits: &[Vec<Digit>; LANE_COUNT]) -> Points<Words> {
+    let mut remaining = digits.each_ref().map(Vec::as_slice);
+    let (mut total, mut partial_sums) = (None::<Points<Words>>, Vec::new());
+    for window in (0..WINDOW_COUNT).rev() {
+        let digits = remaining.each_mut().map(|digits| {
+            let start = digits.partition_point(|digit| digit.bucket() < window * BUCKET_COUNT);
+            digits.split_off(start..).expect("a partition point is in range")
+        });
+        if total.is_some() || digits.iter().any(|digits| !digits.is_empty()) {
+            let sum = dispatch!(sum_window(digits, BASES.as_flattened(), &mut partial_sums));
+            total = Some(total.map_or(sum, |total| total.shift_and_add(WINDOW_BITS, &sum)));
+        }
+    }
+    total.unwrap_or_else(Points::identity)
+}
+
+/// Adds up each lane's bases by descending magnitude. Then the result is the sum, over each
+/// magnitude, of the partial sum of the bases with at least that magnitude.
+#[inline(always)]
+fn sum_window<V: Vector>(
+    digits: [&[Digit]; LANE_COUNT],
+    bases: &[AffinePoint],
+    partial_sums: &mut Vec<Points<Words>>,
+) -> Points<Words> {
+    let get_magnitude =
+        |lane: usize, step: usize| digits[lane].get(step).map_or(0, |digit| digit.magnitude());
+    let mut magnitudes: [_; LANE_COUNT] = from_fn(|lane| get_magnitude(lane, 0));
+    partial_sums.clear();
+    partial_sums.resize(magnitudes.into_iter().max().unwrap_or(0), Points::identity());
+    let mut sum = Points::<V>::identity();
+    for step in 0..digits.iter().map(|digits| digits.len()).max().unwrap_or(0) {
+        // A lane without further digits adds an arbitrary base, and is never read again.
+        let mut points = [&bases[0]; LANE_COUNT];
+        for (point, digits) in points.iter_mut().zip(digits) {
+            *point = &bases[digits.get(step).map_or(0, |digit| usize::from(digit.0 as u16))];
+        }
+        sum = sum.add_affine(points);
+        let stored = sum.convert();
+        for (lane, magnitude) in magnitudes.iter_mut().enumerate() {
+            let next_magnitude = get_magnitude(lane, step + 1);
+            for partial_sum in &mut partial_sums[next_magnitude..*magnitude] {
+                partial_sum.copy_lane(lane, &stored, lane);
+            }
+            *magnitude = next_magnitude;
+        }
+    }
+    let mut total = Points::<V>::identity();
+    for partial_sum in partial_sums {
+        total = total.add_points(partial_sum.convert());
+    }
+    total.convert()
+}

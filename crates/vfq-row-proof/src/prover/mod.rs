@@ -1,0 +1,28 @@
+//! Everything that only an owner runs: sealing segments, and computing the secrets of proofs.
+//!
+//! An error here can make a proof invalid, but never makes a verifier accept one. All of it runs in
+//! variable time.
+
+mod cells;
+mod circuit;
+mod commit;
+mod curve;
+mod fractions;
+mod inner_product;
+mod lookup;
+mod packed;
+mod packing;
+mod proofs;
+mod seal;
+mod segment;
+mod vector;
+
+pub use self::circuit::{CircuitWitness, ProductProver};
+pub use self::commit::{Page, commit_scalars};
+pub use self::fractions::FractionTree;
+pub use self::lookup::{IndexedColumn, LookupWitness};
+pub use self::packed::combine_pages;
+pub use self::proofs::{CommittedRows, ProvedCells, prove_scans, prove_transition};
+pub use self::seal::{BlindingKey, seal_segment};
+pub use self::segment::{SealedSegment, SegmentSource};
+pub use self::vector::run_without_simd;

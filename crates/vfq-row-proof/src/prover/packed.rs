@@ -1,0 +1,375 @@
+//! Scalar arithmetic on eight lanes, in five 52-bit limbs and Montgomery form with radix 2^260.
+//!
+//! Values are reduced lazily. A stored value and a subtrahend are below 4 moduli, and any operand
+//! is below 256. The product of values below `a` and `b` moduli is below `a * b / 256 + 1`.
+
+use std::array::from_fn;
+use std::ops::{Add, Mul, Sub};
+use std::sync::LazyLock;
+
+use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField};
+
+use super::commit::Page;
+use super::vector::{LANE_COUNT, LOW_52_BITS, Vector, Words, dispatch};
+use crate::argument::table::{LANE_BITS, RowFunction, Table};
+use crate::field::{HALF, ONE, Scalar, ZERO, build_eq_table};
+use crate::generators::{CHUNK_ROW_COUNT, PAGE_SIZE, PAGE_SLOT_COUNT};
+
+/// The number of [`Packed`] values in one slot of a chunk.
+pub const CHUNK_PACKED_COUNT: usize = CHUNK_ROW_COUNT / LANE_COUNT;
+/// The most products that a [`ProductSum`] can hold.
+pub const MAX_PRODUCT_COUNT: usize = 128;
+
+const MODULUS: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 44];
+/// The negated inverse of the modulus, modulo 2^52.
+const MONTGOMERY_FACTOR: u64 = 0x51da312547e1b;
+/// The ratio of this radix to the library's.
+const SIXTEEN: Scalar = MontFp!("16");
+static SIXTEENTH: LazyLock<Scalar> = LazyLock::new(|| HALF.pow([4]));
+static RADIX: LazyLock<Scalar> = LazyLock::new(|| SIXTEEN.pow([65]));
+
+/// Eight scalars in memory, by limb and then by lane.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Packed([Words; 5]);
+
+/// Eight scalars in registers.
+#[derive(Clone, Copy)]
+pub struct Lanes<V>([V; 5]);
+
+/// A sum of products, before its Montgomery reduction.
+#[derive(Clone, Copy)]
+pub struct ProductSum<V>([V; 10]);
+
+/// Returns the limbs of `value`, followed by zeros.
+pub fn split_limbs(value: Scalar) -> Words {
+    let [a, b, c, d] = (value * SIXTEEN).0.0;
+    Words([a, a >> 52 | b << 12, b >> 40 | c << 24, c >> 28 | d << 36, d >> 16, 0, 0, 0])
+        .and(LOW_52_BITS)
+}
+
+/// Returns the scalar of a sum of fewer than 2^31 results of [`Lanes::split_halfwords`].
+pub fn join_halfwords(sums: &Words) -> Scalar {
+    let (mut words, mut carry) = ([0; 4], 0);
+    for (word, &[low, high]) in words.iter_mut().zip(sums.0.as_chunks().0) {
+        carry += u128::from(low) + (u128::from(high) << 32);
+        (*word, carry) = (carry as u64, carry >> 64);
+    }
+    (reduce_words(words) + Scalar::from(carry as u64)) * *SIXTEENTH
+}
+
+/// Returns the scalar whose Montgomery form in the library is congruent to `words`.
+fn reduce_words(words: [u64; 4]) -> Scalar {
+    let mut integer = BigInt(words);
+    for shift in (0..4).rev() {
+        if integer >= Scalar::MODULUS << shift {
+            integer.sub_with_borrow(&(Scalar::MODULUS << shift));
+        }
+    }
+    Scalar::new_unchecked(integer)
+}
+
+impl Packed {
+    pub fn splat(value: Scalar) -> Self {
+        let limbs = split_limbs(value);
+        Self(from_fn(|limb| Words::splat(limbs.0[limb])))
+    }
+
+    pub fn from_fn(get_value: impl Fn(usize) -> Scalar) -> Self {
+        Lanes::gather(from_fn(|lane| split_limbs(get_value(lane)))).store()
+    }
+
+    /// The lane must be below 16 moduli.
+    pub fn get_lane(&self, lane: usize) -> Scalar {
+        let [a, b, c, d, e] = from_fn(|limb| self.0[limb].0[lane]);
+        reduce_words([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | e << 16])
+            * *SIXTEENTH
+    }
+
+    pub fn sum_lanes(&self) -> Scalar {
+        (0..LANE_COUNT).map(|lane| self.get_lane(lane)).sum()
+    }
+
+    /// Returns the value of `lane` in every lane.
+    pub fn broadcast_lane(&self, lane: usize) -> Self {
+        Self(from_fn(|limb| Words::splat(self.0[limb].0[lane])))
+    }
+
+    #[inline(always)]
+    pub fn load<V: Vector>(&self) -> Lanes<V> {
+        let [a, b, c, d, e] = &self.0;
+        Lanes([V::load(a), V::load(b), V::load(c), V::load(d), V::load(e)])
+    }
+}
+
+impl<V: Vector> Lanes<V> {
+    #[inline(always)]
+    pub fn zero() -> Self {
+        Self([V::splat(0); 5])
+    }
+
+    /// Takes each lane from a result of [`split_limbs`].
+    #[inline(always)]
+    pub fn gather(limbs: [V; LANE_COUNT]) -> Self {
+        let [a, b, c, d, e, ..] = V::transpose(limbs);
+        Self([a, b, c, d, e])
+    }
+
+    #[inline(always)]
+    pub fn store(self) -> Packed {
+        let [a, b, c, d, e] = self.0;
+        Packed([a.store(), b.store(), c.store(), d.store(), e.store()])
+    }
+
+    /// Returns the eight 32-bit digits of each lane, which can be added without carries.
+    #[inline(always)]
+    pub fn split_halfwords(self) -> [V; LANE_COUNT] {
+        let mut digits = [V::splat(0); LANE_COUNT];
+        for (index, digit) in digits.iter_mut().enumerate() {
+            let (limb, shift) = (32 * index / 52, 32 * index as u32 % 52);
+            *digit = self.0[limb].shift_right(shift);
+            if shift > 20 {
+                *digit = digit.add(self.0[limb + 1].shift_left(52 - shift));
+            }
+            *digit = digit.and(u32::MAX.into());
+        }
+        V::transpose(digits)
+    }
+
+    /// Returns a value below 3 moduli that is congruent to `self + other`.
+    #[inline(always)]
+    pub fn add_reduced(self, other: Self) -> Self {
+        let Self(mut limbs) = self.add_limbs(other);
+        // Subtracts one modulus fewer than the multiples of 2^252, so the result is not negative.
+        let (quotient, mut carry) = (limbs[4].shift_right(44), V::splat(0));
+        limbs[4] = limbs[4].and(MODULUS[4] - 1).add(V::splat(MODULUS[4]));
+        for index in 0..3 {
+            let (modulus, low) = (V::splat(MODULUS[index]), carry);
+            let [low, high] = V::multiply_add([low, V::splat(0)], quotient, modulus);
+            (limbs[index], carry) = (limbs[index].add(modulus).sub(low), high);
+        }
+        Self(limbs).propagate_carries()
+    }
+
+    /// Returns the value at `argument` of the line through `self` at 0 and `high` at 1.
+    #[inline(always)]
+    pub fn interpolate(self, high: Self, argument: Self) -> Self {
+        self.add_reduced((high - self) * argument)
+    }
+
+    #[inline(always)]
+    fn add_limbs(mut self, other: Self) -> Self {
+        for index in 0..5 {
+            self.0[index] = self.0[index].add(other.0[index]);
+        }
+        self
+    }
+
+    #[inline(always)]
+    fn propagate_carries(mut self) -> Self {
+        for index in 0..4 {
+            self.0[index + 1] = self.0[index + 1].add(self.0[index].shift_right(52));
+            self.0[index] = self.0[index].and(LOW_52_BITS);
+        }
+        self
+    }
+}
+
+impl<V: Vector> Add for Lanes<V> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        self.add_limbs(other).propagate_carries()
+    }
+}
+
+impl<V: Vector> Sub for Lanes<V> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn sub(mut self, other: Self) -> Self {
+        for (index, modulus) in MODULUS.into_iter().enumerate() {
+            self.0[index] = self.0[index].add(V::splat(modulus).shift_left(2)).sub(other.0[index]);
+        }
+        self.propagate_carries()
+    }
+}
+
+impl<V: Vector> Mul for Lanes<V> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        ProductSum::zero().add_product(self, other).reduce()
+    }
+}
+
+impl<V: Vector> ProductSum<V> {
+    #[inline(always)]
+    pub fn zero() -> Self {
+        Self([V::splat(0); 10])
+    }
+
+    #[inline(always)]
+    pub fn add_product(mut self, left: Lanes<V>, right: Lanes<V>) -> Self {
+        let mut sums = [[V::splat(0); 2]; 9];
+        for (sum, &limb) in sums.iter_mut().zip(&self.0) {
+            sum[0] = limb;
+        }
+        sums[8][1] = self.0[9];
+        let mut carry = V::splat(0);
+        for (limb, [low, high]) in self.0.iter_mut().zip(&V::convolve(sums, &left.0, &right.0)) {
+            (*limb, carry) = (low.add(carry), *high);
+        }
+        self.0[9] = carry;
+        self
+    }
+
+    /// Adds the low 52 bits of `factor` times `other`, shifted by `offset` limbs.
+    #[inline(always)]
+    fn add_multiple(&mut self, offset: usize, factor: V, other: &Lanes<V>) {
+        for (index, &limb) in other.0.iter().enumerate() {
+            self.add_limb_product(offset + index, factor, limb);
+        }
+    }
+
+    #[inline(always)]
+    fn add_limb_product(&mut self, index: usize, left: V, right: V) {
+        [self.0[index], self.0[index + 1]] =
+            V::multiply_add([self.0[index], self.0[index + 1]], left, right);
+    }
+
+    #[inline(always)]
+    pub fn reduce(mut self) -> Lanes<V> {
+        for index in 0..5 {
+            let [factor, _] =
+                V::multiply_add([V::splat(0); 2], self.0[index], V::splat(MONTGOMERY_FACTOR));
+            self.add_limb_product(index, factor, V::splat(MODULUS[0]));
+            self.add_limb_product(index + 1, factor, V::splat(MODULUS[1]));
+            self.add_limb_product(index + 2, factor, V::splat(MODULUS[2]));
+            self.add_limb_product(index + 4, factor, V::splat(MODULUS[4]));
+            self.0[index + 1] = self.0[index + 1].add(self.0[index].shift_right(52));
+        }
+        let [.., a, b, c, d, e] = self.0;
+        Lanes([a, b, c, d, e]).propagate_carries()
+    }
+}
+
+/// Returns eq(`index_point`, index) times eq(`lane_point`, lane), for each index and lane.
+pub fn build_packed_eq_table(index_point: &[Scalar], lanes: &Packed) -> Vec<Packed> {
+    #[inline(always)]
+    fn double_table<V: Vector>(table: &mut Vec<Packed>, coordinate: &Packed) {
+        for index in 0..table.len() {
+            let value = table[index].load::<V>();
+            let high = value * coordinate.load();
+            table[index] = (value - high).add_reduced(Lanes::zero()).store();
+            table.push(high.store());
+        }
+    }
+    let mut table = Vec::with_capacity(1 << index_point.len());
+    table.push(*lanes);
+    for coordinate in index_point.iter().copied().map(Packed::splat) {
+        dispatch!(double_table(&mut table, &coordinate));
+    }
+    table
+}
+
+/// Returns the coordinates of `point` that select a [`Packed`], and the eq table of the others.
+pub fn split_lanes(point: &[Scalar]) -> (&[Scalar], Packed) {
+    let (index_point, lane_point) = point.split_at(point.len() - LANE_BITS);
+    let weights = build_eq_table(ONE, lane_point);
+    (index_point, Packed::from_fn(|lane| weights[lane]))
+}
+
+/// eq(point, position), as the product of two small tables.
+pub struct SplitEqTable {
+    pub low: Vec<Packed>,
+    pub high: Vec<Packed>,
+}
+
+impl SplitEqTable {
+    /// `low` covers `lanes` and the first `low_bit_count` coordinates of `index_point`.
+    pub fn new(index_point: &[Scalar], lanes: &Packed, low_bit_count: usize) -> Self {
+        let (low_point, high_point) = index_point.split_at(low_bit_count);
+        let high = build_packed_eq_table(high_point, &Packed::splat(ONE));
+        Self { low: build_packed_eq_table(low_point, lanes), high }
+    }
+
+    /// Splits a table's `point` into rows and chunks.
+    pub fn for_chunks(point: &[Scalar]) -> Self {
+        let (index_point, lanes) = split_lanes(point);
+        Self::new(index_point, &lanes, CHUNK_PACKED_COUNT.ilog2() as usize)
+    }
+
+    pub fn evaluate_chunk(&self, chunk: usize, output: &mut [Packed]) {
+        #[inline(always)]
+        fn scale_table<V: Vector>(table: &[Packed], factor: &Packed, output: &mut [Packed]) {
+            for (output, value) in output.iter_mut().zip(table) {
+                *output = (value.load::<V>() * factor.load()).store();
+            }
+        }
+        dispatch!(scale_table(&self.low, &self.high[chunk], output));
+    }
+}
+
+impl Table {
+    /// Returns the prover's values of `slot` in `chunk`.
+    pub fn get_slot(&self, chunk: usize, slot: usize) -> &[u64] {
+        let pages = self.pages.as_ref().expect("the prover has the pages");
+        pages[slot / PAGE_SLOT_COUNT][chunk].get_slot(slot % PAGE_SLOT_COUNT)
+    }
+
+    /// Writes the values of `function` in `chunk` to `output`.
+    pub fn evaluate_chunk(&self, function: &RowFunction, chunk: usize, output: &mut [Packed]) {
+        let row_term = function.row_terms.get(chunk).copied().unwrap_or_default();
+        output.fill(Packed::splat(function.constant + row_term));
+        if row_term != ZERO && self.row_counts[chunk] < CHUNK_ROW_COUNT {
+            let is_padding: [u64; CHUNK_ROW_COUNT] =
+                from_fn(|row| (row >= self.row_counts[chunk]).into());
+            add_integer_multiples([(-row_term, is_padding.as_slice())], output);
+        }
+        self.add_slots(&function.slot_weights, chunk, output);
+    }
+
+    /// Adds the terms `slot_weights` in `chunk` to `output`.
+    pub fn add_slots(&self, slot_weights: &[(usize, Scalar)], chunk: usize, output: &mut [Packed]) {
+        let terms = slot_weights.iter().map(|&(slot, weight)| (weight, self.get_slot(chunk, slot)));
+        add_integer_multiples(terms, output);
+    }
+}
+
+/// Returns the sum of `pages` times `weights`, and that sum of their blinding factors.
+pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Scalar>, Scalar) {
+    let mut sums = vec![Packed::default(); PAGE_SIZE / LANE_COUNT];
+    let terms = weights.iter().copied().zip(pages);
+    add_integer_multiples(terms.clone().map(|(weight, page)| (weight, &*page.values)), &mut sums);
+    let values = sums.iter().flat_map(|sum| (0..LANE_COUNT).map(|lane| sum.get_lane(lane)));
+    (values.collect(), terms.map(|(weight, page)| weight * page.blinding).sum())
+}
+
+/// Adds each term's weight times its integers to `output`.
+fn add_integer_multiples<'a>(
+    terms: impl IntoIterator<Item = (Scalar, &'a [u64])>,
+    output: &mut [Packed],
+) {
+    #[inline(always)]
+    fn add_terms<V: Vector>(terms: &[(Packed, &[[u64; LANE_COUNT]])], output: &mut [Packed]) {
+        for (index, output) in output.iter_mut().enumerate() {
+            let mut sum = ProductSum::<V>::zero();
+            for (weight, integers) in terms {
+                let (weight, integers) = (weight.load(), V::load(&Words(integers[index])));
+                sum.add_multiple(0, integers, &weight);
+                sum.add_multiple(1, integers.shift_right(52).and(0xfff), &weight);
+            }
+            *output = sum.reduce().add_reduced(output.load()).store();
+        }
+    }
+    let terms = terms.into_iter();
+    let terms: Vec<_> = terms
+        .map(|(weight, integers)| (Packed::splat(weight * *RADIX), integers.as_chunks().0))
+        .collect();
+    // The processor prefetches only so many streams.
+    for terms in terms.chunks(16) {
+        dispatch!(add_terms(terms, output));
+    }
+}

@@ -1,0 +1,151 @@
+//! Creates scan proofs and transition proofs from stored segments.
+
+use std::ops::Range;
+
+use vfq_core::encoding::encode;
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::schema::Attribute;
+
+use super::cells::CellBuilder;
+use super::commit::Page;
+use super::segment::{SegmentReader, SegmentSource};
+use crate::argument::table::Pages;
+use crate::error::ProveError;
+use crate::field::{ZERO, sample_scalar};
+use crate::layout::{Layout, RootContext, list_column_groups};
+use crate::scan_plan::ScanPlan;
+use crate::scan_proof::{FormatVersion, ScanProof, Statement, open_trees};
+use crate::transition::{Merge, TransitionProof};
+
+/// The most pages that stay in memory between computing the cells and proving them.
+const MAX_CACHED_PAGE_COUNT: usize = 1 << 12;
+
+/// An owner's rows at one version.
+#[derive(Clone, Copy)]
+pub struct CommittedRows<'a> {
+    /// The segments.
+    pub layout: &'a Layout,
+    /// The bytes of each segment. A source is read only if a proof needs it.
+    pub sources: &'a [&'a dyn SegmentSource],
+}
+
+/// The results of some scans, and their proof.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ProvedCells {
+    /// The cells of each scan.
+    pub cells: Vec<Cells>,
+    /// The proof that [`verify_scans`](crate::verify_scans) accepts.
+    pub proof: Vec<u8>,
+}
+
+/// Evaluates `scans` on the rows of `context`, and proves all results at once.
+pub fn prove_scans(
+    context: &RootContext,
+    schema: &[Attribute],
+    rows: CommittedRows,
+    scans: &[RowScan],
+) -> Result<ProvedCells, ProveError> {
+    rows.layout.check_context(context)?;
+    let plan = ScanPlan::new(schema, scans)?;
+    let groups = plan.column_groups.clone();
+    let mut builders: Vec<_> =
+        (0..scans.len()).map(|index| CellBuilder::new(&plan, index)).collect();
+    let (mut trees, mut chunks) = (Vec::new(), Vec::new());
+    for reader in rows.list_readers()? {
+        let is_selected = |bounds: &_| plan.can_select(&reader.summary.column_groups, bounds);
+        trees.push(reader.read_tree(&is_selected, &groups, &mut |chunk, pages, row_count| {
+            builders.iter_mut().for_each(|builder| builder.add_chunk(&pages, row_count));
+            let is_cached = chunks.len() * groups.len() < MAX_CACHED_PAGE_COUNT;
+            chunks.push((reader, chunk, is_cached.then_some(pages)));
+        })?);
+    }
+    let cells: Vec<_> = builders.into_iter().map(CellBuilder::finish).collect();
+    let (_, headers) = open_trees(&plan, &trees)?;
+    let statement = Statement::new(context, plan, &cells, &trees, headers)?;
+
+    // The blinding factors add up to zero, so the subtotals' commitments add up to the total's.
+    let (mut arguments, mut blinding_sum) = (Vec::new(), ZERO);
+    for (index, part) in statement.parts.iter().enumerate() {
+        let mut table = vec![Vec::new(); groups.len()];
+        for (reader, chunk, pages) in &mut chunks[part.clone()] {
+            let read_pages = || reader.read_chunk(*chunk, &groups).map(|(_, pages)| pages);
+            append_chunk(&mut table, pages.take().map_or_else(read_pages, Ok)?);
+        }
+        let blinding =
+            if index + 1 < statement.parts.len() { sample_scalar() } else { -blinding_sum };
+        blinding_sum += blinding;
+        arguments.push(statement.run_part(index, None, Some((table, blinding)))?.write_argument()?);
+    }
+    let arguments = arguments.iter().map(Vec::as_slice).collect();
+    Ok(ProvedCells {
+        cells,
+        proof: encode(&ScanProof { version: FormatVersion::V1, trees, arguments }),
+    })
+}
+
+/// Proves that the rows `new` of `context` contain the previous version's rows `old`.
+///
+/// `new` must have the ranges of [`Layout::plan_ranges`]. Only a merge reads any source.
+pub fn prove_transition(
+    context: &RootContext,
+    old: CommittedRows,
+    new: CommittedRows,
+) -> Result<Vec<u8>, ProveError> {
+    new.layout.check_context(context)?;
+    let (old_segments, old_row_count) = (&old.layout.segments, old.layout.row_count());
+    let kept_count = new.layout.list_ranges().partition_point(|range| range.end <= old_row_count);
+    let (kept, appended) = new.layout.segments.split_at(kept_count);
+    let mut merge = None;
+    if kept != old_segments {
+        let start = kept.iter().zip(old_segments).take_while(|(new, old)| new == old).count();
+        let suffix = (kept
+            .get(start + 1..)
+            .filter(|suffix| old_segments[start..].ends_with(suffix)))
+        .ok_or(ProveError::InvalidInput("the layouts differ by more than a merge and an append"))?;
+        merge = Some(prove_merge(context, old, new, start..old_segments.len() - suffix.len())?);
+    }
+    let (merge, argument) = merge.unzip();
+    let merge = merge.zip(argument.as_deref());
+    Ok(encode(&TransitionProof { version: FormatVersion::V1, merge, appended: appended.to_vec() }))
+}
+
+/// Proves that segment `replaced.start` of `new` has the rows of the segments `replaced` of `old`.
+fn prove_merge(
+    context: &RootContext,
+    old: CommittedRows,
+    new: CommittedRows,
+    replaced: Range<usize>,
+) -> Result<(Merge, Vec<u8>), ProveError> {
+    let segments = &old.layout.segments;
+    let groups = list_column_groups(&segments[replaced.clone()]);
+    let mut table = vec![Vec::new(); groups.len()];
+    let mut read_tree = |reader: &SegmentReader| {
+        reader.read_tree(&|_| true, &groups, &mut |_, pages, _| append_chunk(&mut table, pages))
+    };
+    let merge = Merge {
+        prefix: Layout { segments: segments[..replaced.start].to_vec() }.compute_commitment(),
+        replaced: old.list_readers()?[replaced.clone()]
+            .iter()
+            .map(&mut read_tree)
+            .collect::<Result<_, _>>()?,
+        merged: read_tree(&new.list_readers()?[replaced.start])?,
+        suffix: segments[replaced.end..].to_vec(),
+    };
+    let argument =
+        merge.open_trees()?.run_argument(context, None, Some(table))?.write_argument()?;
+    Ok((merge, argument))
+}
+
+fn append_chunk(table: &mut Pages, pages: Vec<Page>) {
+    table.iter_mut().zip(pages).for_each(|(group, page)| group.push(page));
+}
+
+impl<'a> CommittedRows<'a> {
+    fn list_readers(self) -> Result<Vec<SegmentReader<'a>>, ProveError> {
+        if self.sources.len() != self.layout.segments.len() {
+            return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));
+        }
+        let pairs = self.layout.segments.iter().zip(self.sources);
+        Ok(pairs.map(|(summary, &source)| SegmentReader { summary, source }).collect())
+    }
+}

@@ -1,0 +1,215 @@
+//! Seals a range of the row log: encodes its rows, orders them by code, and commits to them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use vfq_core::encoding::encode;
+use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::rows::{Column, NULL_INTEGER, RowBatch, RowSource};
+use vfq_core::schema::{Attribute, Domain};
+
+use super::commit::{Page, commit_pages};
+use super::segment::{SealedSegment, SegmentWriter};
+use super::vector::LANE_COUNT;
+use crate::chunk_tree::{BOUNDED_ATTRIBUTES, Bounds, SUFFIX_BITS};
+use crate::column::{ColumnFormat, list_formats};
+use crate::error::ProveError;
+use crate::field::{Scalar, truncate_to_scalar};
+use crate::generators::{CHUNK_ROW_COUNT, PAGE_SLOT_COUNT};
+use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT};
+
+/// The low bits of a sort key, which hold the row's index.
+const INDEX_BITS: u32 = MAX_SEGMENT_ROW_COUNT.ilog2();
+
+/// The words of one row in one column group.
+type Row = [u64; PAGE_SLOT_COUNT];
+
+/// The secret from which an owner's chunks get their blinding factors.
+#[derive(Clone)]
+pub struct BlindingKey([u8; 32]);
+
+/// The keys of a segment's rows, in log order.
+struct EncodedRows<'a> {
+    schema: &'a [Attribute],
+    /// Group 0, and each other column group that has a value.
+    groups: BTreeMap<u32, Vec<Row>>,
+    row_count: usize,
+    capacity: usize,
+}
+
+impl BlindingKey {
+    /// Derives the key of `owner`. An owner that is restored with `row_secret` gets the same one.
+    pub fn derive(row_secret: &[u8; 32], network: NetworkId, owner: OwnerId) -> Self {
+        Self(blake3::derive_key(
+            "vfq/row-proof/blinding/v1",
+            &encode(&(row_secret, network, owner)),
+        ))
+    }
+
+    /// Binds the values too: after a restore, other rows can take the same `position`, and two
+    /// commitments with one blinding factor would reveal their difference.
+    fn derive_blinding(&self, position: [u64; 4], values: &[u64]) -> Scalar {
+        let words: Vec<_> = values.iter().chain(&position).map(|word| word.to_le_bytes()).collect();
+        truncate_to_scalar(blake3::keyed_hash(&self.0, words.as_flattened()).into())
+    }
+}
+
+/// Commits to the rows with indexes in `range`, which must be valid for `schema`.
+///
+/// The result depends neither on the sizes of the source's batches nor on later attributes.
+pub fn seal_segment(
+    key: &BlindingKey,
+    schema: &[Attribute],
+    rows: &dyn RowSource,
+    range: Range<u64>,
+) -> Result<SealedSegment, ProveError> {
+    let row_count = range.end.saturating_sub(range.start);
+    if !(1..=MAX_SEGMENT_ROW_COUNT).contains(&row_count) {
+        return Err(ProveError::InvalidInput("range is empty or exceeds MAX_SEGMENT_ROW_COUNT"));
+    }
+    let groups = EncodedRows::read_rows(schema, rows, range.clone())?;
+    let (order, bounds) = order_rows(&groups[&0]);
+    let mut writer = SegmentWriter::new(row_count, groups.keys().copied().collect());
+    let chunks: Vec<_> = order.chunks(CHUNK_ROW_COUNT).enumerate().collect();
+    for chunks in chunks.chunks(LANE_COUNT) {
+        let commit_group = |(&group, rows): (&u32, &Vec<Row>)| {
+            let mut pages = vec![Page::default(); chunks.len()];
+            for (page, &(chunk, indexes)) in pages.iter_mut().zip(chunks) {
+                // Copying all rows first overlaps their cache misses.
+                let rows: Vec<Row> = indexes.iter().map(|&index| rows[index as usize]).collect();
+                for slot in 0..PAGE_SLOT_COUNT {
+                    page.get_slot_mut(slot)
+                        .iter_mut()
+                        .zip(&rows)
+                        .for_each(|(value, row)| *value = row[slot]);
+                }
+                let position = [range.start, range.end, chunk as u64, group.into()];
+                page.blinding = key.derive_blinding(position, &page.values);
+            }
+            commit_pages(&mut pages);
+            pages
+        };
+        let pages: Vec<_> = groups.iter().map(commit_group).collect();
+        for (index, &(chunk, _)) in chunks.iter().enumerate() {
+            writer.add_chunk(pages.iter().map(|pages| &pages[index]), bounds[chunk]);
+        }
+    }
+    Ok(writer.finish())
+}
+
+impl EncodedRows<'_> {
+    fn read_rows(
+        schema: &[Attribute],
+        rows: &dyn RowSource,
+        range: Range<u64>,
+    ) -> Result<BTreeMap<u32, Vec<Row>>, ProveError> {
+        let capacity = (range.end - range.start) as usize;
+        let groups = BTreeMap::from([(0, vec![Row::default(); capacity])]);
+        let (mut encoded, mut is_valid) =
+            (EncodedRows { schema, groups, row_count: 0, capacity }, true);
+        rows.scan_rows(range, None, &mut |batch| {
+            is_valid = is_valid && encoded.add_batch(batch).is_some()
+        })?;
+        if !is_valid || encoded.row_count != capacity {
+            return Err(ProveError::InvalidInput("the rows do not match the schema or the range"));
+        }
+        Ok(encoded.groups)
+    }
+
+    fn add_batch(&mut self, batch: &RowBatch) -> Option<()> {
+        let formats = list_formats(self.schema, |attribute| batch.columns.contains_key(&attribute));
+        let range = self.row_count..self.row_count + batch.row_count;
+        for (index, column) in batch.columns.values().enumerate() {
+            let format = formats.get(index)?;
+            let words = encode_column(format, column)?;
+            if words.iter().any(|&word| word != 0) {
+                let rows = self
+                    .groups
+                    .entry(format.column_group)
+                    .or_insert_with(|| vec![Row::default(); self.capacity]);
+                for word in 0..format.word_count {
+                    let values = words[word..].iter().step_by(format.word_count);
+                    for (row, &value) in rows.get_mut(range.clone())?.iter_mut().zip(values) {
+                        row[format.first_slot + word] = value;
+                    }
+                }
+            }
+        }
+        self.row_count = range.end;
+        Some(())
+    }
+}
+
+/// Returns the words of each row's key, or `None` if a value does not fit `format`.
+fn encode_column(format: &ColumnFormat, column: &Column) -> Option<Vec<u64>> {
+    let mut words = Vec::with_capacity(column.row_count() * format.word_count);
+    match (column, &format.domain) {
+        (Column::Integers(integers), &Domain::Integers { min, .. }) => {
+            let encode_integer = |&integer: &i64| match integer {
+                NULL_INTEGER => 0,
+                _ => (integer.wrapping_sub(min) as u64).saturating_add(1),
+            };
+            words.extend(integers.iter().map(encode_integer));
+        }
+        (Column::Integers(_), _) => return None,
+        (Column::Texts { dictionary, indexes }, _) if dictionary.len() <= indexes.len() => {
+            let keys = dictionary
+                .iter()
+                .map(|value| format.encode_value(value))
+                .collect::<Option<Vec<_>>>()?;
+            for &index in indexes {
+                keys.get(index as usize)?.iter().for_each(|&word| words.push(word));
+            }
+        }
+        (Column::Texts { dictionary, indexes }, _) => {
+            for &index in indexes {
+                words.extend(format.encode_value(dictionary.get(index as usize)?)?);
+            }
+        }
+    }
+    (words.iter().max() <= Some(&format.max_word())).then_some(words)
+}
+
+/// Returns the row indexes in committed order, and the bounds of each chunk.
+///
+/// Rows without a diagnosis are sorted by drug, and rows without a drug by diagnosis. Rows with
+/// both are tiled: divided into stripes by diagnosis, and sorted by drug within each stripe.
+fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
+    let chunk_count = rows.len().div_ceil(CHUNK_ROW_COUNT);
+    if (rows.len() as u64) < MIN_SORTED_ROW_COUNT {
+        return ((0..rows.len() as u32).collect(), vec![Bounds::ALL; chunk_count]);
+    }
+    let get_prefixes =
+        |row: &Row| [0, 1].map(|code| row[BOUNDED_ATTRIBUTES[code].index()] >> SUFFIX_BITS[code]);
+    let prefixes: Vec<_> = rows.iter().map(get_prefixes).collect();
+    let create_key = |(index, &[diagnosis, drug]): (u64, &[u64; 2])| match (diagnosis, drug) {
+        (0, _) => drug << INDEX_BITS | index,
+        (_, 0) => 1 << 62 | diagnosis << INDEX_BITS | index,
+        _ => 2 << 62 | diagnosis << INDEX_BITS | index,
+    };
+    let mut keys: Vec<u64> = (0..).zip(&prefixes).map(create_key).collect();
+    keys.sort_unstable();
+    let get_index = |key: u64| key % (1 << INDEX_BITS);
+    let first_tile = keys.partition_point(|key| key >> 62 < 2).div_ceil(CHUNK_ROW_COUNT);
+    // A drug costs a Merkle path in each stripe, so a stripe is longer than their number.
+    let stripe_length = (2 * (chunk_count - first_tile)).isqrt().max(1);
+    let tiled_keys = keys.get_mut(first_tile * CHUNK_ROW_COUNT..).unwrap_or_default();
+    for stripe in tiled_keys.chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
+        for key in &mut *stripe {
+            *key = prefixes[get_index(*key) as usize][1] << INDEX_BITS | get_index(*key);
+        }
+        stripe.sort_unstable();
+    }
+    let order: Vec<_> = keys.into_iter().map(|key| get_index(key) as u32).collect();
+    let get_bounds = |&index: &u32| Bounds(prefixes[index as usize].map(|prefix| [prefix; 2]));
+    let mut bounds: Vec<_> = order
+        .chunks(CHUNK_ROW_COUNT)
+        .filter_map(|indexes| indexes.iter().map(get_bounds).reduce(Bounds::join))
+        .collect();
+    // A stripe shares its diagnosis bounds, so that no bound relates a diagnosis to a drug.
+    for stripe in bounds[first_tile..].chunks_mut(stripe_length) {
+        let Bounds([diagnoses, _]) = stripe.iter().fold(stripe[0], |left, &right| left.join(right));
+        stripe.iter_mut().for_each(|bounds| bounds.0[0] = diagnoses);
+    }
+    (order, bounds)
+}

@@ -1,0 +1,272 @@
+//! The stored form of a sealed segment, from which a prover reads single chunks.
+//!
+//! | Section | Content |
+//! | --- | --- |
+//! | Version | One byte |
+//! | Tree | Each node in symmetric order: its digest, and its four bounds in 5 bytes each |
+//! | Offsets | The start of each chunk and the end of the last, in 8 bytes each |
+//! | Chunks | For each: a checksum, the encoded [`StoredPage`]s and the packed slots |
+
+use std::io;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
+
+use super::commit::Page;
+use super::packing::{SlotEncoding, pack_slot};
+use crate::chunk_tree::{
+    Bounds, Commitments, ItemContent, PrunedTree, TreeItem, TreeNode, split_chunks,
+};
+use crate::error::ProveError;
+use crate::field::{decode_scalar, encode_scalar};
+use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint, PAGE_SLOT_COUNT};
+use crate::layout::{SegmentSummary, count_chunks};
+use crate::scan_proof::FormatVersion;
+
+const BOUND_BYTES: usize = 5;
+const NODE_BYTES: usize = 32 + 4 * BOUND_BYTES;
+const CHECKSUM_BYTES: usize = 16;
+/// More than the stored size of any page.
+const MAX_PAGE_BYTES: u64 = 32_768;
+
+/// The bytes of one sealed segment.
+pub trait SegmentSource: Send + Sync {
+    /// Fills `buffer` with the bytes from `offset`.
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+}
+
+/// A committed range of the row log.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SealedSegment {
+    /// The public description.
+    pub summary: SegmentSummary,
+    /// The rows and blinding factors, which must stay as secret as the rows.
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredPage<Bytes> {
+    commitment: EncodedPoint,
+    blinding: [u8; 32],
+    encodings: [SlotEncoding; PAGE_SLOT_COUNT],
+    packed_slots: Bytes,
+}
+
+/// Builds a [`SealedSegment`] from its chunks.
+pub struct SegmentWriter {
+    summary: SegmentSummary,
+    bytes: Vec<u8>,
+    leaves: Vec<TreeNode>,
+    offsets: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct SegmentReader<'a> {
+    pub summary: &'a SegmentSummary,
+    pub source: &'a dyn SegmentSource,
+}
+
+impl SegmentSource for Vec<u8> {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+}
+
+impl SegmentSource for SealedSegment {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.bytes.read_exact_at(buffer, offset)
+    }
+}
+
+impl SegmentSummary {
+    fn count_chunk_rows(&self, chunk: usize) -> usize {
+        (self.row_count as usize - chunk * CHUNK_ROW_COUNT).min(CHUNK_ROW_COUNT)
+    }
+
+    /// Returns the byte position of the offset of `chunk`.
+    fn locate_offset(&self, chunk: usize) -> usize {
+        1 + (2 * count_chunks(self.row_count) - 1) * NODE_BYTES + 8 * chunk
+    }
+
+    fn compute_checksum(&self, chunk: usize, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let mut key = self.digest.0;
+        key[..8].copy_from_slice(&(chunk as u64).to_le_bytes());
+        *blake3::keyed_hash(&key, bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+/// Returns the byte position of the node that covers `chunks`.
+fn locate_node(chunks: &Range<usize>) -> usize {
+    let index =
+        if chunks.len() == 1 { 2 * chunks.start } else { 2 * split_chunks(chunks)[1].start - 1 };
+    1 + index * NODE_BYTES
+}
+
+impl SegmentWriter {
+    pub fn new(row_count: u64, column_groups: Vec<u32>) -> Self {
+        let summary = SegmentSummary { row_count, column_groups, digest: Hash::ZERO };
+        let mut bytes = encode(&FormatVersion::V1);
+        bytes.resize(summary.locate_offset(count_chunks(row_count) + 1), 0);
+        Self { summary, offsets: vec![bytes.len()], bytes, leaves: Vec::new() }
+    }
+
+    /// Appends a chunk with one committed page for each column group.
+    pub fn add_chunk<'a>(&mut self, pages: impl Iterator<Item = &'a Page>, bounds: Bounds) {
+        let row_count = self.summary.count_chunk_rows(self.leaves.len());
+        let store_page = |page: &Page| {
+            let mut packed_slots = Vec::new();
+            let encodings = std::array::from_fn(|slot| {
+                pack_slot(&page.get_slot(slot)[..row_count], &mut packed_slots)
+            });
+            StoredPage {
+                commitment: page.commitment,
+                blinding: encode_scalar(page.blinding),
+                encodings,
+                packed_slots,
+            }
+        };
+        let pages: Vec<_> = pages.map(store_page).collect();
+        let commitments: Commitments = pages.iter().map(|page| page.commitment).collect();
+        self.leaves.push(TreeNode::from_chunk(&commitments, bounds));
+        self.bytes.extend([0; CHECKSUM_BYTES]);
+        self.bytes.extend(encode(&pages));
+        self.offsets.push(self.bytes.len());
+    }
+
+    pub fn finish(mut self) -> SealedSegment {
+        self.summary.digest = self.write_subtree(0..self.leaves.len()).compute_segment_digest();
+        let Self { summary, mut bytes, offsets, .. } = self;
+        for (chunk, &start) in offsets.iter().enumerate() {
+            bytes[summary.locate_offset(chunk)..][..8]
+                .copy_from_slice(&(start as u64).to_le_bytes());
+            if let Some(&end) = offsets.get(chunk + 1) {
+                let (checksum, content) = bytes[start..end].split_at_mut(CHECKSUM_BYTES);
+                checksum.copy_from_slice(&summary.compute_checksum(chunk, content));
+            }
+        }
+        bytes.shrink_to_fit();
+        SealedSegment { summary, bytes }
+    }
+
+    fn write_subtree(&mut self, chunks: Range<usize>) -> TreeNode {
+        let node = match chunks.len() {
+            1 => self.leaves[chunks.start],
+            _ => {
+                TreeNode::from_children(split_chunks(&chunks).map(|half| self.write_subtree(half)))
+            }
+        };
+        let (digest, bounds) = self.bytes[locate_node(&chunks)..][..NODE_BYTES].split_at_mut(32);
+        digest.copy_from_slice(&node.digest.0);
+        for (bytes, bound) in bounds.chunks_mut(BOUND_BYTES).zip(node.bounds.0.as_flattened()) {
+            bytes.copy_from_slice(&bound.to_le_bytes()[..BOUND_BYTES]);
+        }
+        node
+    }
+}
+
+impl SegmentReader<'_> {
+    /// Returns the tree that omits each subtree whose bounds `is_selected` rejects. Calls `visit`
+    /// with each opened chunk's index, its pages of `column_groups` and its number of rows.
+    pub fn read_tree(
+        &self,
+        is_selected: &dyn Fn(&Bounds) -> bool,
+        column_groups: &[u32],
+        visit: &mut dyn FnMut(usize, Vec<Page>, usize),
+    ) -> Result<PrunedTree, ProveError> {
+        decode::<FormatVersion>(&self.read_bytes(0, 1)?).map_err(|_| self.report_corruption())?;
+        let (mut items, mut previous_bounds) = (Vec::new(), Bounds::ALL);
+        let mut pending = Vec::from_iter(Some(0..count_chunks(self.summary.row_count)));
+        while let Some(chunks) = pending.pop() {
+            let TreeNode { digest, bounds } = self.read_node(&chunks)?;
+            let content = if !is_selected(&bounds) {
+                ItemContent::Omitted { chunk_count: chunks.len() as u32, digest }
+            } else if chunks.len() == 1 {
+                let (commitments, pages) = self.read_chunk(chunks.start, column_groups)?;
+                visit(chunks.start, pages, self.summary.count_chunk_rows(chunks.start));
+                ItemContent::Chunk(commitments)
+            } else {
+                pending.extend(split_chunks(&chunks).into_iter().rev());
+                continue;
+            };
+            items.push(TreeItem { bounds_changes: bounds.list_changes(previous_bounds), content });
+            previous_bounds = bounds;
+        }
+        let SegmentSummary { row_count, column_groups, .. } = self.summary.clone();
+        let tree = PrunedTree { row_count, column_groups, items };
+        let is_intact =
+            tree.open_chunks(&[], is_selected, &mut Vec::new()).as_ref() == Ok(self.summary);
+        is_intact.then_some(tree).ok_or_else(|| self.report_corruption())
+    }
+
+    /// Returns all commitments of `chunk`, and its page of each of `column_groups`.
+    pub fn read_chunk(
+        &self,
+        chunk: usize,
+        column_groups: &[u32],
+    ) -> Result<(Commitments, Vec<Page>), ProveError> {
+        let offsets = self.read_bytes(self.summary.locate_offset(chunk) as u64, 16)?;
+        let [start, end] = [0, 1].map(|index| u64::from_le_bytes(offsets.as_chunks().0[index]));
+        let max_length = MAX_PAGE_BYTES * self.summary.column_groups.len() as u64;
+        if !(start..start.saturating_add(max_length)).contains(&end) || end > i64::MAX as u64 {
+            return Err(self.report_corruption());
+        }
+        let bytes = self.read_bytes(start, (end - start) as usize)?;
+        self.decode_chunk(chunk, &bytes, column_groups).ok_or_else(|| self.report_corruption())
+    }
+
+    fn decode_chunk(
+        &self,
+        chunk: usize,
+        bytes: &[u8],
+        column_groups: &[u32],
+    ) -> Option<(Commitments, Vec<Page>)> {
+        let (checksum, content) = bytes.split_first_chunk()?;
+        let is_intact = *checksum == self.summary.compute_checksum(chunk, content);
+        let stored: Vec<StoredPage<&[u8]>> = decode(is_intact.then_some(content)?).ok()?;
+        let decode_page = |group| {
+            let mut page = Page::default();
+            if let Ok(index) = self.summary.column_groups.binary_search(group) {
+                let StoredPage { commitment, blinding, ref encodings, mut packed_slots } =
+                    *stored.get(index)?;
+                (page.commitment, page.blinding) = (commitment, decode_scalar(blinding)?);
+                for (slot, encoding) in encodings.iter().enumerate() {
+                    let values =
+                        &mut page.get_slot_mut(slot)[..self.summary.count_chunk_rows(chunk)];
+                    encoding.unpack_slot(&mut packed_slots, values)?;
+                }
+            }
+            Some(page)
+        };
+        let pages = column_groups.iter().map(decode_page).collect::<Option<_>>()?;
+        Some((stored.iter().map(|page| page.commitment).collect(), pages))
+    }
+
+    fn read_node(&self, chunks: &Range<usize>) -> Result<TreeNode, ProveError> {
+        let bytes = self.read_bytes(locate_node(chunks) as u64, NODE_BYTES)?;
+        let (digest, bounds) = bytes.split_first_chunk().expect("a node starts with its digest");
+        let get_bound = |index: usize| {
+            let bytes = bounds[index * BOUND_BYTES..][..BOUND_BYTES].iter();
+            bytes.rfold(0, |bound, &byte| bound << 8 | u64::from(byte))
+        };
+        Ok(TreeNode {
+            digest: Hash(*digest),
+            bounds: Bounds([[0, 1], [2, 3]].map(|pair| pair.map(get_bound))),
+        })
+    }
+
+    fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, ProveError> {
+        let mut bytes = vec![0; length];
+        match self.source.read_exact_at(&mut bytes, offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(self.report_corruption())
+            }
+            result => Ok(result.map(|()| bytes)?),
+        }
+    }
+
+    fn report_corruption(&self) -> ProveError {
+        ProveError::CorruptSegment { digest: self.summary.digest }
+    }
+}

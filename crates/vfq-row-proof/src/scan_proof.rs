@@ -1,0 +1,212 @@
+//! The proof that cells are the result of scans on the rows of a root, and its verification.
+
+use std::ops::Range;
+
+use curve25519_dalek::RistrettoPoint;
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::decode;
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::schema::Attribute;
+
+use crate::argument::circuit::Circuit;
+use crate::argument::equation::{Equation, decode_point, verify_equations};
+use crate::argument::inner_product::Relation;
+use crate::argument::lookup::Column;
+use crate::argument::session::Session;
+use crate::argument::table::Pages;
+use crate::argument::transcript::Transcript;
+use crate::chunk_tree::{ChunkHeader, PrunedTree};
+use crate::error::{Result, VerifyError, require};
+use crate::field::Scalar;
+use crate::generators::{CHUNK_ROW_COUNT, GENERATORS, sum_multiples};
+use crate::layout::{Layout, RootContext};
+use crate::scan_plan::ScanPlan;
+
+/// The most chunks in one part of a proof.
+const MAX_PART_CHUNK_COUNT: usize = 1 << 12;
+/// The most memory, in 8-byte words, that the rows of one part may take in the prover.
+const MAX_PART_WORD_COUNT: usize = 1 << 26;
+/// The most intervals, beyond its number of pieces, that a column may have in one part.
+const MAX_EXCESS_INTERVAL_COUNT: usize = 1 << 18;
+/// The most claims that share a group equation. Each keeps 74 kB until it is decided.
+const MAX_BATCH_SIZE: usize = 256;
+
+/// An owner's claim that `cells` are the results of `scans` on the rows of `context`.
+#[derive(Debug, Clone, Copy)]
+pub struct ScanClaim<'a> {
+    /// The admitted root.
+    pub context: RootContext,
+    /// The scans, in the order in which they were proved.
+    pub scans: &'a [RowScan],
+    /// The cells of each scan.
+    pub cells: &'a [Cells],
+    /// The proof that [`prove_scans`](crate::prove_scans) returned.
+    pub proof: &'a [u8],
+}
+
+/// The first byte of every proof and of every sealed segment.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum FormatVersion {
+    V1,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct ScanProof<'a> {
+    pub version: FormatVersion,
+    /// The tree of each segment.
+    pub trees: Vec<PrunedTree>,
+    /// The argument of each part.
+    #[serde(borrow)]
+    pub arguments: Vec<&'a [u8]>,
+}
+
+/// The claim that a circuit has `total` over the opened chunks.
+///
+/// Parts of the chunks are proved separately, which bounds the prover's memory.
+pub(crate) struct Statement {
+    pub total: Scalar,
+    /// Ranges of the opened chunks.
+    pub parts: Vec<Range<usize>>,
+    circuit: Circuit,
+    headers: Vec<ChunkHeader>,
+    digest: Hash,
+}
+
+/// Verifies one claim. `schema` must have every attribute up to the last that the scans read.
+pub fn verify_scans(schema: &[Attribute], claim: &ScanClaim) -> Result<(), VerifyError> {
+    read_proof(schema, claim)?.verify()
+}
+
+/// Returns what [`verify_scans`] returns for each of `claims`, but shares its fixed cost.
+pub fn verify_scan_batch(
+    schema: &[Attribute],
+    claims: &[ScanClaim],
+) -> Vec<Result<(), VerifyError>> {
+    let verify_batch = |claims: &[ScanClaim]| {
+        verify_equations(&claims.iter().map(|claim| read_proof(schema, claim)).collect::<Vec<_>>())
+    };
+    claims.chunks(MAX_BATCH_SIZE).flat_map(verify_batch).collect()
+}
+
+/// Estimates the time to prove `scans` on one core with AVX-512, if no chunk can be omitted.
+///
+/// The result is the same on every machine. Without AVX-512, proving takes about 10 times as long.
+pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
+    const FIXED_COST_US: u64 = 30_000;
+    const COLUMN_COST_NS: u64 = 120;
+    const FACTOR_COST_NS: u64 = 40;
+    let attributes: std::collections::BTreeSet<_> =
+        scans.iter().flat_map(RowScan::attributes).collect();
+    let mut factor_count = 0;
+    for scan in scans {
+        factor_count += 1 + scan.groups.len() as u64;
+        scan.filter.visit_sets(&mut |_, _| factor_count += 1);
+    }
+    let row_cost_ns = COLUMN_COST_NS * attributes.len() as u64 + FACTOR_COST_NS * factor_count;
+    FIXED_COST_US + row_count.saturating_mul(row_cost_ns) / 1_000
+}
+
+fn read_proof(schema: &[Attribute], claim: &ScanClaim) -> Result<Equation> {
+    let plan = ScanPlan::new(schema, claim.scans)?;
+    let ScanProof { trees, arguments, .. } = decode(claim.proof)?;
+    let (layout, headers) = open_trees(&plan, &trees)?;
+    layout.check_context(&claim.context)?;
+    let statement = Statement::new(&claim.context, plan, claim.cells, &trees, headers)?;
+    require(
+        arguments.len() == statement.parts.len(),
+        "it does not have one argument for each part",
+    )?;
+    let (mut equation, mut total) = (Equation::default(), RistrettoPoint::default());
+    for (index, argument) in arguments.into_iter().enumerate() {
+        let relation = statement.run_part(index, Some(argument), None)?;
+        total += decode_point(relation.messages[0].commitment)?;
+        equation = equation.add_equation(&relation.read_argument()?);
+    }
+    let expected_total = sum_multiples([(statement.total, &GENERATORS[0])]);
+    if total == expected_total { Ok(equation) } else { Err(VerifyError::InvalidArgument) }
+}
+
+/// Returns the layout that `trees` hash to, and their opened chunks.
+pub(crate) fn open_trees(
+    plan: &ScanPlan,
+    trees: &[PrunedTree],
+) -> Result<(Layout, Vec<ChunkHeader>)> {
+    let (mut layout, mut headers) = (Layout::default(), Vec::new());
+    for tree in trees {
+        let is_selected = |bounds: &_| plan.can_select(&tree.column_groups, bounds);
+        layout.segments.push(tree.open_chunks(&plan.column_groups, &is_selected, &mut headers)?);
+    }
+    Ok((layout, headers))
+}
+
+impl Statement {
+    /// `headers` must be the opened chunks of `trees`.
+    pub fn new(
+        context: &RootContext,
+        plan: ScanPlan,
+        cells: &[Cells],
+        trees: &[PrunedTree],
+        headers: Vec<ChunkHeader>,
+    ) -> Result<Self> {
+        let formats: Vec<_> = (plan.columns.iter().map(|column| &column.format))
+            .map(|format| (&format.value_type, format.column_group, format.first_slot))
+            .collect();
+        let digest =
+            hash_value("vfq/row-proof/scans/v1", &(context, formats, plan.scans, cells, trees));
+        let group_count = plan.column_groups.len();
+        let (circuit, total) = plan.build_circuit(cells, &mut Transcript::new(digest, None))?;
+
+        let leaf_count: usize =
+            circuit.outputs.iter().map(|(_, output)| output.count_leaves()).sum();
+        let key_tables = circuit.columns.iter().filter_map(Column::get_key_table_format);
+        let key_word_count: usize = key_tables.map(|format| format.slot_count() + 16).sum();
+        let row_word_count = 1 + 5 * leaf_count + 9 * group_count + key_word_count;
+        let max_chunk_count =
+            (MAX_PART_WORD_COUNT / CHUNK_ROW_COUNT / row_word_count).clamp(1, MAX_PART_CHUNK_COUNT);
+        let (chunk_count, part_count) = (headers.len(), headers.len().div_ceil(max_chunk_count));
+        let mut statement = Self { total, parts: Vec::new(), circuit, headers, digest };
+        for index in 0..part_count {
+            statement.add_parts(
+                chunk_count * index / part_count..chunk_count * (index + 1) / part_count,
+            );
+        }
+        Ok(statement)
+    }
+
+    /// Reduces the claim that the first message commits to the total of the part at `index`.
+    ///
+    /// The verifier passes `argument`. The prover passes `secrets`: the part's pages, and the
+    /// blinding factor of that message.
+    pub fn run_part<'a>(
+        &self,
+        index: usize,
+        argument: Option<&'a [u8]>,
+        secrets: Option<(Pages, Scalar)>,
+    ) -> Result<Relation<'a>> {
+        let seed = hash_value("vfq/row-proof/part/v1", &(self.digest, index));
+        let mut session = Session::new(seed, argument);
+        self.circuit.commit_total(
+            &mut session,
+            &self.headers[self.parts[index].clone()],
+            secrets,
+        )?;
+        session.combine_constraints()
+    }
+
+    /// Adds `chunks` as one part, or halves it while a column has too many intervals.
+    fn add_parts(&mut self, chunks: Range<usize>) {
+        let is_too_large = |column: &Column| {
+            let ranges = column.list_key_ranges(&self.headers[chunks.clone()]);
+            let counts = ranges.iter().map(|[first, last]| column.find_pieces(first, last).len());
+            counts.sum::<usize>() > column.piece_starts.len() + MAX_EXCESS_INTERVAL_COUNT
+        };
+        if self.circuit.columns.iter().any(is_too_large) {
+            let middle = chunks.start.midpoint(chunks.end);
+            self.add_parts(chunks.start..middle);
+            self.add_parts(middle..chunks.end);
+        } else {
+            self.parts.push(chunks);
+        }
+    }
+}

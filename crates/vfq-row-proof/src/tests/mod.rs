@@ -1,0 +1,5 @@
+//! Tests of whole proofs.
+
+mod honest;
+mod owner;
+mod random;

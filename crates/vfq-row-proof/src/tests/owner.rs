@@ -1,0 +1,123 @@
+//! An owner whose rows and segments are in memory.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
+use vfq_core::hash::Hash;
+use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::rows::{RowBatch, RowSource};
+use vfq_core::schema::Attribute;
+
+use crate::*;
+
+/// Rows that are read in batches of the given size.
+pub struct BatchedRows<'a>(pub &'a RowBatch, pub usize);
+
+#[derive(Clone)]
+pub struct Owner {
+    pub schema: Vec<Attribute>,
+    pub segments: Vec<SealedSegment>,
+}
+
+impl RowSource for BatchedRows<'_> {
+    fn row_count(&self) -> u64 {
+        self.0.row_count as u64
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        _: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        for start in (rows.start as usize..rows.end as usize).step_by(self.1) {
+            visit(&self.0.slice(start..(start + self.1).min(rows.end as usize)));
+        }
+        Ok(())
+    }
+}
+
+impl Owner {
+    const NETWORK: NetworkId = NetworkId(Hash([1; 32]));
+    const ID: OwnerId = OwnerId(2);
+
+    /// Creates an owner that has loaded all of `rows` at once.
+    pub fn load(schema: &[Attribute], rows: &RowBatch) -> Self {
+        let empty = Self { schema: schema.to_vec(), segments: Vec::new() };
+        empty.apply_ranges(rows, Layout::default().plan_append(rows.row_count as u64))
+    }
+
+    pub fn derive_key() -> BlindingKey {
+        BlindingKey::derive(&[3; 32], Self::NETWORK, Self::ID)
+    }
+
+    /// Returns the next version, whose segments are `ranges` of `rows`.
+    pub fn apply_ranges(
+        &self,
+        rows: &RowBatch,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Self {
+        let old_ranges = self.get_layout().list_ranges();
+        let get_segment = |range| match old_ranges.iter().position(|old| *old == range) {
+            Some(index) => self.segments[index].clone(),
+            None => {
+                seal_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range)
+                    .unwrap()
+            }
+        };
+        Self {
+            schema: self.schema.clone(),
+            segments: ranges.into_iter().map(get_segment).collect(),
+        }
+    }
+
+    pub fn get_layout(&self) -> Layout {
+        Layout { segments: self.segments.iter().map(|segment| segment.summary.clone()).collect() }
+    }
+
+    pub fn get_context(&self) -> RootContext {
+        let layout = self.get_layout();
+        let (row_count, commitment) = (layout.row_count(), layout.compute_commitment());
+        RootContext { network: Self::NETWORK, owner: Self::ID, version: 4, row_count, commitment }
+    }
+
+    pub fn with_rows<T>(&self, function: impl FnOnce(CommittedRows) -> T) -> T {
+        let sources: Vec<_> = self.segments.iter().map(|segment| segment as _).collect();
+        function(CommittedRows { layout: &self.get_layout(), sources: &sources })
+    }
+
+    pub fn prove_scans(&self, scans: &[RowScan]) -> Result<ProvedCells, ProveError> {
+        self.with_rows(|rows| prove_scans(&self.get_context(), &self.schema, rows, scans))
+    }
+
+    pub fn create_claim<'a>(&self, scans: &'a [RowScan], proved: &'a ProvedCells) -> ScanClaim<'a> {
+        ScanClaim { context: self.get_context(), scans, cells: &proved.cells, proof: &proved.proof }
+    }
+
+    pub fn verify_scans(&self, scans: &[RowScan], proved: &ProvedCells) -> Result<(), VerifyError> {
+        verify_scans(&self.schema, &self.create_claim(scans, proved))
+    }
+
+    pub fn prove_transition(&self, next: &Self) -> Result<Vec<u8>, ProveError> {
+        self.with_rows(|old| next.with_rows(|new| prove_transition(&next.get_context(), old, new)))
+    }
+
+    pub fn verify_transition(&self, next: &RootContext, proof: &[u8]) -> Result<(), VerifyError> {
+        let RootContext { commitment, row_count, .. } = self.get_context();
+        verify_transition(next, Some((commitment, row_count)), proof)
+    }
+
+    /// Asserts that the owner proves the cells that `scans` have on `rows`.
+    pub fn assert_proves(&self, rows: &RowBatch, scans: &[RowScan]) -> ProvedCells {
+        let proved = self.prove_scans(scans).unwrap();
+        for (scan, cells) in scans.iter().zip(&proved.cells) {
+            let mut expected = Cells::new();
+            scan.add_rows(rows, &mut expected);
+            assert!(*cells == expected, "wrong cells for {scan:?}");
+        }
+        assert_eq!(self.verify_scans(scans, &proved), Ok(()));
+        proved
+    }
+}
