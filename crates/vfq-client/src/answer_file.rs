@@ -10,7 +10,7 @@ use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::state::Principal;
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
-use vfq_sql::parse_query;
+use vfq_sql::{parse_query, parse_released_query};
 use vfq_verify::answer::{
     AnswerVerifier, CoveragePolicy, ScanContributions, Statement, VerifiedAnswer, validate_request,
     version1,
@@ -146,7 +146,7 @@ impl SavedAnswerV1 {
         validate_request(policy, statements.len()).map_err(report_invalid)?;
         let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
         let parse_statement = |statement: version1::SavedStatement| {
-            let query = parse_query(&statement.sql, state.catalog().attributes());
+            let query = parse_released_query(&statement.sql, state.catalog().attributes());
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;

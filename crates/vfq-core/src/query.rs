@@ -9,6 +9,7 @@ use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use crate::state::OwnerRecord;
 use crate::table::CellType;
 use crate::value::Value;
+use crate::value_set::ValueSet;
 use crate::view::Dimension;
 
 /// What an analyst asks.
@@ -21,9 +22,11 @@ pub struct Query {
     /// The condition that selects the owners among which coverage is measured. It holds for every
     /// owner that can have a row that satisfies `filter`.
     pub owner_filter: Predicate<OwnerColumn>,
-    /// The announced attributes that `WHERE` names, even if simplification removed them from
+    /// The literals that are compared with owner columns. Each must match an enrolled owner.
+    pub owner_literals: BTreeSet<OwnerLiteral>,
+    /// The announced attributes that the statement names, even if simplification removed them from
     /// `filter`. So the owners that can contribute do not depend on the literals.
-    pub announced_filter_attributes: BTreeSet<AttributeId>,
+    pub announced_attributes: BTreeSet<AttributeId>,
     /// The `GROUP BY` expressions.
     pub groups: Vec<GroupExpression>,
     /// The `HAVING` condition.
@@ -54,6 +57,17 @@ pub enum OwnerColumn {
     Kind,
     /// `owner_region`.
     Region,
+}
+
+/// A literal in a test of equality or a pattern on an owner column.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OwnerLiteral {
+    /// The column.
+    pub column: OwnerColumn,
+    /// The literal as it is written.
+    pub text: String,
+    /// The values of `column` that the literal matches.
+    pub values: ValueSet,
 }
 
 /// A column at some level, such as `LEFT(diagnosis_code, 3)`.
@@ -143,7 +157,7 @@ impl Query {
         let columns =
             self.filter.columns().into_iter().chain(self.groups.iter().map(|group| group.column));
         let aggregated = self.list_terms().into_iter().filter_map(Term::attribute);
-        let announced = self.announced_filter_attributes.iter().copied();
+        let announced = self.announced_attributes.iter().copied();
         columns.filter_map(QueryColumn::attribute).chain(aggregated).chain(announced).collect()
     }
 }
@@ -177,6 +191,11 @@ impl QueryColumn {
 }
 
 impl OwnerColumn {
+    /// Returns the SQL name.
+    pub fn name(self) -> &'static str {
+        OWNER_COLUMN_NAMES[self as usize]
+    }
+
     /// Returns the column's value in every row of `owner`.
     pub fn get_value(self, owner: &OwnerRecord) -> Value {
         let enrollment = &owner.enrollment.body;

@@ -9,7 +9,7 @@ mod view_sql;
 
 pub use parser::{
     BoundSql, Description, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, SqlError,
-    Template, describe_query, parse_query, split_statements,
+    Template, describe_query, parse_query, parse_released_query, split_statements,
 };
 pub use planner::{
     MAX_ANSWER_BYTES, MAX_IMMEDIATE_BYTES, Outcome, PlanOptions, Planned, PlanningError,

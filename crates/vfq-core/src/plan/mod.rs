@@ -76,6 +76,10 @@ pub enum PlanError {
     /// The query has an index, a level or a sum that the schema does not allow.
     #[error("the query does not match the schema")]
     InvalidQuery,
+    /// A literal matches no enrolled owner.
+    #[error("no owner's {column} matches {literal}; the values are {values}")]
+    #[allow(missing_docs, reason = "the message describes the fields")]
+    UnknownOwnerValue { column: &'static str, literal: String, values: String },
     /// The owner conditions are too varied.
     #[error(
         "the conditions on owner columns produce more than {MAX_OWNER_CLASSES} distinct row filters"

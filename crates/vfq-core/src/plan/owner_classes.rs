@@ -1,18 +1,20 @@
 //! Evaluates the owner columns of a query, whose values come from the registry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
 use super::PlanError;
 use crate::ids::{AttributeId, OwnerId};
 use crate::predicate::Predicate;
-use crate::query::{OwnerColumn, Query, QueryColumn};
+use crate::query::{OwnerColumn, OwnerLiteral, Query, QueryColumn};
 use crate::state::{OwnerRecord, RegistryState};
 use crate::value::Value;
 
 /// The most distinct row filters that a query's owner conditions can produce.
 pub const MAX_OWNER_CLASSES: usize = 64;
+/// The most values of an owner column that an error lists.
+const MAX_LISTED_VALUES: usize = 12;
 
 /// The owners that a query selects, in classes with the same condition on rows.
 pub(super) struct OwnerClasses {
@@ -27,6 +29,7 @@ pub(super) struct OwnerClasses {
 impl OwnerClasses {
     /// Classifies the owners in `state` that are not revoked.
     pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
+        check_owner_literals(query, state)?;
         let mut owner_tests = Vec::new();
         query.filter.visit_sets(&mut |column, set| {
             if let QueryColumn::Owner(column) = column {
@@ -70,6 +73,30 @@ impl OwnerClasses {
         let partitions = list_interned_keys(partition_indexes);
         Ok(Self { filters: list_interned_keys(class_indexes), members, partitions })
     }
+}
+
+/// Rejects a literal that matches no enrollment. It would select no owner, at full coverage.
+fn check_owner_literals(query: &Query, state: &RegistryState) -> Result<(), PlanError> {
+    let mut values_by_column = BTreeMap::<OwnerColumn, BTreeSet<Value>>::new();
+    for OwnerLiteral { column, text, values } in &query.owner_literals {
+        let enrolled = (values_by_column.entry(*column))
+            .or_insert_with(|| state.owners().map(|owner| column.get_value(owner)).collect());
+        let mut candidates =
+            values.ranges().filter_map(|(start, _)| enrolled.range(start..).next());
+        if !candidates.any(|candidate| values.contains(candidate)) {
+            let value_type = QueryColumn::Owner(*column).get_type(&[]);
+            let listed = enrolled.iter().take(MAX_LISTED_VALUES);
+            let mut listed: Vec<_> = listed.map(|value| value_type.format_value(value)).collect();
+            listed.extend((enrolled.len() > listed.len()).then(|| "...".to_owned()));
+            let (column, literal) = (column.name(), format!("{text:.80}"));
+            return Err(PlanError::UnknownOwnerValue {
+                column,
+                literal,
+                values: listed.join(", "),
+            });
+        }
+    }
+    Ok(())
 }
 
 /// Returns the condition that the filter of `query` puts on the rows of `owner`.

@@ -3,11 +3,12 @@
 //! The syntax structures are destructured in full, so that a clause added to `sqlparser` is a
 //! compile error here instead of a silently wrong result.
 
-use sqlparser::ast::{self, Distinct, SetExpr, TableFactor, TableWithJoins};
+use sqlparser::ast::{self, Distinct, Ident, SetExpr, TableFactor, TableWithJoins};
 use sqlparser::tokenizer::{Span, TokenWithSpan};
 
 use super::error::{Diagnostic, Translation};
 
+const SCHEMA_NAME: &str = "public";
 const TABLE_NAME: &str = "records";
 
 /// Returns the `SELECT` of `query` and the name that qualifies its columns.
@@ -42,6 +43,17 @@ pub(super) fn check_clauses<'a>(
         SetExpr::Select(select) => Ok((select, check_select(select, tokens)?)),
         SetExpr::SetOperation { op, .. } => Err(report_clause(tokens, &op.to_string())),
         other => Err(Diagnostic::unsupported(other, "SELECT")),
+    }
+}
+
+/// Returns whether `parts` are `table_name`, with or without the schema that SQL tools assume.
+pub(super) fn is_table_name(parts: &[Ident], table_name: &str) -> bool {
+    match parts {
+        [table] => table.value.eq_ignore_ascii_case(table_name),
+        [schema, _] => {
+            schema.value.eq_ignore_ascii_case(SCHEMA_NAME) && is_table_name(&parts[1..], table_name)
+        }
+        _ => false,
     }
 }
 
@@ -97,7 +109,9 @@ fn check_select<'a>(select: &'a ast::Select, tokens: &[TokenWithSpan]) -> Transl
     };
     // A table with any modifier, such as TABLESAMPLE, prints as more than its name and alias.
     if let TableFactor::Table { name, alias, .. } = relation
-        && name.to_string().trim_matches('"').eq_ignore_ascii_case(TABLE_NAME)
+        && let Some(parts) =
+            Option::<Vec<_>>::from_iter(name.0.iter().map(|part| part.as_ident().cloned()))
+        && is_table_name(&parts, TABLE_NAME)
         && alias.iter().all(|alias| alias.columns.is_empty() && alias.at.is_none())
         && relation.to_string()
             == alias.as_ref().map_or(name.to_string(), |alias| format!("{name} {alias}"))

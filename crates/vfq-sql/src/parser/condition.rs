@@ -8,16 +8,17 @@ use std::cmp::Ordering;
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, HavingColumn, QueryColumn, Term};
-use vfq_core::schema::{CodeSystem, Domain, ValueType};
+use vfq_core::query::{GroupExpression, HavingColumn, OwnerLiteral, QueryColumn, Term};
+use vfq_core::schema::{Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
 use super::error::{Diagnostic, Translation};
-use super::expression::{Operand, Scope};
+use super::expression::{Operand, Scope, list_arguments, strip_parentheses};
 use super::literal::{Literal, Position};
 use super::pattern::select_matches;
 use super::select::GroupScope;
+use super::spelling::{LiteralRules, TextSubject};
 
 /// A condition on one expression, without connectives.
 pub(super) enum Test<'a> {
@@ -49,6 +50,26 @@ pub(super) trait ConditionScope {
     /// Returns the items of `list`, the argument of `ANY` or `ALL`.
     fn list_items<'a>(&self, list: &'a Expr) -> Translation<&'a [Expr]> {
         list_array_items(list)
+    }
+
+    /// Returns where `subject` has the value `truth` in the test of any item of `list`, or of all.
+    fn translate_quantifier<'a>(
+        &self,
+        subject: &Expr,
+        list: &'a Expr,
+        is_conjunction: bool,
+        truth: bool,
+        build_test: impl Fn(&'a Expr) -> Test<'a>,
+    ) -> Translation<Predicate<Self::Column>> {
+        // An empty list makes no comparison, but `subject` must still be valid.
+        self.translate_test(subject, Test::IsNull, truth)?;
+        match self.list_items(strip_parentheses(list))? {
+            [] => Ok(self.translate_constant(is_conjunction)),
+            items => combine_operands(
+                items.iter().map(|item| self.translate_test(subject, build_test(item), truth)),
+                is_conjunction,
+            ),
+        }
     }
 
     /// Returns where `syntax` has the value `truth`.
@@ -107,24 +128,26 @@ pub(super) trait ConditionScope {
             Expr::AnyOp { left, compare_op, right, .. }
             | Expr::AllOp { left, compare_op, right } => {
                 let (orderings, _) = parse_comparison(compare_op, syntax)?;
-                // An empty list makes no comparison, but `left` must still be valid.
-                self.translate_test(left, Test::IsNull, truth)?;
                 let is_conjunction = matches!(syntax, Expr::AllOp { .. }) == truth;
-                match self.list_items(right)? {
-                    [] => Ok(self.translate_constant(is_conjunction)),
-                    items => combine_operands(
-                        items.iter().map(|item| compare(left, orderings, item, truth)),
-                        is_conjunction,
-                    ),
-                }
+                let build_test = |item| Test::Compare(orderings, item);
+                self.translate_quantifier(left, right, is_conjunction, truth, build_test)
             }
             Expr::In { .. } => Err(Diagnostic::at(
                 syntax,
                 "IN needs a list of literals; a subquery is not supported",
             )),
-            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+            Expr::Like { negated, any, expr, pattern, escape_char } => {
                 let escape = escape_char.as_deref().map(parse_escape).transpose()?;
-                self.translate_test(expr, Test::Like(pattern, escape), truth != *negated)
+                let (build_test, is_match) = (|item| Test::Like(item, escape), truth != *negated);
+                match find_argument_of_all(pattern) {
+                    _ if *any => {
+                        self.translate_quantifier(expr, pattern, !truth, is_match, build_test)
+                    }
+                    Some(list) => {
+                        self.translate_quantifier(expr, list, truth, is_match, build_test)
+                    }
+                    None => self.translate_test(expr, build_test(pattern), is_match),
+                }
             }
             Expr::IsNull(subject) => self.translate_test(subject, Test::IsNull, truth),
             Expr::IsNotNull(subject) => self.translate_test(subject, Test::IsNull, !truth),
@@ -164,7 +187,7 @@ impl ConditionScope for Scope<'_> {
             return Err(Diagnostic::at(subject, "WHERE cannot contain an aggregate; use HAVING"));
         };
         let value_type = scalar.column.get_type(self.schema);
-        let results = select_values(subject, scalar, value_type, test, truth)?;
+        let results = select_values(subject, scalar, self, test, truth)?;
         Ok(Predicate::in_set(scalar.column, find_preimage(results, scalar, value_type)))
     }
 }
@@ -185,10 +208,10 @@ impl ConditionScope for GroupScope<'_> {
             _ => true,
         };
         if let (Term::Key(index), true) = (term, has_only_literals) {
-            let (key, value_type) = self.get_key(index);
+            let (key, _) = self.get_key(index);
             return Ok(Predicate::in_set(
                 HavingColumn::Key(index),
-                select_values(subject, key, value_type, test, truth)?,
+                select_values(subject, key, self.names, test, truth)?,
             ));
         }
         let left = self.require_number(term, subject)?;
@@ -221,6 +244,15 @@ pub(super) fn list_array_items(list: &Expr) -> Translation<&[Expr]> {
     match list {
         Expr::Array(array) => Ok(&array.elem),
         _ => Err(Diagnostic::unsupported(list, "a list of literals such as ['E10', 'E11']")),
+    }
+}
+
+/// Returns the list in `LIKE ALL(list)`, which `sqlparser` reads as a call.
+fn find_argument_of_all(pattern: &Expr) -> Option<&Expr> {
+    let Expr::Function(function) = pattern else { return None };
+    match list_arguments(function).ok()?[..] {
+        [list] if function.name.to_string().eq_ignore_ascii_case("all") => list,
+        _ => None,
     }
 }
 
@@ -273,10 +305,19 @@ fn combine_operands<C: Copy + Ord>(
 fn select_values(
     subject: &Expr,
     scalar: GroupExpression,
-    value_type: &ValueType,
+    names: &Scope,
     test: Test,
     truth: bool,
 ) -> Translation<ValueSet> {
+    let (value_type, rules) = (scalar.column.get_type(names.schema), names.literal_rules);
+    let texts = TextSubject { value_type, level: scalar.level, rules };
+    // Only the registry knows the values of an owner column, so binding checks those literals.
+    let require_match = |syntax: &Expr, results: ValueSet| {
+        if let (QueryColumn::Owner(column), LiteralRules::Normalized) = (scalar.column, rules) {
+            let (text, values) = (syntax.to_string(), find_preimage(results, scalar, value_type));
+            names.owner_literals.borrow_mut().insert(OwnerLiteral { column, text, values });
+        }
+    };
     match test {
         Test::IsNull => Ok(select_nulls(truth)),
         Test::IsTrue if *value_type == ValueType::Boolean => {
@@ -290,10 +331,9 @@ fn select_values(
             let Literal::Text(pattern) = Literal::require(syntax)? else {
                 return Err(Diagnostic::unsupported(syntax, "a LIKE pattern such as 'prefix%'"));
             };
-            let (prefix, wildcards) = pattern.split_at(pattern.trim_end_matches('%').len());
-            let pattern = insert_icd_dot(prefix, value_type) + wildcards;
-            let matching = select_matches(&pattern, escape, scalar, value_type.domain())
+            let matching = select_matches(&pattern, escape, scalar, texts)
                 .map_err(|message| Diagnostic::at(syntax, message))?;
+            require_match(syntax, matching.clone());
             Ok(if truth {
                 matching
             } else {
@@ -302,26 +342,46 @@ fn select_values(
         }
         Test::Compare(orderings, syntax) => {
             let mut literal = Literal::require(syntax)?;
-            if let Literal::Text(text) = &mut literal {
-                let dotted = insert_icd_dot(text, value_type);
-                let is_equality =
-                    orderings.contains(&Ordering::Less) == orderings.contains(&Ordering::Greater);
-                if is_equality {
-                    *text = dotted;
-                } else if dotted != *text && text.as_bytes()[3].is_ascii_digit() {
-                    let message = format!(
-                        "the bound '{text}' is ambiguous, because codes are ordered with their \
-                         dot: write '{dotted}'"
-                    );
-                    return Err(Diagnostic::at(syntax, message));
-                }
+            let locate_error = |message| Diagnostic::at(syntax, message);
+            let is_equality =
+                orderings.contains(&Ordering::Less) == orderings.contains(&Ordering::Greater);
+            if let (Literal::Text(text), true) = (&mut literal, value_type.is_text()) {
+                let spelling = if is_equality {
+                    texts.normalize_value(text)
+                } else {
+                    texts.normalize_bound(text)
+                };
+                *text = spelling.map_err(locate_error)?;
             }
-            let position =
-                literal.locate(value_type).map_err(|message| Diagnostic::at(syntax, message))?;
-            Ok(position.map_or_else(ValueSet::empty, |position| {
-                select_orderings(position, orderings, truth)
-            }))
+            let Some(position) = literal.locate(value_type).map_err(locate_error)? else {
+                return Ok(ValueSet::empty());
+            };
+            if is_equality && rules == LiteralRules::Normalized {
+                check_group_start(&position, scalar, value_type).map_err(|reason| {
+                    locate_error(format!("{syntax} can match no value: {reason}"))
+                })?;
+                require_match(
+                    syntax,
+                    ValueSet::range(position.start.clone(), Some(position.end.clone())),
+                );
+            }
+            Ok(select_orderings(position, orderings, truth))
         }
+    }
+}
+
+/// Rejects a `position` inside a period or a bucket, because `scalar` returns only their starts.
+fn check_group_start(
+    position: &Position,
+    scalar: GroupExpression,
+    value_type: &ValueType,
+) -> Result<(), String> {
+    if value_type.is_text() || !value_type.admits(&position.start) {
+        return Ok(());
+    }
+    match scalar.evaluate(&position.start) {
+        start if start == position.start => Ok(()),
+        start => Err(format!("its period or bucket starts at {}", value_type.format_value(&start))),
     }
 }
 
@@ -334,17 +394,6 @@ fn parse_escape(syntax: &Expr) -> Translation<char> {
     match Literal::require(syntax)? {
         Literal::Text(text) if let Ok(character) = text.parse() => Ok(character),
         _ => Err(Diagnostic::unsupported(syntax, "one ESCAPE character")),
-    }
-}
-
-/// Adds the dot to an ICD code that is written without it. Returns any other text unchanged.
-fn insert_icd_dot(text: &str, value_type: &ValueType) -> String {
-    let is_undotted = text.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-    match value_type {
-        ValueType::Code { system: CodeSystem::Icd10, .. } if is_undotted => {
-            CodeSystem::Icd10.normalize_code(text).into()
-        }
-        _ => text.to_owned(),
     }
 }
 

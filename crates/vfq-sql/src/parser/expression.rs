@@ -11,13 +11,15 @@ use sqlparser::ast::{
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
-use vfq_core::query::{GroupExpression, QueryColumn, Term};
+use vfq_core::query::{GroupExpression, OwnerLiteral, QueryColumn, Term};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::table::CellType;
 
+use super::clauses::is_table_name;
 use super::description::ParameterTypes;
 use super::error::{Diagnostic, Translation};
 use super::literal::{Literal, scale_number};
+use super::spelling::LiteralRules;
 use super::suggestion::describe_unknown_column;
 
 const SUPPORTED_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), \
@@ -42,6 +44,10 @@ pub(super) struct Scope<'a> {
     pub aliases: Vec<(String, Operand)>,
     /// The announced attributes whose names were resolved so far.
     pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
+    /// What literals mean.
+    pub literal_rules: LiteralRules,
+    /// The literals that were compared with owner columns so far.
+    pub owner_literals: RefCell<BTreeSet<OwnerLiteral>>,
     /// Present only while a statement with placeholders is described.
     pub parameter_types: Option<&'a ParameterTypes>,
 }
@@ -55,6 +61,8 @@ impl<'a> Scope<'a> {
             is_view: false,
             aliases: Vec::new(),
             announced_attributes,
+            literal_rules: LiteralRules::Normalized,
+            owner_literals: RefCell::default(),
             parameter_types: None,
         }
     }
@@ -67,9 +75,10 @@ impl<'a> Scope<'a> {
                 self.resolve_name(name).or_else(|error| self.find_alias(syntax).ok_or(error))
             }
             Expr::CompoundIdentifier(parts)
-                if parts.len() == 2 && parts[0].value.eq_ignore_ascii_case(self.table_name) =>
+                if let [table @ .., name] = &parts[..]
+                    && is_table_name(table, self.table_name) =>
             {
-                self.resolve_name(&parts[1])
+                self.resolve_name(name)
             }
             Expr::Function(function) => self.resolve_function(function),
             Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => {

@@ -8,7 +8,7 @@ use super::expression::{list_arguments, strip_parentheses};
 pub(super) fn derive_heading(syntax: &Expr) -> String {
     match strip_parentheses(syntax) {
         Expr::Identifier(name) => name.value.to_ascii_lowercase(),
-        Expr::CompoundIdentifier(parts) => parts[1].value.to_ascii_lowercase(),
+        Expr::CompoundIdentifier(parts) => parts[parts.len() - 1].value.to_ascii_lowercase(),
         other => format_expression(other),
     }
 }
@@ -16,7 +16,9 @@ pub(super) fn derive_heading(syntax: &Expr) -> String {
 fn format_expression(syntax: &Expr) -> String {
     match strip_parentheses(syntax) {
         Expr::Identifier(name) => name.value.clone(),
-        Expr::CompoundIdentifier(parts) => format!("{}.{}", parts[0].value, parts[1].value),
+        Expr::CompoundIdentifier(parts) => {
+            Vec::from_iter(parts.iter().map(|part| part.value.as_str())).join(".")
+        }
         Expr::BinaryOp { left, op, right } => {
             format!("({} {op} {})", format_expression(left), format_expression(right))
         }

@@ -12,6 +12,7 @@ mod parameters;
 mod pattern;
 mod script;
 mod select;
+mod spelling;
 mod suggestion;
 mod tokens;
 
@@ -27,6 +28,7 @@ pub use self::error::SqlError;
 use self::error::{Diagnostic, Translation};
 pub use self::parameters::{BoundSql, Parameter, Template};
 pub use self::script::split_statements;
+use self::spelling::LiteralRules;
 pub use self::tokens::{MAX_LITERALS, MAX_SQL_BYTES};
 use self::tokens::{estimate_stack_bytes, tokenize_statement};
 
@@ -39,14 +41,22 @@ type Translator<T> = fn(&ast::Query, &[TokenWithSpan], &[Attribute]) -> Translat
 /// Translates `sql` to a query on `schema`.
 pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
     translate_sql(sql, schema, |query, tokens, schema| {
-        select::translate_query(query, tokens, schema, false)
+        select::translate_query(query, tokens, schema, false, LiteralRules::Normalized)
+    })
+}
+
+/// Like [`parse_query`], but literals mean what they meant in release 0.1.0, which compared them
+/// as written. Only the answers that it saved need this.
+pub fn parse_released_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
+    translate_sql(sql, schema, |query, tokens, schema| {
+        select::translate_query(query, tokens, schema, false, LiteralRules::Verbatim)
     })
 }
 
 /// Like [`parse_query`], but also accepts the dimensions that only a view can have.
 pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
     translate_sql(sql, schema, |query, tokens, schema| {
-        select::translate_query(query, tokens, schema, true)
+        select::translate_query(query, tokens, schema, true, LiteralRules::Normalized)
     })
 }
 

@@ -5,6 +5,8 @@ use vfq_core::schema::Domain;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
+use super::spelling::{LiteralRules, TextSubject, describe_mismatch, describe_wildcard};
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Element {
     Character(char),
@@ -14,21 +16,28 @@ enum Element {
     AnyText,
 }
 
-/// Returns the results of `scalar` that match `pattern`, where its column has `domain`.
+/// Returns the results of `scalar` that match `pattern`. `subject` describes them.
 ///
 /// A list of values can be matched against any pattern. Elsewhere only a prefix is a range.
 pub(super) fn select_matches(
     pattern: &str,
     escape: Option<char>,
     scalar: GroupExpression,
-    domain: Domain,
-) -> Result<ValueSet, &'static str> {
-    let elements = parse_pattern(pattern, escape)?;
-    if let Domain::Enumerated(values) = domain {
+    subject: TextSubject,
+) -> Result<ValueSet, String> {
+    let is_verbatim = subject.rules == LiteralRules::Verbatim;
+    let (stem, wildcards) = pattern.split_at(pattern.trim_end_matches('%').len());
+    let stem = if is_verbatim { subject.insert_icd_dot(stem) } else { stem.to_owned() };
+    let elements = parse_pattern(&(stem + wildcards), escape)?;
+    if let Domain::Enumerated(values) = subject.value_type.domain() {
         let results = values.into_iter().map(|value| scalar.evaluate(&Value::Text(value)));
-        let matches =
-            results.filter(|result| result.as_text().is_some_and(|text| is_match(&elements, text)));
-        return Ok(matches.collect());
+        let matches: ValueSet = results
+            .filter(|result| result.as_text().is_some_and(|text| is_match(&elements, text)))
+            .collect();
+        if matches.is_empty() && !is_verbatim {
+            return Err(describe_mismatch(pattern, &format!("expected {}", subject.value_type)));
+        }
+        return Ok(matches);
     }
     let prefix: String = (elements.iter())
         .map_while(|element| match element {
@@ -37,15 +46,23 @@ pub(super) fn select_matches(
         })
         .collect();
     match &elements[prefix.chars().count()..] {
-        [] => Ok(ValueSet::single(prefix.as_str().into())),
+        [] if prefix.ends_with('*') && !is_verbatim => {
+            Err(format!("the pattern '{pattern:.80}' is invalid: {}", describe_wildcard('*')))
+        }
+        [] if is_verbatim => Ok(ValueSet::single(prefix.as_str().into())),
+        [] => Ok(ValueSet::single(subject.normalize_value(&prefix)?.as_str().into())),
         suffix if suffix.iter().all(|element| *element == Element::AnyText) => {
-            Ok(ValueSet::with_prefix(&prefix))
+            Ok(ValueSet::with_prefix(&subject.normalize_prefix(&prefix)?))
         }
         [Element::AnyCharacter, ..] => {
             Err("LIKE with the wildcard _ is not supported: to match an underscore, \
-             write '\\_' ESCAPE '\\'")
+             write '\\_' ESCAPE '\\'"
+                .to_owned())
         }
-        _ => Err("LIKE with % before other characters is not supported: expected 'prefix%'"),
+        _ => {
+            Err("LIKE with % before other characters is not supported: expected 'prefix%'"
+                .to_owned())
+        }
     }
 }
 

@@ -18,13 +18,14 @@ use super::error::{Diagnostic, Translation};
 use super::expression::{Operand, Scope};
 use super::heading::derive_heading;
 use super::owner_filter::translate_owner_filter;
+use super::spelling::LiteralRules;
 
 /// An output's syntax and its resolution.
 type Item<'a> = (&'a Expr, Operand);
 
 /// The names that the clauses after `GROUP BY` can use.
 pub(super) struct GroupScope<'a> {
-    names: &'a Scope<'a>,
+    pub names: &'a Scope<'a>,
     /// A function of a grouped column is appended at its first use, which divides no group.
     groups: RefCell<Vec<GroupExpression>>,
 }
@@ -34,9 +35,10 @@ pub(super) fn translate_query(
     tokens: &[TokenWithSpan],
     schema: &[Attribute],
     is_view: bool,
+    literal_rules: LiteralRules,
 ) -> Translation<Query> {
     let (select, table_name) = check_clauses(query, tokens)?;
-    let mut names = Scope { is_view, ..Scope::new(schema, table_name) };
+    let mut names = Scope { is_view, literal_rules, ..Scope::new(schema, table_name) };
     let (items, headings) = resolve_outputs(select, &mut names)?;
     let groups = translate_groups(&select.group_by, &items, &names)?;
     let scope = GroupScope { groups: groups.into(), names: &names };
@@ -47,12 +49,10 @@ pub(super) fn translate_query(
     let having = select.having.as_ref().map(|syntax| scope.translate_condition(syntax, true));
     let order = query.order_by.as_ref().map(|order_by| scope.translate_order(order_by, &items));
     let (offset, limit) = translate_limit(query.limit_clause.as_ref())?;
-    let filter_names =
-        Scope { aliases: names.aliases.clone(), announced_attributes: RefCell::default(), ..names };
     let (mut filter, mut owner_filter) = (Predicate::TRUE, Predicate::TRUE);
     if let Some(syntax) = &select.selection {
-        filter = translate_filter(syntax, &filter_names)?;
-        owner_filter = translate_owner_filter(syntax, &filter, &filter_names)?;
+        filter = translate_filter(syntax, &names)?;
+        owner_filter = translate_owner_filter(syntax, &filter, &names)?;
     }
     Ok(Query {
         outputs: headings
@@ -62,7 +62,8 @@ pub(super) fn translate_query(
             .collect(),
         filter,
         owner_filter,
-        announced_filter_attributes: filter_names.announced_attributes.into_inner(),
+        owner_literals: names.owner_literals.take(),
+        announced_attributes: names.announced_attributes.take(),
         having: having.unwrap_or(Ok(Predicate::TRUE))?,
         order: order.transpose()?.unwrap_or_default(),
         groups: scope.groups.into_inner(),

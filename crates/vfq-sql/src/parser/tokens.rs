@@ -11,10 +11,10 @@ use super::error::{Diagnostic, SqlError, Translation};
 
 /// The longest statement.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
-/// The most literals of a statement: 5,000 in conditions, and some for its other clauses.
-pub const MAX_LITERALS: usize = 5_100;
+/// The most literals of a statement: 20,000 in conditions, and some for its other clauses.
+pub const MAX_LITERALS: usize = 20_100;
 
-const MAX_TOKENS: usize = 64_000;
+const MAX_TOKENS: usize = 200_000;
 const BASE_STACK_BYTES: usize = 256 << 10;
 const STACK_BYTES_PER_OPERATOR: usize = 4 << 10;
 

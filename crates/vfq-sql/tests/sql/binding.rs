@@ -22,7 +22,7 @@ fn accepts_a_view_only_if_it_determines_the_result() {
         ("GROUP BY FLOOR(age / 4) * 4", "GROUP BY FLOOR(age / 8) * 8", true),
         ("GROUP BY FLOOR(age / 4) * 4", "GROUP BY FLOOR(age / 10) * 10", false),
         ("GROUP BY LEFT(drug_code, 2)", "WHERE drug_code LIKE 'A1%'", true),
-        ("GROUP BY LEFT(drug_code, 2)", "WHERE drug_code = 'A1'", false),
+        ("GROUP BY LEFT(drug_code, 3)", "WHERE drug_code = 'A10'", false),
         ("GROUP BY LEFT(drug_code, 2)", "WHERE drug_code <= 'A1'", false),
         ("WHERE age > 50", "WHERE age >= 51", true),
         ("WHERE age > 50", "", false),

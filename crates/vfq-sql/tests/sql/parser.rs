@@ -43,7 +43,15 @@ fn equivalent_conditions_have_one_canonical_form() {
         ("LEFT(payer, 3) LIKE '%d'", "payer IN ('medicaid', 'medicare')"),
         ("payer LIKE 'self_%'", "payer = 'self_pay'"),
         ("payer LIKE '%ica__'", "payer IN ('medicaid', 'medicare')"),
-        (r"drug_code LIKE 'A\_%' ESCAPE '\'", "LEFT(drug_code, 2) = 'A_'"),
+        (r"payer LIKE '%\_%' ESCAPE '\'", "LEFT(payer, 5) = 'self_'"),
+        (
+            "drug_code LIKE ANY(['A10%', 'C10AA%'])",
+            "drug_code LIKE 'A10%' OR LEFT(drug_code, 5) = 'C10AA'",
+        ),
+        ("drug_code NOT LIKE ALL(ARRAY['A10%', 'C%'])", "NOT drug_code LIKE ANY(['C%', 'A10%'])"),
+        ("drug_code NOT LIKE ANY(['A10%', 'A%'])", "drug_code NOT LIKE 'A10%'"),
+        ("drug_code LIKE ANY([])", "FALSE"),
+        ("public.records.age = 1", "age = 1"),
     ] {
         assert_eq!(parse_condition(left).unwrap(), parse_condition(right).unwrap(), "{left}");
     }
@@ -94,11 +102,12 @@ fn errors_name_the_construct_and_point_at_it() {
 }
 
 #[test]
-fn accepts_5000_literals_as_a_list_or_a_chain() {
+fn accepts_20000_literals_as_a_list_or_a_chain() {
     run_on_small_stack(|| {
-        let codes: Vec<_> = (0..5_000).map(|index| format!("'A{index}'")).collect();
-        let list = parse_condition(&format!("drug_code IN ({})", codes.join(", ")));
-        let chain = parse_condition(&format!("drug_code = {}", codes.join(" OR drug_code = ")));
+        let codes: Vec<_> = (0..20_000).map(|index| format!("'A{index:05}'")).collect();
+        let list = parse_condition(&format!("diagnosis_code IN ({})", codes.join(", ")));
+        let chain =
+            parse_condition(&format!("diagnosis_code = {}", codes.join(" OR diagnosis_code = ")));
         assert_eq!(list.unwrap(), chain.unwrap());
     });
 }
@@ -108,7 +117,7 @@ fn refuses_statements_above_the_size_limits() {
     for (condition, expected_unit) in [
         (format!("age IN (0{})", ", 0".repeat(MAX_LITERALS)), "literals"),
         (format!("sex = '{}'", "F".repeat(MAX_SQL_BYTES)), "bytes"),
-        (format!("TRUE{}", " OR TRUE".repeat(40_000)), "tokens"),
+        (format!("TRUE{}", " OR TRUE".repeat(100_000)), "tokens"),
     ] {
         assert!(parse_condition(&condition).unwrap_err().message.contains(expected_unit));
     }
@@ -156,4 +165,12 @@ fn refuses_a_chain_of_truth_tests() {
     run_on_small_stack(|| {
         parse_condition(&format!("(age = 1){}", " IS NOT TRUE".repeat(20_000))).unwrap_err();
     });
+}
+
+#[test]
+fn accepts_the_table_with_its_schema() {
+    for table in ["public.records", "\"public\".\"records\" r"] {
+        let query = parse_statement(&format!("SELECT COUNT(*) FROM {table} WHERE age = 1"));
+        assert_eq!(query.unwrap(), parse_condition("age = 1").unwrap());
+    }
 }

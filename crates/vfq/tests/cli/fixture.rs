@@ -31,3 +31,19 @@ fn answer_fixture_verifies() {
         (&json!(24), &json!([]))
     );
 }
+
+#[test]
+fn released_answer_keeps_the_meaning_of_its_literals() {
+    let [trust, answer] = ["verbatim-literals-trust.toml", "verbatim-literals.vfq"]
+        .map(|name| get_fixture_path("answers-v1").join(name).display().to_string());
+    let output = run_vfq(["verify", "--format", "json", "--trust", &trust, &answer]);
+    let reports = output.assert_success().parse_json();
+    for (index, literal, expected_rows) in [
+        (0, "'Medicare'", json!([[34]])),
+        (1, "'E11*'", json!([[3]])),
+        (2, "'West'", json!([["F", 267], ["M", 216], ["U", 5]])),
+    ] {
+        assert!(reports[index]["sql"].as_str().unwrap().contains(literal));
+        assert_eq!(reports[index]["rows"], expected_rows);
+    }
+}

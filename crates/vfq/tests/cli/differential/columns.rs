@@ -45,9 +45,9 @@ pub fn list_columns() -> Vec<Column> {
         ("sex", Enumerated, BaseSchema, "F|M|U"),
         ("care_setting", Enumerated, BaseSchema, "emergency|inpatient|telehealth"),
         ("payer", Enumerated, BaseSchema, "commercial|medicaid|medicare|self_pay"),
-        ("owner_id", Integer, Registry, "0|5|6"),
-        ("owner_kind", Text, Registry, "clinic|pharmacy"),
-        ("owner_region", Text, Registry, "northeast|midwest|south|west"),
+        ("owner_id", Integer, Registry, "0|5"),
+        ("owner_kind", Text, Registry, ""),
+        ("owner_region", Text, Registry, ""),
         ("onset_date", Date, Announcement("--type date"), dates),
         ("is_urgent", Boolean, Announcement("--type boolean"), "true|false"),
         ("lab_code", Text, Announcement("--type code"), "0|007|01|0101|314076|a-1|A-1|~"),
@@ -64,7 +64,7 @@ pub fn list_columns() -> Vec<Column> {
         name,
         column_type,
         origin,
-        values: values.split('|').map(str::to_owned).collect(),
+        values: values.split_terminator('|').map(str::to_owned).collect(),
     };
     columns.map(build_column).into()
 }

@@ -5,8 +5,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::columns::Column;
 use super::columns::ColumnType::{Boolean, Date, Decimal, Enumerated, Integer, Text};
+use super::columns::{Column, Origin};
 
 const COMPARISONS: [&str; 7] = ["=", "<>", "!=", "<", "<=", ">", ">="];
 const ORDERINGS: [&str; 6] =
@@ -28,6 +28,16 @@ pub struct Generator<'a> {
 struct Scalar<'a> {
     column: &'a Column,
     sql: String,
+    function: Function,
+}
+
+/// The function that a scalar applies to its column.
+#[derive(Clone, Copy)]
+enum Function {
+    Identity,
+    Left(usize),
+    DateTrunc(&'static str),
+    Bucket(f64),
 }
 
 /// An expression that is defined for each group.
@@ -121,17 +131,22 @@ impl<'a> Generator<'a> {
 
     fn generate_scalar(&mut self, function_probability: f64) -> Scalar<'a> {
         let column @ &Column { name, .. } = *self.columns.choose(self.rng).unwrap();
-        let format_bucket = |width| format!("FLOOR({name} / {width}) * {width}");
-        let sql = match column.column_type {
-            _ if !self.rng.random_bool(function_probability) => name.to_owned(),
-            Boolean => name.to_owned(),
-            Date => format!("DATE_TRUNC('{}', {name})", self.choose(&["year", "quarter", "month"])),
-            Integer => format_bucket(self.choose(&["2", "5", "7", "10", "10", "30"])),
+        let function = match column.column_type {
+            _ if !self.rng.random_bool(function_probability) => Function::Identity,
+            Boolean => Function::Identity,
+            Date => Function::DateTrunc(self.choose(&["year", "quarter", "month"])),
+            Integer => Function::Bucket(self.choose(&[2.0, 5.0, 7.0, 10.0, 10.0, 30.0])),
             // DuckDB divides in floating point, which is exact only for such binary fractions.
-            Decimal => format_bucket(self.choose(&["0.25", "2.5", "1", "10", "50", "100"])),
-            Text | Enumerated => format!("LEFT({name}, {})", self.choose(&[1, 2, 3, 3, 4, 5, 9])),
+            Decimal => Function::Bucket(self.choose(&[0.25, 2.5, 1.0, 10.0, 50.0, 100.0])),
+            Text | Enumerated => Function::Left(self.choose(&[1, 2, 3, 3, 4, 5, 9])),
         };
-        Scalar { column, sql }
+        let sql = match function {
+            Function::Identity => name.to_owned(),
+            Function::Left(length) => format!("LEFT({name}, {length})"),
+            Function::DateTrunc(unit) => format!("DATE_TRUNC('{unit}', {name})"),
+            Function::Bucket(width) => format!("FLOOR({name} / {width}) * {width}"),
+        };
+        Scalar { column, sql, function }
     }
 
     fn generate_condition(
@@ -159,27 +174,37 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn generate_test(&mut self, Scalar { column, sql }: &Scalar) -> String {
+    fn generate_test(&mut self, scalar @ Scalar { column, sql, .. }: &Scalar) -> String {
         let (negation, comparison) = (self.choose(&["", "", "NOT "]), self.choose(&COMPARISONS));
-        let literal = self.generate_literal(column);
+        let literal = if COMPARISONS[..3].contains(&comparison) {
+            self.generate_result(scalar)
+        } else {
+            self.generate_literal(column)
+        };
         match (self.rng.random_range(0..12), column.column_type) {
             (0, _) => format!("{sql} IS {negation}NULL"),
             (1 | 2, _) => {
-                format!("{sql} {negation}BETWEEN {literal} AND {}", self.generate_literal(column))
+                let [low, high] = [(); 2].map(|()| self.generate_literal(column));
+                format!("{sql} {negation}BETWEEN {low} AND {high}")
             }
             (3 | 4, _) => {
                 let count = self.choose(&[1, 2, 5, 25]);
-                let literals: Vec<_> = (0..count).map(|_| self.generate_literal(column)).collect();
+                let literals: Vec<_> = (0..count).map(|_| self.generate_result(scalar)).collect();
                 format!("{sql} {negation}IN ({})", literals.join(", "))
             }
             (5, _) => format!("{literal} {comparison} {sql}"),
             (6..9, Boolean) => sql.clone(),
             (6, Enumerated) => {
-                format!("{sql} {negation}LIKE '{}'", self.choose(&["%e", "_", "%a%i_", "_e%"]))
+                let text = self.generate_text(scalar);
+                let mut replace_character = |character| self.choose(&[character, '_', '%']);
+                let pattern: String = text.chars().map(&mut replace_character).collect();
+                format!("{sql} {negation}LIKE '{pattern}'")
             }
             (6..9, Text | Enumerated) => {
-                let pattern = self.generate_prefix(column).replace('_', "!_")
-                    + self.choose(&["%", "%", "%", ""]);
+                let (length, wildcard) =
+                    self.choose(&[(0, "%"), (1, "%"), (2, "%"), (3, "%"), (5, "%"), (99, "")]);
+                let prefix: String = self.generate_text(scalar).chars().take(length).collect();
+                let pattern = prefix.replace('_', "!_") + wildcard;
                 let escape = if pattern.contains('!') { " ESCAPE '!'" } else { "" };
                 format!("{sql} {negation}LIKE {}{escape}", quote_text(&pattern))
             }
@@ -192,7 +217,7 @@ impl<'a> Generator<'a> {
         let sql = term.alias.clone().filter(|_| self.rng.random()).unwrap_or(term.sql.clone());
         let comparison = self.choose(&COMPARISONS);
         match (&term.key, self.rng.random_range(0..6)) {
-            (Some(key), _) => self.generate_test(&Scalar { column: key.column, sql }),
+            (Some(key), _) => self.generate_test(&Scalar { sql, ..*key }),
             (None, 0) => format!("{sql} IS {}NULL", self.choose(&["", "NOT "])),
             (None, 1) => format!("{sql} {comparison} {}", self.generate_aggregate()),
             (None, _) => format!(
@@ -200,6 +225,29 @@ impl<'a> Generator<'a> {
                 self.choose(&["-1", "0", "1", "2.5", "10", "30", "500"])
             ),
         }
+    }
+
+    /// Returns a literal that `scalar` can equal. Any other is an error in a test of equality.
+    fn generate_result(&mut self, scalar @ Scalar { column, .. }: &Scalar) -> String {
+        let value = column.values.choose(self.rng).unwrap();
+        match (column.column_type, scalar.function) {
+            _ if self.rng.random_ratio(1, 40) => "NULL".to_owned(),
+            (Text | Enumerated, _) => quote_text(&self.generate_text(scalar)),
+            (_, Function::Bucket(width)) => {
+                ((value.parse::<f64>().unwrap() / width).floor() * width).to_string()
+            }
+            (_, Function::DateTrunc(unit)) => {
+                format!("'{}'", truncate_date(value.parse().unwrap(), unit))
+            }
+            _ if column.origin == Origin::Registry => value.clone(),
+            _ => self.generate_literal(column),
+        }
+    }
+
+    /// Returns the result of the text `scalar` in some row.
+    fn generate_text(&mut self, Scalar { column, function, .. }: &Scalar) -> String {
+        let length = if let Function::Left(length) = function { *length } else { usize::MAX };
+        column.values.choose(self.rng).unwrap().chars().take(length).collect()
     }
 
     /// Returns a value that rows hold, a boundary of a level, or a value between stored values.
@@ -245,6 +293,15 @@ impl<'a> Generator<'a> {
 fn format_clause(keyword: &str, items: impl IntoIterator<Item = String>) -> String {
     let list = items.into_iter().collect::<Vec<_>>().join(", ");
     if list.is_empty() { list } else { format!("{keyword} {list}") }
+}
+
+fn truncate_date(date: NaiveDate, unit: &str) -> NaiveDate {
+    let month_count = match unit {
+        "year" => 12,
+        "quarter" => 3,
+        _ => 1,
+    };
+    NaiveDate::from_ymd_opt(date.year(), date.month0() / month_count * month_count + 1, 1).unwrap()
 }
 
 fn quote_text(text: &str) -> String {

@@ -1,0 +1,163 @@
+//! Gives text literals the spelling that ingest stores, and rejects those that match no value.
+
+use vfq_core::level::Level;
+use vfq_core::schema::{CodeSystem, ValueType};
+use vfq_core::spelling::{normalize_code_prefix, normalize_text};
+
+/// Characters that other tools use as wildcards, or to write a range of codes.
+const WILDCARDS: [char; 6] = ['*', '?', '%', '_', '[', '-'];
+
+/// What the literals of a statement mean.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum LiteralRules {
+    /// A literal is normalized as ingest does, and one that can match no value is an error.
+    Normalized,
+    /// As in release 0.1.0, a literal is compared as written, apart from the dot of an ICD code.
+    Verbatim,
+}
+
+/// The texts with which a literal is compared: a column's values, or their first characters.
+#[derive(Clone, Copy)]
+pub(super) struct TextSubject<'a> {
+    pub value_type: &'a ValueType,
+    pub level: Level,
+    pub rules: LiteralRules,
+}
+
+impl TextSubject<'_> {
+    /// Returns the spelling of `text` in a test of equality.
+    pub fn normalize_value(self, text: &str) -> Result<String, String> {
+        match self.rules {
+            LiteralRules::Verbatim => Ok(self.insert_icd_dot(text)),
+            LiteralRules::Normalized => {
+                self.find_value(text).map_err(|reason| describe_mismatch(text, &reason))
+            }
+        }
+    }
+
+    /// Returns the spelling of `text` in the pattern `'text%'`.
+    pub fn normalize_prefix(self, text: &str) -> Result<String, String> {
+        match self.rules {
+            LiteralRules::Normalized if !text.is_empty() => (self.find_prefix(text))
+                .map_err(|reason| describe_mismatch(&format!("{text}%"), &reason)),
+            _ => Ok(text.to_owned()),
+        }
+    }
+
+    /// Returns the spelling of `text` as the bound of a range, which need not be a value.
+    pub fn normalize_bound(self, text: &str) -> Result<String, String> {
+        let bound = match (self.rules, self.get_code_system()) {
+            (LiteralRules::Verbatim, _) => text.to_owned(),
+            (_, CodeSystem::Plain) => self.find_value(text).unwrap_or_else(|_| text.to_owned()),
+            (_, system) => {
+                reject_wildcards(text).map_err(|reason| describe_mismatch(text, &reason))?;
+                if let Err(error) = normalize_code_prefix(system, text)
+                    && !text.trim().starts_with(|first: char| first.is_ascii_alphabetic())
+                {
+                    return Err(format!("the bound '{text:.80}' is invalid: {error}"));
+                }
+                text.trim().to_ascii_uppercase()
+            }
+        };
+        let dotted = self.insert_icd_dot(&bound);
+        if dotted != bound && bound.as_bytes()[3].is_ascii_digit() {
+            return Err(format!(
+                "the bound '{text}' is ambiguous, because codes are ordered with their dot: write \
+                 '{dotted}'"
+            ));
+        }
+        Ok(bound)
+    }
+
+    /// Adds the dot to an ICD code that is written without it. Returns any other text unchanged.
+    pub fn insert_icd_dot(self, text: &str) -> String {
+        let is_undotted =
+            text.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+        match self.get_code_system() {
+            system @ CodeSystem::Icd10 if is_undotted => system.normalize_code(text).into(),
+            _ => text.to_owned(),
+        }
+    }
+
+    fn find_value(self, text: &str) -> Result<String, String> {
+        let normalize_as = |value_type| match normalize_text(value_type, text) {
+            Ok(value) => Ok(value.into_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        if let ValueType::Category { values: Some(values) } = self.value_type {
+            let prefixes = values.iter().map(|value| value.chars().take(self.get_max_length()));
+            let mut values: Vec<_> = prefixes.map(Iterator::collect).collect();
+            values.dedup();
+            return normalize_text(&ValueType::Category { values: Some(values) }, text)
+                .map(Into::into)
+                .map_err(|error| error.to_string());
+        }
+        let is_icd = self.get_code_system() == CodeSystem::Icd10;
+        let prefix =
+            self.find_prefix(if is_icd { text.trim_end_matches(['†', '+']) } else { text })?;
+        // Code lists write `E11.x` for every code of a category, and exports pad `I10` to `I10X`.
+        let is_whole_prefix = prefix.chars().count() == self.get_max_length();
+        if is_icd
+            && prefix.len() > 3
+            && (text.ends_with('x') || !is_whole_prefix && has_only_placeholders(text))
+        {
+            return Err(describe_wildcard('x'));
+        }
+        if is_whole_prefix { Ok(prefix) } else { normalize_as(self.value_type) }
+    }
+
+    fn find_prefix(self, text: &str) -> Result<String, String> {
+        if self.get_code_system() != CodeSystem::Plain {
+            reject_wildcards(text)?;
+        }
+        let prefix = normalize_code_prefix(self.get_code_system(), text);
+        let prefix = prefix.map_err(|error| error.to_string())?;
+        let (length, max_length) = (prefix.chars().count(), self.get_max_length());
+        if length == 0 {
+            Err("an empty field is stored as NULL, which IS NULL selects".to_owned())
+        } else if length > max_length {
+            Err(format!(
+                "'{prefix:.80}' has {length} characters, and LEFT returns at most {max_length}; \
+                 select prefixes of any length with LIKE ANY(['I21%', 'I25.2%'])"
+            ))
+        } else if !self.value_type.admits(&prefix.as_str().into()) {
+            Err(format!("expected {}", self.value_type))
+        } else {
+            Ok(prefix.into())
+        }
+    }
+
+    fn get_code_system(self) -> CodeSystem {
+        match self.value_type {
+            ValueType::Code { system, .. } => *system,
+            _ => CodeSystem::Plain,
+        }
+    }
+
+    fn get_max_length(self) -> usize {
+        if let Level::Prefix(length) = self.level { length.into() } else { usize::MAX }
+    }
+}
+
+/// Returns the message for a literal `text` that matches no value for `reason`.
+pub(super) fn describe_mismatch(text: &str, reason: &str) -> String {
+    format!("'{text:.80}' can match no value: {reason}")
+}
+
+/// Returns the advice for a literal that uses `character` as a wildcard.
+pub(super) fn describe_wildcard(character: char) -> String {
+    format!(
+        "{character} has no special meaning here; write LIKE 'prefix%' for a prefix, or BETWEEN \
+         for a range"
+    )
+}
+
+fn reject_wildcards(code: &str) -> Result<(), String> {
+    let wildcard = code.chars().find(|character| WILDCARDS.contains(character));
+    wildcard.map_or(Ok(()), |character| Err(describe_wildcard(character)))
+}
+
+/// Returns whether `code` has a dot that nothing but `X` follows.
+fn has_only_placeholders(code: &str) -> bool {
+    code.trim().trim_end_matches('X').ends_with('.')
+}

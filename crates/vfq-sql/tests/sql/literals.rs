@@ -1,0 +1,99 @@
+//! A literal has the spelling that ingest stores, or is an error that names it.
+
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::schema::{Attribute, CodeSystem, ValueType};
+use vfq_sql::{parse_query, parse_released_query};
+
+use crate::network::{Network, format_count};
+
+fn build_schema() -> Vec<Attribute> {
+    let lab_type = ValueType::Code { system: CodeSystem::Plain, max_length: 6 };
+    [build_base_schema(), vec![Attribute::new("lab", lab_type)]].concat()
+}
+
+/// Returns statements with `test` of `subject` in each clause, as written and negated.
+fn list_statements(subject: &str, test: &str) -> Vec<String> {
+    let conditions = [format!("{subject} {test}"), format!("NOT ({subject} {test})")];
+    let clauses = conditions.iter().flat_map(|condition| {
+        [format!("WHERE {condition}"), format!("GROUP BY {subject} HAVING {condition}")]
+    });
+    clauses.map(|clause| format_count(&clause)).collect()
+}
+
+#[test]
+fn normalizes_literals_as_ingest_does() {
+    for (subject, test, expected_test) in [
+        ("payer", "= 'Medicare'", "= 'medicare'"),
+        ("payer", "NOT IN ('Self Pay')", "<> 'self_pay'"),
+        ("payer", ">= 'Other'", ">= 'other'"),
+        ("LEFT(payer, 3)", "= 'MED'", "= 'med'"),
+        ("sex", "= ANY(['female', 'm'])", "IN ('F', 'M')"),
+        ("diagnosis_code", "IN ('e119', ' I10X', 'E11.4†')", "IN ('E11.9', 'I10', 'E11.4')"),
+        ("diagnosis_code", "LIKE 'e116%'", "LIKE 'E11.6%'"),
+        ("diagnosis_code", "LIKE 'e119'", "= 'E11.9'"),
+        ("diagnosis_code", "BETWEEN 'e10' AND 'e14z'", "BETWEEN 'E10' AND 'E14Z'"),
+        ("LEFT(diagnosis_code, 5)", "IN ('e116', 'W19X')", "IN ('E11.6', 'W19.X')"),
+        ("drug_code", "LIKE ANY(['a10%', 'c10aa05'])", "LIKE ANY(['A10%', 'C10AA05'])"),
+    ] {
+        let [actual, expected] = [test, expected_test].map(|test| {
+            let statements = list_statements(subject, test).into_iter();
+            Vec::from_iter(statements.map(|sql| parse_query(&sql, &build_schema()).unwrap()))
+        });
+        assert_eq!(actual, expected, "{subject} {test}");
+    }
+}
+
+#[test]
+fn rejects_and_names_a_literal_that_can_match_no_value() {
+    for (subject, operator, literal, expected_advice) in [
+        ("payer", "=", "'private'", "commercial, medicaid"),
+        ("payer", "LIKE", "'Medic%'", "commercial, medicaid"),
+        ("LEFT(payer, 3)", "<>", "'medicare'", "com, med, oth"),
+        ("diagnosis_code", "LIKE", "'E11*'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "LIKE", "'E1[01]%'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "LIKE", "'250%'", "ICD-10"),
+        ("diagnosis_code", "=", "'E11*'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "=", "'E11%'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "=", "'E11.X'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "=", "'E11.6x'", "LIKE 'prefix%'"),
+        ("diagnosis_code", "=", "'E10-E14'", "BETWEEN"),
+        ("diagnosis_code", "=", "'E11.9,I10'", "ICD-10"),
+        ("diagnosis_code", "=", "''", "IS NULL"),
+        ("diagnosis_code", "<=", "'250.9'", "ICD-10"),
+        ("LEFT(diagnosis_code, 3)", "=", "'I25.2'", "at most 3"),
+        ("LEFT(diagnosis_code, 3)", "LIKE", "'I25.2%'", "at most 3"),
+        ("LEFT(diagnosis_code, 3)", "=", "'I2'", "ICD-10"),
+        ("LEFT(diagnosis_code, 4)", "=", "'E119'", "'E11.9' has 5 characters"),
+        ("drug_code", "=", "'314076'", "ATC"),
+        ("drug_code", "=", "'A10BA0'", "ATC"),
+        ("lab", "=", "'1234567'", "up to 6"),
+        ("lab", "LIKE", "'12*'", "LIKE 'prefix%'"),
+        ("DATE_TRUNC('month', service_date)", "=", "'2026-03-31'", "2026-03-01"),
+        ("FLOOR(age / 10) * 10", "=", "65", "starts at 60"),
+    ] {
+        for sql in list_statements(subject, &format!("{operator} {literal}")) {
+            let error = parse_query(&sql, &build_schema()).expect_err(&sql);
+            assert!(error.message.contains(literal), "{sql}: {error}");
+            assert!(error.message.contains(expected_advice), "{sql}: {error}");
+            assert_eq!(&sql[error.span.unwrap()], literal);
+            parse_released_query(&sql, &build_schema()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn rejects_a_literal_that_matches_no_owner() {
+    let network = Network::new(4);
+    for (subject, test, expected) in [
+        ("owner_region", "= 'West'", "'West'; the values are midwest, northeast, south, west"),
+        ("owner_region", "LIKE 'east%'", "'east%'"),
+        ("LEFT(owner_region, 1)", "= 'W'", "'W'"),
+        ("owner_kind", "IN ('clinic', 'hospital')", "'hospital'"),
+        ("owner_id", "= 4", "owner_id matches 4"),
+    ] {
+        for sql in list_statements(subject, test) {
+            let message = network.plan_query(&sql).unwrap_err().to_string();
+            assert!(message.contains(expected), "{sql}: {message}");
+        }
+    }
+}
