@@ -74,26 +74,15 @@ impl Layout {
         self.segments.iter().map(get_range).collect()
     }
 
-    /// Returns the row ranges of the segments after the merge that is due, if one is.
-    ///
-    /// The owner keeps the segments whose range is in [`Self::list_ranges`] and seals the others.
-    pub fn plan_merge(&self) -> Option<Vec<Range<u64>>> {
-        let (merged, mut ranges) = (self.find_due_merge()?, self.list_ranges());
-        let range = ranges[merged.start].start..ranges[merged.end - 1].end;
-        ranges.splice(merged, [range]);
-        Some(ranges)
-    }
-
-    /// Returns the row ranges of the segments after an append up to `new_row_count` rows.
+    /// Returns [`Self::list_ranges`], followed by the ranges of the segments to seal for an append
+    /// up to `new_row_count` rows. They are as few as possible, and of equal size.
     pub fn plan_append(&self, new_row_count: u64) -> Vec<Range<u64>> {
-        append_ranges(self.list_ranges(), new_row_count)
-    }
-
-    /// Combines [`Self::plan_merge`] and [`Self::plan_append`] in one transition. Nothing changes
-    /// unless `new_row_count` exceeds [`Self::row_count`].
-    pub fn plan_ranges(&self, new_row_count: u64) -> Vec<Range<u64>> {
-        let merged = self.plan_merge().filter(|_| new_row_count > self.row_count());
-        append_ranges(merged.unwrap_or_else(|| self.list_ranges()), new_row_count)
+        let (mut ranges, start) = (self.list_ranges(), self.row_count());
+        let added_count = new_row_count.saturating_sub(start);
+        let segment_count = added_count.div_ceil(MAX_SEGMENT_ROW_COUNT);
+        let find_start = |index| start + added_count * index / segment_count;
+        ranges.extend((0..segment_count).map(|index| find_start(index)..find_start(index + 1)));
+        ranges
     }
 
     pub(crate) fn check_context(&self, context: &RootContext) -> Result<()> {
@@ -102,8 +91,11 @@ impl Layout {
         if matches { Ok(()) } else { Err(VerifyError::CommitmentMismatch) }
     }
 
-    /// Returns the indexes of the segments to merge next.
-    fn find_due_merge(&self) -> Option<Range<usize>> {
+    /// Returns the indexes of the segments to merge next, if any.
+    ///
+    /// Unsorted segments are merged once they are numerous, large enough to sort, or followed by a
+    /// sorted one. Otherwise, five consecutive segments of similar size are.
+    pub fn find_due_merge(&self) -> Option<Range<usize>> {
         let segments = &self.segments;
         let mut start = 0;
         for run in segments.chunk_by(|left, right| !left.is_sorted() && !right.is_sorted()) {
@@ -134,16 +126,6 @@ impl SegmentSummary {
     pub(crate) fn is_sorted(&self) -> bool {
         self.row_count >= MIN_SORTED_ROW_COUNT
     }
-}
-
-/// Extends `ranges` up to `row_count` with the fewest segments, of equal size.
-fn append_ranges(mut ranges: Vec<Range<u64>>, row_count: u64) -> Vec<Range<u64>> {
-    let start = ranges.last().map_or(0, |range| range.end);
-    let added_count = row_count.saturating_sub(start);
-    let segment_count = added_count.div_ceil(MAX_SEGMENT_ROW_COUNT);
-    let find_start = |index| start + added_count * index / segment_count;
-    ranges.extend((0..segment_count).map(|index| find_start(index)..find_start(index + 1)));
-    ranges
 }
 
 /// Checks the limits that [`SegmentSummary`] states.

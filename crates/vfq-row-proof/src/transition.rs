@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::build_base_schema;
 use vfq_core::encoding::decode;
 use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::{NetworkId, OwnerId};
 
 use crate::argument::fractions::{Numerator, Series, sum_fractions};
 use crate::argument::inner_product::Relation;
@@ -29,11 +30,9 @@ use crate::scan_proof::FormatVersion;
 pub const MAX_TRANSITION_PROOF_BYTES: usize = 900_000;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct TransitionProof<'a> {
+pub(crate) struct TransitionProof {
     pub version: FormatVersion,
-    /// The merge, with its argument.
-    #[serde(borrow)]
-    pub merge: Option<(Merge, &'a [u8])>,
+    pub merge: Option<Merge>,
     pub appended: Vec<SegmentSummary>,
 }
 
@@ -42,10 +41,22 @@ pub(crate) struct TransitionProof<'a> {
 pub(crate) struct Merge {
     /// The commitment to the segments before the replaced ones.
     pub prefix: Hash,
-    pub replaced: Vec<PrunedTree>,
-    pub merged: PrunedTree,
+    pub proof: MergeProof,
     /// The old segments after the replaced ones.
     pub suffix: Vec<SegmentSummary>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct MergeProof {
+    pub trees: MergeTrees,
+    pub argument: Vec<u8>,
+}
+
+/// The complete trees of both sides of a merge.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct MergeTrees {
+    pub replaced: Vec<PrunedTree>,
+    pub merged: PrunedTree,
 }
 
 /// A merge whose trees have been hashed.
@@ -72,15 +83,15 @@ pub fn verify_transition(
     let (mut commitment, old_row_count) =
         old.unwrap_or_else(|| (Layout::default().compute_commitment(), 0));
     let mut pending_merge = None;
-    if let Some((merge, argument)) = merge {
-        let opened = merge.open_trees()?;
+    if let Some(merge) = merge {
+        let opened = merge.proof.trees.open_chunks()?;
         let commit_with =
             |segments| extend_commitment(extend_commitment(merge.prefix, segments), &merge.suffix);
         if commit_with(&opened.replaced) != commitment {
             return Err(VerifyError::CommitmentMismatch);
         }
         commitment = commit_with(std::slice::from_ref(&opened.merged));
-        pending_merge = Some((opened, argument));
+        pending_merge = Some((opened, merge.proof.argument));
     }
     if extend_commitment(commitment, &appended) != context.commitment
         || old_row_count.checked_add(count_rows(&appended)) != Some(context.row_count)
@@ -88,12 +99,15 @@ pub fn verify_transition(
         return Err(VerifyError::CommitmentMismatch);
     }
     pending_merge.map_or(Ok(()), |(merge, argument)| {
-        merge.run_argument(context, Some(argument), None)?.read_argument()?.verify()
+        merge
+            .run_argument(context.network, context.owner, Some(&argument), None)?
+            .read_argument()?
+            .verify()
     })
 }
 
-impl Merge {
-    pub fn open_trees(&self) -> Result<OpenedMerge> {
+impl MergeTrees {
+    pub fn open_chunks(&self) -> Result<OpenedMerge> {
         let open_all = |trees: &[PrunedTree], groups: &[u32], headers: &mut Vec<_>| {
             let summaries = trees.iter().map(|tree| tree.open_chunks(groups, &|_| true, headers));
             summaries.collect::<Result<Vec<_>>>()
@@ -116,11 +130,13 @@ impl OpenedMerge {
     /// the prover `pages`.
     pub fn run_argument<'a>(
         &self,
-        context: &RootContext,
+        network: NetworkId,
+        owner: OwnerId,
         argument: Option<&'a [u8]>,
         pages: Option<Pages>,
     ) -> Result<Relation<'a>> {
-        let seed = hash_value("vfq/row-proof/merge/v1", &(context, &self.replaced, &self.merged));
+        let seed =
+            hash_value("vfq/row-proof/merge/v1", &(network, owner, &self.replaced, &self.merged));
         let mut session = Session::new(seed, argument);
         let table = Table::from_headers(&mut session, &self.headers, pages);
 

@@ -22,7 +22,9 @@ pub use self::commit::{Page, commit_scalars};
 pub use self::fractions::FractionTree;
 pub use self::lookup::{IndexedColumn, LookupWitness};
 pub use self::packed::combine_pages;
-pub use self::proofs::{CommittedRows, ProvedCells, prove_scans, prove_transition};
+pub use self::proofs::{
+    CommittedRows, ProvedCells, ProvedMerge, encode_transition, prove_merge, prove_scans,
+};
 pub use self::seal::{BlindingKey, seal_segment};
 pub use self::segment::{SealedSegment, SegmentSource};
 pub use self::vector::run_without_simd;

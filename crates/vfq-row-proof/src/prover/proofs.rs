@@ -3,19 +3,20 @@
 use std::ops::Range;
 
 use vfq_core::encoding::encode;
+use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::Attribute;
 
 use super::cells::CellBuilder;
 use super::commit::Page;
-use super::segment::{SegmentReader, SegmentSource};
+use super::segment::{SealedSegment, SegmentReader, SegmentSource};
 use crate::argument::table::Pages;
 use crate::error::ProveError;
 use crate::field::{ZERO, sample_scalar};
-use crate::layout::{Layout, RootContext, list_column_groups};
+use crate::layout::{Layout, RootContext, SegmentSummary};
 use crate::scan_plan::ScanPlan;
 use crate::scan_proof::{FormatVersion, ScanProof, Statement, open_trees};
-use crate::transition::{Merge, TransitionProof};
+use crate::transition::{Merge, MergeProof, MergeTrees, TransitionProof};
 
 /// The most pages that stay in memory between computing the cells and proving them.
 const MAX_CACHED_PAGE_COUNT: usize = 1 << 12;
@@ -36,6 +37,13 @@ pub struct ProvedCells {
     pub cells: Vec<Cells>,
     /// The proof that [`verify_scans`](crate::verify_scans) accepts.
     pub proof: Vec<u8>,
+}
+
+/// A merge with its proof, ready for [`encode_transition`].
+#[derive(Debug, Clone)]
+pub struct ProvedMerge {
+    replaced: Range<usize>,
+    proof: MergeProof,
 }
 
 /// Evaluates `scans` on the rows of `context`, and proves all results at once.
@@ -83,57 +91,46 @@ pub fn prove_scans(
     })
 }
 
-/// Proves that the rows `new` of `context` contain the previous version's rows `old`.
-///
-/// `new` must have the ranges of [`Layout::plan_ranges`]. Only a merge reads any source.
-pub fn prove_transition(
-    context: &RootContext,
-    old: CommittedRows,
-    new: CommittedRows,
-) -> Result<Vec<u8>, ProveError> {
-    new.layout.check_context(context)?;
-    let (old_segments, old_row_count) = (&old.layout.segments, old.layout.row_count());
-    let kept_count = new.layout.list_ranges().partition_point(|range| range.end <= old_row_count);
-    let (kept, appended) = new.layout.segments.split_at(kept_count);
-    let mut merge = None;
-    if kept != old_segments {
-        let start = kept.iter().zip(old_segments).take_while(|(new, old)| new == old).count();
-        let suffix = (kept
-            .get(start + 1..)
-            .filter(|suffix| old_segments[start..].ends_with(suffix)))
-        .ok_or(ProveError::InvalidInput("the layouts differ by more than a merge and an append"))?;
-        merge = Some(prove_merge(context, old, new, start..old_segments.len() - suffix.len())?);
-    }
-    let (merge, argument) = merge.unzip();
-    let merge = merge.zip(argument.as_deref());
-    Ok(encode(&TransitionProof { version: FormatVersion::V1, merge, appended: appended.to_vec() }))
-}
-
-/// Proves that segment `replaced.start` of `new` has the rows of the segments `replaced` of `old`.
-fn prove_merge(
-    context: &RootContext,
-    old: CommittedRows,
-    new: CommittedRows,
+/// Proves that `merged` has the rows of the segments of `rows` with indexes in `replaced`.
+pub fn prove_merge(
+    network: NetworkId,
+    owner: OwnerId,
+    rows: CommittedRows,
     replaced: Range<usize>,
-) -> Result<(Merge, Vec<u8>), ProveError> {
-    let segments = &old.layout.segments;
-    let groups = list_column_groups(&segments[replaced.clone()]);
+    merged: &SealedSegment,
+) -> Result<ProvedMerge, ProveError> {
+    let (readers, groups) = (rows.list_readers()?, &merged.summary.column_groups);
+    let readers = (readers.get(replaced.clone()))
+        .ok_or(ProveError::InvalidInput("replaced is not a range of the layout's segments"))?;
     let mut table = vec![Vec::new(); groups.len()];
     let mut read_tree = |reader: &SegmentReader| {
-        reader.read_tree(&|_| true, &groups, &mut |_, pages, _| append_chunk(&mut table, pages))
+        reader.read_tree(&|_| true, groups, &mut |_, pages, _| append_chunk(&mut table, pages))
     };
-    let merge = Merge {
-        prefix: Layout { segments: segments[..replaced.start].to_vec() }.compute_commitment(),
-        replaced: old.list_readers()?[replaced.clone()]
-            .iter()
-            .map(&mut read_tree)
-            .collect::<Result<_, _>>()?,
-        merged: read_tree(&new.list_readers()?[replaced.start])?,
-        suffix: segments[replaced.end..].to_vec(),
+    let trees = MergeTrees {
+        replaced: readers.iter().map(&mut read_tree).collect::<Result<_, _>>()?,
+        merged: read_tree(&SegmentReader { summary: &merged.summary, source: merged })?,
     };
     let argument =
-        merge.open_trees()?.run_argument(context, None, Some(table))?.write_argument()?;
-    Ok((merge, argument))
+        trees.open_chunks()?.run_argument(network, owner, None, Some(table))?.write_argument()?;
+    Ok(ProvedMerge { replaced, proof: MergeProof { trees, argument } })
+}
+
+/// Returns the proof of the transition from `old` that applies `merge` and then adds `appended`.
+///
+/// `old` must be the layout that `merge` was proved on, or that layout with segments appended.
+pub fn encode_transition(
+    old: &Layout,
+    merge: Option<&ProvedMerge>,
+    appended: &[SegmentSummary],
+) -> Vec<u8> {
+    let segments = old.segments.iter().cloned();
+    let merge = merge.map(|ProvedMerge { replaced, proof }| Merge {
+        prefix: Layout { segments: segments.clone().take(replaced.start).collect() }
+            .compute_commitment(),
+        proof: proof.clone(),
+        suffix: segments.skip(replaced.end).collect(),
+    });
+    encode(&TransitionProof { version: FormatVersion::V1, merge, appended: appended.to_vec() })
 }
 
 fn append_chunk(table: &mut Pages, pages: Vec<Page>) {

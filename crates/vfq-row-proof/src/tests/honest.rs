@@ -17,7 +17,7 @@ fn proves_random_scans_of_every_type() {
         let rows = sampler.sample_rows(row_count);
         let owner =
             Owner::load(&sampler.schema, &rows.slice(0..row_count * (seed as usize % 3) / 3));
-        let owner = owner.apply_ranges(&rows, owner.get_layout().plan_append(row_count as u64));
+        let owner = owner.append_rows(&rows, row_count as u64).0;
         let scans: Vec<_> = (0..seed % 5).map(|_| sampler.sample_scan()).collect();
         owner.assert_proves(&rows, &scans);
     }
@@ -52,8 +52,7 @@ fn proves_every_transition_of_a_growing_owner() {
         if layout.row_count() + added_count > rows.row_count as u64 {
             break;
         }
-        let next = owner.apply_ranges(&rows, layout.plan_ranges(layout.row_count() + added_count));
-        let proof = owner.prove_transition(&next).unwrap();
+        let (next, proof) = owner.append_rows(&rows, layout.row_count() + added_count);
         assert_eq!(owner.verify_transition(&next.get_context(), &proof), Ok(()), "step {step}");
         let is_merge = !next.segments.starts_with(&owner.segments);
         assert!(is_merge || proof.len() < 50);

@@ -46,31 +46,15 @@ impl Owner {
     /// Creates an owner that has loaded all of `rows` at once.
     pub fn load(schema: &[Attribute], rows: &RowBatch) -> Self {
         let empty = Self { schema: schema.to_vec(), segments: Vec::new() };
-        empty.apply_ranges(rows, Layout::default().plan_append(rows.row_count as u64))
+        empty.append_rows(rows, rows.row_count as u64).0
     }
 
     pub fn derive_key() -> BlindingKey {
         BlindingKey::derive(&[3; 32], Self::NETWORK, Self::ID)
     }
 
-    /// Returns the next version, whose segments are `ranges` of `rows`.
-    pub fn apply_ranges(
-        &self,
-        rows: &RowBatch,
-        ranges: impl IntoIterator<Item = Range<u64>>,
-    ) -> Self {
-        let old_ranges = self.get_layout().list_ranges();
-        let get_segment = |range| match old_ranges.iter().position(|old| *old == range) {
-            Some(index) => self.segments[index].clone(),
-            None => {
-                seal_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range)
-                    .unwrap()
-            }
-        };
-        Self {
-            schema: self.schema.clone(),
-            segments: ranges.into_iter().map(get_segment).collect(),
-        }
+    pub fn seal_range(&self, rows: &RowBatch, range: Range<u64>) -> SealedSegment {
+        seal_segment(&Self::derive_key(), &self.schema, &BatchedRows(rows, 5_000), range).unwrap()
     }
 
     pub fn get_layout(&self) -> Layout {
@@ -100,8 +84,36 @@ impl Owner {
         verify_scans(&self.schema, &self.create_claim(scans, proved))
     }
 
-    pub fn prove_transition(&self, next: &Self) -> Result<Vec<u8>, ProveError> {
-        self.with_rows(|old| next.with_rows(|new| prove_transition(&next.get_context(), old, new)))
+    /// Returns the version in which `merged` replaces the segments `replaced`, and its proof.
+    pub fn merge_segments(
+        &self,
+        replaced: Range<usize>,
+        merged: SealedSegment,
+    ) -> (Self, ProvedMerge) {
+        let merge = self.with_rows(|rows| {
+            prove_merge(Self::NETWORK, Self::ID, rows, replaced.clone(), &merged)
+        });
+        let mut next = self.clone();
+        next.segments.splice(replaced, [merged]);
+        (next, merge.unwrap())
+    }
+
+    /// Returns the version after the due merge and an append up to `row_count`, and its proof.
+    pub fn append_rows(&self, rows: &RowBatch, row_count: u64) -> (Self, Vec<u8>) {
+        let (layout, ranges) = (self.get_layout(), self.get_layout().list_ranges());
+        let merge = layout.find_due_merge().map(|replaced| {
+            let range = ranges[replaced.start].start..ranges[replaced.end - 1].end;
+            self.merge_segments(replaced, self.seal_range(rows, range))
+        });
+        let (merged, merge) =
+            merge.map_or((self.clone(), None), |(merged, merge)| (merged, Some(merge)));
+        let (mut next, kept_count) = (merged.clone(), merged.segments.len());
+        for range in merged.get_layout().plan_append(row_count).split_off(kept_count) {
+            next.segments.push(self.seal_range(rows, range));
+        }
+        let proof =
+            encode_transition(&layout, merge.as_ref(), &next.get_layout().segments[kept_count..]);
+        (next, proof)
     }
 
     pub fn verify_transition(&self, next: &RootContext, proof: &[u8]) -> Result<(), VerifyError> {
