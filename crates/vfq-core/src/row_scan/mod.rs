@@ -3,16 +3,23 @@
 //! An on-demand result states the cells of a row scan, and a row proof shows that they are true.
 //! [`RowScan::add_rows`] defines those cells.
 
+mod accumulator;
+mod bits;
 mod cells;
 mod cost;
+mod keys;
 mod partition;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::cells::{CellAccumulator, CellCodec, CellError, GroupSummary, MeasureMagnitude};
+pub use self::accumulator::{CellAccumulator, GroupSummary, MeasureMagnitude};
+pub use self::cells::{CellCodec, CellError};
 pub use self::cost::ScanCost;
+pub use self::keys::KeyLayout;
 pub use self::partition::{Classes, Partition};
 use crate::aggregate::Aggregate;
 use crate::hash::{Hash, hash_value};

@@ -1,0 +1,108 @@
+//! Evaluates a scan on each segment, and merges the records of their cells.
+//!
+//! For one segment, `condition` and `axis` translate the filter and the groups to ranks. `plan`
+//! selects a projection and lists the runs of rows that can match. `program` reads those in
+//! batches, and `totals` adds them up.
+
+mod axis;
+mod batch;
+mod condition;
+mod cube_counts;
+mod disjunction;
+mod plan;
+mod program;
+mod runs;
+mod steps;
+mod totals;
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use vfq_core::row_scan::{CellCodec, RowScan};
+
+use self::disjunction::split_filter;
+use self::plan::Plan;
+use self::program::Buffers;
+use self::totals::Totals;
+use crate::EvaluationError;
+use crate::segment::Segment;
+use crate::simd::Simd;
+
+/// A scratch releases buffers with more entries than this before its next scan.
+const MAX_RETAINED_LENGTH: usize = 1 << 20;
+
+/// The buffers of an evaluation. Keep one for each thread: no result depends on its content.
+#[derive(Default)]
+pub struct Scratch {
+    simd: Simd,
+    buffers: Box<Buffers>,
+    runs: runs::RunLists,
+    totals: Totals,
+    /// The records so far, those of the current segment, and the target of their merge.
+    records: [Vec<u64>; 3],
+}
+
+impl Scratch {
+    /// Creates a scratch that evaluates with `simd`. The default is the fastest instruction set.
+    pub fn new(simd: Simd) -> Self {
+        Self { simd, ..Self::default() }
+    }
+
+    /// Returns the records of the valid `scan`, by ascending key.
+    pub(crate) fn compute_records(
+        &mut self,
+        segments: &[Arc<Segment>],
+        scan: &RowScan,
+        codec: &CellCodec,
+        max_cell_count: usize,
+    ) -> Result<&[u64], EvaluationError> {
+        let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
+        if lengths.max() > Some(MAX_RETAINED_LENGTH) {
+            *self = Self::new(self.simd);
+        }
+        let Self { simd, buffers, runs, totals, records: [records, added, merged] } = self;
+        records.clear();
+        for filter in split_filter(&scan.filter).iter() {
+            for segment in segments {
+                let Some(plan) = Plan::new(*simd, segment, filter, scan, codec) else { continue };
+                totals.start(&plan, max_cell_count);
+                plan.add_rows(runs, buffers, totals)?;
+                totals.drain_records(&plan, codec, added);
+                if records.is_empty() {
+                    std::mem::swap(records, added);
+                } else if !added.is_empty() {
+                    merge_records(codec, records, added, merged);
+                    std::mem::swap(records, merged);
+                }
+                if records.len() > max_cell_count.saturating_mul(codec.record_length()) {
+                    return Err(EvaluationError::TooLarge);
+                }
+            }
+        }
+        Ok(records)
+    }
+}
+
+/// Replaces `merged` with the sum of two lists of records.
+fn merge_records(codec: &CellCodec, mut left: &[u64], right: &[u64], merged: &mut Vec<u64>) {
+    let (length, word_count) = (codec.record_length(), codec.key_layout().word_count());
+    merged.clear();
+    for record in right.chunks_exact(length) {
+        let compare = |other: &[u64]| other[..word_count].cmp(&record[..word_count]);
+        let mut end = 0;
+        while end < left.len() && compare(&left[end..]) != Ordering::Greater {
+            end += length;
+        }
+        let is_shared = end > 0 && compare(&left[end - length..]) == Ordering::Equal;
+        merged.extend_from_slice(left.split_off(..end).expect("end is within left"));
+        if is_shared {
+            let start = merged.len() - length + word_count;
+            for (total, &addend) in merged[start..].iter_mut().zip(&record[word_count..]) {
+                *total = total.wrapping_add(addend);
+            }
+        } else {
+            merged.extend_from_slice(record);
+        }
+    }
+    merged.extend_from_slice(left);
+}

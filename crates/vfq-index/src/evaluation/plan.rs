@@ -1,0 +1,194 @@
+//! The plan of one scan on one segment: its conditions, its projection and its axes.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use vfq_core::ids::AttributeId;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_core::view::MAX_MEASURES;
+
+use super::axis::{Axis, Piece};
+use super::condition::Condition;
+use super::program::{Buffers, Program};
+use super::runs::RunLists;
+use super::totals::Totals;
+use crate::EvaluationError;
+use crate::segment::Segment;
+use crate::segment::dictionary::Dictionary;
+use crate::segment::projection::{Projection, StoredColumn};
+use crate::simd::Simd;
+
+/// The bounds on the number of cells for which totals are kept in an array. Within them the limit
+/// is `DENSE_CELLS_PER_ROW` for each row that can match.
+const DENSE_CELL_LIMITS: [usize; 2] = [1 << 12, 1 << 22];
+const DENSE_CELLS_PER_ROW: usize = 128;
+
+/// The dictionary of an attribute without a column.
+static NULL_DICTIONARY: Dictionary = Dictionary::Range { min: 0, length: 0 };
+
+/// How one segment evaluates one scan.
+pub struct Plan<'a> {
+    pub simd: Simd,
+    pub segment: &'a Segment,
+    pub projection: &'a Projection,
+    /// A row matches if all of them hold.
+    pub conjuncts: Vec<Condition>,
+    /// One for each group.
+    pub axes: Vec<Axis<'a>>,
+    /// The column of each measure, if the segment has it.
+    pub measures: SmallVec<[Option<usize>; MAX_MEASURES]>,
+    /// The number of combinations of positions. With too many it is `None` and all strides are 0,
+    /// and a hash table numbers the cells that occur.
+    pub dense_cell_count: Option<usize>,
+}
+
+impl<'a> Plan<'a> {
+    /// Plans `scan` with `filter` in place of its own. Returns `None` if no row can match.
+    pub fn new(
+        simd: Simd,
+        segment: &'a Segment,
+        filter: &Predicate<AttributeId>,
+        scan: &RowScan,
+        codec: &CellCodec,
+    ) -> Option<Self> {
+        let conjuncts = match Condition::new(simd, segment, filter) {
+            Err(is_true) => is_true.then(Vec::new)?,
+            Ok(Condition::And(conjuncts)) => conjuncts,
+            Ok(condition) => vec![condition],
+        };
+        let mut plan = Self {
+            simd,
+            segment,
+            projection: &segment.code_projections[0],
+            conjuncts,
+            axes: Vec::with_capacity(scan.groups.len()),
+            measures: scan.measures.iter().map(|&id| segment.find_column(id)).collect(),
+            dense_cell_count: None,
+        };
+        for (index, grouping) in scan.groups.iter().enumerate() {
+            let column = segment.find_column(grouping.attribute);
+            let intervals =
+                column.map_or(std::slice::from_ref(&(0..1)), |column| plan.get_intervals(column));
+            let find_digit = |key: &_| codec.key_layout().find_digit(index, key);
+            let dictionary = plan.get_dictionary(column);
+            plan.axes.push(Axis::new(
+                column,
+                dictionary,
+                intervals,
+                &grouping.partition,
+                find_digit,
+            ));
+        }
+        plan.projection = plan.select_projection();
+        plan.assign_strides();
+        Some(plan)
+    }
+
+    /// Adds the matching rows to `totals`.
+    pub fn add_rows(
+        &self,
+        runs: &mut RunLists,
+        buffers: &mut Buffers,
+        totals: &mut Totals,
+    ) -> Result<(), EvaluationError> {
+        runs.list_runs(self, totals);
+        match runs.count_rows() {
+            0 => Ok(()),
+            row_count => Program::new(self, row_count).add_runs(runs, buffers, totals),
+        }
+    }
+
+    /// Returns the index and the intervals of the first conjunct on `column` alone.
+    #[inline]
+    pub fn find_conjunct(&self, column: usize) -> Option<(usize, &[Range<u32>])> {
+        self.conjuncts.iter().enumerate().find_map(|(index, conjunct)| match conjunct {
+            Condition::In(other, intervals) if *other == column => Some((index, &intervals[..])),
+            _ => None,
+        })
+    }
+
+    /// Returns the ranks of `column` that the result of [`Self::find_conjunct`] allows.
+    #[inline]
+    pub fn get_intervals(&self, column: usize) -> &[Range<u32>] {
+        match self.find_conjunct(column) {
+            Some((_, intervals)) => intervals,
+            None => std::slice::from_ref(&self.segment.columns[column].ranks),
+        }
+    }
+
+    /// Returns the axis on `column`, if it has a stride.
+    #[inline]
+    pub fn find_axis(&self, column: usize) -> Option<&Axis<'a>> {
+        self.axes.iter().find(|axis| axis.column == Some(column) && axis.stride > 0)
+    }
+
+    /// Divides the result of [`Self::get_intervals`] by that of [`Self::find_axis`].
+    pub fn list_pieces(&self, column: usize) -> Vec<Piece> {
+        let intervals = self.get_intervals(column);
+        match self.find_axis(column) {
+            Some(axis) => axis.split_intervals(intervals),
+            None => {
+                intervals.iter().cloned().map(|range| Piece { range, cell_offset: 0 }).collect()
+            }
+        }
+    }
+
+    #[inline]
+    pub fn get_dictionary(&self, column: Option<usize>) -> &'a Dictionary {
+        column.map_or(&NULL_DICTIONARY, |column| &self.segment.columns[column].dictionary)
+    }
+
+    /// Returns whether `is_accepted` holds for every column that the plan depends on.
+    pub fn reads_only(&self, is_accepted: impl Fn(usize) -> bool) -> bool {
+        let columns = self.axes.iter().map(|axis| &axis.column).chain(&self.measures);
+        let mut result = columns.flatten().all(|&column| is_accepted(column));
+        for conjunct in &self.conjuncts {
+            conjunct.visit_columns(&mut |column| result &= is_accepted(column));
+        }
+        result
+    }
+
+    /// Returns the projection by date if it has every column. Otherwise returns the one with the
+    /// fewest rows to read among those that have every matching row.
+    fn select_projection(&self) -> &'a Projection {
+        if let Some(projection) = &self.segment.date_projection
+            && self.reads_only(|column| !matches!(projection.columns[column], StoredColumn::Absent))
+        {
+            return projection;
+        }
+        let has_every_match = |projection: &Projection| {
+            let Some(omitted_nulls) = &projection.omitted_nulls else { return true };
+            self.conjuncts.iter().any(|conjunct| {
+                matches!(conjunct, Condition::In(column, intervals)
+                    if intervals[0].start > 0 && omitted_nulls[*column])
+            })
+        };
+        match self.segment.code_projections.each_ref() {
+            [first, second] if !has_every_match(second) => first,
+            [first, second] if !has_every_match(first) => second,
+            [first, second] => std::cmp::min_by_key(first, second, |copy| self.count_rows(copy)),
+        }
+    }
+
+    /// Counts the rows of `projection` whose leading column can match.
+    fn count_rows(&self, projection: &Projection) -> usize {
+        let intervals = self.get_intervals(projection.leading_column);
+        intervals.iter().map(|ranks| projection.find_rows(ranks).len()).sum()
+    }
+
+    fn assign_strides(&mut self) {
+        let counts = self.axes.iter().map(|axis| axis.position_count as usize);
+        let (cell_count, [min_limit, max_limit]) =
+            (counts.fold(1, usize::saturating_mul), DENSE_CELL_LIMITS);
+        if cell_count <= min_limit
+            || cell_count <= max_limit.min(DENSE_CELLS_PER_ROW * self.count_rows(self.projection))
+        {
+            self.dense_cell_count = Some(cell_count);
+            self.axes.iter_mut().rfold(1, |stride, axis| {
+                axis.stride = stride;
+                stride * axis.position_count
+            });
+        }
+    }
+}

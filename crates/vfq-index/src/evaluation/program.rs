@@ -1,0 +1,353 @@
+//! The work that remains for each row of a run: tests, positions and sums, a column at a time.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use vfq_core::view::MAX_DIMENSIONS;
+
+use super::axis::{Axis, Piece, Positions, Quotient};
+use super::batch::{Batch, BatchReader, ColumnBuffers, Lanes, Selection};
+use super::condition::Condition;
+use super::plan::Plan;
+use super::runs::RunLists;
+use super::steps::{Step, StepFunction, add_products};
+use super::totals::{CellBuffers, Totals};
+use crate::EvaluationError;
+use crate::segment::DATE_COLUMN;
+use crate::simd::{Block, ByteTable, Simd};
+
+/// A set with more intervals is evaluated as a step function.
+const MAX_COMPARED_INTERVALS: usize = 6;
+/// The number of batches whose columns are requested from memory before the first is processed.
+const PIPELINE_BATCHES: usize = 3;
+
+/// The buffers of a [`Program`].
+#[derive(Default)]
+pub struct Buffers {
+    /// Each batch, and whether its dates must be read.
+    batches: [(Batch, bool); PIPELINE_BATCHES],
+    columns: ColumnBuffers,
+    cells: CellBuffers,
+    keys: Vec<[u32; MAX_DIMENSIONS]>,
+}
+
+/// A plan without the conjunct and the axis that the projection's order resolves.
+pub struct Program<'a> {
+    plan: &'a Plan<'a>,
+    /// The work for dated runs, and that for undated ones, as prefixes of the other fields.
+    lengths: [Lengths; 2],
+    tests: Vec<Test<'a>>,
+    axes: Vec<RowAxis>,
+    columns: SmallVec<[usize; 8]>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Lengths {
+    test_count: usize,
+    axis_count: usize,
+    column_count: usize,
+}
+
+/// A [`Condition`] that is prepared for batches. A leaf starts with the index of its column.
+enum Test<'a> {
+    /// The table has 1 for each member.
+    Table(usize, Box<ByteTable>),
+    Intervals(usize, &'a [Range<u32>]),
+    /// The function is 1 for each member.
+    Steps(usize, StepFunction),
+    And(Vec<Test<'a>>),
+    Or(Vec<Test<'a>>),
+}
+
+/// An [`Axis`] that is prepared for batches.
+struct RowAxis {
+    group_index: usize,
+    column: usize,
+    stride: u32,
+    positions: RowPositions,
+}
+
+enum RowPositions {
+    Table(Box<ByteTable>),
+    Quotient(Quotient),
+    Steps(StepFunction),
+}
+
+impl<'a> Program<'a> {
+    /// Prepares `plan` for `row_count` rows.
+    pub fn new(plan: &'a Plan<'a>, row_count: usize) -> Self {
+        let (lengths, tests, axes, columns) = Default::default();
+        let mut program = Self { plan, lengths, tests, axes, columns };
+        let leading_column = plan.projection.leading_column;
+        let sorted_conjuncts = [leading_column, DATE_COLUMN]
+            .map(|column| plan.find_conjunct(column).map(|(index, _)| index));
+        plan.measures.iter().flatten().for_each(|&column| program.add_column(column));
+        for is_date_pass in [false, true] {
+            for (index, conjunct) in plan.conjuncts.iter().enumerate() {
+                let [is_leading, is_date] = sorted_conjuncts.map(|sorted| sorted == Some(index));
+                if !is_leading && is_date == is_date_pass {
+                    program.tests.push(Test::new(plan, conjunct, row_count));
+                    conjunct.visit_columns(&mut |column| program.add_column(column));
+                }
+            }
+            for (group_index, axis @ &Axis { column, stride, .. }) in plan.axes.iter().enumerate() {
+                let Some(column) = column else { continue };
+                let [is_leading, is_date] =
+                    [leading_column, DATE_COLUMN].map(|sorted| sorted == column && stride > 0);
+                if !is_leading && is_date == is_date_pass {
+                    let rank_count = plan.segment.columns[column].ranks.end;
+                    let positions = RowPositions::new(plan.simd, axis, rank_count, row_count);
+                    program.axes.push(RowAxis { group_index, column, stride, positions });
+                    program.add_column(column);
+                }
+            }
+            program.lengths[usize::from(is_date_pass)] = Lengths {
+                test_count: program.tests.len(),
+                axis_count: program.axes.len(),
+                column_count: program.columns.len(),
+            };
+        }
+        program
+    }
+
+    /// Adds the matching rows of `runs` to `totals`.
+    pub fn add_runs(
+        &self,
+        runs: &mut RunLists,
+        buffers: &mut Buffers,
+        totals: &mut Totals,
+    ) -> Result<(), EvaluationError> {
+        let plan = self.plan;
+        if self.lengths[0].column_count == 0 && plan.measures.is_empty() {
+            for Piece { range, cell_offset } in runs.dated.drain(..) {
+                totals.add_count(cell_offset, range.len() as u32);
+            }
+        }
+        let mut pending_runs = [&mut runs.dated[..], &mut runs.undated[..]];
+        let (mut started_count, mut finished_count) = (0, 0);
+        loop {
+            while started_count < finished_count + PIPELINE_BATCHES
+                && let Some(index) = pending_runs.iter().rposition(|runs| !runs.is_empty())
+            {
+                let (batch, reads_dates) = &mut buffers.batches[started_count % PIPELINE_BATCHES];
+                batch.take_runs(&mut pending_runs[index]);
+                for &column in &self.columns[..self.lengths[index].column_count] {
+                    plan.projection.prefetch_spans(column, &batch.spans);
+                }
+                (*reads_dates, started_count) = (index == 1, started_count + 1);
+            }
+            if finished_count == started_count {
+                return Ok(());
+            }
+            self.add_batch(finished_count % PIPELINE_BATCHES, buffers, totals)?;
+            finished_count += 1;
+        }
+    }
+
+    fn add_column(&mut self, column: usize) {
+        if !self.columns.contains(&column) {
+            self.columns.push(column);
+        }
+    }
+
+    fn add_batch(
+        &self,
+        batch_index: usize,
+        buffers: &mut Buffers,
+        totals: &mut Totals,
+    ) -> Result<(), EvaluationError> {
+        let (Buffers { batches, columns, cells, keys }, plan) = (buffers, self.plan);
+        let ((batch, reads_dates), simd) = (&batches[batch_index], plan.simd);
+        let Lengths { test_count, axis_count, .. } = self.lengths[usize::from(*reads_dates)];
+        let mut reader = BatchReader::new(simd, plan.projection, batch, columns);
+        let mut selection = batch.selection;
+        for test in self.tests[..test_count].iter().rev() {
+            test.restrict_selection(simd, &mut reader, &mut cells.lanes, &mut selection);
+        }
+        if selection.is_empty() {
+            return Ok(());
+        }
+        if axis_count == 0 {
+            totals.add_runs(plan, &mut reader, &selection, cells);
+            return Ok(());
+        }
+        if plan.dense_cell_count.is_some() {
+            fill_cell_offsets(simd, &batch.runs, &mut cells.lanes);
+            for axis in &self.axes[..axis_count] {
+                axis.add_positions(simd, &mut reader, axis.stride, &mut cells.lanes.0);
+            }
+            cells.compress_lanes(simd, batch, &selection);
+        } else {
+            keys.clear();
+            for axis in &self.axes {
+                cells.lanes.0[..batch.block_count].fill([0; _]);
+                axis.add_positions(simd, &mut reader, 1, &mut cells.lanes.0);
+                let positions = cells.compress_lanes(simd, batch, &selection);
+                keys.resize(positions.len(), [0; _]);
+                keys.iter_mut()
+                    .zip(positions)
+                    .for_each(|(key, position)| key[axis.group_index] = *position);
+            }
+            totals.number_cells(keys, cells.get_selected_mut())?;
+        }
+        totals.add_rows(plan, &mut reader, &selection, cells);
+        Ok(())
+    }
+}
+
+impl<'a> Test<'a> {
+    fn new(plan: &Plan, condition: &'a Condition, row_count: usize) -> Self {
+        let prepare_all = |operands: &'a [Condition]| {
+            operands.iter().map(|operand| Self::new(plan, operand, row_count)).collect()
+        };
+        let (column, intervals) = match condition {
+            Condition::In(column, intervals) => (*column, intervals),
+            Condition::And(operands) => return Self::And(prepare_all(operands)),
+            Condition::Or(operands) => return Self::Or(prepare_all(operands)),
+        };
+        if let Some(mut table) = create_table(plan.segment.columns[column].ranks.end) {
+            for ranks in intervals {
+                table.values[ranks.start as usize..ranks.end as usize].fill(1);
+            }
+            return Self::Table(column, table);
+        }
+        if intervals.len() <= MAX_COMPARED_INTERVALS {
+            return Self::Intervals(column, intervals);
+        }
+        let changes = intervals.iter().flat_map(|ranks| [(ranks.start, 1), (ranks.end, 0)]);
+        let steps = [(0, 0)].into_iter().chain(changes).map(|(start, value)| Step { start, value });
+        Self::Steps(column, StepFunction::new(steps.collect(), row_count))
+    }
+
+    /// Removes the lanes that fail the test from `selection`, and overwrites `buffer`.
+    fn restrict_selection(
+        &self,
+        simd: Simd,
+        reader: &mut BatchReader,
+        buffer: &mut Lanes<u32>,
+        selection: &mut Selection,
+    ) {
+        simd.vectorize(
+            #[inline(always)]
+            move |simd| match self {
+                _ if selection.is_empty() => {}
+                Self::Table(column, table) => {
+                    let (blocks, table) = (reader.read_bytes(*column), ByteTable { ..**table });
+                    for (mask, ranks) in selection.0.iter_mut().zip(blocks) {
+                        *mask &= simd.match_byte(&simd.look_up_bytes(&table, ranks), 1);
+                    }
+                }
+                Self::Intervals(column, intervals) => {
+                    for (mask, ranks) in selection.0.iter_mut().zip(reader.read_words(*column)) {
+                        let mut matches = 0;
+                        for Range { start, end } in *intervals {
+                            matches |= simd.match_range(ranks, *start, end - start);
+                        }
+                        *mask &= matches;
+                    }
+                }
+                Self::Steps(column, function) => {
+                    let ranks = reader.read_words(*column);
+                    let flags = &mut buffer.0[..ranks.len()];
+                    flags.fill([0; _]);
+                    function.add_values(simd, ranks, 1, flags);
+                    for (mask, flags) in selection.0.iter_mut().zip(flags) {
+                        *mask &= simd.match_range(flags, 1, 1);
+                    }
+                }
+                Self::And(operands) => {
+                    for operand in operands {
+                        operand.restrict_selection(simd, reader, buffer, selection);
+                    }
+                }
+                Self::Or(operands) => {
+                    let mut unmatched = *selection;
+                    for operand in operands {
+                        let mut matched = unmatched;
+                        operand.restrict_selection(simd, reader, buffer, &mut matched);
+                        unmatched.subtract(&matched);
+                    }
+                    selection.subtract(&unmatched);
+                }
+            },
+        );
+    }
+}
+
+impl RowPositions {
+    fn new(simd: Simd, axis: &Axis, rank_count: u32, row_count: usize) -> Self {
+        match (&axis.positions, create_table(rank_count)) {
+            (&Positions::Quotient(quotient), Some(mut table)) => {
+                let values = &mut table.values[..table.length.next_multiple_of(64)];
+                simd.vectorize(
+                    #[inline(always)]
+                    move |_| {
+                        for (value, rank) in values.iter_mut().zip(0..256) {
+                            *value = quotient.find_position(rank) as u8;
+                        }
+                    },
+                );
+                Self::Table(table)
+            }
+            (Positions::Steps(steps), Some(mut table)) => {
+                steps.iter().rfold(table.length, |end, step| {
+                    table.values[step.start as usize..end].fill(step.value as u8);
+                    step.start as usize
+                });
+                Self::Table(table)
+            }
+            (&Positions::Quotient(quotient), None) => Self::Quotient(quotient),
+            (Positions::Steps(steps), None) => {
+                Self::Steps(StepFunction::new(steps.clone(), row_count))
+            }
+        }
+    }
+}
+
+impl RowAxis {
+    /// Adds `factor` times the position of each lane to `totals`.
+    fn add_positions(
+        &self,
+        simd: Simd,
+        reader: &mut BatchReader,
+        factor: u32,
+        totals: &mut [Block<u32>],
+    ) {
+        match &self.positions {
+            RowPositions::Table(table) => simd.vectorize(
+                #[inline(always)]
+                move |simd| {
+                    let (blocks, table) = (reader.read_bytes(self.column), ByteTable { ..**table });
+                    for (ranks, totals) in blocks.iter().zip(totals) {
+                        let positions = simd.look_up_bytes(&table, ranks);
+                        add_products(&[positions], factor, std::slice::from_mut(totals), u32::from);
+                    }
+                },
+            ),
+            RowPositions::Quotient(quotient) => {
+                quotient.add_positions(simd, reader.read_words(self.column), factor, totals);
+            }
+            RowPositions::Steps(function) => {
+                function.add_values(simd, reader.read_words(self.column), factor, totals);
+            }
+        }
+    }
+}
+
+/// Returns a table of zeros, if the ranks of a column with `rank_count` fit a byte.
+fn create_table(rank_count: u32) -> Option<Box<ByteTable>> {
+    (rank_count <= 256).then(|| Box::new(ByteTable { values: [0; _], length: rank_count as usize }))
+}
+
+/// Sets the lanes of each run to its cell offset. It writes whole vectors, in ascending order.
+fn fill_cell_offsets(simd: Simd, runs: &[Piece], cells: &mut Lanes<u32>) {
+    simd.vectorize(
+        #[inline(always)]
+        move |_| {
+            for Piece { range, cell_offset } in runs {
+                let vectors = cells.0.as_flattened_mut()[range.start as usize..].as_chunks_mut().0;
+                vectors[..range.len().div_ceil(64)].fill([*cell_offset; 64]);
+            }
+        },
+    );
+}

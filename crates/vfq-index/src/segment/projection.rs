@@ -1,0 +1,220 @@
+//! Projections: copies of a segment's rows, sorted by one leading column and then by date.
+
+use std::ops::Range;
+
+use super::packed::PackedIntegers;
+use crate::simd::{PADDING, Simd, Span, prefetch_slice};
+
+/// A value of the leading column is frequent if it has this many rows for each period.
+const MIN_FREQUENT_ROWS_PER_PERIOD: usize = 2;
+/// A value with fewer rows is never frequent.
+const MIN_FREQUENT_ROWS: usize = 256;
+
+/// One sorted copy of a segment's rows.
+pub struct Projection {
+    /// The index of the leading column.
+    pub leading_column: usize,
+    /// One entry for each rank of the leading column, and one for the end.
+    pub directory: Box<[DirectoryEntry]>,
+    /// The first row of each frequent value in each period, and its end, by period.
+    period_offsets: Box<[u32]>,
+    frequent_count: usize,
+    /// One entry for each column of the segment.
+    pub columns: Vec<StoredColumn>,
+    /// `None` if the projection has every row. Otherwise it omits those whose leading column is
+    /// NULL, and this tells for each column whether it is NULL in all of them.
+    pub omitted_nulls: Option<Vec<bool>>,
+}
+
+/// Locates the rows of one value of the leading column.
+#[derive(Clone, Copy)]
+pub struct DirectoryEntry {
+    pub first_row: u32,
+    /// The number of frequent values below this one.
+    pub frequent_index: u32,
+}
+
+/// The ranks of one column in the order of a projection.
+pub enum StoredColumn {
+    /// The projection does not have the column.
+    Absent,
+    /// The directory determines the ranks.
+    Leading,
+    Packed(PackedIntegers),
+    /// The index and the rank of each row that is not NULL.
+    Sparse(Box<[(u32, u32)]>),
+}
+
+impl Projection {
+    /// Sorts `rows` by `leading_ranks`, keeping the order of equal ones. Returns a projection
+    /// without columns or frequent values, and its rows.
+    pub fn sort_rows(
+        leading_column: usize,
+        leading_ranks: &[u32],
+        rank_count: u32,
+        rows: impl Iterator<Item = u32>,
+        omits_nulls: bool,
+    ) -> (Self, Vec<u32>) {
+        let mut cursors = vec![0; rank_count as usize + 1];
+        leading_ranks.iter().for_each(|&rank| cursors[rank as usize + 1] += 1);
+        (1..cursors.len()).for_each(|index| cursors[index] += cursors[index - 1]);
+        let omitted_count: u32 = if omits_nulls { cursors[1] } else { 0 };
+        let directory = cursors.iter().map(|cursor| DirectoryEntry {
+            first_row: cursor.saturating_sub(omitted_count),
+            frequent_index: 0,
+        });
+        let projection = Self {
+            leading_column,
+            directory: directory.collect(),
+            period_offsets: Box::default(),
+            frequent_count: 0,
+            columns: Vec::new(),
+            omitted_nulls: (omitted_count > 0).then(Vec::new),
+        };
+        let mut sorted_rows = vec![0; leading_ranks.len()];
+        for row in rows {
+            let cursor = &mut cursors[leading_ranks[row as usize] as usize];
+            sorted_rows[*cursor as usize] = row;
+            *cursor += 1;
+        }
+        sorted_rows.drain(..omitted_count as usize);
+        sorted_rows.shrink_to_fit();
+        (projection, sorted_rows)
+    }
+
+    /// Records where each period starts within each frequent value. `rows` are those of the
+    /// projection, and `dates` has the date rank of each row of the segment.
+    pub fn index_periods(&mut self, rows: &[u32], dates: &[u32], period_starts: &[u32]) {
+        let min_row_count =
+            MIN_FREQUENT_ROWS.max(MIN_FREQUENT_ROWS_PER_PERIOD * period_starts.len());
+        let mut frequent_rows = Vec::new();
+        for rank in 1..self.directory.len() {
+            let value_rows = self.directory[rank - 1].first_row..self.directory[rank].first_row;
+            frequent_rows.extend((value_rows.len() >= min_row_count).then_some(value_rows));
+            self.directory[rank].frequent_index = frequent_rows.len() as u32;
+        }
+        self.frequent_count = frequent_rows.len();
+        self.period_offsets = vec![0; period_starts.len() * self.frequent_count].into();
+        for (index, Range { start, end }) in frequent_rows.into_iter().enumerate() {
+            let rows = &rows[start as usize..end as usize];
+            let dates = Vec::from_iter(rows.iter().map(|&row| dates[row as usize]));
+            for (period, first_date) in period_starts.iter().enumerate() {
+                self.period_offsets[period * self.frequent_count + index] =
+                    start + dates.partition_point(|date| date < first_date) as u32;
+            }
+        }
+    }
+
+    /// Returns the rows whose leading column has one of `ranks`.
+    #[inline]
+    pub fn find_rows(&self, ranks: &Range<u32>) -> Range<u32> {
+        self.directory[ranks.start as usize].first_row..self.directory[ranks.end as usize].first_row
+    }
+
+    /// Returns the first row in `period` or later of each of the frequent values `indexes`.
+    #[inline]
+    pub fn get_period_offsets(&self, period: u32, indexes: &Range<u32>) -> &[u32] {
+        let start = period as usize * self.frequent_count;
+        &self.period_offsets[start + indexes.start as usize..start + indexes.end as usize]
+    }
+
+    /// Returns whether any value of the leading column has period offsets.
+    pub fn has_frequent_values(&self) -> bool {
+        self.frequent_count > 0
+    }
+
+    /// Starts to load the bytes that the kernels read for `spans` of `column`.
+    #[inline]
+    pub fn prefetch_spans(&self, column: usize, spans: &[Span]) {
+        if let StoredColumn::Packed(PackedIntegers { bytes, width }) = &self.columns[column] {
+            for span in spans {
+                prefetch_slice(&bytes[span.start / 8 * width..span.end / 8 * width + PADDING / 2]);
+            }
+        }
+    }
+
+    /// Writes the ranks of `column` in `spans` to `output`, which must have padding.
+    pub fn read_words(&self, simd: Simd, column: usize, spans: &[Span], output: &mut [u32]) {
+        match &self.columns[column] {
+            StoredColumn::Packed(ranks) => {
+                simd.unpack_words(&ranks.bytes, ranks.width, spans, output)
+            }
+            column => self.expand_ranks(column, spans, output, |rank| rank),
+        }
+    }
+
+    /// [`Self::read_words`] for a column with at most 256 ranks.
+    pub fn read_bytes(&self, simd: Simd, column: usize, spans: &[Span], output: &mut [u8]) {
+        match &self.columns[column] {
+            StoredColumn::Packed(ranks) => {
+                simd.unpack_bytes(&ranks.bytes, ranks.width, spans, output)
+            }
+            column => self.expand_ranks(column, spans, output, |rank| rank as u8),
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let column_sizes = self.columns.iter().map(|column| match column {
+            StoredColumn::Absent | StoredColumn::Leading => 0,
+            StoredColumn::Packed(ranks) => ranks.bytes.len(),
+            StoredColumn::Sparse(entries) => size_of_val(&**entries),
+        });
+        let table_sizes = size_of_val(&*self.directory) + size_of_val(&*self.period_offsets);
+        table_sizes + size_of_val(&*self.columns) + column_sizes.sum::<usize>()
+    }
+
+    fn expand_ranks<T: Copy>(
+        &self,
+        column: &StoredColumn,
+        spans: &[Span],
+        mut output: &mut [T],
+        convert: impl Fn(u32) -> T,
+    ) {
+        for span in spans {
+            let (start, end) = (span.start as u32, span.end as u32);
+            let ranks = output.split_off_mut(..span.len()).expect("output holds every span");
+            ranks.fill(convert(0));
+            match column {
+                StoredColumn::Sparse(entries) => {
+                    let entries = &entries[entries.partition_point(|&(row, _)| row < start)..];
+                    for &(row, rank) in entries.iter().take_while(|&&(row, _)| row < end) {
+                        ranks[(row - start) as usize] = convert(rank);
+                    }
+                }
+                StoredColumn::Leading => {
+                    let first_rank =
+                        self.directory.partition_point(|entry| entry.first_row <= start) - 1;
+                    let pairs = self.directory[first_rank..].array_windows();
+                    let pairs = pairs.take_while(|[entry, _]| entry.first_row < end);
+                    for (rank, pair) in (first_rank as u32..).zip(pairs) {
+                        let [first, last] =
+                            pair.map(|entry| entry.first_row.clamp(start, end) - start);
+                        ranks[first as usize..last as usize].fill(convert(rank));
+                    }
+                }
+                _ => unreachable!("a scan selects a projection that has its columns"),
+            }
+        }
+    }
+}
+
+impl StoredColumn {
+    /// Stores the `ranks` of `rows`, and tells whether they include all `non_null_count` values.
+    pub fn new<T: Copy + Into<u32>>(
+        ranks: &[T],
+        rows: &[u32],
+        rank_count: u32,
+        non_null_count: usize,
+    ) -> (Self, bool) {
+        let mut stored_count = 0;
+        let sorted_ranks = (rows.iter().map(|&row| ranks[row as usize].into()))
+            .inspect(|&rank| stored_count += usize::from(rank != 0));
+        let sparse_bits = non_null_count * 8 * size_of::<(u32, u32)>();
+        // Reading is slower, so a sparse column must save most of the memory.
+        let column = match 4 * sparse_bits < ranks.len() * rank_count.ilog2() as usize {
+            true => Self::Sparse((0..).zip(sorted_ranks).filter(|&(_, rank)| rank != 0).collect()),
+            false => Self::Packed(PackedIntegers::new(sorted_ranks, rank_count - 1)),
+        };
+        (column, stored_count == non_null_count)
+    }
+}
