@@ -63,8 +63,8 @@ transaction, because the analyst's next step after a refusal is `SHOW vfq.exclud
 ## Saving after the fact
 
 `vfq query --save` knows in advance that it must cross-check an on-demand view. Python and the console learn of the wish
-only afterwards. Checking every answer would add up to 64 MB of proofs to each query of a sweep. The console runs the query
-again and shows the answer that it saves. In Python the caller already holds the old numbers, so `save` raises an error.
+only afterwards. Checking every answer would add up to 64 MB of proofs to each query of a sweep. The console first ran the query
+again, which could save other numbers than the analyst had read. It now [keeps the answer](console.md). In Python the caller already holds the old numbers, so `save` raises an error.
 
 ## Text in psql
 

@@ -1,8 +1,9 @@
 """The web console, in headless Chromium."""
 
-import shutil
+import json
 
 import pytest
+from console_page import download_file, open_console, read_table, run_query, upload_answer
 from harness import (
     BY_SEX,
     BY_WARD,
@@ -11,59 +12,10 @@ from harness import (
     MARKUP,
     OFFLINE_ID,
     QUOTED_TEXT,
-    TIMEOUT_SECONDS,
     build_unserved_sql,
+    start_proxy,
 )
-from playwright.sync_api import expect, sync_playwright
-
-expect.set_options(timeout=TIMEOUT_SECONDS * 1000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    executable = shutil.which("chromium")
-    assert executable, "chromium is not on PATH"
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable)
-
-
-@pytest.fixture
-def page(browser, proxy):
-    """A page that must raise no exception and request nothing from another origin."""
-    errors, urls = [], []
-    with browser.new_context() as context:
-        context.set_default_timeout(TIMEOUT_SECONDS * 1000)
-        page = context.new_page()
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: urls.append(request.url))
-        page.goto(f"{proxy.console_url}#token={proxy.token}")
-        expect(page.locator("#network")).to_contain_text("24 owners")
-        yield page
-    assert errors == []
-    assert [url for url in urls if not url.startswith(proxy.console_url)] == []
-
-
-def run_query(page, sql):
-    page.get_by_label("SQL").fill(sql)
-    page.get_by_label("SQL").press("Control+Enter")
-
-
-def read_table(page, name="Result"):
-    rows = page.get_by_role("table", name=name).locator("tbody tr")
-    rows.first.wait_for()
-    return [row.locator("td").all_text_contents() for row in rows.all()]
-
-
-def download_file(page, button_name):
-    with page.expect_download() as download:
-        page.get_by_role("button", name=button_name).click()
-    return download.value.path()
-
-
-def upload_answer(page, path):
-    with page.expect_file_chooser() as chooser:
-        page.get_by_role("button", name="Verify a saved answer").click()
-    chooser.value.set_files(path)
+from playwright.sync_api import expect
 
 
 def test_asks_for_a_missing_token(page, proxy):
@@ -80,9 +32,11 @@ def test_asks_for_a_missing_token(page, proxy):
 def test_shows_table_chart_coverage_and_excluded_owners(page, rows_by_sex):
     run_query(page, BY_SEX)
     assert read_table(page) == [[sex, f"{count:,}"] for sex, count in rows_by_sex]
-    heights = [float(bar.get_attribute("height")) for bar in page.locator("figure rect").all()]
+    bars = page.locator("figure rect[data-value]")
+    expect(bars).to_have_count(len(rows_by_sex))
+    heights = [float(bar.get_attribute("height")) for bar in bars.all()]
     scale = heights[0] / rows_by_sex[0][1]
-    assert heights == pytest.approx([count * scale for _, count in rows_by_sex])
+    assert heights == pytest.approx([count * scale for _, count in rows_by_sex], abs=0.1)
     expect(page.locator(".meter").first).to_have_text("23 of 24 owners95.8%")
     [excluded] = read_table(page, "Excluded owners")
     assert (excluded[0], excluded[2]) == (str(OFFLINE_ID), r"<i>far</i>\u{202e}")
@@ -108,7 +62,9 @@ def test_owners_text_stays_text_and_masking_reaches_the_csv(page, cluster):
         [r"a\u{202e}b", "masked"],
         [QUOTED_TEXT, "masked"],
     ]
-    assert (page.locator("main img").count(), page.locator("figure rect").count()) == (0, 1)
+    expect(page.locator("figure [data-value]")).to_have_count(1)
+    expect(page.locator("figure svg")).to_contain_text(MARKUP)
+    assert page.locator("main img").count() == 0
     expected = cluster.run_query("--format=csv", "--min-cell-count=2", BY_WARD).stdout
     assert download_file(page, "Download CSV").read_text(encoding="utf-8") == expected
 
@@ -120,7 +76,7 @@ def test_saves_an_answer_and_verifies_an_upload(page, cluster):
     assert cluster.verify_answer(path, "csv") == download_file(page, "Download CSV").read_text()
 
     upload_answer(page, path)
-    expect(page.locator(".statement > pre")).to_have_text(BY_SEX)
+    expect(page.locator(".statement > pre:visible")).to_have_text(BY_SEX)
     assert read_table(page) == expected
 
     path.write_bytes(path.read_bytes().replace(b"AS n", b"AS m"))
@@ -133,9 +89,16 @@ def test_refusal_shows_the_excluded_owners_and_no_rows(page):
     page.get_by_label("Minimum coverage").fill("99.9")
     run_query(page, BY_SEX)
     expect(page.get_by_role("alert")).to_contain_text("Coverage is too low")
-    assert page.get_by_role("alert").text_content().endswith("min_coverage 0.999")
+    message = page.get_by_role("alert").inner_text()
+    assert "Minimum coverage is 99.9%" in message and "min_coverage" not in message
+    assert "1 owner did not reply" in message and message.endswith("Minimum coverage to 95.8%.")
     assert read_table(page, "Excluded owners")[0][0] == str(OFFLINE_ID)
     assert page.get_by_role("table", name="Result").count() == 0
+    page.get_by_label("Minimum coverage").fill("95.8")
+    run_query(page, BY_SEX)
+    expect(page.locator(".badge:visible")).to_have_text("Verified")
+    run_query(page, "SELECT COUNT(ward) FROM records")
+    expect(page.get_by_role("alert")).to_contain_text("select Holders only")
 
 
 def test_marks_an_error_in_the_editor(page):
@@ -153,16 +116,153 @@ def test_attribute_browser_filters_and_inserts(page):
     expect(page.get_by_label("SQL")).to_have_value("SELECT urgent")
 
 
-def test_shows_progress_cancels_and_cross_checks_before_saving(page, cluster):
+def test_inserted_attribute_is_a_separate_word_and_can_be_undone(page):
+    editor = page.get_by_label("SQL")
+    editor.fill("SELECT sexFROM")
+    for _ in "FROM":
+        editor.press("ArrowLeft")
+    page.get_by_role("button", name="diagnosis_code").click()
+    expect(editor).to_have_value("SELECT sex diagnosis_code FROM")
+    page.keyboard.press("Control+z")
+    expect(editor).to_have_value("SELECT sexFROM")
+
+
+def test_scrolls_to_a_missing_comma_in_a_long_list(page):
+    codes = ",\n".join(f"'E{index // 10:02}.{index % 10}'" for index in range(200))
+    codes = codes.replace("'E10.0',", "'E10.0'")
+    run_query(page, f"SELECT COUNT(*) FROM records WHERE diagnosis_code IN (\n{codes})")
+    expect(page.get_by_role("alert")).to_contain_text("Line 103, column 1")
+    expect(page.get_by_role("alert")).to_be_in_viewport()
+    expect(page.locator("mark")).to_have_text("'E10.1'")
+    expect(page.locator("mark")).to_be_in_viewport()
+
+
+def test_shows_progress_times_out_and_cancels(page, cluster):
     sql = build_unserved_sql("J45")
     with cluster.pause_processes("clinic"):
         run_query(page, sql)
         expect(page.get_by_role("status")).to_contain_text("Building an on-demand view")
         page.get_by_role("button", name="Cancel").click()
         expect(page.get_by_role("status")).to_be_hidden()
-    for expected in ["within the bounds of standing views", "not cross-checked"]:
+        page.get_by_label("Timeout").fill("3")
         run_query(page, sql)
-        expect(page.locator("details")).to_contain_text(expected)
-    assert '"basis":"on_demand_bounded"' in cluster.verify_answer(
-        download_file(page, "Save answer"), "json"
-    )
+        expect(page.get_by_role("alert")).to_contain_text("Stopped after 3 s. The last step was: ")
+
+
+def test_saves_the_answer_shown_after_the_network_has_changed(page, cluster):
+    # A repeated query is the one that has had the fewest checks.
+    for _ in range(2):
+        run_query(page, build_unserved_sql("J44"))
+        total = page.locator(".totals dd").text_content()
+    summary = page.locator(".statement details").text_content()
+    # Without this owner, another run of the query could only be refused.
+    with cluster.pause_processes("clinic"):
+        path = download_file(page, "Save answer")
+    saved = json.loads(cluster.verify_answer(path, "json"))
+    assert saved["rows"] == [[int(total)]]
+    assert saved["checkpoint"]["root"] in summary
+    expect(page.get_by_role("note")).to_contain_text("never masked")
+
+
+def test_failed_save_keeps_the_answer_and_downloads_nothing(page):
+    run_query(page, BY_SEX)
+    expected, downloads = read_table(page), []
+    page.on("download", lambda download: downloads.append(download))
+    error = {"kind": "other", "title": "", "message": "owner 7 gave no proof"}
+    body = json.dumps({"event": "outcome", "error": error}) + "\n"
+    page.route("**/saved", lambda route: route.fulfill(body=body))
+    page.get_by_role("button", name="Save answer").click()
+    expect(page.get_by_role("alert")).to_have_text("The answer was not saved" + error["message"])
+    assert (read_table(page), downloads) == (expected, [])
+
+
+def test_mask_set_after_run_applies_to_the_page_and_downloads(page, cluster):
+    run_query(page, BY_WARD)
+    expect(page.locator("figure [data-value]")).to_have_count(4)
+    page.get_by_label("Mask cells below").fill("2")
+    expect(page.get_by_role("cell", name="masked")).to_have_count(3)
+    # An invalid value must not turn the mask off.
+    page.get_by_label("Mask cells below").fill("-2")
+    expect(page.locator("figure [data-value]")).to_have_count(1)
+    expected = cluster.run_query("--format=csv", "--min-cell-count=2", BY_WARD).stdout
+    assert download_file(page, "Download CSV").read_text(encoding="utf-8") == expected
+    svg = download_file(page, "Download SVG").read_text(encoding="utf-8")
+    assert svg.count("data-value") == 1 and "fewer than 2 records, not drawn: 3" in svg
+    page.get_by_label("Mask cells below").fill("")
+    expect(page.locator("figure [data-value]")).to_have_count(4)
+
+
+def test_mask_set_during_a_query_applies_to_its_answer(page):
+    routes = []
+    page.route("**/api/query", lambda route: routes.append(route))
+    with page.expect_request("**/api/query"):
+        run_query(page, BY_WARD)
+    page.get_by_label("Mask cells below").fill("2")
+    routes[0].continue_()
+    assert [count for _, count in read_table(page)] == ["masked", "2", "masked", "masked"]
+
+
+def test_settings_survive_a_reload_and_the_mask_reaches_a_new_tab(page, proxy):
+    values = {"Mask cells below": "11", "Minimum coverage": "90"}
+    for label, value in values.items():
+        page.get_by_label(label).fill(value)
+    page.reload()
+    for label, value in values.items():
+        expect(page.get_by_label(label)).to_have_value(value)
+    other_page = page.context.new_page()
+    open_console(other_page, proxy)
+    for tab in [page, other_page]:
+        run_query(tab, BY_WARD)
+        expect(tab.get_by_role("cell", name="masked")).to_have_count(4)
+
+
+def test_answer_that_cannot_be_masked_leaves_the_page(browser, cluster):
+    with browser.new_page() as page:
+        with start_proxy(cluster.config) as proxy:
+            open_console(page, proxy)
+            run_query(page, BY_WARD)
+            expect(page.locator("figure svg")).to_be_visible()
+        page.get_by_label("Mask cells below").fill("2")
+        expect(page.get_by_role("alert")).to_contain_text("Start vfq proxy again")
+        assert page.locator(".statement").count() == 0
+
+
+def test_answer_loses_its_status_while_the_query_differs(page):
+    run_query(page, BY_SEX)
+    badge = page.locator(".badge:visible")
+    expect(badge).to_have_text("Verified")
+    expect(page.get_by_text("Verified ·")).to_be_visible()
+    page.get_by_label("SQL").press("x")
+    expect(page.get_by_text("Verified").locator("visible=true")).to_have_count(0)
+    expect(badge).to_contain_text("Earlier query")
+    expect(page.locator(".statement > pre:visible")).to_have_text(BY_SEX)
+    page.get_by_label("SQL").press("Backspace")
+    expect(badge).to_have_text("Verified")
+    page.get_by_label("Minimum coverage").fill("100")
+    expect(badge).to_contain_text("Earlier query")
+
+
+def test_history_survives_a_reload_and_restores_a_query(page):
+    for sql in [BY_WARD, BY_SEX, BY_WARD]:
+        run_query(page, sql)
+    page.reload()
+    entries = page.locator("#history button")
+    expect(entries).to_have_text([BY_WARD, BY_SEX])
+    entries.last.click()
+    expect(page.get_by_label("SQL")).to_have_value(BY_SEX)
+    page.keyboard.press("Control+z")
+    expect(page.get_by_label("SQL")).to_have_value(BY_WARD)
+    page.get_by_role("button", name="Clear").click()
+    expect(entries).to_have_count(0)
+
+
+def test_verifies_a_file_and_explains_a_failed_query_while_the_network_is_down(page, cluster):
+    run_query(page, BY_SEX)
+    expected, path = read_table(page), download_file(page, "Save answer")
+    with cluster.pause_processes("coordinator"):
+        upload_answer(page, path)
+        expect(page.get_by_role("note")).to_contain_text("The network did not reply")
+        assert read_table(page) == expected
+        run_query(page, "SELECT payer, COUNT(*) FROM records WHERE age = 37 GROUP BY payer")
+        expect(page.get_by_role("alert")).to_contain_text("Check this machine's connection")
+        assert "127.0.0.1" not in page.get_by_role("alert").inner_text()

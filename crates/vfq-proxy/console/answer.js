@@ -5,15 +5,8 @@ import { createElement } from "./dom.js";
 import { formatCell, formatCount, formatExact, formatPercentage } from "./format.js";
 import { createTable } from "./table.js";
 
-/** @import { Column, Failure, Statement, Table } from "./api.js" */
-
-const ERROR_TITLES = {
-  usage: "Invalid query",
-  refused: "Coverage is too low",
-  verification: "Verification failed",
-  unavailable: "The network is unavailable",
-  other: "Error",
-};
+/** @import { Column, Statement, Table } from "./api.js" */
+/** @import { ChartSource } from "./chart.js" */
 
 /** @type {Column[]} */
 const EXCLUDED_COLUMNS = [
@@ -24,26 +17,15 @@ const EXCLUDED_COLUMNS = [
   { name: "Records", type: "integer", is_key: false },
 ];
 
-/** @param {Failure} failure */
-export function createErrorCard({ kind, message }) {
-  const title = createElement("strong", {}, ERROR_TITLES[kind]);
-  return createElement(
-    "div",
-    { class: `card error ${kind}`, role: "alert" },
-    title,
-    createElement("p", {}, message),
-  );
-}
-
 /**
  * @param {Statement} statement
  * @param {object} options
- * @param {"Verified" | "Refused" | "Discredited"} options.status
+ * @param {ChartSource} options.chartSource
  * @param {boolean} options.showsSql Whether the editor does not already show just this statement.
  * @param {HTMLButtonElement[]} options.actions
  */
-export function createStatementCard(statement, { status, showsSql, actions }) {
-  const { checkpoint, table, latency_ms } = statement;
+export function createStatementCard(statement, { chartSource, showsSql, actions }) {
+  const { status, checkpoint, table, latency_ms } = statement;
   const facts = [
     ...(table ? [formatCount(table.row_count, "row")] : []),
     `checkpoint ${checkpoint.size}`,
@@ -52,19 +34,23 @@ export function createStatementCard(statement, { status, showsSql, actions }) {
   const heading = createElement(
     "div",
     { class: "heading" },
-    createElement("strong", { class: `badge ${status.toLowerCase()}` }, status),
+    createElement("strong", { class: `badge if-current ${status.severity}` }, status.label),
+    createElement("strong", { class: "badge if-outdated warning" }, "Earlier query: Run to update"),
     createElement("p", { class: "muted" }, facts.join(" · ")),
     ...actions,
   );
   const card = createElement("section", { class: "card statement" }, heading);
-  if (showsSql) card.append(createElement("pre", {}, statement.sql));
-  if (table) card.append(createResult(table));
+  card.append(createElement("pre", { class: showsSql ? "" : "if-outdated" }, statement.sql));
+  if (table) card.append(createResult(table, chartSource));
   card.append(createCoverage(statement), createDetails(statement));
   return card;
 }
 
-/** @param {Table} table */
-function createResult(table) {
+/**
+ * @param {Table} table
+ * @param {ChartSource} chartSource
+ */
+function createResult(table, chartSource) {
   const { columns, rows } = table;
   const hasKeys = columns.some((column) => column.is_key);
   if (!hasKeys && rows.length === 1) {
@@ -79,7 +65,7 @@ function createResult(table) {
   }
   const result = createElement("div", { class: "result" }, createTable(table, "Result"));
   if (hasKeys && rows.length > 1 && columns.some((column) => !column.is_key)) {
-    result.append(createChart(table));
+    result.append(createChart(table, chartSource));
   }
   return result;
 }

@@ -1,5 +1,7 @@
 // Calls the proxy. The types mirror src/console/event.rs.
 
+import { getMinCellCount } from "./settings.js";
+
 /**
  * @typedef {object} Settings
  * @property {number} min_coverage
@@ -10,6 +12,8 @@
  * @property {number} timeout
  */
 
+/** @typedef {{sql: string, settings: Settings}} Query */
+/** @typedef {{svg: string, tooltips: string[]}} Chart */
 /** @typedef {{name: string, type: string, unit: string, owner_count: number}} Attribute */
 
 /**
@@ -39,7 +43,7 @@
 /**
  * @typedef {object} Statement
  * @property {string} sql
- * @property {string} basis
+ * @property {{label: string, severity: "success" | "warning" | "danger"}} status
  * @property {{size: number, root: string, timestamp_ms: number}} checkpoint
  * @property {{owners: number, rows: number}} coverage
  * @property {number} min_coverage
@@ -54,21 +58,28 @@
 /**
  * @typedef {object} Failure
  * @property {"usage" | "refused" | "verification" | "unavailable" | "other"} kind
+ * @property {string} title
  * @property {string} message
- * @property {{start: number, end: number} | null} span
+ * @property {string | null} [advice]
+ * @property {string | null} [detail]
+ * @property {{start: number, end: number} | null} [span]
  */
 
 /** @typedef {{event: "progress", message: string, fraction: number | null}} Progress */
+/** @typedef {(progress: Omit<Progress, "event">) => void} ProgressHandler */
 
 /**
  * @typedef {object} Outcome
  * @property {"outcome"} event
  * @property {string | null} answer_id
+ * @property {number | null} min_cell_count
+ * @property {string | null} note
  * @property {Statement[]} statements
  * @property {Failure | null} error
  */
 
 const TOKEN_KEY = "vfq.token";
+const UNREACHABLE_MESSAGE = "The proxy does not reply. Start vfq proxy again, then retry.";
 
 export class TokenError extends Error {}
 
@@ -83,43 +94,74 @@ export async function fetchNetwork() {
 }
 
 /**
- * @param {{sql: string, settings: Settings}} query
+ * @param {Query} query
  * @param {AbortSignal} signal
- * @param {(progress: Progress) => void} onProgress
+ * @param {ProgressHandler} onProgress
+ */
+export function sendQuery(query, signal, onProgress) {
+  return runOperation("query", query, signal, onProgress);
+}
+
+/**
+ * Asks the proxy to prepare the part `saved` of an answer.
+ * @param {Outcome} outcome
+ * @param {Settings} settings
+ * @param {AbortSignal} signal
+ * @param {ProgressHandler} onProgress
+ */
+export function prepareAnswerFile(outcome, settings, signal, onProgress) {
+  return runOperation(`answers/${outcome.answer_id}/saved`, settings, signal, onProgress);
+}
+
+/**
+ * @param {File} file
+ * @param {AbortSignal} signal
  * @returns {Promise<Outcome>}
  */
-export async function sendQuery(query, signal, onProgress) {
-  const response = await sendRequest("query", {
-    method: "POST",
-    body: JSON.stringify(query),
-    signal,
-  });
-  for await (const line of readLines(response)) {
+export async function verifyFile(file, signal) {
+  return (await sendRequest(appendMask("verify"), { method: "POST", body: file, signal })).json();
+}
+
+/**
+ * Fetches a part of an answer that the proxy keeps, with the current mask.
+ * @param {Outcome} outcome
+ * @param {"outcome" | "saved" | `csv/${number}` | `chart/${number}/${number}`} part
+ */
+export function fetchAnswerPart(outcome, part) {
+  return sendRequest(appendMask(`answers/${outcome.answer_id}/${part}`));
+}
+
+/** @param {string} route */
+function appendMask(route) {
+  const count = getMinCellCount();
+  return count ? `${route}?min_cell_count=${count}` : route;
+}
+
+/**
+ * @param {string} route
+ * @param {object} request
+ * @param {AbortSignal} signal
+ * @param {ProgressHandler} onProgress
+ * @returns {Promise<Outcome>}
+ */
+async function runOperation(route, request, signal, onProgress) {
+  const body = JSON.stringify(request);
+  for await (const line of readLines(await sendRequest(route, { method: "POST", body, signal }))) {
     /** @type {Progress | Outcome} */
     const event = JSON.parse(line);
     if (event.event === "outcome") return event;
     onProgress(event);
   }
-  throw new Error("the proxy closed the connection");
+  throw new Error(UNREACHABLE_MESSAGE);
 }
 
 /**
- * @param {File} file
- * @param {number | null} minCellCount
- * @param {AbortSignal} signal
- * @returns {Promise<Outcome>}
+ * A browser reports every network failure as a `TypeError`.
+ * @param {unknown} error
+ * @returns {never}
  */
-export async function verifyFile(file, minCellCount, signal) {
-  const route = minCellCount ? `verify?min_cell_count=${minCellCount}` : "verify";
-  return (await sendRequest(route, { method: "POST", body: file, signal })).json();
-}
-
-/**
- * @param {Outcome} outcome
- * @param {"saved" | `csv/${number}`} part
- */
-export async function fetchAnswerFile(outcome, part) {
-  return (await sendRequest(`answers/${outcome.answer_id}/${part}`)).blob();
+function translateNetworkError(error) {
+  throw error instanceof TypeError ? new Error(UNREACHABLE_MESSAGE) : error;
 }
 
 /**
@@ -128,9 +170,9 @@ export async function fetchAnswerFile(outcome, part) {
  */
 async function sendRequest(route, options = {}) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY) ?? ""}` };
-  const response = await fetch(`api/${route}`, { ...options, headers }).catch((error) => {
-    throw error instanceof TypeError ? new Error("vfq proxy cannot be reached") : error;
-  });
+  const response = await fetch(`api/${route}`, { ...options, headers }).catch(
+    translateNetworkError,
+  );
   if (response.status === 401) throw new TokenError(await response.text());
   if (!response.ok) throw new Error(await response.text());
   return response;
@@ -141,7 +183,7 @@ async function* readLines(response) {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = "";
   while (reader) {
-    const { done, value } = await reader.read();
+    const { done, value } = await reader.read().catch(translateNetworkError);
     if (done) return;
     const lines = (partialLine + value).split("\n");
     partialLine = lines.pop() ?? "";

@@ -1,7 +1,7 @@
 // The attribute browser. A click inserts an attribute's name into the editor.
 
 import { createButton, createElement, getElement } from "./dom.js";
-import { insertText } from "./editor.js";
+import { insertName } from "./editor.js";
 import { formatCount, formatExact } from "./format.js";
 
 /** @import { Attribute, Network } from "./api.js" */
@@ -25,7 +25,7 @@ function createItem({ name, type, unit, owner_count }, networkOwnerCount) {
   const item = createElement(
     "li",
     {},
-    createButton(name, () => insertText(name), { title: "Insert into the editor" }),
+    createButton(name, () => insertName(name), { title: "Insert into the editor" }),
     createElement("p", { class: "muted", title: description }, description),
   );
   if (owner_count < networkOwnerCount) {

@@ -1,6 +1,6 @@
 // The SQL editor: a transparent text area over a highlighted copy of its text.
 
-import { createElement, getElement } from "./dom.js";
+import { createButton, createElement, getElement } from "./dom.js";
 
 const SQL_KEY = "vfq.sql";
 const INITIAL_SQL = `SELECT FLOOR(age / 10) * 10 AS decade, sex, COUNT(*) AS n
@@ -9,18 +9,21 @@ WHERE diagnosis_code LIKE 'E11%'  -- type 2 diabetes
 GROUP BY decade, sex`;
 
 const KEYWORDS =
-  "all and any as asc between by date desc escape false first from group having in is last like " +
-  "limit not null nulls offset or order select true where";
+  "all and any as asc between by case date desc else end escape false filter first from group " +
+  "having in interval is last like limit not null nulls offset or order select then true when where";
 const TOKEN_PATTERN = new RegExp(
   [
     String.raw`(?<comment>--.*|/\*[^]*?(?:\*/|$))`,
     "(?<string>'[^']*'?)",
     String.raw`(?<number>\b\d+(?:\.\d+)?\b)`,
     String.raw`(?<keyword>\b(?:${KEYWORDS.replaceAll(" ", "|")})\b)`,
-    String.raw`(?<function>\b(?:avg|count|date_trunc|floor|left|sum)\b)`,
+    String.raw`(?<function>\b(?:avg|count|date_trunc|extract|floor|left|max|median|min|quantile_disc|sum)\b)`,
   ].join("|"),
   "gi",
 );
+
+/** The characters shown on each side of an error's position. */
+const EXCERPT_LENGTH = 40;
 
 const input = getElement("sql", HTMLTextAreaElement);
 const highlighting = getElement("highlighting", HTMLPreElement);
@@ -38,27 +41,65 @@ export function getSql() {
   return input.value;
 }
 
-/** @param {string} text */
-export function insertText(text) {
-  input.setRangeText(text, input.selectionStart, input.selectionEnd, "end");
-  input.focus();
-  handleEdit();
+/**
+ * Inserts `name` at the cursor, with a space on each side where it would join another token.
+ * @param {string} name
+ */
+export function insertName(name) {
+  const prefix = /[^\s(.]/.test(input.value.charAt(input.selectionStart - 1)) ? " " : "";
+  const suffix = /[^\s),;]/.test(input.value.charAt(input.selectionEnd)) ? " " : "";
+  replaceSelection(prefix + name + suffix);
+}
+
+/** @param {string} sql */
+export function replaceSql(sql) {
+  input.select();
+  replaceSelection(sql);
 }
 
 /**
- * Underlines `span`, or nothing. An empty span stands for the word that starts there.
+ * Underlines `span`, or nothing, and moves the cursor there. An empty span stands for the token
+ * that starts there. Returns the elements that describe the position in an error message.
  * @param {{start: number, end: number} | null} span
  */
 export function markError(span) {
   // Without the last space, a final empty line would have no height.
   const text = `${input.value} `;
-  if (span === null) return highlighting.replaceChildren(highlightSyntax(text));
-  const end = Math.max(span.end, span.start + 1 + text.slice(span.start + 1).search(/\W/));
-  highlighting.replaceChildren(
-    highlightSyntax(text.slice(0, span.start)),
-    createElement("mark", {}, text.slice(span.start, end)),
-    highlightSyntax(text.slice(end)),
+  if (span === null) {
+    highlighting.replaceChildren(highlightSyntax(text));
+    return [];
+  }
+  const { start } = span;
+  const token = text.slice(start).match(/^(?:'[^'\n]*'|\w+|.)/su)?.[0] ?? "";
+  const end = span.end > start ? span.end : start + token.length;
+  const [before, marked, after] = [text.slice(0, start), text.slice(start, end), text.slice(end)];
+  const mark = createElement("mark", {}, marked);
+  highlighting.replaceChildren(highlightSyntax(before), mark, highlightSyntax(after));
+  const revealError = () => {
+    input.setSelectionRange(start, start);
+    input.focus({ preventScroll: true });
+    mark.scrollIntoView({ block: "center" });
+  };
+  revealError();
+
+  const lines = before.split("\n");
+  const linePrefix = lines[lines.length - 1];
+  const position = `Line ${lines.length}, column ${[...linePrefix].length + 1}`;
+  const excerpt = createElement(
+    "code",
+    {},
+    linePrefix.slice(-EXCERPT_LENGTH),
+    createElement("u", {}, marked.slice(0, EXCERPT_LENGTH)),
+    marked.length > EXCERPT_LENGTH ? "…" : after.slice(0, EXCERPT_LENGTH).split("\n")[0],
   );
+  return [createElement("p", { class: "position" }, createButton(position, revealError), excerpt)];
+}
+
+/** @param {string} text */
+function replaceSelection(text) {
+  input.focus();
+  // The command is deprecated, but no other edit enters a text area's undo history.
+  document.execCommand("insertText", false, text);
 }
 
 function handleEdit() {

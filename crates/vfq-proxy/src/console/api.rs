@@ -1,40 +1,41 @@
 //! The requests that the console's page makes.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, Limited};
 use hyper::StatusCode;
 use hyper::body::{Body, Incoming};
+use parking_lot::Mutex;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 use vfq_client::report::{escape_for_terminal, list_attributes};
-use vfq_client::{
-    Answer, ErrorKind, QueryError, QueryOptions, QuerySettings, Report, verify_answer_file,
-};
+use vfq_client::{ErrorKind, QueryError, QueryOptions, QuerySettings, verify_answer_file};
 use vfq_core::table::Cell;
-use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, SqlError, split_statements};
+use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
 
 use super::Console;
-use super::event::{ErrorView, Event, Outcome};
-use super::response::{HttpError, HttpResult, Response, build_response, stream_lines};
+use super::answers::RetainedAnswer;
+use super::event::{Event, Outcome};
+use super::failure::ErrorView;
+use super::response::{HttpError, HttpResult, Response, build_json_response, stream_lines};
 
-/// The most answers kept for download. Each holds its proofs.
-const MAX_RETAINED_ANSWERS: usize = 8;
+/// The time that the verification of a file waits for the network's latest fraud proofs.
+const FRAUD_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const OFFLINE_NOTE: &str = "The network did not reply. The file's proofs are verified, which needs \
+    no network. Whether an included owner was later proved dishonest is known only up to the \
+    proxy's last contact with the network.";
 /// The longest query request, which leaves room for JSON escapes.
 const MAX_QUERY_BYTES: u64 = 2 * MAX_SQL_BYTES as u64;
 /// The longest saved answer, which also holds cross-checks and the registry state.
 const MAX_UPLOAD_BYTES: u64 = 2 * MAX_ANSWER_BYTES;
 /// The most progress events that wait for a slow page. Later ones are dropped.
 const MAX_PENDING_EVENTS: usize = 16;
-
-pub(super) struct RetainedAnswer {
-    id: String,
-    answer: Answer,
-    reports: Vec<Report>,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -61,66 +62,35 @@ impl Console {
             "attributes": attributes,
             "settings": self.backend.default_settings,
         });
-        build_response("application/json", network.to_string())
+        build_json_response(&network)
     }
 
-    /// Responds with progress events and one outcome. Closing the connection cancels the query.
     pub(super) async fn start_query(self: Arc<Self>, body: Incoming) -> HttpResult {
-        let QueryRequest { sql, settings } =
-            serde_json::from_slice(&read_body(body, MAX_QUERY_BYTES).await?)
-                .map_err(HttpError::bad_request)?;
-        let mut options = settings.to_options().map_err(HttpError::bad_request)?;
-        let (sender, mut receiver) = mpsc::channel(MAX_PENDING_EVENTS);
-        options.on_progress =
-            Some(Arc::new(move |progress| drop(sender.try_send(Event::from(progress)))));
-        let progress = stream::poll_fn(move |context| receiver.poll_recv(context));
-        let outcome = stream::once(async move {
-            Event::Outcome(self.run_script(&sql, &options, settings.min_cell_count).await)
-        });
-        Ok(stream_lines(stream::select(progress, outcome).map(|event| event.to_line())))
+        let QueryRequest { sql, settings } = read_json(body).await?;
+        stream_operation(settings, move |options| async move {
+            self.run_script(&sql, &options, settings.min_cell_count).await
+        })
+    }
+
+    /// Prepares the file of the answer `id`. After an outcome without an error, it can be fetched.
+    pub(super) async fn start_saving(self: Arc<Self>, id: &str, body: Incoming) -> HttpResult {
+        let retained = self.answers.find_answer(id)?;
+        stream_operation(read_json(body).await?, move |options| async move {
+            self.save_answer(&retained, &options).await
+        })
     }
 
     /// Verifies a saved answer, and looks for later fraud proofs against its owners.
-    pub(super) async fn verify_upload(&self, body: Incoming, query: Option<&str>) -> HttpResult {
-        let parse_count = |query: &str| {
-            let count = query.strip_prefix("min_cell_count=").and_then(|count| count.parse().ok());
-            count
-                .ok_or_else(|| HttpError::bad_request("expected the query string min_cell_count=N"))
+    pub(super) async fn verify_upload(
+        &self,
+        body: Incoming,
+        min_cell_count: Option<u64>,
+    ) -> HttpResult {
+        let outcome = match self.verify_file(read_body(body, MAX_UPLOAD_BYTES).await?).await {
+            Ok(retained) => self.answers.insert_answer(retained, min_cell_count),
+            Err(error) => Outcome::from(&error),
         };
-        let min_cell_count = query.map(parse_count).transpose()?;
-        let bytes = read_body(body, MAX_UPLOAD_BYTES).await?;
-        let trust = self.backend.session.trust().clone();
-        let result = run_blocking(move || verify_answer_file(bytes, &trust)).await?;
-        let outcome = match async { Ok((result?, self.backend.session.sync().await?)) }.await {
-            Ok((answer, current_state)) => {
-                let discredited = answer.report_discredited_owners(&current_state);
-                let error =
-                    discredited.first().map(|owner| ErrorView::new(ErrorKind::Verification, owner));
-                let mut reports = answer.build_reports(min_cell_count);
-                reports
-                    .iter_mut()
-                    .for_each(|report| report.discredited = Some(discredited.clone()));
-                Outcome { error, ..self.retain_answer(answer, reports) }
-            }
-            Err(error) => report_failure(&error),
-        };
-        Ok(build_response("application/json", Event::Outcome(outcome).to_line()))
-    }
-
-    pub(super) async fn download_saved_answer(&self, id: &str) -> HttpResult {
-        let retained = self.find_answer(id)?;
-        let bytes = run_blocking(move || retained.answer.encode_file()).await?;
-        Ok(build_response("application/octet-stream", bytes))
-    }
-
-    pub(super) fn download_csv(&self, id: &str, statement_index: &str) -> HttpResult {
-        let retained = self.find_answer(id)?;
-        let report =
-            statement_index.parse().ok().and_then(|index: usize| retained.reports.get(index));
-        let table = report.and_then(|report| report.table.as_ref());
-        let table = table
-            .ok_or_else(|| HttpError::new(StatusCode::NOT_FOUND, "there is no such statement"))?;
-        Ok(build_response("text/csv; charset=utf-8", table.format_csv()))
+        Ok(build_json_response(&outcome))
     }
 
     async fn run_script(
@@ -128,64 +98,90 @@ impl Console {
         script: &str,
         options: &QueryOptions,
         min_cell_count: Option<u64>,
-    ) -> Outcome {
+    ) -> Result<Outcome, QueryError> {
         let spans = match split_statements(script) {
             Ok(spans) => spans,
-            Err(error) => return report_sql_error(&error, script, 0),
+            Err(error) => return Ok(ErrorView::from_sql_error(&error, script, 0).into()),
         };
         let sqls: Vec<_> = spans.iter().map(|span| &script[span.clone()]).collect();
         match self.backend.session.query_group(&sqls, options).await {
-            Ok(answer) => {
-                let reports = answer.build_reports(min_cell_count);
-                self.retain_answer(answer, reports)
-            }
             Err(QueryError::Sql { sql, error }) => {
                 let span = spans.into_iter().find(|span| script[span.clone()] == sql);
-                report_sql_error(&error, script, span.unwrap_or_default().start)
+                Ok(ErrorView::from_sql_error(&error, script, span.unwrap_or_default().start).into())
             }
-            Err(error) => report_failure(&error),
+            result => Ok(self.answers.insert_answer(RetainedAnswer::new(result?), min_cell_count)),
         }
     }
 
-    fn retain_answer(&self, answer: Answer, reports: Vec<Report>) -> Outcome {
-        // A counter would name another answer after a restart of the proxy.
-        let id = hex::encode(rand::random::<[u8; 8]>());
-        let statements = reports.iter().map(Into::into).collect();
-        let mut answers = self.answers.lock();
-        if answers.len() == MAX_RETAINED_ANSWERS {
-            answers.pop_front();
+    /// Fills `retained.saved`. It never runs the query again, which could change the values.
+    async fn save_answer(
+        &self,
+        retained: &RetainedAnswer,
+        _options: &QueryOptions,
+    ) -> Result<Outcome, QueryError> {
+        let discredited = retained.answer.report_discredited_owners(&self.backend.session.state());
+        if let Some(error) = ErrorView::from_discredited(&discredited) {
+            return Ok(error.into());
         }
-        answers.push_back(Arc::new(RetainedAnswer { id: id.clone(), answer, reports }));
-        Outcome { answer_id: Some(id), statements, error: None }
+        retained.saved.get_or_init(|| retained.answer.clone());
+        Ok(Outcome::default())
     }
 
-    fn find_answer(&self, id: &str) -> Result<Arc<RetainedAnswer>, HttpError> {
-        self.answers.lock().iter().find(|retained| retained.id == id).cloned().ok_or_else(|| {
-            let message = format!(
-                "the proxy keeps only its last {MAX_RETAINED_ANSWERS} answers: run the query again"
-            );
-            HttpError::new(StatusCode::NOT_FOUND, message)
-        })
-    }
-}
-
-fn report_failure(error: &QueryError) -> Outcome {
-    let reports = error.build_refusal_reports().unwrap_or_default();
-    Outcome {
-        answer_id: None,
-        statements: reports.iter().map(Into::into).collect(),
-        error: Some(ErrorView::new(error.kind(), error)),
+    async fn verify_file(&self, bytes: Bytes) -> Result<RetainedAnswer, QueryError> {
+        let session = &self.backend.session;
+        let trust = session.trust().clone();
+        let verify_answer = move || verify_answer_file(bytes, &trust);
+        let mut retained = RetainedAnswer::new(run_blocking(verify_answer).await?);
+        match timeout(FRAUD_CHECK_TIMEOUT, session.sync()).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error),
+            _ => retained.note = Some(OFFLINE_NOTE.to_owned()),
+        }
+        retained.discredited = Some(retained.answer.report_discredited_owners(&session.state()));
+        Ok(retained)
     }
 }
 
-/// Reports an error in the statement that starts at `statement_offset` in `script`.
-fn report_sql_error(error: &SqlError, script: &str, statement_offset: usize) -> Outcome {
-    let count_units =
-        |offset| Some(script.get(..statement_offset + offset)?.encode_utf16().count());
-    let span =
-        error.span.as_ref().and_then(|span| Some(count_units(span.start)?..count_units(span.end)?));
-    let error = ErrorView { span, ..ErrorView::new(ErrorKind::Usage, error) };
-    Outcome { error: Some(error), ..Outcome::default() }
+pub(super) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match tokio::task::spawn_blocking(operation).await {
+        Ok(value) => value,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}
+
+/// Responds with progress events and one outcome. Closing the connection cancels `operation`.
+fn stream_operation<F: Future<Output = Result<Outcome, QueryError>> + Send + 'static>(
+    settings: QuerySettings,
+    operation: impl FnOnce(QueryOptions) -> F,
+) -> HttpResult {
+    let mut options = settings.to_options().map_err(HttpError::bad_request)?;
+    let (sender, mut receiver) = mpsc::channel(MAX_PENDING_EVENTS);
+    let last_progress = Arc::new(Mutex::new(None));
+    let recorded_progress = last_progress.clone();
+    options.on_progress = Some(Arc::new(move |progress| {
+        *recorded_progress.lock() = Some(progress.to_string());
+        drop(sender.try_send(Event::from(progress)));
+    }));
+    let (start, timeout) = (Instant::now(), options.timeout);
+    let operation = operation(options);
+    let outcome = stream::once(async move {
+        Event::Outcome(operation.await.unwrap_or_else(|error| match error {
+            QueryError::Unavailable(_) if start.elapsed() >= timeout => {
+                ErrorView::from_timeout(timeout, last_progress.lock().as_deref(), &error).into()
+            }
+            _ => Outcome::from(&error),
+        }))
+    });
+    let progress = stream::poll_fn(move |context| receiver.poll_recv(context));
+    Ok(stream_lines(stream::select(progress, outcome).map(|event| event.to_line())))
+}
+
+async fn read_json<T: DeserializeOwned>(body: Incoming) -> Result<T, HttpError> {
+    serde_json::from_slice(&read_body(body, MAX_QUERY_BYTES).await?).map_err(HttpError::bad_request)
 }
 
 async fn read_body(body: Incoming, max_bytes: u64) -> Result<Bytes, HttpError> {
@@ -195,11 +191,4 @@ async fn read_body(body: Incoming, max_bytes: u64) -> Result<Bytes, HttpError> {
     }
     let collected = Limited::new(body, max_bytes as usize).collect().await;
     Ok(collected.map_err(HttpError::bad_request)?.to_bytes())
-}
-
-async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, HttpError> {
-    let result = tokio::task::spawn_blocking(operation).await;
-    result.map_err(|error| HttpError::new(StatusCode::INTERNAL_SERVER_ERROR, error))
 }

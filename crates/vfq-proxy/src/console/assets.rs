@@ -7,6 +7,7 @@ macro_rules! embed_files {
 }
 
 const FILES: &[(&str, &str)] = embed_files![
+    "activity.js",
     "answer.js",
     "api.js",
     "attributes.js",
@@ -15,11 +16,13 @@ const FILES: &[(&str, &str)] = embed_files![
     "dom.js",
     "editor.js",
     "format.js",
+    "history.js",
     "icon.svg",
     "index.html",
     "main.js",
+    "outcome.js",
     "result.css",
-    "series.js",
+    "settings.js",
     "table.js",
 ];
 

@@ -1,13 +1,13 @@
 //! What the console's page receives about a query. `console/api.js` declares the same types.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use serde::Serialize;
 use vfq_client::report::{CheckpointReport, ExcludedOwner, ReportTable, escape_for_terminal};
-use vfq_client::{Basis, Coverage, ErrorKind, Progress, Report};
+use vfq_client::{Basis, Coverage, Progress, QueryError, Report};
 use vfq_core::query::Term;
 use vfq_core::table::Cell;
+
+use super::failure::ErrorView;
 
 /// The most rows of one result that the page receives. The CSV has all of them.
 const MAX_DISPLAYED_ROWS: usize = 5_000;
@@ -23,22 +23,25 @@ pub(super) enum Event {
 #[derive(Default, Serialize)]
 pub(super) struct Outcome {
     pub answer_id: Option<String>,
+    /// The masking that `statements` have.
+    pub min_cell_count: Option<u64>,
     pub statements: Vec<StatementView>,
     pub error: Option<ErrorView>,
+    pub note: Option<String>,
 }
 
+/// How far a statement's result can be trusted. The page and the charts show `label` as it is.
 #[derive(Serialize)]
-pub(super) struct ErrorView {
-    pub kind: &'static str,
-    pub message: String,
-    /// The UTF-16 code units of the editor's text that the message refers to.
-    pub span: Option<Range<usize>>,
+pub(super) struct Status {
+    pub label: &'static str,
+    /// The CSS class of the label: `success`, `warning` or `danger`.
+    severity: &'static str,
 }
 
 #[derive(Serialize)]
 pub(super) struct StatementView {
     sql: String,
-    basis: Basis,
+    status: Status,
     checkpoint: CheckpointReport,
     coverage: Coverage,
     min_coverage: f64,
@@ -88,9 +91,32 @@ impl From<Progress> for Event {
     }
 }
 
-impl ErrorView {
-    pub fn new(kind: ErrorKind, message: &impl ToString) -> Self {
-        Self { kind: kind.name(), message: escape_for_terminal(&message.to_string()), span: None }
+impl From<ErrorView> for Outcome {
+    fn from(error: ErrorView) -> Self {
+        Self { error: Some(error), ..Self::default() }
+    }
+}
+
+impl From<&QueryError> for Outcome {
+    fn from(error: &QueryError) -> Self {
+        let reports = error.build_refusal_reports().unwrap_or_default();
+        Self {
+            statements: reports.iter().map(Into::into).collect(),
+            ..ErrorView::from(error).into()
+        }
+    }
+}
+
+impl From<&Report> for Status {
+    fn from(report: &Report) -> Self {
+        let is_discredited = report.discredited.as_ref().is_some_and(|owners| !owners.is_empty());
+        let (label, severity) = match report.basis {
+            _ if report.table.is_none() => ("Refused", "warning"),
+            _ if is_discredited => ("Discredited", "danger"),
+            Basis::OnDemand => ("Verified, not cross-checked", "success"),
+            _ => ("Verified", "success"),
+        };
+        Self { label, severity }
     }
 }
 
@@ -107,7 +133,7 @@ impl From<&Report> for StatementView {
             report.sql.lines().map(|line| escape_for_terminal(&line.replace('\t', " ")));
         Self {
             sql: sql_lines.collect::<Vec<_>>().join("\n"),
-            basis: report.basis,
+            status: report.into(),
             checkpoint: report.checkpoint.clone(),
             coverage: report.coverage,
             min_coverage: report.min_coverage,

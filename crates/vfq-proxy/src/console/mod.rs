@@ -4,13 +4,15 @@
 //! an address, must not come from another origin, and needs the token for all but static files.
 //! The token travels in a header, which a browser never adds by itself as it would a cookie.
 
+mod answers;
 mod api;
 mod assets;
+mod chart;
 mod event;
+mod failure;
 mod guard;
 mod response;
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,15 +20,17 @@ use std::time::Duration;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Method, Request, StatusCode};
+use hyper::{Method, Request};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use vfq_client::Answer;
 
-use self::api::RetainedAnswer;
+use self::answers::{AnswerStore, RetainedAnswer};
+use self::api::run_blocking;
 use self::assets::find_asset;
+use self::chart::render_chart;
 use self::guard::{check_origin, check_token};
-use self::response::{HttpError, HttpResult, build_response};
+use self::response::{HttpError, HttpResult, build_json_response, build_response};
 use crate::Backend;
 
 /// The time in which a client must send a request's headers. It also closes idle connections.
@@ -34,13 +38,12 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct Console {
     backend: Backend,
-    /// The latest answers, oldest first, for downloads.
-    answers: Mutex<VecDeque<Arc<RetainedAnswer>>>,
+    answers: AnswerStore,
 }
 
 impl Console {
     pub fn new(backend: Backend) -> Self {
-        Self { backend, answers: Mutex::default() }
+        Self { backend, answers: AnswerStore::default() }
     }
 
     pub async fn serve_connection(self: Arc<Self>, stream: TcpStream) {
@@ -58,23 +61,62 @@ impl Console {
     async fn route_request(self: Arc<Self>, request: Request<Incoming>) -> HttpResult {
         let (head, body) = request.into_parts();
         check_origin(&head.headers)?;
-        let report_not_found =
-            || HttpError::new(StatusCode::NOT_FOUND, "there is no such resource");
         let Some(route) = head.uri.path().strip_prefix("/api/") else {
             let asset = find_asset(head.uri.path()).filter(|_| head.method == Method::GET);
-            let (content_type, content) = asset.ok_or_else(report_not_found)?;
+            let (content_type, content) = asset.ok_or_else(HttpError::not_found)?;
             return Ok(build_response(content_type, content));
         };
         check_token(&head.headers, &self.backend.token)?;
+        let min_cell_count = head.uri.query().map(parse_min_cell_count).transpose()?;
         match (&head.method, route.split('/').collect::<Vec<_>>().as_slice()) {
             (&Method::GET, ["network"]) => Ok(self.describe_network()),
             (&Method::POST, ["query"]) => self.start_query(body).await,
-            (&Method::POST, ["verify"]) => self.verify_upload(body, head.uri.query()).await,
-            (&Method::GET, ["answers", id, "saved"]) => self.download_saved_answer(id).await,
-            (&Method::GET, ["answers", id, "csv", index]) => self.download_csv(id, index),
-            _ => Err(report_not_found()),
+            (&Method::POST, ["verify"]) => self.verify_upload(body, min_cell_count).await,
+            (&Method::POST, ["answers", id, "saved"]) => self.start_saving(id, body).await,
+            (&Method::GET, ["answers", id, part @ ..]) => {
+                serve_answer_part(self.answers.find_answer(id)?, part, min_cell_count).await
+            }
+            _ => Err(HttpError::not_found()),
         }
     }
+}
+
+async fn serve_answer_part(
+    retained: Arc<RetainedAnswer>,
+    part: &[&str],
+    min_cell_count: Option<u64>,
+) -> HttpResult {
+    let parse_index = |text: &str| text.parse::<usize>().map_err(|_| HttpError::not_found());
+    match part {
+        ["outcome"] => Ok(build_json_response(&retained.build_outcome(min_cell_count))),
+        ["saved"] => {
+            let content = run_blocking(move || retained.saved.get().map(Answer::encode_file)).await;
+            Ok(build_response(
+                "application/octet-stream",
+                content.ok_or_else(HttpError::not_found)?,
+            ))
+        }
+        ["csv", statement] => {
+            let report = retained.build_report(parse_index(statement)?, min_cell_count)?;
+            let table = report.table.ok_or_else(HttpError::not_found)?;
+            Ok(build_response("text/csv; charset=utf-8", table.format_csv()))
+        }
+        ["chart", statement, column] => {
+            let report = retained.build_report(parse_index(statement)?, min_cell_count)?;
+            let measure_index = parse_index(column)?;
+            let chart = run_blocking(move || {
+                let schema = retained.answer.summary().state.catalog().attributes();
+                render_chart(&report, schema, measure_index)
+            });
+            Ok(build_json_response(&chart.await.map_err(HttpError::bad_request)?))
+        }
+        _ => Err(HttpError::not_found()),
+    }
+}
+
+fn parse_min_cell_count(query: &str) -> Result<u64, HttpError> {
+    let count = query.strip_prefix("min_cell_count=").and_then(|count| count.parse().ok());
+    count.ok_or_else(|| HttpError::bad_request("expected the query string min_cell_count=N"))
 }
 
 /// Returns the reply to a connection that the proxy has no capacity for.

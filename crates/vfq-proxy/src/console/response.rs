@@ -9,10 +9,12 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, StreamBody};
 use hyper::body::Frame;
 use hyper::{StatusCode, header};
+use serde::Serialize;
 
-/// The page loads only its own files, cannot be framed, and cannot turn text into markup.
+/// The page loads only its own files, cannot be framed, and turns no text but a chart into markup.
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
-    frame-ancestors 'none'; object-src 'none'; require-trusted-types-for 'script'";
+    frame-ancestors 'none'; object-src 'none'; require-trusted-types-for 'script'; \
+    trusted-types chart; img-src 'self' blob:";
 
 type Body = UnsyncBoxBody<Bytes, Infallible>;
 pub(super) type Response = hyper::Response<Body>;
@@ -33,6 +35,10 @@ impl HttpError {
         Self::new(StatusCode::BAD_REQUEST, message)
     }
 
+    pub fn not_found() -> Self {
+        Self::new(StatusCode::NOT_FOUND, "there is no such resource")
+    }
+
     pub fn into_response(self) -> Response {
         let mut response = build_response("text/plain; charset=utf-8", self.message);
         *response.status_mut() = self.status;
@@ -42,6 +48,11 @@ impl HttpError {
 
 pub(super) fn build_response(content_type: &'static str, content: impl Into<Bytes>) -> Response {
     add_headers(content_type, Full::new(content.into()).boxed_unsync())
+}
+
+pub(super) fn build_json_response(value: &impl Serialize) -> Response {
+    let content = serde_json::to_vec(value).expect("a response has only string keys");
+    build_response("application/json", content)
 }
 
 /// Sends each of `lines` when it is ready. The stream is dropped if the client disconnects.

@@ -1,0 +1,111 @@
+// Keeps the outcome on the page consistent with the mask and the editor, and downloads its files.
+
+import { reportErrors, runRequest, showError, showNote } from "./activity.js";
+import { createStatementCard } from "./answer.js";
+import { fetchAnswerPart, prepareAnswerFile } from "./api.js";
+import { createButton, downloadFile, getElement } from "./dom.js";
+import { getSql } from "./editor.js";
+import { getMinCellCount, getSettings } from "./settings.js";
+
+/** @import { Outcome, Query } from "./api.js" */
+/** @typedef {{outcome: Outcome, query: Query | null}} Shown A saved answer has no `query`. */
+
+const SAVE_ADVICE =
+  "A saved answer is never masked: it shows each owner's exact cells. Give it only to people " +
+  "who could be analysts.";
+
+const statementList = getElement("statements", HTMLElement);
+
+/** @type {Shown | null} */
+let shown = null;
+
+export function clearOutcome() {
+  shown = null;
+  statementList.replaceChildren();
+}
+
+/**
+ * @param {Outcome} outcome
+ * @param {Query | null} query
+ */
+export async function showOutcome(outcome, query) {
+  shown = { outcome, query };
+  // The mask may have changed while the request was running.
+  if (outcome.answer_id && outcome.min_cell_count !== getMinCellCount()) return refreshOutcome();
+  const cards = outcome.statements.map((_, index) => createCard({ outcome, query }, index));
+  statementList.replaceChildren(...cards);
+  markOutdated();
+}
+
+/**
+ * Fetches the shown answer from the proxy again, with the current mask. No owner is asked.
+ * @returns {Promise<void>}
+ */
+export async function refreshOutcome() {
+  const previous = shown;
+  if (!previous?.outcome.answer_id) return;
+  try {
+    const outcome = await (await fetchAnswerPart(previous.outcome, "outcome")).json();
+    if (shown === previous) await showOutcome(outcome, previous.query);
+  } catch (error) {
+    // Cells that the current mask might hide must not stay on the page.
+    if (shown === previous) clearOutcome();
+    throw error;
+  }
+}
+
+/** Replaces the status of an answer whose query differs from the one in the editor. */
+export function markOutdated() {
+  const describeQuery = (/** @type {Query} */ { sql, settings }) =>
+    JSON.stringify([sql.trim(), settings.min_coverage, settings.holders_only]);
+  const isOutdated =
+    !!shown?.query &&
+    describeQuery(shown.query) !== describeQuery({ sql: getSql(), settings: getSettings() });
+  statementList.classList.toggle("outdated", isOutdated);
+}
+
+/**
+ * @param {Shown} shown
+ * @param {number} index
+ */
+function createCard({ outcome, query }, index) {
+  const { statements } = outcome;
+  const fileName = nameFile(outcome) + (statements.length > 1 ? `-${index + 1}` : "");
+  const downloadCsv = async () =>
+    downloadFile(await (await fetchAnswerPart(outcome, `csv/${index}`)).blob(), `${fileName}.csv`);
+  const fetchChart = async (/** @type {number} */ columnIndex) =>
+    (await fetchAnswerPart(outcome, `chart/${index}/${columnIndex}`)).json();
+  const actions = [createButton("Download CSV", reportErrors(downloadCsv))];
+  if (query) {
+    const handleClick = reportErrors(() => saveAnswer(outcome, query));
+    actions.push(createButton("Save answer", handleClick, { title: SAVE_ADVICE }));
+  }
+  return createStatementCard(statements[index], {
+    showsSql: query === null || statements.length > 1,
+    actions: outcome.answer_id ? actions : [],
+    chartSource: { fetchChart, fileName },
+  });
+}
+
+/**
+ * @param {Outcome} outcome
+ * @param {Query} query
+ */
+async function saveAnswer(outcome, query) {
+  const settings = { ...query.settings, timeout: getSettings().timeout };
+  const { error } = await runRequest("Saving the answer", (signal, onProgress) =>
+    prepareAnswerFile(outcome, settings, signal, onProgress),
+  );
+  if (error) return showError({ ...error, title: "The answer was not saved" });
+  const content = await (await fetchAnswerPart(outcome, "saved")).blob();
+  // Saving can add proofs, which changes the status but no value.
+  await refreshOutcome();
+  downloadFile(content, `${nameFile(outcome)}.vfq`);
+  const count = outcome.statements.length;
+  showNote(count > 1 ? `The file holds all ${count} statements. ${SAVE_ADVICE}` : SAVE_ADVICE);
+}
+
+/** @param {Outcome} outcome */
+function nameFile({ statements }) {
+  return `answer-${statements[0].checkpoint.size}`;
+}

@@ -1,0 +1,79 @@
+// The toolbar's settings. They survive a reload, and the mask also applies to new tabs.
+
+import { getElement } from "./dom.js";
+
+/** @import { Settings } from "./api.js" */
+
+const SETTINGS_KEY = "vfq.settings";
+const MASK_KEY = "vfq.min_cell_count";
+
+const minCoverage = getElement("min-coverage", HTMLInputElement);
+const minCellCount = getElement("min-cell-count", HTMLInputElement);
+const holdersOnly = getElement("holders-only", HTMLInputElement);
+const timeout = getElement("timeout", HTMLInputElement);
+
+/** @type {Settings | undefined} The proxy's defaults, once the token has been accepted. */
+let defaults;
+/** @type {number | null} The last valid mask, so that a typing error does not unmask cells. */
+let mask = Number(localStorage.getItem(MASK_KEY)) || null;
+
+/**
+ * @param {Settings} proxyDefaults
+ * @param {() => void} onMaskChange
+ */
+export function initializeSettings(proxyDefaults, onMaskChange) {
+  if (defaults) return;
+  defaults = proxyDefaults;
+  /** @type {Settings} */
+  const initial = { ...defaults, ...JSON.parse(sessionStorage.getItem(SETTINGS_KEY) ?? "{}") };
+  // Loading the page never weakens a mask: neither the tab's, the browser's nor the proxy's.
+  mask = Math.max(initial.min_cell_count ?? 0, mask ?? 0, defaults.min_cell_count ?? 0) || null;
+  minCoverage.value = `${Number((initial.min_coverage * 100).toPrecision(12))}`;
+  minCellCount.value = `${mask ?? ""}`;
+  holdersOnly.checked = initial.holders_only;
+  timeout.value = `${initial.timeout}`;
+  storeSetting("min_cell_count");
+
+  /** @type {[HTMLInputElement, keyof Settings][]} */
+  const inputs = [
+    [minCoverage, "min_coverage"],
+    [holdersOnly, "holders_only"],
+    [timeout, "timeout"],
+  ];
+  for (const [input, name] of inputs) {
+    input.addEventListener("input", () => input.validity.valid && storeSetting(name));
+  }
+  minCellCount.addEventListener("input", () => {
+    if (!minCellCount.reportValidity()) return;
+    mask = minCellCount.valueAsNumber || null;
+    localStorage.setItem(MASK_KEY, `${mask ?? 0}`);
+    storeSetting("min_cell_count");
+    onMaskChange();
+  });
+}
+
+/** @returns {Settings} */
+export function getSettings() {
+  if (!defaults) throw new Error("The page is not connected to the proxy. Reload it.");
+  return {
+    ...defaults,
+    min_coverage: Number((minCoverage.valueAsNumber / 100).toPrecision(12)),
+    min_cell_count: mask,
+    holders_only: holdersOnly.checked,
+    timeout: timeout.validity.valid ? timeout.valueAsNumber : defaults.timeout,
+  };
+}
+
+export function hasSettings() {
+  return defaults !== undefined;
+}
+
+export function getMinCellCount() {
+  return mask;
+}
+
+/** @param {keyof Settings} name */
+function storeSetting(name) {
+  const stored = JSON.parse(sessionStorage.getItem(SETTINGS_KEY) ?? "{}");
+  sessionStorage.setItem(SETTINGS_KEY, JSON.stringify({ ...stored, [name]: getSettings()[name] }));
+}
