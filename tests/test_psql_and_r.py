@@ -64,3 +64,29 @@ def test_r_gets_typed_data_frames(proxy):
         str(OFFLINE_ID),
         "1",
     ]
+
+
+def test_r_gets_a_numerator_and_its_denominator_from_the_same_owners(proxy):
+    script = f"""
+        library(DBI)
+        connection <- dbConnect(
+            RPostgreSQL::PostgreSQL(), host = "127.0.0.1", port = {proxy.postgres_port})
+        invisible(dbExecute(connection, "SET vfq.min_coverage = 0"))
+        total <- dbGetQuery(connection, "
+            SELECT COUNT(*) AS n FROM records WHERE urgent; SELECT COUNT(*) AS n FROM records")
+        cat(dbGetQuery(connection, "SHOW vfq.result_1")$n, total$n)
+    """
+    result = run_program("Rscript", "-", input=script, env=os.environ | {"PGPASSWORD": proxy.token})
+    # Only the clinic holds `urgent`, so the denominator counts only its rows.
+    assert result.stdout == "2 5"
+
+
+def test_result_is_not_shown_after_a_failure_or_with_an_outdated_mask(proxy):
+    for command, expected in [
+        ("SELECT SUM(agee) FROM records", "has no result 1"),
+        ("DISCARD ALL", "has no result 1"),
+        ("SET vfq.min_cell_count = 2", "run it again"),
+    ]:
+        result = run_psql(proxy.uri, BY_WARD, command, "SHOW vfq.result_1", check=False)
+        assert result.stdout.count(FORMULA) == 1
+        assert expected in result.stderr

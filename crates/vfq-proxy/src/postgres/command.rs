@@ -1,9 +1,13 @@
 //! Separates queries from the session statements that drivers send around them.
 
+use std::ops::Range;
+
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 use vfq_core::table::Cell;
 
+use super::catalog::CatalogQuery;
+use super::copy::find_copied_statement;
 use super::error::{PostgresError, SqlState};
 use super::settings::SERVER_VERSION;
 
@@ -14,6 +18,8 @@ pub(super) enum Command {
     Select,
     /// A request for rows that the proxy has at hand.
     Show(ShowTarget),
+    /// A binary `COPY` of the query or the `SHOW` at these bytes of the statement.
+    Copy(Range<usize>),
     /// A statement that returns no rows.
     Session(SessionCommand),
 }
@@ -22,6 +28,8 @@ pub(super) enum Command {
 pub(super) enum ShowTarget {
     /// A setting or a listing.
     Name(String),
+    /// A query with which a driver learns the types when it connects.
+    Catalog(CatalogQuery),
     /// A `SELECT` of one value, with which a driver or a pool probes or resets the connection.
     Constant { name: String, value: Cell },
 }
@@ -84,6 +92,7 @@ impl Command {
                 Deallocate((*name != "all").then(|| (*name).to_owned()))
             }
             ["discard", "all"] => DiscardAll,
+            ["copy", ..] => return find_copied_statement(sql).map(Self::Copy),
             _ if words.windows(2).any(is_catalog_reference) => {
                 return Err(report_unsupported(
                     "there are no system catalogs: the only table is records, and SHOW \
@@ -129,7 +138,9 @@ fn parse_show_target(words: &[&str]) -> Option<ShowTarget> {
             Some(ShowTarget::Name("transaction_isolation".to_owned()))
         }
         ["show", name @ ..] => Some(ShowTarget::Name(name.concat().to_ascii_lowercase())),
-        ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => parse_constant(value),
+        ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => {
+            parse_constant(value).or_else(|| CatalogQuery::parse(value).map(ShowTarget::Catalog))
+        }
         _ => None,
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct Connection<'a> {
     pub portals: HashMap<String, Portal>,
     /// The reports of the last query if it was answered or refused, without their rows.
     pub last_reports: Vec<Report>,
+    /// The result of each of `last_reports` that has a table.
+    pub last_results: Vec<ResultSet>,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -43,6 +45,7 @@ impl<'a> Connection<'a> {
             statements: HashMap::new(),
             portals: HashMap::new(),
             last_reports: Vec::new(),
+            last_results: Vec::new(),
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -140,7 +143,8 @@ impl<'a> Connection<'a> {
         rows: impl IntoIterator<Item = Vec<Cell>>,
     ) -> Result<(), PostgresError> {
         for row in rows {
-            self.transport.queue_message(encode_row(columns, row, self.settings.escapes_text)?);
+            let row = encode_row(columns, row, self.settings.escapes_text)?;
+            self.transport.queue_message(Reply::DataRow(row));
         }
         Ok(())
     }
@@ -172,6 +176,7 @@ impl<'a> Connection<'a> {
                     }
                 }
                 Command::Show(target) => self.queue_result(self.show_target(target)?)?,
+                Command::Copy(span) => self.copy_statement(script, group[0].1.start, span).await?,
                 Command::Session(command) => self.apply_command(command)?,
             }
             self.transport.flush_if_full().await?;

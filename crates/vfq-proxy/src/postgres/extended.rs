@@ -76,7 +76,7 @@ impl Connection<'_> {
                 ));
             }
             Command::Show(target) => (self.show_target(target)?.columns, Default::default()),
-            Command::Session(_) => Default::default(),
+            Command::Copy(_) | Command::Session(_) => Default::default(),
         };
         let parameter_count = count_parameters(&template)?.max(parse.type_oids.len());
         let parameter_types = (1..=parameter_count).map(|number| {
@@ -137,7 +137,17 @@ impl Connection<'_> {
         let mut rows = match (rows.take(), &statement.command) {
             (Some(rows), _) => rows,
             (None, Command::Session(command)) => return self.apply_command(command),
-            (None, Command::Show(target)) => self.show_target(target)?.rows.into_iter(),
+            (None, Command::Show(target)) => {
+                let result = self.show_target(target)?;
+                if result.columns != statement.columns {
+                    let message = "the result's columns have changed: prepare the statement again";
+                    return Err(PostgresError::new(SqlState::NotSupported, message));
+                }
+                result.rows.into_iter()
+            }
+            (None, Command::Copy(span)) => {
+                return self.copy_statement(&statement.source, statement.offset, span).await;
+            }
             (None, Command::Select) => {
                 let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
                 let locate_error =

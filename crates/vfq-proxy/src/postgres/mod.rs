@@ -1,7 +1,9 @@
 //! The PostgreSQL wire protocol, version 3.0. `pgwire` encodes and decodes its messages.
 
+mod catalog;
 mod command;
 mod connection;
+mod copy;
 mod error;
 mod extended;
 mod parameters;

@@ -26,9 +26,19 @@ fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Parameter> {
     match scalar {
         ScalarType::Text | ScalarType::Varchar => Some(Parameter::Text(text.to_owned())),
         ScalarType::Bool => parse_flag(text).map(Parameter::Boolean),
-        ScalarType::Date => text.parse().ok().map(Parameter::Date),
+        ScalarType::Date => remove_time_zone(text).parse().ok().map(Parameter::Date),
         _ => Parameter::parse_number(text).ok(),
     }
+}
+
+/// JDBC's `setDate` appends the client's offset, as in `2024-01-01 +05:30`. The date is local, so
+/// the offset does not change it.
+fn remove_time_zone(text: &str) -> &str {
+    let is_offset = |zone: &str| {
+        let digits = zone.strip_prefix(['+', '-']).unwrap_or_default();
+        digits.split(':').all(|part| part.parse::<u8>().is_ok())
+    };
+    text.split_once(' ').filter(|(_, zone)| is_offset(zone)).map_or(text, |(date, _)| date)
 }
 
 fn decode_scalar(bytes: &[u8], scalar: ScalarType) -> Option<Parameter> {
@@ -133,6 +143,17 @@ mod tests {
         assert_eq!(parse(r#"{ E11 ,"a, \"b\"\\", null,"NULL",""}"#).unwrap(), expected);
         for invalid in ["E11", "{a,}", "{,a}", "{{a},{b}}", r#"{"a}"#, r#"{"a"b}"#] {
             assert_eq!(parse(invalid), None, "{invalid}");
+        }
+    }
+
+    #[test]
+    fn accepts_a_date_with_an_offset_but_not_with_a_time() {
+        let expected = Some(Parameter::Date("2024-01-01".parse().unwrap()));
+        for text in ["2024-01-01", "2024-01-01 -08", "2024-01-01 +05:30"] {
+            assert_eq!(parse_scalar(text, ScalarType::Date), expected, "{text}");
+        }
+        for text in ["2024-01-01 12:00:00", "2024-01-01 12:00:00+00", "2024-01-01 BC +00"] {
+            assert_eq!(parse_scalar(text, ScalarType::Date), None, "{text}");
         }
     }
 

@@ -21,13 +21,14 @@ const MAX_COLUMNS: usize = 1_664;
 /// The declared precision of a `numeric` column: the digits of an `i128`.
 const NUMERIC_PRECISION: i32 = 38;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, PartialEq)]
 pub(super) struct Column {
     name: String,
     cell_type: CellType,
     pub format: WireFormat,
 }
 
+#[derive(Clone)]
 pub(super) struct ResultSet {
     pub columns: Vec<Column>,
     pub rows: Vec<Vec<Cell>>,
@@ -117,7 +118,7 @@ pub(super) fn encode_row(
     columns: &[Column],
     row: Vec<Cell>,
     escapes_text: bool,
-) -> Result<Reply, PostgresError> {
+) -> Result<DataRow, PostgresError> {
     let mut output = BytesMut::with_capacity(24 * columns.len());
     for (column, cell) in columns.iter().zip(row) {
         output.put_i32(-1);
@@ -133,7 +134,7 @@ pub(super) fn encode_row(
         let length = (output.len() - start) as i32;
         output[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
-    Ok(Reply::DataRow(DataRow::new(output, columns.len() as i16)))
+    Ok(DataRow::new(output, columns.len() as i16))
 }
 
 fn append_text(cell: &Cell, output: &mut BytesMut) {

@@ -46,6 +46,7 @@ impl Connection<'_> {
             results.push(ResultSet { columns, rows: std::mem::take(&mut table.rows) });
         }
         self.last_reports = reports;
+        self.last_results.clone_from(&results);
         Ok(results)
     }
 

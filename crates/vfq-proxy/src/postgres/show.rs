@@ -34,6 +34,7 @@ impl Connection<'_> {
     pub fn show_target(&self, target: &ShowTarget) -> Result<ResultSet, PostgresError> {
         let name = match target {
             ShowTarget::Name(name) => name.as_str(),
+            ShowTarget::Catalog(query) => return Ok(query.list_rows().into()),
             ShowTarget::Constant { name, value } => return Ok(build_scalar(name, value.clone())),
         };
         let session = &self.server.backend.session;
@@ -51,6 +52,7 @@ impl Connection<'_> {
             }
             "vfq.included" => self
                 .list_by_statement(IncludedOwners::COLUMNS, |report| report.included.to_listing()),
+            _ if let Some(number) = name.strip_prefix("vfq.result_") => self.get_result(number)?,
             "all" => {
                 let values = self.settings.list_values().into_iter();
                 let rows = values.map(|(name, value)| vec![Cell::text(name), Cell::text(value)]);
@@ -58,6 +60,27 @@ impl Connection<'_> {
             }
             _ => build_scalar(name, Cell::text(self.settings.get_value(name)?)),
         })
+    }
+
+    /// Returns the result of the last answer's statement `number`, counted from 1. Drivers such as
+    /// R's return only the last result of a query string.
+    fn get_result(&self, number: &str) -> Result<ResultSet, PostgresError> {
+        let find_result = || {
+            let index = number.parse::<usize>().ok()?.checked_sub(1)?;
+            Some((self.last_reports.get(index)?.table.as_ref()?, self.last_results.get(index)?))
+        };
+        let Some((table, result)) = find_result() else {
+            let message = format!(
+                "the connection's last query has no result {number:.80}: results are numbered from 1"
+            );
+            return Err(PostgresError::new(SqlState::NoAnswer, message));
+        };
+        let min_cell_count = table.masking.as_ref().map(|masking| masking.min_cell_count);
+        if min_cell_count != self.settings.query.min_cell_count {
+            let message = "vfq.min_cell_count has changed since the last query: run it again";
+            return Err(PostgresError::new(SqlState::NoAnswer, message));
+        }
+        Ok(result.clone())
     }
 
     /// Concatenates a listing for each statement of the last answer, after the statement's number.

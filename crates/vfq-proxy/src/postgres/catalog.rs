@@ -1,0 +1,74 @@
+//! Answers the queries of system catalogs without which psqlODBC and ADBC do not connect.
+//!
+//! A query is recognized by its whole text, so no other condition is ever ignored.
+
+use vfq_client::report::Listing;
+use vfq_core::table::Cell;
+use vfq_core::table::CellType::{Integer, Text};
+
+use super::types::{ScalarType, WireType};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum CatalogQuery {
+    /// psqlODBC's search for the large object type, which does not exist.
+    LargeObjectType,
+    /// ADBC's list of the fields of composite types, of which there are none.
+    CompositeFields,
+    /// ADBC's list of scalar types.
+    ScalarTypes,
+}
+
+impl CatalogQuery {
+    /// Recognizes the `words` that follow `SELECT`.
+    pub fn parse(words: &[&str]) -> Option<Self> {
+        match words.join(" ").replace("pg_catalog . ", "").replace(" ,", ",").as_str() {
+            "oid, typbasetype from pg_type where typname = lo" => Some(Self::LargeObjectType),
+            "attrelid, attname, atttypid from pg_attribute order by attrelid, attnum" => {
+                Some(Self::CompositeFields)
+            }
+            "oid, typname, typreceive, typbasetype, typrelid, typarray from pg_type where ( \
+             typreceive <> 0 or typsend <> 0 ) and typtype <> r and typreceive :: text <> \
+             array_recv" => Some(Self::ScalarTypes),
+            _ => None,
+        }
+    }
+
+    pub fn list_rows(self) -> Listing {
+        match self {
+            Self::LargeObjectType => {
+                Listing { columns: &[("oid", Integer), ("typbasetype", Integer)], rows: Vec::new() }
+            }
+            Self::CompositeFields => Listing {
+                columns: &[("attrelid", Integer), ("attname", Text), ("atttypid", Integer)],
+                rows: Vec::new(),
+            },
+            Self::ScalarTypes => Listing {
+                columns: &[
+                    ("oid", Integer),
+                    ("typname", Text),
+                    ("typreceive", Text),
+                    ("typbasetype", Integer),
+                    ("typrelid", Integer),
+                    ("typarray", Integer),
+                ],
+                rows: WireType::list_types()
+                    .filter(|(wire_type, _)| wire_type.is_array)
+                    .map(|(array_type, array_oid)| describe_type(array_type.scalar, array_oid))
+                    .collect(),
+            },
+        }
+    }
+}
+
+fn describe_type(scalar: ScalarType, array_oid: u32) -> Vec<Cell> {
+    let name = WireType { scalar, is_array: false };
+    let separator = if matches!(scalar, ScalarType::Date | ScalarType::Numeric) { "_" } else { "" };
+    vec![
+        Cell::Integer(scalar as i128),
+        Cell::text(name),
+        Cell::text(format!("{name}{separator}recv")),
+        Cell::Integer(0),
+        Cell::Integer(0),
+        Cell::Integer(array_oid.into()),
+    ]
+}

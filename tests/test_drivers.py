@@ -1,0 +1,131 @@
+"""The proxy, through psqlODBC, ADBC and JDBC."""
+
+import os
+from contextlib import closing
+from datetime import date
+from decimal import Decimal
+
+import pyodbc
+import pytest
+from adbc_driver_postgresql import dbapi as adbc
+from harness import (
+    ALL_TYPES,
+    ALL_TYPES_ROWS,
+    BY_SEX,
+    CLINIC_ID,
+    OFFLINE_ID,
+    QUOTED_TEXT,
+    run_program,
+)
+
+JDBC_DRIVER = os.environ.get("VFQ_TEST_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
+COUNT_AT_CLINIC = f"SELECT COUNT(*) FROM records WHERE owner_id = {CLINIC_ID} AND "
+CONDITIONS = [
+    ("service_date = ?", date(1999, 12, 31), 2),
+    ("dispense_amount = ?", Decimal("-12345.67"), 1),
+    ("dispense_amount > ?", 0.15, 1),
+    ("cost > ?", 9_000_000_000, 1),
+    ("cost > ?", 0, 2),
+    ("urgent = ?", True, 2),
+    ("ward = ?", QUOTED_TEXT, 1),
+    ("ward = ?", None, 0),
+]
+
+
+@pytest.fixture(params=["Unicode", "ANSI"])
+def odbc_cursor(proxy, request):
+    connection = pyodbc.connect(
+        f"Driver=PostgreSQL {request.param};Server=127.0.0.1;Port={proxy.postgres_port};"
+        f"Database=vfq;Uid=analyst;Pwd={proxy.token}"
+    )
+    if request.param == "ANSI":
+        connection.setdecoding(pyodbc.SQL_CHAR, encoding="utf-8")
+        connection.setencoding(encoding="utf-8")
+    with closing(connection):
+        yield connection.cursor()
+
+
+@pytest.fixture
+def adbc_cursor(proxy):
+    with adbc.connect(proxy.uri) as connection, connection.cursor() as cursor:
+        yield cursor
+
+
+def fetch_rows(cursor, *arguments):
+    cursor.execute(*arguments)
+    return [tuple(row) for row in cursor.fetchall()]
+
+
+def convert_columns(rows, indexes, convert):
+    return [
+        tuple(
+            convert(value) if index in indexes and value is not None else value
+            for index, value in enumerate(row)
+        )
+        for row in rows
+    ]
+
+
+def test_odbc_gets_typed_rows(odbc_cursor):
+    # By default, the driver presents a boolean as the text 0 or 1.
+    expected = convert_columns(ALL_TYPES_ROWS, [5], lambda flag: str(int(flag)))
+    assert fetch_rows(odbc_cursor, ALL_TYPES) == expected
+    assert fetch_rows(odbc_cursor, "SHOW server_version_num") == [("160000",)]
+
+
+@pytest.mark.parametrize(("condition", "value", "expected"), CONDITIONS)
+def test_odbc_binds_parameters(odbc_cursor, condition, value, expected):
+    assert fetch_rows(odbc_cursor, COUNT_AT_CLINIC + condition, [value]) == [(expected,)]
+
+
+def test_adbc_gets_typed_rows(adbc_cursor):
+    # The driver presents a numeric as text.
+    assert fetch_rows(adbc_cursor, ALL_TYPES) == convert_columns(ALL_TYPES_ROWS, [2, 4], str)
+    assert fetch_rows(adbc_cursor, f"{BY_SEX} LIMIT 0;") == []
+
+
+@pytest.mark.parametrize(("condition", "value", "expected"), CONDITIONS)
+def test_adbc_binds_parameters(adbc_cursor, condition, value, expected):
+    sql = COUNT_AT_CLINIC + condition.replace("?", "$1")
+    assert fetch_rows(adbc_cursor, sql, [value]) == [(expected,)]
+
+
+def test_drivers_continue_after_an_error_and_list_exclusions(odbc_cursor, adbc_cursor, rows_by_sex):
+    for cursor in [odbc_cursor, adbc_cursor]:
+        with pytest.raises((pyodbc.Error, adbc.Error), match="did you mean age"):
+            fetch_rows(cursor, "SELECT SUM(agee) FROM records")
+        assert fetch_rows(cursor, BY_SEX) == rows_by_sex
+        assert fetch_rows(cursor, "SHOW vfq.excluded")[0][1] == OFFLINE_ID
+
+
+@pytest.mark.parametrize("time_zone", ["UTC", "America/Los_Angeles", "Asia/Kolkata"])
+def test_jdbc_binds_and_reads_dates(proxy, tmp_path, time_zone):
+    source = tmp_path / "Query.java"
+    source.write_text("""
+        import java.sql.*;
+
+        class Query {
+            public static void main(String[] arguments) throws SQLException {
+                var connection = DriverManager.getConnection(arguments[0], "analyst", arguments[1]);
+                var statement = connection.prepareStatement(arguments[2]);
+                // From the fifth execution, the driver uses a named statement and binary values.
+                for (int index = 0; index < 7; index++) {
+                    statement.setDate(1, Date.valueOf("1999-12-31"));
+                    statement.setObject(2, java.time.LocalDate.of(1999, 12, 31));
+                    statement.setBoolean(3, true);
+                    var rows = statement.executeQuery();
+                    while (rows.next()) {
+                        System.out.println(rows.getDate(1) + " " + rows.getBigDecimal(2));
+                    }
+                }
+            }
+        }
+    """)
+    sql = (
+        f"SELECT service_date, SUM(dispense_amount) FROM records WHERE owner_id = {CLINIC_ID} "
+        "AND service_date BETWEEN ? AND ? AND urgent = ? GROUP BY service_date"
+    )
+    url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq"
+    flags = ["--class-path", JDBC_DRIVER, f"-Duser.timezone={time_zone}"]
+    result = run_program("java", *flags, source, url, proxy.token, sql)
+    assert result.stdout.splitlines() == ["1999-12-31 0.30"] * 7
