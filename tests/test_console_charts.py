@@ -30,7 +30,7 @@ def read_labels(page):
 
 
 def read_color(page, series):
-    return page.locator(f"figure rect[data-series={series}]").first.get_attribute("fill")
+    return page.locator(f"figure rect[data-series^={series}]").first.get_attribute("fill")
 
 
 def test_keeps_empty_buckets_and_labels_null(page):

@@ -39,7 +39,8 @@ def odbc_cursor(proxy, request):
         f"Database=vfq;Uid=analyst;Pwd={proxy.token}"
     )
     if request.param == "ANSI":
-        connection.setdecoding(pyodbc.SQL_CHAR, encoding="utf-8")
+        for text_type in [pyodbc.SQL_CHAR, pyodbc.SQL_WCHAR]:
+            connection.setdecoding(text_type, encoding="utf-8", ctype=pyodbc.SQL_CHAR)
         connection.setencoding(encoding="utf-8")
     with closing(connection):
         yield connection.cursor()

@@ -107,8 +107,7 @@ pub(super) fn render_chart(
         labels.reverse();
     }
     if !has_room_for_labels {
-        // The library measures text in its own font, and the viewer's can be wider.
-        let padding = "\u{a0}".repeat(label_width.div_ceil(3));
+        let padding = build_padding(label_width);
         labels.iter_mut().for_each(|label| *label = format!("{padding}{label}{padding}"));
     }
     let (series, tooltips) = build_series(&data, measure_index, shape);
@@ -152,9 +151,11 @@ fn build_series(
             tooltips.push(format!("{keys}: {}", row[measure_index]));
             Some(value as f32)
         });
+        let mut name = format_cells(series.keys.iter().copied());
+        name += &build_padding(name.chars().count());
         Series {
             category: (shape == Shape::Lines).then_some(SeriesCategory::Line),
-            ..Series::new_nullable(format_cells(series.keys.iter().copied()), values.collect())
+            ..Series::new_nullable(name, values.collect())
         }
     };
     (data.series.iter().map(convert_series).collect(), tooltips)
@@ -253,6 +254,12 @@ fn format_categories(categories: &[Cell]) -> Vec<String> {
     let suffix = ["-01-01", "-01"].into_iter().find(is_shared).unwrap_or_default();
     let labels = categories.iter().map(|cell| format_cells([cell]));
     labels.map(|label| label.strip_suffix(suffix).unwrap_or(&label).to_owned()).collect()
+}
+
+/// Returns spaces to put beside a label. The library measures text in its own font, and the
+/// viewer's can be wider.
+fn build_padding(character_count: usize) -> String {
+    "\u{a0}".repeat(character_count.div_ceil(3))
 }
 
 /// Text that would be invisible, or be taken for NULL, gets quotes.
