@@ -19,7 +19,7 @@ from harness import (
 )
 
 JDBC_DRIVER = os.environ.get("VFQ_TEST_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
-COUNT_AT_CLINIC = f"SELECT COUNT(*) FROM records WHERE owner_id = {CLINIC_ID} AND "
+COUNT_AT_CLINIC = f"SELECT COUNT(*) FROM public.records WHERE owner_id = {CLINIC_ID} AND "
 CONDITIONS = [
     ("service_date = ?", date(1999, 12, 31), 2),
     ("dispense_amount = ?", Decimal("-12345.67"), 1),
