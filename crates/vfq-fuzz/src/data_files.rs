@@ -5,7 +5,7 @@ use std::sync::Once;
 
 use vfq_core::ids::AttributeId;
 use vfq_files::fixtures::get_fixture_path;
-use vfq_ingest::overlap::ProfileBuilder;
+use vfq_ingest::repeats::ReloadChecker;
 use vfq_ingest::{FingerprintKey, IngestOptions, RowReader};
 
 use crate::Target;
@@ -61,7 +61,7 @@ fn check_file(input: &[u8]) -> Option<()> {
     for batch in batches.map_err(|error| error.to_string()).ok()? {
         batch.rows.validate(schema).unwrap();
         assert_eq!(batch.fingerprints.len(), batch.rows.row_count);
-        ProfileBuilder::default().add_batch(&batch);
+        ReloadChecker::default().add_batch(&batch);
     }
     Some(())
 }

@@ -66,6 +66,10 @@ impl ColumnReader {
         }
     }
 
+    pub fn parser(&self) -> &ValueParser {
+        &self.parser
+    }
+
     /// Appends the fields of the rows at `positions`.
     pub fn push_fields(&mut self, column: &FieldColumn, positions: &[Position]) {
         let mut intern_span = |bytes: &[u8], span: &Range<u32>, position| {

@@ -2,7 +2,6 @@
 
 use chrono::format::{Parsed, StrftimeItems};
 use chrono::{Datelike, NaiveDate, NaiveTime};
-use jiff::tz::TimeZone;
 
 use crate::error::ValueError;
 use crate::notation::{Interpretations, Notation};
@@ -24,11 +23,28 @@ const UNAMBIGUOUS_FORMATS: [&str; 11] = [
 const MONTH_FIRST_FORMATS: [&str; 3] = ["%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"];
 const DAY_FIRST_FORMATS: [&str; 3] = ["%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"];
 const MONTH_FORMATS: [&str; 5] = ["%Y-%m", "%Y/%m", "%m/%Y", "%B %Y", "%B-%Y"];
-const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
+pub(crate) const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
 
 /// `%Y` also matches one to three digits. Such a year has no known century.
 const MIN_FOUR_DIGIT_YEAR: i32 = 1000;
 const MIN_DATE_SIZE_BYTES: usize = "1/2/2024".len();
+/// The years of the least dates of databases, spreadsheets and programming languages.
+const SENTINEL_YEARS: [i32; 10] = [1, 1000, 1582, 1601, 1753, 1800, 1840, 1858, 1899, 1900];
+const MIN_FUTURE_SENTINEL_YEAR: i32 = 2099;
+/// The epochs and limits of other systems. A date of birth or of expiry can be one of these.
+const EPOCH_DATES: [(i32, u32, u32); 8] = [
+    (1901, 1, 1),
+    (1904, 1, 1),
+    (1959, 12, 31),
+    (1960, 1, 1),
+    (1969, 12, 31),
+    (1970, 1, 1),
+    (2038, 1, 19),
+    (2079, 6, 6),
+];
+/// The digits of sentinels that are not valid dates with a four-digit year.
+const SENTINEL_DIGITS: [&str; 6] =
+    ["00000000", "00010101", "01010001", "110001", "19000100", "99999999"];
 
 /// The finest unit that a text states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,11 +102,17 @@ pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedD
     parse().map_err(|cause| ValueError::DateFormatMismatch { format: format.to_owned(), cause })
 }
 
-/// Returns the date in `zone` of an ISO 8601 timestamp that has `Z` or an offset.
-pub(crate) fn parse_instant(text: &str, zone: &TimeZone) -> Option<ParsedDate> {
-    let local = zone.to_datetime(text.parse().ok()?);
-    let date = NaiveDate::from_yo_opt(local.year().into(), local.day_of_year() as u32)?;
-    Some(ParsedDate { date, precision: Precision::Time })
+/// Whether programs write `date` for a missing one.
+pub(crate) fn is_sentinel_date(date: NaiveDate, includes_epochs: bool) -> bool {
+    SENTINEL_YEARS.contains(&date.year())
+        || date.year() >= MIN_FUTURE_SENTINEL_YEAR
+        || includes_epochs && EPOCH_DATES.contains(&(date.year(), date.month(), date.day()))
+}
+
+/// Whether `text` is like `0000-00-00` or `0001-01-01 00:00`.
+pub(crate) fn is_sentinel_text(text: &str) -> bool {
+    let digits = text.bytes().take_while(|byte| !b" T".contains(byte)).filter(u8::is_ascii_digit);
+    SENTINEL_DIGITS.iter().any(|sentinel| digits.clone().eq(sentinel.bytes()))
 }
 
 /// Returns the month-first and day-first meanings of `text`.

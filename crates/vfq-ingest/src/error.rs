@@ -2,10 +2,12 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use vfq_core::schema::ValueType;
+use vfq_core::spelling::SpellingError;
 
 /// The 1-based position of a row in its file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
     /// The line of a text file on which the row starts.
     Line(u64),
@@ -41,12 +43,22 @@ pub enum IngestError {
     #[error(transparent)]
     InvalidColumns(#[from] ColumnError),
     #[error(
-        "line {line}, column {}: the row has {actual} fields, expected {expected}",
+        "line {line}, column {}: the row has {actual} fields, expected {expected}; correct the \
+         row or, if it belongs to a footer, pass --footer-lines COUNT",
         actual.min(expected) + 1
     )]
     FieldCount { line: u64, expected: usize, actual: usize },
-    #[error("line {line}, column {column_number}: the quoted field has no closing quote")]
+    #[error(
+        "line {line}, column {column_number}: the quoted field has no closing quote; if the file \
+         does not quote its fields, pass --quotes literal"
+    )]
     UnterminatedQuote { line: u64, column_number: usize },
+    #[error(
+        "line {line}: a quoted field continues to line {last_line}, and encloses what looks like \
+         other rows; remove the stray quote, pass --quotes literal if the file does not quote its \
+         fields, or pass --quotes multiline if this is one field"
+    )]
+    StrayQuote { line: u64, last_line: u64 },
     #[error("line {line}: the row exceeds {max_size_bytes} bytes; a closing quote may be missing")]
     RowTooLarge { line: u64, max_size_bytes: usize },
     #[error("line {line}, byte {offset}: {reason}; expected one JSON object on each line")]
@@ -67,6 +79,26 @@ pub enum IngestError {
          {value:?} is {reason}; remove the row, or pass --totals-rows keep if it is data"
     )]
     AmbiguousLastRow { position: Position, column: String, value: String, reason: &'static str },
+    #[error(
+        "{position}: the rows from here on may be a footer, since they lack values that every row \
+         above has; pass --footer-lines COUNT to omit them, or --footer-lines 0 if they are records"
+    )]
+    PossibleFooter { position: Position },
+    #[error(
+        "{position}: the row may be a header, a trailer or a subtotal, since it has a label where \
+         other rows have digits; remove the row, or pass --totals-rows keep if it is a record"
+    )]
+    UnlikeRecords { position: Position },
+    #[error(
+        "{position}: the key {id_columns:?} is empty; give the record a key, or pass another \
+         --id-column"
+    )]
+    MissingKey { position: Position, id_columns: Vec<String> },
+    #[error(
+        "{position}: the key {id_columns:?} is in scientific notation, so it has lost digits; \
+         export it as text"
+    )]
+    RoundedKey { position: Position, id_columns: Vec<String> },
     #[error(transparent)]
     InvalidValue(Box<FieldError>),
 }
@@ -83,13 +115,18 @@ pub enum ColumnError {
     NoMatch { names: Vec<String>, known: Vec<String> },
     #[error("there is no column {column:?}; the columns are {names:?}")]
     Missing { column: String, names: Vec<String> },
+    #[error(
+        "there is no column {attribute:?}, which the saved mapping lists in required_attributes; \
+         the columns are {names:?}. Restore the column, or edit the mapping"
+    )]
+    MissingRequired { attribute: String, names: Vec<String> },
     #[error("more than one column is named {column:?}")]
     Duplicate { column: String },
 }
 
 /// A field that cannot be converted to its attribute's type.
 #[derive(Debug, thiserror::Error)]
-#[error("{position}, column {column:?}: {value:?} is invalid for {attribute}: {cause}")]
+#[error("{position}, column {column:?}: {value:?} is invalid for {attribute}: {cause}{}", self.format_remedy())]
 #[allow(missing_docs, reason = "the message documents each field")]
 pub struct FieldError {
     pub position: Position,
@@ -97,6 +134,33 @@ pub struct FieldError {
     pub attribute: String,
     pub value: String,
     pub cause: ValueError,
+}
+
+impl FieldError {
+    /// Names the options that declare the field's meaning, unless `cause` names a remedy itself.
+    fn format_remedy(&self) -> String {
+        let Self { attribute, value, cause, .. } = self;
+        let text = value.trim().escape_debug();
+        let declaration = format!(
+            "pass --null '{attribute}={text}' if it means a missing value, or --value \
+             '{attribute}={text}=VALUE' to give its value"
+        );
+        match cause {
+            ValueError::TooManyDecimalPlaces { .. } => {
+                format!("; to round it, pass --round {attribute}=half-up, half-even or down")
+            }
+            ValueError::InvalidCode(_) => format!(
+                "; {declaration}. A column with codes of another system, such as ICD-9 or RxNorm, \
+                 needs its own attribute: vfq owner announce NAME --type code"
+            ),
+            ValueError::InvalidDate => format!(". Otherwise, {declaration}"),
+            ValueError::InvalidNumber
+            | ValueError::InvalidBoolean
+            | ValueError::PossibleNullMarker
+            | ValueError::OutsideDomain(_) => format!("; {declaration}"),
+            _ => String::new(),
+        }
+    }
 }
 
 /// A reason why one field cannot be converted to its attribute's type.
@@ -119,6 +183,20 @@ pub enum ValueError {
          such as UTC or America/Chicago"
     )]
     AmbiguousInstant,
+    #[error(
+        "its zone {0:?} is unknown or ambiguous; export timestamps in UTC or with an offset, or omit \
+         --time-zone to store their written dates"
+    )]
+    UnknownZone(String),
+    #[error(
+        "programs write this date for a missing one; pass --sentinel-dates null to store NULL, or \
+         --sentinel-dates keep if it is real"
+    )]
+    SentinelDate,
+    #[error("programs write this text for a missing value")]
+    PossibleNullMarker,
+    #[error(transparent)]
+    InvalidCode(SpellingError),
     #[error("a 32-bit float of this size cannot hold {scale} decimal places; export a decimal")]
     ImpreciseFloat { scale: u8 },
     #[error("the code was written as a float; export the column as text or as integers")]
@@ -129,11 +207,11 @@ pub enum ValueError {
     InvalidNumber,
     #[error("the number is ambiguous; pass --decimal-separator point or comma")]
     AmbiguousNumber,
-    #[error("it has more than {scale} decimal places, and values are never rounded")]
+    #[error("it has more than {scale} decimal places")]
     TooManyDecimalPlaces { scale: u32 },
     #[error(
-        "the rest of the column uses another decimal separator or order of day and month; correct \
-         the value, or pass --decimal-separator or --date-format"
+        "the options or the rest of the column use another decimal separator or order of day and \
+         month; correct the value, or pass --decimal-separator or --date-order"
     )]
     MixedNotation,
     #[error("expected true, false, yes, no, 1 or 0")]

@@ -1,20 +1,25 @@
-//! Keyed fingerprints of source rows, which tell apart records whose mapped values are equal.
+//! Keyed hashes of source rows and of their declared keys.
 //!
 //! A fingerprint is a pseudorandom function of a row's unmapped fields and its values. So it
-//! reveals nothing without the key, and does not link different records of one patient. Owners
-//! store fingerprints, so the function must never change.
+//! reveals nothing without the owner's secret, and does not link different records of one patient.
+//! Owners store these hashes, so the functions must never change.
 
+use std::collections::BTreeSet;
 use std::hash::Hasher;
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
+use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 
+use crate::error::Position;
 use crate::mapping::normalize_name;
+use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
+use crate::value::is_null_marker;
 
-/// The bits of a fingerprint that depend on no unmapped field other than the row's identifiers.
+/// In a fingerprint of release 0.1.0, the bits that depend only on the identifiers and the values.
 pub(crate) const IDENTIFIER_MASK: u64 = (1 << 48) - 1;
 
 /// An owner's secret for fingerprints.
@@ -26,19 +31,29 @@ pub struct FingerprintKey(pub [u8; 16]);
 pub struct SourceBatch {
     /// The converted values of the mapped columns.
     pub rows: RowBatch,
-    /// The fingerprint of each row, or 0 if it has no unmapped column.
+    /// The position of each row in the file.
+    pub positions: Vec<Position>,
+    /// The fingerprint of each row, or 0 if it has neither an unmapped field nor a time of day.
     pub fingerprints: Vec<u64>,
-    /// A keyed hash of each row's identifiers, or 0 if it has none. These would link a patient's
-    /// records, so owners do not store them, and stored rows have no entry.
+    /// The hash of each row's key. Empty unless a key is declared.
+    pub key_hashes: Vec<u64>,
+    /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
 }
 
 /// Sums of unkeyed field hashes, so the order of the columns does not matter. They are never stored.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FieldSums {
-    pub all: u64,
-    /// 0 if the row has no identifier.
-    pub identifiers: u64,
+    /// The fields that the row's values do not determine.
+    unmapped: u64,
+    /// Those among them that belong to the key.
+    key: u64,
+    /// All fields of the key, as release 0.1.0 hashed them.
+    identifiers: u64,
+    /// Whether a field of the key is not NULL.
+    pub has_key: bool,
+    /// Whether a field of the key is like `1.23457E+11`.
+    pub has_rounded_key: bool,
 }
 
 /// Hashes the fields of one column.
@@ -46,51 +61,55 @@ pub(crate) struct FieldSums {
 pub(crate) struct FieldHasher {
     name_hash: u64,
     pub column_use: ColumnUse,
+    pub is_key: bool,
 }
 
-/// The way in which a column enters fingerprints.
+/// The part of a column's fields that the rows' values lack.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ColumnUse {
-    Identifier,
+    /// The whole field.
     Unmapped,
-    /// A mapped date, whose text counts only if it has a time of day, which its value lacks.
+    /// Any time of day.
     Date,
+    /// Only its spelling.
+    Mapped,
 }
 
 impl FingerprintKey {
-    /// Returns `rows` with the fingerprints of their `sums`.
-    pub(crate) fn fingerprint_rows(&self, rows: RowBatch, sums: &[FieldSums]) -> SourceBatch {
-        let mut batch = SourceBatch {
-            fingerprints: vec![0; rows.row_count],
-            rows,
-            identifier_hashes: Vec::new(),
-        };
-        if sums.iter().any(|sums| sums.all != 0) {
-            let value_hashes =
-                hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
-            let hashes = sums.par_iter().zip(value_hashes).map(|(sums, value_hash)| match *sums {
-                FieldSums { all: 0, .. } => (0, 0),
-                FieldSums { all, identifiers: 0 } => (self.hash_words([value_hash, all]), 0),
-                FieldSums { all, identifiers } => {
-                    let identifier_hash = self.hash_words([0, identifiers]);
-                    let row_bits = self.hash_words([value_hash, all]) & !IDENTIFIER_MASK;
-                    (
-                        row_bits | self.compute_identifier_bits(value_hash, identifier_hash),
-                        identifier_hash,
-                    )
-                }
-            });
-            (batch.fingerprints, batch.identifier_hashes) = hashes.unzip();
+    /// Adds the hashes of `sums` to `rows`. The key, if one is declared, includes `key_attributes`.
+    pub(crate) fn fingerprint_rows(
+        &self,
+        rows: RowBatch,
+        positions: Vec<Position>,
+        sums: &[FieldSums],
+        key_attributes: Option<&BTreeSet<AttributeId>>,
+    ) -> SourceBatch {
+        let fingerprints = vec![0; rows.row_count];
+        let mut batch = SourceBatch { rows, positions, fingerprints, ..SourceBatch::default() };
+        if sums.iter().any(|sums| sums.unmapped != 0) {
+            let hashes = hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
+            batch.fingerprints = (sums.par_iter().zip(hashes))
+                .map(|(sums, value_hash)| match sums.unmapped {
+                    0 => 0,
+                    sum => self.hash_words([value_hash, sum]),
+                })
+                .collect();
+        }
+        if let Some(attributes) = key_attributes {
+            (batch.key_hashes, batch.identifier_hashes) =
+                (sums.par_iter().zip(hash_rows(&batch.rows, attributes)))
+                    .map(|(sums, value_hash)| {
+                        let key_hash = self.hash_words([value_hash, sums.key]);
+                        (key_hash, self.hash_words([0, sums.identifiers]))
+                    })
+                    .unzip();
         }
         batch
     }
 
-    /// Returns the bits of a fingerprint under [`IDENTIFIER_MASK`], or 0 without an identifier.
+    /// Returns the bits under [`IDENTIFIER_MASK`] of a fingerprint of release 0.1.0.
     pub(crate) fn compute_identifier_bits(&self, value_hash: u64, identifier_hash: u64) -> u64 {
-        match identifier_hash {
-            0 => 0,
-            _ => self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK,
-        }
+        self.hash_words([value_hash, identifier_hash]) & IDENTIFIER_MASK
     }
 
     fn hash_words(&self, words: [u64; 2]) -> u64 {
@@ -101,27 +120,58 @@ impl FingerprintKey {
 }
 
 impl FieldHasher {
-    pub fn new(column_name: &str, column_use: ColumnUse) -> Self {
-        Self { name_hash: hash_name(column_name), column_use }
+    pub fn new(column_name: &str, column_use: ColumnUse, is_key: bool) -> Self {
+        Self { name_hash: hash_names([column_name]), column_use, is_key }
     }
 
-    /// Adds `field` to `sums`. An empty field hashes like a missing one. Leading zeros are ignored,
-    /// since spreadsheets and typed formats remove them.
+    /// Adds `field` to `sums`. An empty field hashes like a missing one.
     #[inline]
     pub fn add_field(self, sums: &mut FieldSums, field: &[u8]) {
-        if field.is_empty() || self.column_use == ColumnUse::Date && !field.contains(&b':') {
+        let is_unmapped = match self.column_use {
+            ColumnUse::Unmapped => true,
+            ColumnUse::Date => field.contains(&b':'),
+            ColumnUse::Mapped => false,
+        };
+        if field.is_empty() || !is_unmapped && !self.is_key {
             return;
         }
-        let start = field.iter().position(|&byte| byte != b'0').unwrap_or(field.len() - 1);
-        let hash = SipHasher13::new_with_keys(self.name_hash, 0).hash(&field[start..]);
-        sums.all = sums.all.wrapping_add(hash);
-        if self.column_use == ColumnUse::Identifier {
-            sums.identifiers = sums.identifiers.wrapping_add(hash);
+        let hash = self.hash_field(field);
+        sums.unmapped = sums.unmapped.wrapping_add(hash * u64::from(is_unmapped));
+        sums.identifiers = sums.identifiers.wrapping_add(hash * u64::from(self.is_key));
+        if self.is_key
+            && let key @ [_, ..] = normalize_key(field.trim_ascii())
+            && !is_null_marker(key)
+        {
+            let hash = if key.len() == field.len() { hash } else { self.hash_field(key) };
+            sums.key = sums.key.wrapping_add(hash * u64::from(is_unmapped));
+            sums.has_key = true;
+            sums.has_rounded_key |= is_scientific_integer(key);
         }
+    }
+
+    /// Leading zeros are ignored, since spreadsheets and typed formats remove them.
+    #[inline]
+    fn hash_field(self, field: &[u8]) -> u64 {
+        let start = field.iter().position(|&byte| byte != b'0').unwrap_or(field.len() - 1);
+        SipHasher13::new_with_keys(self.name_hash, 0).hash(&field[start..])
     }
 }
 
-/// Hashes a column's name apart from case and word separators.
-pub(crate) fn hash_name(name: &str) -> u64 {
-    SipHasher13::new().hash(String::from_iter(normalize_name(name)).as_bytes())
+/// Hashes a set of column names apart from case and word separators.
+pub(crate) fn hash_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> u64 {
+    let names = names.into_iter().map(|name| String::from_iter(normalize_name(name.as_ref())));
+    names.map(|name| SipHasher13::new().hash(name.as_bytes())).fold(0, u64::wrapping_add)
+}
+
+/// Removes what spreadsheets and data frames add to a key: `="703"` and `703.0` are `703`.
+fn normalize_key(field: &[u8]) -> &[u8] {
+    match field {
+        [b'=', b'"', text @ .., b'"'] => text,
+        [b'-' | b'0'..=b'9', digits @ .., b'.' | b',', b'0']
+            if digits.iter().all(u8::is_ascii_digit) =>
+        {
+            &field[..field.len() - 2]
+        }
+        _ => field,
+    }
 }

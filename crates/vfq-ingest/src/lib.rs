@@ -10,26 +10,26 @@ mod date;
 mod error;
 mod field;
 mod fingerprint;
+mod footer;
 mod format;
-mod identifiers;
 mod mapping;
 mod notation;
 mod notice;
 mod number;
 mod options;
-pub mod overlap;
 mod reader;
+pub mod repeats;
 mod row_hash;
 mod selection;
+mod time_zone;
 mod totals;
 mod value;
 
 pub use error::{ColumnError, FieldError, IngestError, Position, ValueError};
 pub use fingerprint::{FingerprintKey, SourceBatch};
 pub use format::set_decoder_panic_handler;
-pub use identifiers::Identifiers;
 pub use options::{
-    ColumnMapping, DecimalSeparator, Delimiter, IngestOptions, OptionError, RepeatedRows,
-    TotalsRows,
+    ChangedRows, DateOrder, DecimalSeparator, Delimiter, IngestOptions, OptionError, Quotes,
+    RepeatedRows, Replacement, Rounding, SentinelDates, Setting, TotalsRows,
 };
-pub use reader::RowReader;
+pub use reader::{FileColumns, RowReader};

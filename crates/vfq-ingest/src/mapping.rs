@@ -1,14 +1,13 @@
 //! Assigns the columns of a file to attributes, by name.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
 use crate::error::{ColumnError, IngestError};
 use crate::fingerprint::{ColumnUse, FieldHasher};
-use crate::identifiers::is_identifier_name;
-use crate::{ColumnMapping, IngestOptions};
+use crate::{IngestOptions, Setting};
 
 /// An attribute and the name of the column that supplies it.
 #[derive(Clone)]
@@ -24,7 +23,9 @@ pub(crate) struct Mapping {
     pub columns: Vec<MappedColumn>,
     /// Whether the user listed the columns, so that each must exist.
     is_explicit: bool,
-    /// The identifier columns that the user listed.
+    /// Otherwise, the attributes whose columns must exist.
+    required_attributes: BTreeSet<String>,
+    /// The columns of the declared key.
     pub id_columns: Vec<String>,
 }
 
@@ -32,33 +33,40 @@ impl Mapping {
     /// Resolves `mappings`. If there is none, each attribute is read from the column of its name.
     pub fn new(
         attributes: &[(AttributeId, Attribute)],
-        IngestOptions { mappings, id_columns, .. }: &IngestOptions,
+        options: &IngestOptions,
     ) -> Result<Self, IngestError> {
-        let id_columns = id_columns.clone();
+        let find_attribute = |name: &String| {
+            let entry = attributes.iter().find(|(_, known)| known.name.eq_ignore_ascii_case(name));
+            entry.ok_or_else(|| IngestError::UnknownAttribute {
+                attribute: name.clone(),
+                known: attributes.iter().map(|(_, known)| known.name.clone()).collect(),
+            })
+        };
+        options.list_attribute_names().try_for_each(|name| find_attribute(name).map(drop))?;
         let map_column =
             |(attribute_id, attribute): &(AttributeId, Attribute), name: &str| MappedColumn {
                 attribute_id: *attribute_id,
                 attribute: attribute.clone(),
                 name: name.into(),
             };
-        if mappings.is_empty() {
-            let columns = attributes.iter().map(|entry| map_column(entry, &entry.1.name));
-            return Ok(Self { columns: columns.collect(), is_explicit: false, id_columns });
-        }
         let mut columns: Vec<MappedColumn> = Vec::new();
-        for ColumnMapping { attribute, column } in mappings {
-            let entry = (attributes.iter())
-                .find(|(_, known)| known.name.eq_ignore_ascii_case(attribute))
-                .ok_or_else(|| IngestError::UnknownAttribute {
-                    attribute: attribute.clone(),
-                    known: attributes.iter().map(|(_, known)| known.name.clone()).collect(),
-                })?;
+        for Setting { attribute, value: column } in &options.mappings {
+            let entry = find_attribute(attribute)?;
             if columns.iter().any(|column| column.attribute_id == entry.0) {
                 return Err(IngestError::DuplicateMapping { attribute: attribute.clone() });
             }
             columns.push(map_column(entry, column));
         }
-        Ok(Self { columns, is_explicit: true, id_columns })
+        let is_explicit = !columns.is_empty();
+        if !is_explicit {
+            columns.extend(attributes.iter().map(|entry| map_column(entry, &entry.1.name)));
+        }
+        Ok(Self {
+            columns,
+            is_explicit,
+            required_attributes: options.required_attributes.clone(),
+            id_columns: options.id_columns.clone(),
+        })
     }
 
     /// Returns the columns that a file with `names` supplies, each with its index in `names`.
@@ -80,7 +88,13 @@ impl Mapping {
     /// Checks that `names` has every listed column, or else any that is named like an attribute.
     pub fn check_presence(&self, names: &[String]) -> Result<(), ColumnError> {
         let missing = self.list_missing_columns(names);
+        let required =
+            missing.iter().find(|column| self.required_attributes.contains(&column.name));
         match missing.first() {
+            _ if let Some(column) = required => Err(ColumnError::MissingRequired {
+                attribute: column.name.clone(),
+                names: names.into(),
+            }),
             Some(column) if self.is_explicit => {
                 Err(ColumnError::Missing { column: column.name.clone(), names: names.into() })
             }
@@ -110,36 +124,29 @@ impl Mapping {
         indexes.map(|index| names[index].as_str()).filter(|name| !name.is_empty()).collect()
     }
 
-    /// Returns the `names` that the user listed as identifiers, or else the unmapped ones that are
-    /// named like identifiers.
-    pub fn list_identifier_names<'a>(&self, names: &'a [String]) -> Vec<&'a str> {
-        if self.id_columns.is_empty() {
-            let names = self.list_unmapped_names(names).into_iter();
-            return names.filter(|name| is_identifier_name(name)).collect();
-        }
-        let is_listed = |name: &&str| self.id_columns.iter().any(|id| is_similar_name(id, name));
-        names.iter().map(String::as_str).filter(is_listed).collect()
+    /// Whether the column called `name` belongs to the declared key.
+    pub fn is_key_column(&self, name: &str) -> bool {
+        self.id_columns.iter().any(|id_column| is_similar_name(id_column, name))
     }
 
-    /// Returns the index and the hasher of each column that fingerprints cover. Unnamed columns hold
-    /// row numbers, so they are omitted.
+    /// Returns the index and the hasher of each column that fingerprints or keys cover. Unnamed
+    /// columns hold row numbers, so they are omitted.
     pub fn create_hashers(&self, names: &[String]) -> Vec<(usize, FieldHasher)> {
-        let (identifier_names, unmapped_names) =
-            (self.list_identifier_names(names), self.list_unmapped_names(names));
-        if identifier_names.is_empty() && unmapped_names.is_empty() {
-            return Vec::new();
-        }
-        let date_names = (self.columns.iter())
+        let unmapped_names = self.list_unmapped_names(names);
+        let date_indexes = (self.columns.iter())
             .filter(|column| column.attribute.value_type == ValueType::Date)
-            .flat_map(|column| find_matches(names, &column.name))
-            .map(|index| (names[index].as_str(), ColumnUse::Date));
-        let mut uses = HashMap::<_, _>::from_iter(date_names);
-        uses.extend(unmapped_names.into_iter().map(|name| (name, ColumnUse::Unmapped)));
-        uses.extend(identifier_names.into_iter().map(|name| (name, ColumnUse::Identifier)));
-        let create_hasher = |name: &str| Some(FieldHasher::new(name, *uses.get(name)?));
-        (names.iter().enumerate())
-            .filter_map(|(index, name)| Some((index, create_hasher(name)?)))
-            .collect()
+            .flat_map(|column| find_matches(names, &column.name));
+        let date_indexes = Vec::from_iter(date_indexes);
+        let create_hasher = |(index, name): (usize, &String)| {
+            let is_key = self.is_key_column(name);
+            let column_use = match unmapped_names.contains(&name.as_str()) {
+                true => ColumnUse::Unmapped,
+                false if date_indexes.contains(&index) => ColumnUse::Date,
+                false => is_key.then_some(ColumnUse::Mapped)?,
+            };
+            Some((index, FieldHasher::new(name, column_use, is_key)))
+        };
+        names.iter().enumerate().filter_map(create_hasher).collect()
     }
 }
 

@@ -4,6 +4,7 @@
 //! for the whole column, and a later value that is valid only in the other is an error.
 
 use crate::error::ValueError;
+use crate::options::{DateOrder, DecimalSeparator};
 
 /// A convention for writing dates or numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +20,28 @@ pub(crate) enum Notation {
 pub(crate) struct Interpretations<T> {
     pub american: Option<T>,
     pub european: Option<T>,
+}
+
+impl Notation {
+    pub fn to_date_order(self) -> DateOrder {
+        if self == Self::American { DateOrder::MonthFirst } else { DateOrder::DayFirst }
+    }
+
+    pub fn to_decimal_separator(self) -> DecimalSeparator {
+        if self == Self::American { DecimalSeparator::Point } else { DecimalSeparator::Comma }
+    }
+}
+
+impl From<DateOrder> for Notation {
+    fn from(order: DateOrder) -> Self {
+        if order == DateOrder::MonthFirst { Self::American } else { Self::European }
+    }
+}
+
+impl From<DecimalSeparator> for Notation {
+    fn from(separator: DecimalSeparator) -> Self {
+        if separator == DecimalSeparator::Point { Self::American } else { Self::European }
+    }
 }
 
 impl<T: Copy + PartialEq> Interpretations<T> {

@@ -7,7 +7,13 @@ use std::fmt;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Conversion {
     NullMarker,
+    SentinelDate,
+    Replacement,
+    FloatNoise,
+    Rounding,
+    MarkerAsText,
     TimestampToDate,
+    TimestampToLocalDate,
     MonthToFirstDay,
     CurrencySymbol(char),
 }
@@ -19,6 +25,7 @@ pub(crate) enum Notice {
     BlankRow,
     RepeatedHeader,
     TotalsRow,
+    FooterLine,
     Converted { column: String, conversion: Conversion },
 }
 
@@ -49,9 +56,16 @@ impl fmt::Display for Notice {
             Self::BlankRow => write!(formatter, "blank rows skipped"),
             Self::RepeatedHeader => write!(formatter, "repeated header rows skipped"),
             Self::TotalsRow => write!(formatter, "totals rows skipped"),
+            Self::FooterLine => write!(formatter, "footer lines skipped"),
             Self::Converted { column, conversion } => {
                 let description = match conversion {
                     Conversion::NullMarker => "markers such as N/A stored as NULL",
+                    Conversion::SentinelDate => "dates such as 1900-01-01 stored as NULL",
+                    Conversion::Replacement => "texts replaced as declared",
+                    Conversion::FloatNoise => "numbers stored without their floating-point error",
+                    Conversion::Rounding => "numbers rounded",
+                    Conversion::MarkerAsText => "texts such as N/A stored as text; see --null",
+                    Conversion::TimestampToLocalDate => "timestamps stored as their local date",
                     Conversion::TimestampToDate => "timestamps stored as their written date",
                     Conversion::MonthToFirstDay => "months stored as their first day",
                     Conversion::CurrencySymbol(symbol) => {

@@ -1,33 +1,55 @@
-//! Parses numbers exactly. A value with more decimal places than its attribute is an error.
+//! Parses numbers exactly. A value with more decimal places than its attribute is an error,
+//! unless those are the error of a float or the user has declared a rounding mode.
 
-use rust_decimal::Decimal;
+use rust_decimal::{Decimal, RoundingStrategy};
 
 use crate::error::ValueError;
 use crate::notation::{Interpretations, Notation};
+use crate::notice::Conversion;
+use crate::options::Rounding;
 
 /// Digit group separators that are valid in both notations: spaces and apostrophes.
 const COMMON_GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
 /// Symbols that can precede or follow a number.
-pub(crate) const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
+const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
+/// A difference below this many further decimal places is the error of a float, as in
+/// `3.3000000000000003`.
+const FLOAT_NOISE_PLACES: u32 = 7;
 
 /// Parses `text` and returns it multiplied by `10^scale`, saturating outside every range.
 pub(crate) fn parse_number(
     text: &str,
     scale: u32,
     notation: Option<Notation>,
-) -> Result<i64, ValueError> {
-    let number = interpret_number(text)
+    rounding: Option<Rounding>,
+) -> Result<(i64, Option<Conversion>), ValueError> {
+    let written = interpret_number(text)
         .resolve(notation, ValueError::AmbiguousNumber)?
-        .ok_or(ValueError::InvalidNumber)?
-        .normalize();
-    let exponent =
-        scale.checked_sub(number.scale()).ok_or(ValueError::TooManyDecimalPlaces { scale })?;
-    let unscaled = number.mantissa().saturating_mul(10_i128.saturating_pow(exponent));
-    Ok(unscaled.try_into().unwrap_or(i64::MAX))
+        .ok_or(ValueError::InvalidNumber)?;
+    let nearest = written.round_dp(scale);
+    let (number, conversion) = if nearest == written {
+        let symbol = CURRENCY_SYMBOLS.into_iter().find(|&symbol| text.contains(symbol));
+        (nearest, symbol.map(Conversion::CurrencySymbol))
+    } else if (nearest - written).abs() < Decimal::new(1, scale + FLOAT_NOISE_PLACES) {
+        (nearest, Some(Conversion::FloatNoise))
+    } else {
+        let strategy = match rounding.ok_or(ValueError::TooManyDecimalPlaces { scale })? {
+            Rounding::HalfUp => RoundingStrategy::MidpointAwayFromZero,
+            Rounding::HalfEven => RoundingStrategy::MidpointNearestEven,
+            Rounding::Down => RoundingStrategy::ToZero,
+        };
+        (written.round_dp_with_strategy(scale, strategy), Some(Conversion::Rounding))
+    };
+    let unscaled = number.mantissa().saturating_mul(10_i128.pow(scale - number.scale()));
+    Ok((unscaled.try_into().unwrap_or(i64::MAX), conversion))
 }
 
 /// Returns the meanings of `text` with a decimal point and with a decimal comma.
 pub(crate) fn interpret_number(text: &str) -> Interpretations<Decimal> {
+    // Accounting formats write zero as `$ -`.
+    if text != "-" && remove_currency_symbol(text) == "-" {
+        return Interpretations { american: Some(Decimal::ZERO), european: Some(Decimal::ZERO) };
+    }
     // The sign can be on either side of the currency symbol: `-$5` or `$-5`.
     let (is_negative, magnitude) = match split_sign(text) {
         (_, unsigned) if unsigned == text => split_sign(remove_currency_symbol(text)),
@@ -38,6 +60,14 @@ pub(crate) fn interpret_number(text: &str) -> Interpretations<Decimal> {
         Some(if is_negative { -number } else { number })
     };
     Interpretations { american: parse('.', ','), european: parse(',', '.') }
+}
+
+/// Whether `field` is like `1.23457E+11`, as spreadsheets write a long integer without its last digits.
+pub(crate) fn is_scientific_integer(field: &[u8]) -> bool {
+    let [significand @ .., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'] = field else {
+        return false;
+    };
+    matches!(significand, [b'1'..=b'9'] | [b'1'..=b'9', b'.' | b',', ..])
 }
 
 /// Splits off a leading or trailing sign, or accounting parentheses.

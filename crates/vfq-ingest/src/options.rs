@@ -1,7 +1,7 @@
 //! Options that override what the reader would detect: the command-line flags, and the content of a
 //! saved mapping.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 
 use jiff::tz::TimeZone;
@@ -15,40 +15,86 @@ use crate::error::IngestError;
 pub struct IngestOptions {
     /// Read an attribute from a column. Without this, reads the columns named like attributes
     #[arg(long = "map", value_name = "ATTRIBUTE=COLUMN")]
-    #[serde(rename = "columns", serialize_with = "serialize_mappings")]
-    #[serde(deserialize_with = "deserialize_mappings")]
-    pub mappings: Vec<ColumnMapping>,
-    /// A column that identifies a record, with any others given. By default, those named like claim_id
+    #[serde(rename = "columns", serialize_with = "serialize_settings")]
+    #[serde(deserialize_with = "deserialize_settings")]
+    pub mappings: Vec<Setting<String>>,
+    /// A column of the key that identifies a record. A record is loaded once
     #[arg(long = "id-column", value_name = "COLUMN")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub id_columns: Vec<String>,
+    /// The system or table that the file comes from. Only files of one source can repeat each other
+    #[arg(long, value_name = "NAME")]
+    pub source: Option<String>,
+    /// What to do with rows that have stored values and no stored key; by default they are an error
+    #[arg(long, value_name = "ACTION")]
+    pub repeated_rows: Option<RepeatedRows>,
+    /// What to do with stored records that have other values in the file; by default they are an error
+    #[arg(long, value_name = "ACTION")]
+    pub changed_rows: Option<ChangedRows>,
     /// The field separator of a CSV file; by default it is detected
     #[arg(long, value_name = "CHAR")]
     pub delimiter: Option<Delimiter>,
-    /// The spelling of dates, such as %d/%m/%Y; by default any unambiguous one
-    #[arg(long, value_name = "STRFTIME")]
-    pub date_format: Option<String>,
-    /// The decimal separator, for numbers in which it is ambiguous
-    #[arg(long, value_name = "SEPARATOR")]
-    pub decimal_separator: Option<DecimalSeparator>,
-    /// The zone that decides the date of timestamps in UTC or with an offset, such as America/Chicago
-    #[arg(long, value_name = "NAME")]
-    pub time_zone: Option<String>,
+    /// The meaning of quotes in a CSV file; by default a field that seems to enclose rows is an error
+    #[arg(long, value_name = "MODE")]
+    pub quotes: Option<Quotes>,
+    /// Omit this many non-blank lines at the end of the file; 0 declares that it has no footer
+    #[arg(long, value_name = "COUNT")]
+    pub footer_lines: Option<u8>,
     /// What to do with rows that may be totals; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub totals_rows: Option<TotalsRows>,
-    /// What to do with rows that may repeat earlier files; by default they are an error
+    /// The spelling of dates, such as %d/%m/%Y; by default any unambiguous one
+    #[arg(long, value_name = "STRFTIME")]
+    pub date_format: Option<String>,
+    /// The order of day and month, for dates in which it is ambiguous
+    #[arg(long, value_name = "ORDER")]
+    pub date_order: Option<DateOrder>,
+    /// The zone that decides the date of timestamps that name a zone, such as America/Chicago
+    #[arg(long, value_name = "NAME")]
+    pub time_zone: Option<String>,
+    /// What to do with dates such as 1900-01-01 and 9999-12-31; by default they are an error
     #[arg(long, value_name = "ACTION")]
-    pub repeated_rows: Option<RepeatedRows>,
+    pub sentinel_dates: Option<SentinelDates>,
+    /// The decimal separator, for numbers in which it is ambiguous
+    #[arg(long, value_name = "SEPARATOR")]
+    pub decimal_separator: Option<DecimalSeparator>,
+    /// Round an attribute's surplus decimal places: half-up, half-even or down
+    #[arg(long = "round", value_name = "ATTRIBUTE=MODE")]
+    #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "serialize_settings")]
+    #[serde(deserialize_with = "deserialize_settings")]
+    pub rounding: Vec<Setting<Rounding>>,
+    /// Store a text in an attribute's column as NULL
+    #[arg(long = "null", value_name = "ATTRIBUTE=TEXT")]
+    #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "serialize_nulls")]
+    #[serde(deserialize_with = "deserialize_groups::<_, Vec<String>, _>")]
+    pub nulls: Vec<Setting<String>>,
+    /// Store a text in an attribute's column as a value, as in sex=8532=F
+    #[arg(long = "value", value_name = "ATTRIBUTE=TEXT=VALUE")]
+    #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "serialize_values")]
+    #[serde(deserialize_with = "deserialize_groups::<_, BTreeMap<String, String>, _>")]
+    pub values: Vec<Setting<Replacement>>,
+    /// Without `mappings`, the attributes for which a file must have a column.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub required_attributes: BTreeSet<String>,
 }
 
-/// Reads `attribute` from the file's `column`. Parses from `ATTRIBUTE=COLUMN`.
+/// An option for one attribute. Parses from `ATTRIBUTE=VALUE`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ColumnMapping {
-    /// The attribute's name.
+pub struct Setting<T> {
+    /// The attribute's name, in any case.
     pub attribute: String,
-    /// The column's name in the file. Dots separate the names of nested JSON or Parquet fields.
-    pub column: String,
+    /// The option's value.
+    pub value: T,
+}
+
+/// An entry of a value map. Parses from `TEXT=VALUE`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    /// The whole field, without surrounding spaces.
+    pub text: String,
+    /// The value, with a decimal point or as `YYYY-MM-DD`.
+    pub value: String,
 }
 
 /// A field delimiter. Parses from one ASCII character, `\t` or `tab`.
@@ -56,36 +102,85 @@ pub struct ColumnMapping {
 #[serde(try_from = "String", into = "String")]
 pub struct Delimiter(pub u8);
 
-/// The character between the integer and the fraction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum DecimalSeparator {
-    /// 1,234.5
-    #[value(alias = ".")]
-    Point,
-    /// 1.234,5
-    #[value(alias = ",")]
-    Comma,
+/// Defines enums whose variants have the same names in flags and in saved mappings.
+macro_rules! define_choices {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+        #[serde(rename_all = "kebab-case")]
+        $item
+    )*};
 }
 
-/// The treatment of rows that may be totals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum TotalsRows {
-    /// Omit every row that has a label such as Total or Subtotal
-    Skip,
-    /// Load every row as data
-    Keep,
-}
+define_choices! {
+    /// The treatment of rows that have the values of stored rows, where no key decides.
+    pub enum RepeatedRows {
+        /// They are repeats. An error if only some of them are identical in every column
+        Skip,
+        /// Only those that are identical in every column, mapped or not, are repeats
+        SkipIdentical,
+        /// They are repeats, whatever their unmapped columns hold
+        SkipEqual,
+        /// They are new records
+        Keep,
+    }
 
-/// The treatment of rows that equal those of an earlier file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
-#[serde(rename_all = "lowercase")]
-pub enum RepeatedRows {
-    /// They are the same records: add only the other rows
-    Skip,
-    /// They are other records with equal values: add every row
-    Keep,
+    /// The treatment of stored records that have other or additional values in a file.
+    pub enum ChangedRows {
+        /// Keep the stored values, and add only the new records
+        Skip,
+    }
+
+    /// The meaning of `"` in a CSV file.
+    pub enum Quotes {
+        /// A quoted field can hold any lines
+        Multiline,
+        /// Quotes are ordinary characters, and every line is a row
+        Literal,
+    }
+
+    /// The treatment of rows that may be totals.
+    pub enum TotalsRows {
+        /// Omit every row that has a label such as Total or Subtotal
+        Skip,
+        /// Load every row as data
+        Keep,
+    }
+
+    /// The order of day and month before a year.
+    pub enum DateOrder {
+        /// 12/31/2024
+        MonthFirst,
+        /// 31/12/2024
+        DayFirst,
+    }
+
+    /// The treatment of dates that programs write instead of a missing one.
+    pub enum SentinelDates {
+        /// Store them as NULL
+        Null,
+        /// They are real dates
+        Keep,
+    }
+
+    /// The character between the integer and the fraction.
+    pub enum DecimalSeparator {
+        /// 1,234.5
+        #[value(alias = ".")]
+        Point,
+        /// 1.234,5
+        #[value(alias = ",")]
+        Comma,
+    }
+
+    /// The treatment of decimal places that an attribute cannot hold.
+    pub enum Rounding {
+        /// To the nearest value, and a half away from zero
+        HalfUp,
+        /// To the nearest value, and a half to the even digit
+        HalfEven,
+        /// Toward zero
+        Down,
+    }
 }
 
 /// An option's text does not have the expected form.
@@ -96,6 +191,36 @@ pub struct OptionError {
 }
 
 impl IngestOptions {
+    /// Takes each option, and each attribute's settings, that `self` does not set from `defaults`.
+    pub fn with_defaults(self, defaults: Self) -> Self {
+        Self {
+            mappings: override_settings(defaults.mappings, self.mappings),
+            id_columns: if self.id_columns.is_empty() {
+                defaults.id_columns
+            } else {
+                self.id_columns
+            },
+            source: self.source.or(defaults.source),
+            repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
+            changed_rows: self.changed_rows.or(defaults.changed_rows),
+            delimiter: self.delimiter.or(defaults.delimiter),
+            quotes: self.quotes.or(defaults.quotes),
+            footer_lines: self.footer_lines.or(defaults.footer_lines),
+            totals_rows: self.totals_rows.or(defaults.totals_rows),
+            date_format: self
+                .date_format
+                .or(defaults.date_format.filter(|_| self.date_order.is_none())),
+            date_order: self.date_order.or(defaults.date_order),
+            time_zone: self.time_zone.or(defaults.time_zone),
+            sentinel_dates: self.sentinel_dates.or(defaults.sentinel_dates),
+            decimal_separator: self.decimal_separator.or(defaults.decimal_separator),
+            rounding: override_settings(defaults.rounding, self.rounding),
+            nulls: [defaults.nulls, self.nulls].concat(),
+            values: [defaults.values, self.values].concat(),
+            required_attributes: &defaults.required_attributes | &self.required_attributes,
+        }
+    }
+
     pub(crate) fn find_time_zone(&self) -> Result<Option<TimeZone>, IngestError> {
         let find_zone = |name: &String| {
             TimeZone::get(name).map_err(|_| IngestError::UnknownTimeZone(name.clone()))
@@ -103,37 +228,62 @@ impl IngestOptions {
         self.time_zone.as_ref().map(find_zone).transpose()
     }
 
-    /// Takes each option and each attribute's column that `self` does not set from `defaults`.
-    pub fn with_defaults(self, mut defaults: Self) -> Self {
-        defaults.mappings.retain(|default| {
-            !self.mappings.iter().any(|own| own.attribute.eq_ignore_ascii_case(&default.attribute))
-        });
-        Self {
-            mappings: [defaults.mappings, self.mappings].concat(),
-            id_columns: if self.id_columns.is_empty() {
-                defaults.id_columns
-            } else {
-                self.id_columns
-            },
-            delimiter: self.delimiter.or(defaults.delimiter),
-            date_format: self.date_format.or(defaults.date_format),
-            decimal_separator: self.decimal_separator.or(defaults.decimal_separator),
-            time_zone: self.time_zone.or(defaults.time_zone),
-            totals_rows: self.totals_rows.or(defaults.totals_rows),
-            repeated_rows: self.repeated_rows.or(defaults.repeated_rows),
-        }
+    pub(crate) fn get_source(&self) -> &str {
+        self.source.as_deref().unwrap_or_default()
+    }
+
+    /// Returns the names of the attributes that any option mentions.
+    pub(crate) fn list_attribute_names(&self) -> impl Iterator<Item = &String> {
+        (self.mappings.iter().chain(&self.nulls).map(|setting| &setting.attribute))
+            .chain(self.rounding.iter().map(|setting| &setting.attribute))
+            .chain(self.values.iter().map(|setting| &setting.attribute))
+            .chain(&self.required_attributes)
     }
 }
 
-impl FromStr for ColumnMapping {
+/// Returns the values of those `settings` that apply to `attribute`.
+pub(crate) fn select_settings<'a, T>(
+    settings: &'a [Setting<T>],
+    attribute: &str,
+) -> impl Iterator<Item = &'a T> {
+    let settings = settings.iter().filter(|entry| entry.attribute.eq_ignore_ascii_case(attribute));
+    settings.map(|setting| &setting.value)
+}
+
+impl<T: FromStr<Err: std::error::Error + Send + Sync + 'static>> FromStr for Setting<T> {
+    type Err = Box<dyn std::error::Error + Send + Sync>;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (attribute, value) = (text.split_once('='))
+            .map(|(attribute, value)| (attribute.trim(), value.trim()))
+            .filter(|(attribute, value)| !attribute.is_empty() && !value.is_empty())
+            .ok_or(OptionError { expected: "an attribute and a value, separated by =" })?;
+        Ok(Self { attribute: attribute.into(), value: value.parse()? })
+    }
+}
+
+impl FromStr for Replacement {
     type Err = OptionError;
 
     fn from_str(text: &str) -> Result<Self, OptionError> {
-        text.split_once('=')
-            .map(|(attribute, column)| (attribute.trim(), column.trim()))
-            .filter(|(attribute, column)| !attribute.is_empty() && !column.is_empty())
-            .map(|(attribute, column)| Self { attribute: attribute.into(), column: column.into() })
-            .ok_or(OptionError { expected: "ATTRIBUTE=COLUMN" })
+        (text.rsplit_once('='))
+            .map(|(text, value)| Self { text: text.into(), value: value.into() })
+            .ok_or(OptionError { expected: "ATTRIBUTE=TEXT=VALUE" })
+    }
+}
+
+impl From<(String, String)> for Replacement {
+    fn from((text, value): (String, String)) -> Self {
+        Self { text, value }
+    }
+}
+
+impl FromStr for Rounding {
+    type Err = OptionError;
+
+    fn from_str(text: &str) -> Result<Self, OptionError> {
+        clap::ValueEnum::from_str(text, true)
+            .map_err(|_| OptionError { expected: "half-up, half-even or down" })
     }
 }
 
@@ -163,16 +313,61 @@ impl From<Delimiter> for String {
     }
 }
 
-fn serialize_mappings<S: Serializer>(
-    mappings: &[ColumnMapping],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_map(mappings.iter().map(|mapping| (&mapping.attribute, &mapping.column)))
+fn override_settings<T>(mut defaults: Vec<Setting<T>>, own: Vec<Setting<T>>) -> Vec<Setting<T>> {
+    defaults.retain(|default| select_settings(&own, &default.attribute).next().is_none());
+    defaults.extend(own);
+    defaults
 }
 
-fn deserialize_mappings<'de, D: Deserializer<'de>>(
+fn serialize_settings<S: Serializer, T: Serialize>(
+    settings: &[Setting<T>],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(settings.iter().map(|setting| (&setting.attribute, &setting.value)))
+}
+
+fn serialize_nulls<S: Serializer>(
+    settings: &[Setting<String>],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    group_settings::<_, _, BTreeSet<_>>(settings, |text| text).serialize(serializer)
+}
+
+fn serialize_values<S: Serializer>(
+    settings: &[Setting<Replacement>],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    group_settings::<_, _, BTreeMap<_, _>>(settings, |entry| (&entry.text, entry.value.clone()))
+        .serialize(serializer)
+}
+
+/// Collects the converted values of each attribute.
+fn group_settings<'a, T, U, Group: FromIterator<U>>(
+    settings: &'a [Setting<T>],
+    convert: impl Fn(&'a T) -> U,
+) -> BTreeMap<&'a str, Group> {
+    let names = BTreeSet::from_iter(settings.iter().map(|setting| setting.attribute.as_str()));
+    let collect_group = |name| (name, select_settings(settings, name).map(&convert).collect());
+    names.into_iter().map(collect_group).collect()
+}
+
+fn deserialize_settings<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
-) -> Result<Vec<ColumnMapping>, D::Error> {
-    let columns = BTreeMap::<String, String>::deserialize(deserializer)?;
-    Ok(columns.into_iter().map(|(attribute, column)| ColumnMapping { attribute, column }).collect())
+) -> Result<Vec<Setting<T>>, D::Error> {
+    let values = BTreeMap::<String, T>::deserialize(deserializer)?;
+    Ok(values.into_iter().map(|(attribute, value)| Setting { attribute, value }).collect())
+}
+
+fn deserialize_groups<'de, D, Group, T>(deserializer: D) -> Result<Vec<Setting<T>>, D::Error>
+where
+    D: Deserializer<'de>,
+    Group: Deserialize<'de> + IntoIterator<Item: Into<T>>,
+{
+    let groups = deserialize_settings::<D, Group>(deserializer)?.into_iter();
+    let settings = groups.flat_map(|Setting { attribute, value: group }| {
+        group
+            .into_iter()
+            .map(move |item| Setting { attribute: attribute.clone(), value: item.into() })
+    });
+    Ok(settings.collect())
 }

@@ -1,23 +1,25 @@
 //! Turns the fields of any file format into row batches.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 
 use crate::IngestOptions;
 use crate::column::ColumnReader;
-use crate::error::IngestError;
-use crate::fingerprint::{FieldSums, FingerprintKey, SourceBatch, hash_name};
+use crate::error::{IngestError, Position};
+use crate::fingerprint::{FieldSums, FingerprintKey, SourceBatch, hash_names};
+use crate::footer::ShapeChecker;
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
-use crate::identifiers::{IdentifierChecker, IdentifierLayout, Identifiers};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
-use crate::notice::Notices;
+use crate::notation::Notation;
+use crate::notice::{Notice, Notices};
 use crate::row_hash::mix_bits;
-use crate::totals::TotalsChecker;
+use crate::totals::{FieldRole, TotalsChecker};
 use crate::value::ValueParser;
 
 /// The number of rows that a batch approaches: the size of an owner's storage block.
@@ -36,10 +38,33 @@ pub struct RowReader<'a> {
     columns: Vec<MappedColumn>,
     column_readers: Vec<ColumnReader>,
     key: FingerprintKey,
-    identifiers: IdentifierChecker,
+    /// The mapped part of the key, if one is declared.
+    key_attributes: Option<BTreeSet<AttributeId>>,
+    filled_attributes: BTreeSet<AttributeId>,
+    shapes: ShapeChecker,
     totals: TotalsChecker,
     notices: Notices,
     has_failed: bool,
+}
+
+/// The columns of the rows that a [`RowReader`] has read.
+#[derive(Clone, Debug, Default)]
+pub struct FileColumns {
+    /// The attributes that have a column.
+    pub(crate) mapped_attributes: BTreeSet<AttributeId>,
+    /// The attributes whose column has a value, valid or not.
+    pub(crate) filled_attributes: BTreeSet<AttributeId>,
+    pub(crate) unmapped_names_hash: u64,
+    pub(crate) key: Option<KeyColumns>,
+}
+
+/// Hashes of the columns of a declared key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KeyColumns {
+    /// Covers their names, and the attributes to which they are mapped.
+    pub names_hash: u64,
+    /// Covers their names.
+    pub legacy_names_hash: u64,
 }
 
 impl<'a> RowReader<'a> {
@@ -65,21 +90,52 @@ impl<'a> RowReader<'a> {
         Self::new(open_stream(input, &mapping, options)?, mapping, attributes, options, key)
     }
 
-    /// Describes the identifier columns of the input so far, if it has any.
-    pub fn describe_identifiers(&self) -> Option<Identifiers> {
-        let column_names = self.source.column_names();
-        let names = self.mapping.list_identifier_names(column_names);
-        let names = Vec::from_iter(names.into_iter().map(str::to_owned));
-        let attribute_hashes = (self.columns.iter())
-            .filter(|column| column_names.contains(&column.name))
-            .map(|column| mix_bits(u64::from(column.attribute_id.0) + 1));
-        let layout = IdentifierLayout {
-            names_hash: names.iter().map(|name| hash_name(name)).fold(0, u64::wrapping_add),
-            attributes_hash: attribute_hashes.fold(0, u64::wrapping_add),
+    /// Describes the columns of the input so far, also after an error.
+    pub fn describe_columns(&self) -> FileColumns {
+        let key = self.key_attributes.as_ref().map(|attributes| {
+            let legacy_names_hash = hash_names(&self.mapping.id_columns);
+            let hashes = attributes.iter().map(|id| mix_bits(u64::from(id.0) + 1));
+            KeyColumns {
+                names_hash: hashes.fold(legacy_names_hash, u64::wrapping_add),
+                legacy_names_hash,
+            }
+        });
+        FileColumns {
+            mapped_attributes: self
+                .list_present_columns()
+                .map(|column| column.attribute_id)
+                .collect(),
+            filled_attributes: self.filled_attributes.clone(),
+            unmapped_names_hash: hash_names(
+                self.mapping.list_unmapped_names(self.source.column_names()),
+            ),
+            key,
+        }
+    }
+
+    /// Returns the options that the input so far has determined, so that a saved mapping can apply
+    /// them to a file in which they are ambiguous.
+    pub fn infer_options(&self) -> IngestOptions {
+        let find_common_notation = |has_type: fn(&ValueType) -> bool| {
+            let mut notations = (self.column_readers.iter().map(ColumnReader::parser))
+                .filter(|parser| has_type(parser.value_type()))
+                .filter_map(ValueParser::notation);
+            notations.next().filter(|&first| notations.all(|notation| notation == first))
         };
-        let is_declared = !self.mapping.id_columns.is_empty();
-        let reliability = self.identifiers.get_reliability(&names, is_declared);
-        (!names.is_empty()).then_some(Identifiers { names, layout, reliability, key: self.key })
+        let detected_columns =
+            self.list_present_columns().filter(|_| self.reported_names.is_none());
+        IngestOptions {
+            date_order: find_common_notation(|value_type| *value_type == ValueType::Date)
+                .map(Notation::to_date_order),
+            decimal_separator: find_common_notation(|value_type| {
+                value_type.numeric_scale().is_some()
+            })
+            .map(Notation::to_decimal_separator),
+            required_attributes: detected_columns
+                .map(|column| column.attribute.name.clone())
+                .collect(),
+            ..IngestOptions::default()
+        }
     }
 
     /// Returns one message for each kind of input so far that was skipped or not stored literally.
@@ -102,9 +158,8 @@ impl<'a> RowReader<'a> {
     ) -> Result<Self, IngestError> {
         let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
-            let value_type = &column.attribute.value_type;
             let parser =
-                ValueParser::new(value_type, options, zone.clone(), source.is_comma_delimited());
+                ValueParser::new(&column, options, zone.clone(), source.is_comma_delimited());
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
@@ -112,19 +167,32 @@ impl<'a> RowReader<'a> {
         let unmapped_names = (attributes.iter())
             .filter(|(id, _)| columns.iter().all(|column| column.attribute_id != *id))
             .map(|(_, attribute)| attribute.name.clone());
+        let key_columns = columns.iter().filter(|column| mapping.is_key_column(&column.name));
+        let mut notices = Notices::default();
+        notices.add_rows(Notice::FooterLine, options.footer_lines.unwrap_or(0).into());
         Ok(Self {
+            key_attributes: (!options.id_columns.is_empty())
+                .then(|| key_columns.map(|column| column.attribute_id).collect()),
+            filled_attributes: BTreeSet::new(),
+            shapes: ShapeChecker::new(
+                columns.iter().map(FieldRole::of_column),
+                options.footer_lines == Some(0),
+            ),
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
             totals: TotalsChecker::new(options.totals_rows, columns.len()),
             key,
-            identifiers: IdentifierChecker::default(),
             source,
             next_chunks: None,
             mapping,
             columns,
             column_readers,
-            notices: Notices::default(),
+            notices,
             has_failed: false,
         })
+    }
+
+    fn list_present_columns(&self) -> impl Iterator<Item = &MappedColumn> {
+        self.columns.iter().filter(|column| self.source.column_names().contains(&column.name))
     }
 
     fn read_batch(&mut self) -> Result<Option<SourceBatch>, IngestError> {
@@ -133,6 +201,10 @@ impl<'a> RowReader<'a> {
             self.column_readers.par_iter_mut().map(ColumnReader::take_column).collect();
         let (mut batch, mut errors) = (RowBatch::default(), Vec::new());
         for (column, result) in self.columns.iter().zip(results) {
+            let is_filled = result.as_ref().map_or(true, |(values, _)| {
+                (0..values.row_count()).any(|index| !values.get_value(index).is_null())
+            });
+            self.filled_attributes.extend(is_filled.then_some(column.attribute_id));
             match result {
                 Ok((values, notices)) => {
                     batch.columns.insert(column.attribute_id, values);
@@ -143,22 +215,49 @@ impl<'a> RowReader<'a> {
         }
         // Invalid values precede the malformed row, if any, that ended the batch.
         if let Some(error) = errors.into_iter().min_by_key(|error| error.position) {
-            return Err(IngestError::InvalidValue(error));
+            return Err(self.attribute_to_footer(error.position, IngestError::InvalidValue(error)));
         }
-        let sums = outcome?;
+        let (sums, positions) = outcome?;
         batch.row_count = sums.len();
         if batch.row_count == 0 {
             self.totals.check_last_row(&self.columns)?;
+            self.shapes.check_outer_rows()?;
             return Ok(None);
         }
         self.totals.add_batch(&self.columns, &batch);
-        self.identifiers.add_rows(&sums);
-        Ok(Some(self.key.fingerprint_rows(batch, &sums)))
+        self.check_keys(&sums, &positions)?;
+        Ok(Some(self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref())))
     }
 
-    /// Passes the fields of one batch to the columns, and returns the sums of each row.
-    fn read_rows(&mut self) -> Result<Vec<FieldSums>, IngestError> {
-        let (mut sums, mut step_row_count) = (Vec::new(), 0);
+    fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {
+        let mut rows = sums.iter().zip(positions).take_while(|_| self.key_attributes.is_some());
+        let Some((sums, &position)) = rows.find(|(sums, _)| !sums.has_key || sums.has_rounded_key)
+        else {
+            return Ok(());
+        };
+        let id_columns = self.mapping.id_columns.clone();
+        let error = match sums.has_key {
+            true => IngestError::RoundedKey { position, id_columns },
+            false => IngestError::MissingKey { position, id_columns },
+        };
+        Err(self.attribute_to_footer(position, error))
+    }
+
+    /// Returns the `error` of the row at `position`, unless that row may belong to a footer.
+    fn attribute_to_footer(&self, position: Position, error: IngestError) -> IngestError {
+        let is_at_end =
+            self.next_chunks.as_ref().is_none_or(|chunks| chunks.as_ref().is_ok_and(Vec::is_empty));
+        match self.shapes.get_footer_position() {
+            Some(start) if is_at_end && start <= position => {
+                IngestError::PossibleFooter { position: start }
+            }
+            _ => error,
+        }
+    }
+
+    /// Passes the fields of one batch to the columns, and returns the sums and the position of each row.
+    fn read_rows(&mut self) -> Result<(Vec<FieldSums>, Vec<Position>), IngestError> {
+        let (mut sums, mut positions, mut step_row_count) = (Vec::new(), Vec::new(), 0);
         while sums.len() + step_row_count <= TARGET_BATCH_ROW_COUNT {
             let mut chunks =
                 self.next_chunks.take().unwrap_or_else(|| self.source.read_chunks())?;
@@ -183,10 +282,14 @@ impl<'a> RowReader<'a> {
                 sums.extend(chunk.sums);
                 self.notices.merge(chunk.notices);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
+                for (&position, shape) in chunk.positions.iter().zip(chunk.shapes) {
+                    self.shapes.add_row(position, shape)?;
+                }
+                positions.extend(chunk.positions);
                 chunk.error.map_or(Ok(()), Err)?;
             }
         }
-        Ok(sums)
+        Ok((sums, positions))
     }
 }
 

@@ -7,6 +7,9 @@ use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 
+/// Stands for a missing date in [`list_dates`].
+pub const NULL_DATE: i32 = i32::MIN;
+
 /// Hashes the values of `attributes` in each row. NULL and a missing column hash alike.
 pub fn hash_rows(batch: &RowBatch, attributes: &BTreeSet<AttributeId>) -> Vec<u64> {
     let mut sums = vec![1_u64; batch.row_count];
@@ -34,16 +37,17 @@ pub fn hash_rows(batch: &RowBatch, attributes: &BTreeSet<AttributeId>) -> Vec<u6
     sums.into_iter().map(mix_bits).collect()
 }
 
-/// Returns the date of each row, which is [`NULL_INTEGER`] unless it is one of the `attributes`.
+/// Returns the date of each row, which is [`NULL_DATE`] unless it is one of the `attributes`.
 pub fn list_dates(
     batch: &RowBatch,
     attributes: &BTreeSet<AttributeId>,
-) -> impl Iterator<Item = i64> {
+) -> impl Iterator<Item = i32> {
     let dates = match batch.columns.get(&SERVICE_DATE) {
         Some(Column::Integers(dates)) if attributes.contains(&SERVICE_DATE) => &dates[..],
         _ => &[],
     };
-    (0..batch.row_count).map(|index| dates.get(index).copied().unwrap_or(NULL_INTEGER))
+    (0..batch.row_count)
+        .map(|index| dates.get(index).and_then(|&date| date.try_into().ok()).unwrap_or(NULL_DATE))
 }
 
 /// The finalizer of SplitMix64, a bijection.

@@ -1,6 +1,6 @@
 //! Loads: atomic, idempotent appends of any size, received batch by batch.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ use crate::workers::Queue;
 
 /// The longest stored name of a load.
 const MAX_NAME_BYTES: usize = 4096;
+/// A longer line counts as several, so that a binary file is not held in memory.
+const MAX_LINE_BYTES: u64 = 2 << 20;
 
 /// The idempotency key of a load. An owner stores at most one load for each key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -52,20 +54,30 @@ impl<R: Read> ContentHasher<R> {
         Self { content, hasher: blake3::Hasher::new_derive_key("vfq/load-content/v1") }
     }
 
-    /// Returns the key of the bytes that have been read.
-    pub fn get_prefix_id(&self) -> LoadId {
-        LoadId(Hash(self.hasher.finalize().into()))
-    }
-
-    /// Returns the wrapped reader. Bytes that are read through it are not hashed.
-    pub fn get_mut(&mut self) -> &mut R {
-        &mut self.content
+    /// Returns whether the first lines of the content, for any of `line_counts`, have the key `id`
+    /// with or without their last line break.
+    pub fn has_prefix(mut self, id: LoadId, line_counts: Range<u64>) -> io::Result<bool> {
+        let (mut content, mut line) = (BufReader::new(self.content), Vec::new());
+        for line_count in 1..line_counts.end {
+            line.clear();
+            if content.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? == 0 {
+                break;
+            }
+            let ([text @ .., b'\r', b'\n'] | [text @ .., b'\n'] | text) = &line[..];
+            for part in [text, &line[text.len()..]] {
+                self.hasher.update(part);
+                if line_counts.contains(&line_count) && self.hasher.finalize() == id.0.0 {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Reads any remaining bytes, and returns the key of the whole content.
     pub fn finish(mut self) -> io::Result<LoadId> {
         self.hasher.update_reader(&mut self.content)?;
-        Ok(self.get_prefix_id())
+        Ok(LoadId(Hash(self.hasher.finalize().into())))
     }
 }
 

@@ -12,6 +12,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::json_path::{PathStep, list_steps};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::error::{ColumnError, IngestError, ValueError};
@@ -33,8 +34,8 @@ pub struct JsonLinesSource<'a> {
 
 struct ObjectParser {
     mapping: Mapping,
-    /// The paths of the objects that contain a mapped field, such as `patient` for `patient.age`.
-    parent_paths: Vec<String>,
+    /// The steps of the paths to the mapped fields and to those of the key.
+    steps: BTreeSet<PathStep>,
     totals_rows: Option<TotalsRows>,
 }
 
@@ -47,11 +48,9 @@ struct MemberCollector<'a, 'b>(&'b mut Vec<(Key<'a>, &'a RawValue)>);
 impl<'a> JsonLinesSource<'a> {
     pub fn new(reader: TextReader<'a>, mapping: &Mapping, options: &IngestOptions) -> Self {
         let names = mapping.columns.iter().map(|column| &column.name).chain(&mapping.id_columns);
-        let parent_paths = names
-            .flat_map(|name| name.match_indices('.').map(|(index, _)| name[..index].to_owned()));
         let parser = ObjectParser {
             mapping: mapping.clone(),
-            parent_paths: parent_paths.collect(),
+            steps: names.flat_map(|name| list_steps(name)).collect(),
             totals_rows: options.totals_rows,
         };
         Self { reader, parser, keys: Vec::new() }
@@ -82,7 +81,10 @@ impl FieldSource for JsonLinesSource<'_> {
         };
         let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
         for key in new_keys.into_iter().flatten() {
-            let is_mapped = || columns.iter().any(|column| column.name == key);
+            let is_mapped = || {
+                columns.iter().any(|column| column.name == key)
+                    || parser.mapping.is_key_column(&key)
+            };
             if !keys.contains(&key) && (keys.len() < MAX_LISTED_KEY_COUNT || is_mapped()) {
                 keys.push(key);
             }
@@ -132,6 +134,7 @@ impl ObjectParser {
     }
 
     /// Lists the members of `object`, replacing each object that holds mapped fields by its members.
+    /// An array is followed by its selected elements.
     fn parse_members<'a>(
         &self,
         object: &'a str,
@@ -140,17 +143,29 @@ impl ObjectParser {
         let mut deserializer = serde_json::Deserializer::from_str(object);
         deserializer.deserialize_map(MemberCollector(members))?;
         deserializer.end()?;
-        let is_parent = |(Key(name), value): &(Key, &RawValue)| {
-            value.get().starts_with('{')
-                && self.parent_paths.iter().any(|path| is_similar_name(path, name))
-        };
-        while let Some(index) = members.iter().position(is_parent) {
-            let (Key(parent_name), value) = members.swap_remove(index);
-            let first_child_index = members.len();
-            value.deserialize_map(MemberCollector(members))?;
-            for (Key(name), _) in &mut members[first_child_index..] {
-                *name = format!("{parent_name}.{name}").into();
+        let mut index = 0;
+        while let Some((Key(name), value)) = members.get(index) {
+            let (path, value) = (name.clone(), *value);
+            let mut steps =
+                self.steps.iter().filter(|step| is_similar_name(&step.parent_path, &path));
+            if value.get().starts_with('{') && steps.next().is_some() {
+                members.swap_remove(index);
+                let first_child_index = members.len();
+                value.deserialize_map(MemberCollector(members))?;
+                for (Key(name), _) in &mut members[first_child_index..] {
+                    *name = format!("{path}.{name}").into();
+                }
+                continue;
             }
+            for step in steps.take_while(|_| value.get().starts_with('[')) {
+                let elements = Vec::<&RawValue>::deserialize(value)?.into_iter().enumerate();
+                let selected =
+                    elements.filter(|&(index, element)| step.selects_element(index, element));
+                members.extend(
+                    selected.map(|(_, element)| (Key(step.child_path.clone().into()), element)),
+                );
+            }
+            index += 1;
         }
         Ok(())
     }
@@ -168,7 +183,7 @@ impl ObjectParser {
             columns.iter().filter_map(|(index, column)| index.map(|_| column.name.clone())),
         );
         keys.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
-        Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows))
+        Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows).for_objects())
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod csv;
 mod json_lines;
+mod json_path;
 mod parquet;
 mod text;
 
@@ -21,6 +22,7 @@ use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::{FieldColumn, FieldDecoder};
 use crate::fingerprint::FieldSums;
+use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notices;
 use crate::totals::LabeledRow;
@@ -62,6 +64,8 @@ pub(crate) struct FieldChunk {
     pub columns: Vec<FieldColumn>,
     /// The hashes of each record's fields.
     pub sums: Vec<FieldSums>,
+    /// The shape of each record, or none if every row is declared to be one.
+    pub shapes: Vec<RowShape>,
     pub labeled_rows: Vec<LabeledRow>,
     pub notices: Notices,
     /// The malformed row that follows the records, if any.
@@ -104,8 +108,8 @@ pub(crate) fn open_stream<'a>(
     Ok(if sample.starts_with(&PARQUET_MAGIC) {
         Box::new(ParquetSource::new(ParquetInput::from_stream(input)?, mapping, options)?)
     } else if starts_with(b"{") {
-        Box::new(JsonLinesSource::new(TextReader::new(input), mapping, options))
+        Box::new(JsonLinesSource::new(TextReader::new(input, options), mapping, options))
     } else {
-        Box::new(CsvSource::new(TextReader::new(input), &sample, mapping, options)?)
+        Box::new(CsvSource::new(TextReader::new(input, options), &sample, mapping, options)?)
     })
 }

@@ -1,7 +1,8 @@
 //! What the text formats share: cutting a stream into blocks of whole rows, which threads parse
 //! independently, and collecting the rows of one block.
 
-use std::io::Read;
+use std::collections::VecDeque;
+use std::io::{self, Read};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,16 +10,19 @@ use bytes::Bytes;
 use super::FieldChunk;
 use crate::error::{IngestError, Position};
 use crate::field::{EncodedFields, FieldColumn};
-use crate::fingerprint::{FieldHasher, FieldSums};
+use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
+use crate::footer::RowShape;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
-use crate::options::TotalsRows;
+use crate::options::{IngestOptions, TotalsRows};
 use crate::totals::{FieldRole, LabeledRow, find_label};
 
 const BLOCK_SIZE_BYTES: usize = 64 << 10;
 /// The number of blocks that are parsed in parallel.
 const BLOCKS_PER_STEP: usize = 24;
 const MAX_ROW_SIZE_BYTES: usize = 1 << 20;
+/// DOS programs end a text with Ctrl-Z.
+const END_OF_FILE_MARK: u8 = 0x1a;
 
 /// Whole rows.
 pub struct TextBlock {
@@ -35,11 +39,23 @@ pub struct TextReader<'a> {
     is_at_end: bool,
 }
 
+/// Reads `input` without its last `line_count` non-blank lines and any [`END_OF_FILE_MARK`].
+struct FooterFilter<R> {
+    input: R,
+    line_count: usize,
+    /// The bytes that the end of the input would remove.
+    held_bytes: Vec<u8>,
+    output: VecDeque<u8>,
+}
+
 /// The fields of a row, and the columns that they supply.
 pub struct RowLayout {
     pub names: Vec<String>,
     /// One entry for each name, or none if rows are not searched for totals labels.
     roles: Vec<FieldRole>,
+    /// The bit in a [`RowShape`] for each entry of `roles`.
+    column_bits: Vec<u64>,
+    has_unmapped_columns: bool,
     /// For each mapped column, its index in `names`.
     field_indexes: Vec<Option<usize>>,
     /// The fingerprinted columns, each with its index in `names`.
@@ -54,7 +70,10 @@ pub struct ChunkBuilder {
 }
 
 impl<'a> TextReader<'a> {
-    pub fn new(input: impl Read + Send + 'a) -> Self {
+    pub fn new(input: impl Read + Send + 'a, options: &IngestOptions) -> Self {
+        let line_count = options.footer_lines.unwrap_or(0).into();
+        let input =
+            FooterFilter { input, line_count, held_bytes: Vec::new(), output: VecDeque::new() };
         Self { input: Box::new(input), remainder: Vec::new(), next_line: 1, is_at_end: false }
     }
 
@@ -98,6 +117,24 @@ impl<'a> TextReader<'a> {
     }
 }
 
+impl<R: Read> Read for FooterFilter<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Self { input, line_count, held_bytes, output } = self;
+        while output.is_empty() && input.take(BLOCK_SIZE_BYTES as u64).read_to_end(held_bytes)? > 0
+        {
+            let end = find_footer_start(held_bytes, *line_count);
+            if held_bytes.len() - end > MAX_ROW_SIZE_BYTES {
+                return Err(io::Error::other(format!(
+                    "{line_count} consecutive lines exceed {MAX_ROW_SIZE_BYTES} bytes, the limit of --footer-lines"
+                )));
+            }
+            let footer = held_bytes.split_off(end);
+            *output = std::mem::replace(held_bytes, footer).into();
+        }
+        output.read(buffer)
+    }
+}
+
 impl RowLayout {
     /// Describes rows with `names`. Each of `columns` comes with its index in `names`, if any.
     pub fn new<'a>(
@@ -116,7 +153,37 @@ impl RowLayout {
         if totals_rows == Some(TotalsRows::Keep) {
             roles.clear();
         }
-        Self { hashers: mapping.create_hashers(&names), names, roles, field_indexes }
+        let mut unmapped_indexes = 0..;
+        let column_bits = roles.iter().enumerate().map(|(field_index, &role)| {
+            let index = field_indexes.iter().position(|&index| index == Some(field_index));
+            let index = index.or_else(|| unmapped_indexes.next()).unwrap_or_default();
+            RowShape::get_column_bit(role, index)
+        });
+        let hashers = mapping.create_hashers(&names);
+        Self {
+            column_bits: column_bits.collect(),
+            has_unmapped_columns: (hashers.iter())
+                .any(|(_, hasher)| hasher.column_use == ColumnUse::Unmapped),
+            hashers,
+            names,
+            roles,
+            field_indexes,
+        }
+    }
+
+    /// Adapts the shapes to objects, whose unmapped keys after the first have no fixed position. An
+    /// object without any mapped key gets the shape of an empty row.
+    pub fn for_objects(mut self) -> Self {
+        let kept_count = usize::from(self.list_mapped_indexes().next().is_some());
+        for (bit, &role) in self.column_bits.iter_mut().zip(&self.roles).skip(kept_count) {
+            *bit *= u64::from(role != FieldRole::Unmapped);
+        }
+        self
+    }
+
+    /// Returns the indexes in `names` of the mapped columns.
+    pub fn list_mapped_indexes(&self) -> impl Iterator<Item = usize> {
+        self.field_indexes.iter().copied().flatten()
     }
 }
 
@@ -140,7 +207,7 @@ impl ChunkBuilder {
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
     ) {
-        if !layout.hashers.is_empty() && spans.iter().all(|span| get_text(span).is_empty()) {
+        if layout.has_unmapped_columns && spans.iter().all(|span| get_text(span).is_empty()) {
             return self.skip_rows(Notice::BlankRow, 1);
         }
         let position = Position::Line(line);
@@ -154,6 +221,10 @@ impl ChunkBuilder {
             }
         }
         self.chunk.positions.push(position);
+        if !roles.is_empty() {
+            let column_bits = &layout.column_bits[..roles.len()];
+            self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));
+        }
         let sums = self.chunk.sums.push_mut(FieldSums::default());
         for &(index, hasher) in &layout.hashers {
             hasher.add_field(sums, get_text(&spans[index]));
@@ -174,6 +245,18 @@ impl ChunkBuilder {
             ..self.chunk
         }
     }
+}
+
+/// Returns the offset of the last `line_count` lines of `bytes` that have more than delimiters.
+fn find_footer_start(bytes: &[u8], line_count: usize) -> usize {
+    let trimmed = bytes.trim_ascii_end();
+    let mut body = trimmed.strip_suffix(&[END_OF_FILE_MARK]).unwrap_or(bytes);
+    for _ in 0..line_count {
+        let last_index = body.iter().rposition(|byte| !b" \t\r\n,;|".contains(byte)).unwrap_or(0);
+        let line_break = memchr::memrchr2(b'\n', b'\r', &body[..last_index]);
+        body = &body[..line_break.map_or(0, |index| index + 1)];
+    }
+    body.len()
 }
 
 /// Returns the bytes of `span`.

@@ -122,9 +122,9 @@ fn names_line_column_and_cause_of_a_bad_value() {
         ("age", "forty", "expected a number"),
         ("age", "-", "expected a number"),
         ("service_date", "2023-02-29", "valid date"),
-        ("service_date", "1899-12-31", "from 1900-01-01"),
+        ("service_date", "1898-12-31", "from 1900-01-01"),
         ("sex", "X", "F, M, U"),
-        ("diagnosis_code", "E11.9 I10", "up to 8"),
+        ("diagnosis_code", "E11.9 I10", "an ICD-10 code"),
         ("ndc", &"9".repeat(500), "exceeds 400 bytes"),
         ("ndc", "314076.0", "written as a float"),
         ("smoker", "2", "true, false"),
@@ -164,7 +164,7 @@ fn reports_columns_that_are_not_stored() {
 
 #[test]
 fn names_the_cause_of_an_invalid_category() {
-    assert_error("ward\n\"A\nB\"\n", &["line 2", "control characters"]);
+    assert_error("age,ward\n1,\"A\nB\"\n", &["line 2", "control characters"]);
     assert_error(format!("ward\n{}\n", "é".repeat(33)), &["line 2", "exceeds 64 bytes"]);
 }
 

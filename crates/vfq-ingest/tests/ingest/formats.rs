@@ -130,7 +130,7 @@ fn every_format_and_spelling_gives_the_same_rows() {
         let rows = generate_rows(&mut random, row_count);
         let expected = Vec::from_iter(rows.iter().map(format_expected_row));
         for (index, write_file) in [write_csv, write_json_lines, write_parquet].iter().enumerate() {
-            let actual = load_values(write_file(&rows, &mut random), "");
+            let actual = load_values(write_file(&rows, &mut random), "--sentinel-dates keep");
             assert!(
                 actual.as_ref() == Ok(&expected),
                 "seed {seed}, format {index}: {:?}",
@@ -146,6 +146,7 @@ fn error_names_the_position_of_a_late_invalid_value() {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (mut rows, index) =
             (generate_rows(&mut random, 40_000), random.random_range(30_000..40_000));
+        rows.iter_mut().for_each(|row| row.day = row.day.clamp(1, 20_000));
         rows[index].code = Some("OVERLONGCODE".into());
         for write_file in [write_csv, write_json_lines] {
             let text = String::from_utf8(write_file(&rows, &mut random)).unwrap();

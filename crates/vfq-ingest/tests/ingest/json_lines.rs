@@ -23,7 +23,7 @@ fn reads_objects_with_any_keys_in_any_order() {
 fn numbers_are_exact_and_ignore_the_notation_of_strings() {
     let input = "{\"dispense_amount\": \"1.234,5\"}\n{\"dispense_amount\": 1.230}\n";
     assert_eq!(load_values(input, "--decimal-separator comma").unwrap(), ["1234.50", "1.23"]);
-    assert_error(r#"{"dispense_amount": 0.10000000000000000001}"#, &["line 1", "never rounded"]);
+    assert_error(r#"{"dispense_amount": 0.10000001}"#, &["line 1", "--round"]);
 }
 
 #[test]
@@ -54,4 +54,22 @@ fn names_the_line_of_a_malformed_object() {
         assert_error([b"{\"age\": 1}\n", line].concat(), &["line 2", cause]);
     }
     assert_error("[\n  {\"age\": 1}\n]", &["a JSON array", "jq"]);
+}
+
+#[test]
+fn selects_array_elements_by_index_or_by_a_member() {
+    let input = r#"{"code": {"coding": [{"system": "hl7.org/icd-10", "code": "I10"}]}, "ages": [[7]]}
+        {"code": {"coding": []}, "ages": [[8, 9]]}
+        {"code": {"coding": [{"system": "local", "code": "E11"}, {"system": "hl7.org/icd-10", "code": "E11.9"}]}}"#;
+    for (path, expected) in [
+        ("code.coding.0.code", ["I10|7", "8", "E11"]),
+        ("code.coding[1].code", ["7", "8", "E11.9"]),
+        ("code.coding[system=hl7.org/icd-10].code", ["I10|7", "8", "E11.9"]),
+    ] {
+        let flags = format!("--map diagnosis_code={path} --map age=ages[0][0]");
+        assert_eq!(load_values(input, &flags).unwrap(), expected);
+    }
+    let flags = "--map diagnosis_code=code.coding[system=local].code";
+    let message = load_values(input.replace("hl7.org/icd-10", "local"), flags).unwrap_err();
+    assert!(message.starts_with("line 3: more than one column"), "{message}");
 }

@@ -1,11 +1,17 @@
 //! Tests of the readers and of the comparison of files.
 
 mod csv;
+mod dates;
+mod footers;
 mod formats;
-mod identifiers;
+mod history_index;
 mod json_lines;
-mod overlap;
+mod keys;
+mod mappings;
+mod owner;
 mod parquet;
-mod store;
+mod released_loads;
+mod repeats;
 mod support;
 mod totals;
+mod values;

@@ -78,7 +78,8 @@ fn accepts_only_floats_that_stand_for_one_decimal() {
     assert_eq!([0.3, 999_999.99, f64::NAN].map(convert_double), ["0.30", "999999.99", ""]);
     assert_eq!(convert_float(12_345.67), "12345.67");
     assert_eq!(convert_value::<DoubleType>("double ndc", 314_076.0, ""), "314076");
-    assert_rejected(convert_double(0.1 + 0.2), "never rounded");
+    assert_eq!(convert_double(0.1 + 0.2), "0.30");
+    assert_rejected(convert_double(0.305), "--round");
     assert_rejected(convert_double(f64::INFINITY), "expected a number");
     assert_rejected(convert_float(500_000.01_f64 as f32), "32-bit float");
 }
@@ -94,7 +95,7 @@ fn utc_timestamp_needs_a_time_zone_and_a_local_one_does_not() {
         ("MILLIS,true", millisecond, "--time-zone UTC", "2024-02-01"),
         ("MICROS,true", millisecond * 1_000, "--time-zone America/Chicago", "2024-01-31"),
         ("NANOS,false", millisecond * 1_000_000, "--time-zone America/Chicago", "2024-02-01"),
-        ("MILLIS,false", -1, "", "1969-12-31"),
+        ("MILLIS,false", -1, "--sentinel-dates keep", "1969-12-31"),
     ] {
         assert_eq!(convert_timestamp(kind, value, flags), expected, "{kind} {flags}");
     }
@@ -122,7 +123,7 @@ fn converts_dates_texts_and_booleans() {
     assert_eq!(convert_value::<BoolType>("boolean smoker", false, ""), "false");
     assert_rejected(convert_value::<Int32Type>("int32 age (DATE)", 1, ""), "expected a number");
     assert_rejected(
-        convert_value::<Int32Type>("int32 service_date (DATE)", i32::MAX, ""),
+        convert_value::<Int32Type>("int32 service_date (DATE)", i32::MAX, "--sentinel-dates keep"),
         "to 2099-12-31",
     );
 }

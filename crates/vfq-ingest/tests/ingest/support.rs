@@ -22,6 +22,12 @@ pub fn list_attributes() -> Vec<(AttributeId, Attribute)> {
     (0..).map(AttributeId).zip(build_base_schema().into_iter().chain(announced)).collect()
 }
 
+/// Returns a file of the space-separated `rows`, each of which is `CLAIM,DAY_OF_MONTH,AMOUNT`.
+pub fn format_claims(rows: &str) -> String {
+    let rows = rows.split_whitespace().map(|row| row.replacen(',', ",2026-03-", 1) + "\n");
+    format!("claim_id,service_date,dispense_amount\n{}", String::from_iter(rows))
+}
+
 pub fn open_reader<'a>(
     input: &'a [u8],
     options: &IngestOptions,

@@ -2,12 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::ops::Range;
 use std::process::{Child, Command, Stdio};
 
-use chrono::NaiveDate;
-
-use crate::harness::wait_until;
+use crate::harness::{run_vfq, wait_until};
 use crate::owner::{Clinic, TOTALS_SQL};
 
 /// A command that is killed when its test ends.
@@ -61,8 +58,12 @@ fn format_csv(visits: impl IntoIterator<Item = u64>) -> String {
 }
 
 fn format_json_lines(visits: impl IntoIterator<Item = u64>) -> String {
-    let format_visit =
-        |visit| format!("{{\"dispense_amount\": {visit}.0, \"age\": {}}}\n", visit % 100);
+    let format_visit = |visit| {
+        format!(
+            "{{\"patient\": \"Secret Name\", \"dispense_amount\": {visit}.0, \"age\": {}}}\n",
+            visit % 100
+        )
+    };
     visits.into_iter().map(format_visit).collect()
 }
 
@@ -70,20 +71,27 @@ fn format_json_lines(visits: impl IntoIterator<Item = u64>) -> String {
 fn repeated_rows_count_once_in_any_format_order_and_file() {
     let clinic = Clinic::start();
     clinic.assert_load("a.csv", &format_csv(0..100), "loaded 100 rows");
-    clinic.assert_load("b.jsonl", &format_json_lines((0..100).rev()), "nothing was added");
+    clinic.assert_load("b.jsonl", &format_json_lines(0..100), "nothing was added");
     clinic.assert_load("c.csv", &format_csv(0..101), "loaded 1 rows");
-    clinic.assert_load("d.csv", &format_csv((0..200).rev()), "skipped 101 rows that repeat");
-    clinic.assert_load("e.csv", &format_csv(0..50), "nothing was added");
-    clinic.assert_load("f.csv", &format_csv(200..300), "loaded 100 rows");
-    clinic.assert_visits(300);
-
-    let rolling_window = format_csv(250..400);
-    clinic.ingest_text("", &rolling_window).assert_failure(2, "a corrected row would count twice");
-    clinic.ingest_text("--repeated-rows skip", &rolling_window).assert_success();
-    for content in [format_csv(0..500), format_json_lines(0..500)] {
+    clinic.assert_load("d.csv", &format_csv(101..300), "loaded 199 rows");
+    for (content, expected_text) in [
+        (format_csv((0..50).rev()), "nothing was added"),
+        (format_csv(250..400), "skipped 50 rows"),
+    ] {
+        clinic.ingest_text("", &content).assert_failure(2, "50 of its rows, from line 2 on");
+        let output = clinic.ingest_text("--repeated-rows skip", &content);
+        assert!(output.assert_success().stdout.contains(expected_text), "{output:?}");
+    }
+    for (content, exit_code, expected_text) in [
+        (format_csv(250..500), 0, ""),
+        (format_json_lines(250..500), 0, ""),
+        ("dispense_amount\n46".into(), 2, "it ends inside a line"),
+        ("dispense_amount\nmuch\n".into(), 2, "line 2"),
+    ] {
         let mut command = clinic.spawn_command("ingest -");
         command.0.stdin.take().unwrap().write_all(content.as_bytes()).unwrap();
-        assert!(command.0.wait().unwrap().success());
+        assert_eq!(command.0.wait().unwrap().code(), Some(exit_code));
+        clinic.wait_for_log(expected_text);
     }
     clinic.assert_visits(500);
     let loads = clinic.run_command("loads").stdout;
@@ -93,76 +101,70 @@ fn repeated_rows_count_once_in_any_format_order_and_file() {
 }
 
 #[test]
-fn excerpts_unions_of_tiny_files_and_truncated_pipes_add_nothing() {
+fn key_tells_repeated_records_from_equal_ones_also_after_a_reload() {
     let clinic = Clinic::start();
-    for first_visit in (0..20).step_by(2) {
-        let content = format_json_lines(first_visit..first_visit + 2);
-        clinic.assert_load(&format!("{first_visit}.jsonl"), &content, "loaded 2 rows");
-    }
-    clinic.assert_load("union.csv", &format_csv(0..20), "nothing was added");
-    clinic.assert_load("year.csv", &format_csv(20..10_000), "loaded 9980 rows");
-    clinic.assert_load("month.csv", &format_csv(3_000..3_100), "nothing was added");
-    clinic.assert_load(
-        "narrow.csv",
-        &format_csv(20..10_000).replace("age", "years"),
-        "nothing was added",
-    );
-    let scattered_overlap = format_csv((5_000..15_000).step_by(7));
-    clinic.ingest_text("", &scattered_overlap).assert_failure(2, "715 of its 1429 rows");
-
-    let mut command = clinic.spawn_command("ingest -");
-    command.0.stdin.take().unwrap().write_all(b"dispense_amount\n46").unwrap();
-    assert_eq!(command.0.wait().unwrap().code(), Some(2));
-    clinic.wait_for_log("it ends inside a line");
-    clinic.assert_visits(10_000);
-}
-
-#[test]
-fn export_that_repeats_two_dates_adds_the_others_even_with_a_new_column() {
-    // Ten visits a day, ordered by patient.
-    let format_export = |days: Range<u64>| {
-        let visits = (0..10).flat_map(|patient| days.clone().map(move |day| day * 10 + patient));
-        let rows = visits.map(|visit| {
-            let date = NaiveDate::from_yo_opt(2025, visit as u32 / 10 + 1).unwrap();
-            format!("{date},{},{visit}\n", visit % 10)
-        });
-        format!("service_date,age,dispense_amount\n{}", String::from_iter(rows))
-    };
-    let clinic = Clinic::start();
-    clinic.assert_load("a.csv", &format_export(0..90).replace("age", "years"), "loaded 900 rows");
-    for days in [88..180, 178..270] {
-        clinic.assert_load("b.csv", &format_export(days), "skipped 20 rows");
-    }
-    clinic.assert_load("b.csv", &format_export(270..360), "loaded 900 rows");
-    clinic.assert_visits(3_600);
-}
-
-#[test]
-fn identifiers_tell_repeated_records_from_equal_ones_also_after_a_reload() {
-    let clinic = Clinic::start();
-    let files = [
-        ("a.csv", "claim_id,sex\nSecret1,F\nSecret2,F\nSecret3,M\n", "loaded 3 rows"),
-        ("b.csv", "claim_id,sex\nSecret4,F\n", "loaded 1 rows"),
-        ("c.csv", "claim_id,sex\nSecret5,F\nSecret2,F\n", "and skipped 1 rows"),
-    ];
-    files.into_iter().for_each(|(name, content, text)| clinic.assert_load(name, content, text));
+    let ingest_claims =
+        |rows| clinic.ingest_text("--id-column claim_id", &format!("claim_id,sex\n{rows}\n"));
+    let files = ["K1,F\nK2,F\nK3,M", "K4,F", "K5,F\nK2,F"];
+    files.into_iter().for_each(|rows| _ = ingest_claims(rows).assert_success());
+    // The index of the lost rows remains.
     clinic.kill_process();
-    clinic.delete_data();
-    for ((name, ..), exit_code) in files.into_iter().zip([5, 5, 0]) {
-        clinic
-            .run_command(&format!("ingest {}", clinic.0.get_path(name)))
-            .assert_exit_code(exit_code);
+    fs::remove_file(clinic.0.get_path("data/clinic/rows")).unwrap();
+    for (rows, exit_code) in files.into_iter().zip([5, 5, 0]) {
+        ingest_claims(rows).assert_exit_code(exit_code);
+        ingest_claims(rows).assert_exit_code(exit_code);
     }
     clinic.start_process();
-    clinic.assert_load("d.csv", "sex,claim_id\nF,Secret5\n", "nothing was added");
+    assert!(ingest_claims("K5,F").assert_success().stdout.contains("nothing was added"));
+    ingest_claims("K6,F\nK5,M").assert_failure(2, "stored records with other values");
+    ingest_claims("K6,F\nK6,F").assert_failure(2, "line 3 has the same");
+    assert_eq!(clinic.0.query_rows(TOTALS_SQL)[0][0], 5);
+}
 
-    let same_values = "sex\nF\n";
-    clinic.ingest_text("", same_values).assert_failure(2, "No reliable identifier tells");
-    for (action, expected_text) in [("skip", "nothing was added"), ("keep", "loaded 1 rows")] {
-        let output = clinic.ingest_text(&format!("--repeated-rows {action}"), same_values);
-        assert!(output.assert_success().stdout.contains(expected_text), "{output:?}");
+#[test]
+fn same_bytes_are_refused_if_other_options_give_values_that_were_not_stored() {
+    let (clinic, content) = (Clinic::start(), "service_date,paid,age\n01/02/2026,5,40\n");
+    let mapping = clinic.0.get_path("map.toml");
+    let first_file = content.replace("01/", "27/");
+    clinic.ingest_text(&format!("--save-mapping {mapping}"), &first_file).assert_success();
+    clinic.ingest_text(&format!("--mapping {mapping}"), content).assert_success();
+    for (flags, expected_text) in [
+        ("--map dispense_amount=paid", "already loaded without [\"dispense_amount\"]"),
+        ("--map dispense_amount=payed", "there is no column"),
+        ("--date-order month-first", "options that gave other values"),
+    ] {
+        clinic.ingest_text(flags, content).assert_failure(2, expected_text);
     }
-    assert_eq!(clinic.0.query_rows(TOTALS_SQL)[0][0], 6);
+    for flags in ["", "--map age=age", "--date-order month-first --changed-rows skip"] {
+        assert!(
+            clinic.ingest_text(flags, content).assert_success().stdout.contains("already loaded")
+        );
+    }
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id = 1 AND service_date >= '2026-02-01'";
+    assert_eq!(clinic.0.query_rows(sql)[0][0], 2);
+}
+
+#[test]
+fn wrong_file_is_taken_back_only_by_a_logged_reset_and_a_reload() {
+    let clinic = Clinic::start();
+    let [first_file, right_file, wrong_file] = [0..10, 10..20, 110..120].map(format_csv);
+    clinic.ingest_text("", &first_file).assert_success();
+    clinic.ingest_text("", &wrong_file).assert_success();
+
+    // The owner cannot replace the rows by itself.
+    clinic.kill_process();
+    clinic.delete_data();
+    clinic.ingest_text("", &first_file).assert_failure(5, "are missing");
+    clinic.ingest_text("", &right_file).assert_failure(2, "differ from the committed ones");
+
+    clinic.delete_data();
+    let output = run_vfq(["owner", "reset", "1", "--config", &clinic.0.get_path("steward.toml")]);
+    assert!(output.assert_success().stdout.contains("reset owner 1 at log index"), "{output:?}");
+    clinic.start_process();
+    clinic.ingest_text("", &first_file).assert_success();
+    clinic.ingest_text("", &right_file).assert_success();
+    clinic.assert_visits(20);
+    clinic.run_command("audit").assert_success();
 }
 
 #[test]

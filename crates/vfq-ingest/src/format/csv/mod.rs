@@ -6,14 +6,15 @@ use std::cmp::Reverse;
 
 use rayon::prelude::*;
 
-use self::records::{Record, RecordReader, find_last_record_end};
+use self::records::{Dialect, Record, RecordReader, find_last_record_end};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
-use crate::IngestOptions;
 use crate::error::IngestError;
 use crate::field::{Field, FieldDecoder};
+use crate::footer::is_label;
 use crate::mapping::{MappedColumn, Mapping};
 use crate::notice::Notice;
+use crate::{IngestOptions, Quotes};
 
 /// The maximum number of non-blank title rows above the header.
 const MAX_TITLE_ROW_COUNT: usize = 20;
@@ -29,7 +30,9 @@ pub struct CsvSource<'a> {
 
 struct Header {
     line: u64,
-    delimiter: u8,
+    dialect: Dialect,
+    /// Whether the user has not declared what quotes mean.
+    checks_quotes: bool,
     layout: RowLayout,
     /// The number of fields, not counting the empty ones that trailing delimiters produce.
     named_field_count: usize,
@@ -49,17 +52,20 @@ impl<'a> CsvSource<'a> {
     ) -> Result<Self, IngestError> {
         let delimiters =
             options.delimiter.map_or(DETECTABLE_DELIMITERS.into(), |given| vec![given.0]);
+        let has_quoting = options.quotes != Some(Quotes::Literal);
         let candidates = delimiters.into_iter().flat_map(|delimiter| {
-            read_first_rows(sample, delimiter)
+            let dialect = Dialect { delimiter, has_quoting };
+            read_first_rows(sample, dialect)
                 .into_iter()
-                .map(move |(line, names)| (line, names, delimiter))
+                .map(move |(line, names)| (line, names, dialect))
         });
-        let (line, names, delimiter) = candidates
+        let (line, names, dialect) = candidates
             .min_by_key(|(line, names, _)| {
                 (mapping.list_missing_columns(names).len(), *line, Reverse(names.len()))
             })
             .ok_or_else(|| {
-                let mut records = RecordReader::new(sample, 1, b',');
+                let mut records =
+                    RecordReader::new(sample, 1, Dialect { delimiter: b',', has_quoting });
                 records.read_record().err().unwrap_or(IngestError::EmptyFile)
             })?;
         let columns = (mapping.select_columns(&names))
@@ -71,7 +77,13 @@ impl<'a> CsvSource<'a> {
         Ok(Self {
             reader,
             columns: columns.into_iter().map(|(_, column)| column).collect(),
-            header: Header { line, delimiter, layout, named_field_count },
+            header: Header {
+                line,
+                dialect,
+                checks_quotes: options.quotes.is_none(),
+                layout,
+                named_field_count,
+            },
             field_count: None,
         })
     }
@@ -90,10 +102,10 @@ impl FieldSource for CsvSource<'_> {
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
         let (header, column_count) = (&self.header, self.columns.len());
         let blocks =
-            self.reader.read_blocks(|bytes| find_last_record_end(bytes, header.delimiter))?;
+            self.reader.read_blocks(|bytes| find_last_record_end(bytes, header.dialect))?;
         let parse_block = |TextBlock { first_line, bytes }| {
             let (mut chunk, mut first_row) = (ChunkBuilder::new(column_count), None);
-            let mut records = RecordReader::new(&bytes, first_line, header.delimiter);
+            let mut records = RecordReader::new(&bytes, first_line, header.dialect);
             let error = header.push_records(&mut records, &mut chunk, &mut first_row).err();
             chunk.skip_rows(Notice::BlankRow, records.empty_line_count);
             (chunk.finish(records.buffer, error), first_row)
@@ -113,7 +125,7 @@ impl FieldSource for CsvSource<'_> {
     }
 
     fn is_comma_delimited(&self) -> bool {
-        self.header.delimiter == b','
+        self.header.dialect.delimiter == b','
     }
 }
 
@@ -125,7 +137,10 @@ impl Header {
         first_row: &mut FirstRow,
     ) -> Result<(), IngestError> {
         while let Some(record) = records.read_record()? {
-            let Record { line, buffer, spans } = record;
+            let Record { line, buffer, spans, .. } = record;
+            if self.checks_quotes && line >= self.line {
+                self.check_enclosed_lines(record)?;
+            }
             if record.is_blank() {
                 chunk.skip_rows(Notice::BlankRow, 1);
             } else if line <= self.line {
@@ -138,6 +153,31 @@ impl Header {
             }
         }
         Ok(())
+    }
+
+    /// Rejects a record whose first line and a later one could both be rows: they have enough
+    /// delimiters, and no text where the record has a mapped number, date or code.
+    fn check_enclosed_lines(&self, record: Record<'_>) -> Result<(), IngestError> {
+        let Some(first_break) = memchr::memchr2(b'\n', b'\r', record.text) else { return Ok(()) };
+        let own_fields = Vec::from_iter(record.fields());
+        let has_digit = |index: usize| {
+            own_fields.get(index).is_some_and(|field| field.iter().any(u8::is_ascii_digit))
+        };
+        let could_be_row = |line: &[u8]| {
+            let fields = Vec::from_iter(line.split(|&byte| byte == self.dialect.delimiter));
+            fields.len() >= self.named_field_count
+                && !(self.layout.list_mapped_indexes())
+                    .any(|index| has_digit(index) && is_label(fields[index].trim_ascii()))
+        };
+        let (first_line, later_lines) = record.text.split_at(first_break);
+        if !could_be_row(first_line)
+            || !later_lines.split(|byte| b"\r\n".contains(byte)).any(could_be_row)
+        {
+            return Ok(());
+        }
+        let line_break = if record.text.contains(&b'\n') { b'\n' } else { b'\r' };
+        let last_line = record.line + memchr::memchr_iter(line_break, record.text).count() as u64;
+        Err(IngestError::StrayQuote { line: record.line, last_line })
     }
 
     /// Rejects a row whose fields may have shifted. Surplus fields must be empty, and present in
@@ -156,8 +196,8 @@ impl Header {
 }
 
 /// Returns the line and the fields of each row that can be the header.
-fn read_first_rows(sample: &[u8], delimiter: u8) -> Vec<(u64, Vec<String>)> {
-    let mut reader = RecordReader::new(sample, 1, delimiter);
+fn read_first_rows(sample: &[u8], dialect: Dialect) -> Vec<(u64, Vec<String>)> {
+    let mut reader = RecordReader::new(sample, 1, dialect);
     let mut rows = Vec::new();
     while rows.len() <= MAX_TITLE_ROW_COUNT {
         match reader.read_record() {

@@ -7,11 +7,21 @@ use csv_core::ReadRecordResult;
 use crate::error::IngestError;
 use crate::format::text::get_span;
 
+/// The characters that separate fields.
+#[derive(Clone, Copy)]
+pub struct Dialect {
+    pub delimiter: u8,
+    /// False if quotes are ordinary characters.
+    pub has_quoting: bool,
+}
+
 /// One CSV record.
 #[derive(Clone, Copy)]
 pub struct Record<'a> {
     /// The 1-based line on which the record starts.
     pub line: u64,
+    /// The record as it is written, without its final line break.
+    pub text: &'a [u8],
     pub buffer: &'a [u8],
     /// The range in `buffer` of each field, without quotes and ASCII padding.
     pub spans: &'a [Range<u32>],
@@ -43,8 +53,11 @@ impl<'a> Record<'a> {
 }
 
 impl<'a> RecordReader<'a> {
-    pub fn new(input: &'a [u8], first_line: u64, delimiter: u8) -> Self {
-        let mut parser = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
+    pub fn new(input: &'a [u8], first_line: u64, dialect: Dialect) -> Self {
+        let mut parser = csv_core::ReaderBuilder::new()
+            .delimiter(dialect.delimiter)
+            .quoting(dialect.has_quoting)
+            .build();
         parser.set_line(first_line);
         Self {
             buffer: vec![0; input.len() + 1],
@@ -70,8 +83,9 @@ impl<'a> RecordReader<'a> {
         if self.input.is_empty() {
             return Ok(None);
         }
-        let record_start = self.buffer_length;
+        let (input, record_start) = (self.input, self.buffer_length);
         let field_count = self.unquote_fields(line)?;
+        let ([text @ .., b'\n' | b'\r'] | text) = &input[..input.len() - self.input.len()];
         let mut field_start = record_start;
         self.spans.clear();
         self.spans.extend(self.field_ends[..field_count].iter().map(|&end| {
@@ -80,7 +94,7 @@ impl<'a> RecordReader<'a> {
             let start = end - self.buffer[start..end].trim_ascii_start().len();
             start as u32..(start + self.buffer[start..end].trim_ascii_end().len()) as u32
         }));
-        Ok(Some(Record { line, buffer: &self.buffer, spans: &self.spans }))
+        Ok(Some(Record { line, text, buffer: &self.buffer, spans: &self.spans }))
     }
 
     /// Copies the fields of the record on `line` to the buffer, and returns their number.
@@ -120,11 +134,14 @@ impl<'a> RecordReader<'a> {
 ///
 /// It follows only the quotes, which is much faster than parsing. A wrong result could not cause a
 /// misread: [`RecordReader`] rejects input that ends inside a quoted field.
-pub fn find_last_record_end(bytes: &[u8], delimiter: u8) -> Option<usize> {
+pub fn find_last_record_end(
+    bytes: &[u8],
+    Dialect { delimiter, has_quoting }: Dialect,
+) -> Option<usize> {
     // A final `\r` is not taken as an end, since its `\n` may follow.
     let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
     let (mut unquoted_ranges, mut unquoted_start) = (Vec::new(), Some(0));
-    for index in memchr::memchr_iter(b'"', bytes) {
+    for index in memchr::memchr_iter(b'"', bytes).filter(|_| has_quoting) {
         match unquoted_start {
             None => unquoted_start = Some(index + 1),
             Some(start)

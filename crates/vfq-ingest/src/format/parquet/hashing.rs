@@ -20,7 +20,7 @@ pub fn plan_hashing(
             ColumnType::Text
         }
         (Ok(ColumnType::Timestamp { .. } | ColumnType::Text) | Err(_), _) => ColumnType::Text,
-        (_, ColumnUse::Date) => return None,
+        (_, ColumnUse::Date) if !hasher.is_key => return None,
         (Ok(column_type), _) => column_type,
     };
     Some((hasher, column_type))

@@ -21,12 +21,12 @@ pub use self::panics::set_decoder_panic_handler;
 use self::records::RecordFilter;
 use self::values::check_row_count;
 use super::{FieldChunk, FieldSource};
+use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::FieldDecoder;
 use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
 use crate::totals::FieldRole;
-use crate::{IngestOptions, TotalsRows};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;
 
@@ -35,7 +35,8 @@ pub struct ParquetSource {
     names: Vec<String>,
     /// The mapped columns, each with its index in `names`.
     columns: Vec<(usize, MappedColumn, ColumnType)>,
-    /// The fingerprinted columns other than lists, each with its index in `names`.
+    /// The fingerprinted columns other than lists, the unmapped ones first, each with its index in
+    /// `names`.
     hashed_columns: Vec<(usize, FieldHasher, ColumnType)>,
     /// The readers of `columns` and then of `hashed_columns` in the current row group.
     readers: Vec<PageDecoder>,
@@ -73,13 +74,14 @@ impl ParquetSource {
                 Some((index, hasher, column_type))
             });
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
-        let hashed_columns = Vec::from_iter(hashed_columns);
-        let mut filter = RecordFilter::default();
-        filter.keeps_totals_rows = options.totals_rows == Some(TotalsRows::Keep);
+        let mut hashed_columns = Vec::from_iter(hashed_columns);
+        let mut filter = RecordFilter::new(options, file.metadata().file_metadata().num_rows());
         for (_, column, column_type) in &columns {
             filter.add_column(&column.name, FieldRole::of_column(column), column_type);
         }
-        for (index, _, column_type) in &hashed_columns {
+        let is_mapped = |index: usize| columns.iter().any(|column| column.0 == index);
+        hashed_columns.sort_by_key(|&(index, ..)| is_mapped(index));
+        for (index, _, column_type) in hashed_columns.iter().filter(|column| !is_mapped(column.0)) {
             filter.add_column(&names[*index], FieldRole::Unmapped, column_type);
         }
         Ok(Self {

@@ -3,30 +3,56 @@
 use rayon::prelude::*;
 
 use super::column_type::ColumnType;
+use crate::error::Position;
 use crate::field::FieldColumn;
+use crate::footer::RowShape;
 use crate::format::FieldChunk;
 use crate::notice::Notice;
 use crate::selection::remove_items;
 use crate::totals::{FieldRole, LabeledRow, find_label};
+use crate::{IngestOptions, TotalsRows};
 
 /// The columns of a chunk: the mapped ones, then the unmapped ones.
-#[derive(Default)]
 pub struct RecordFilter {
     names: Vec<String>,
     roles: Vec<FieldRole>,
     types: Vec<ColumnType>,
-    pub keeps_totals_rows: bool,
+    column_bits: Vec<u64>,
+    keeps_totals_rows: bool,
+    /// The last row before the declared footer.
+    last_position: Position,
 }
 
 impl RecordFilter {
+    pub fn new(options: &IngestOptions, row_count: i64) -> Self {
+        let footer_row_count = options.footer_lines.unwrap_or(0).into();
+        Self {
+            names: Vec::new(),
+            roles: Vec::new(),
+            types: Vec::new(),
+            column_bits: Vec::new(),
+            keeps_totals_rows: options.totals_rows == Some(TotalsRows::Keep),
+            last_position: Position::Row(
+                row_count.cast_unsigned().saturating_sub(footer_row_count),
+            ),
+        }
+    }
+
     pub fn add_column(&mut self, name: &str, role: FieldRole, column_type: &ColumnType) {
+        let is_mapped = |role: FieldRole| role != FieldRole::Unmapped;
+        let index = self.roles.iter().filter(|&&other| is_mapped(other) == is_mapped(role)).count();
+        self.column_bits.push(RowShape::get_column_bit(role, index));
         self.names.push(name.to_owned());
         self.roles.push(role);
         self.types.push(column_type.clone());
     }
 
-    /// Leaves only records in `chunk`. A row of NULLs is one, unless it has `unmapped_columns` too.
-    pub fn filter_rows(&self, chunk: &mut FieldChunk, unmapped_columns: &[FieldColumn]) {
+    /// Leaves only records in `chunk`. A row of NULLs is one, unless it has unmapped columns too.
+    /// Those are the first of `hashed_columns`.
+    pub fn filter_rows(&self, chunk: &mut FieldChunk, hashed_columns: &[FieldColumn]) {
+        let unmapped_columns = &hashed_columns[..self.names.len() - chunk.columns.len()];
+        let record_count =
+            chunk.positions.partition_point(|&position| position <= self.last_position);
         let columns = Vec::from_iter(chunk.columns.iter().chain(unmapped_columns));
         // Of a typed value, it only matters whether it is a number or a date.
         let get_text = |index: usize, row_index| match (
@@ -38,13 +64,19 @@ impl RecordFilter {
             _ => b"0",
         };
         let roles = if self.keeps_totals_rows { &[] } else { &self.roles[..] };
-        let special_rows = (0..chunk.positions.len()).into_par_iter().filter_map(|row_index| {
+        let special_rows = (0..record_count).into_par_iter().filter_map(|row_index| {
             let is_blank = !unmapped_columns.is_empty()
                 && (0..columns.len()).all(|index| get_text(index, row_index).is_empty());
             let label = find_label(roles, |index| get_text(index, row_index));
             (is_blank || label.is_some()).then_some((row_index, label))
         });
-        let mut is_removed = vec![false; chunk.positions.len()];
+        if !self.keeps_totals_rows {
+            let build_shape =
+                |row_index| RowShape::new(&self.column_bits, |index| get_text(index, row_index));
+            chunk.shapes = (0..record_count).into_par_iter().map(build_shape).collect();
+        }
+        let mut is_removed = vec![false; record_count];
+        is_removed.resize(chunk.positions.len(), true);
         for (row_index, label) in special_rows.collect::<Vec<_>>() {
             is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
             let notice = label.map_or(Notice::BlankRow, |_| Notice::TotalsRow);
@@ -58,6 +90,7 @@ impl RecordFilter {
         }
         if is_removed.contains(&true) {
             remove_items(&mut chunk.positions, &is_removed);
+            remove_items(&mut chunk.shapes, &is_removed);
             remove_items(&mut chunk.sums, &is_removed);
             chunk.columns.iter_mut().for_each(|column| match column {
                 FieldColumn::Plain(fields) => remove_items(&mut fields.spans, &is_removed),

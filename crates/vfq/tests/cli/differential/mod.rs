@@ -141,7 +141,8 @@ fn start_cluster(seed: u64, columns: &[Column], rng: &mut impl Rng) -> TestClust
         }
     }
     write_random_rows(&rows, columns, 1_000, rng);
-    run_vfq(["owner", "ingest", "--config", &config, &rows]).assert_success();
+    run_vfq(["owner", "ingest", "--sentinel-dates=keep", "--config", &config, &rows])
+        .assert_success();
     let flags = ["--min-coverage", "1", "--save", &answer];
     cluster.run_query(&flags, "SELECT COUNT(*) FROM records").assert_success();
     cluster

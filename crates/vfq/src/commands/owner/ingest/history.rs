@@ -1,97 +1,140 @@
-//! The files that an owner has loaded, and access to their rows for the comparison with a new file.
+//! Connects the search for repeated rows to the owner and to the input.
 //!
-//! A file's profile and fingerprints are committed with its rows, so no crash separates them.
+//! A file's profile and hashes are committed with its rows, so no crash separates them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::path::Path;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use vfq_core::ids::AttributeId;
-use vfq_files::FileFormat;
-use vfq_ingest::overlap::{EarlierFile, Overlap, RowScanner, find_overlap};
-use vfq_ingest::{Identifiers, SourceBatch};
-use vfq_owner::{ControlClient, LoadDescription, StoredLoad};
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::Attribute;
+use vfq_ingest::repeats::{EarlierLoad, FileLoad, FileProfile, History, LoadError};
+use vfq_ingest::{FileColumns, SourceBatch};
+use vfq_owner::{ControlClient, LoadDescription, OwnerConfig};
 
-use super::input::{Input, Schema};
+use super::input::{Input, ReadReport, Schema};
 use crate::commands::owner::classify_error;
 use crate::exit::{CommandResult, Failure};
 
-/// The format of the summary with which a file's load is committed.
-pub const PROFILE_FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 4 };
-
-/// The earlier files and their loads, in the same order.
-#[derive(Default)]
-pub struct FileHistory {
-    files: Vec<EarlierFile>,
-    loads: Vec<StoredLoad>,
+/// An input and the owner that is to store it.
+pub struct InputLoad<'a> {
+    pub client: &'a mut ControlClient,
+    pub config: &'a OwnerConfig,
+    pub input: &'a Input,
+    pub schema: Schema,
+    /// What the latest reading of `input` has found.
+    pub report: ReadReport,
 }
 
-struct Scanner<'a> {
-    client: &'a mut ControlClient,
-    input: &'a Input,
-    schema: &'a Schema,
-}
-
-impl FileHistory {
-    /// Lists the files before any missing row, so that a reload decides as the first load did.
-    pub async fn fetch(client: &mut ControlClient, input: &Input) -> CommandResult<Self> {
-        let mut history = Self::default();
-        let loads = client.list_loads(0).await.map_err(classify_error)?;
-        let replaced_index = loads.iter().rposition(|load| input.has_path(&load.name));
-        for (index, LoadDescription { stored, name, summary, .. }) in loads.into_iter().enumerate()
-        {
-            if !summary.is_empty() {
-                let profile = (PROFILE_FORMAT.decode(&summary))
-                    .map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?;
-                let (is_replaced, stored_rows) =
-                    (replaced_index == Some(index), stored.rows.clone());
-                history.files.push(EarlierFile { name, is_replaced, stored_rows, profile });
-                history.loads.push(stored);
-            }
-        }
-        Ok(history)
+impl InputLoad<'_> {
+    /// Describes the load that holds `row_index`.
+    pub async fn describe_load(&mut self, row_index: u64) -> CommandResult<LoadDescription> {
+        let mut loads = self.client.describe_loads(&[row_index]).await.map_err(classify_error)?;
+        Ok(loads.pop().flatten().with_context(|| format!("row {row_index} is not stored"))?)
     }
 
-    /// Compares `input` with the earlier files.
-    pub async fn find_overlap(
-        &self,
-        client: &mut ControlClient,
-        input: &Input,
-        schema: &Schema,
-    ) -> CommandResult<Overlap> {
-        find_overlap(&mut Scanner { client, input, schema }, &self.files).await
-    }
-
-    /// Returns the load and the name of the file with `file_index`.
-    pub fn get_load(&self, file_index: usize) -> (StoredLoad, &str) {
-        (self.loads[file_index].clone(), &self.files[file_index].name)
-    }
-}
-
-impl RowScanner for Scanner<'_> {
-    type Error = Failure;
-
-    async fn scan_file(
+    /// Reads the input. The outer error is the owner's, and the inner one is the input's.
+    pub async fn read_input(
         &mut self,
         mut visit: impl FnMut(&SourceBatch),
-    ) -> CommandResult<Option<Identifiers>> {
-        let reading = self.input.read_batches(self.schema, async |batch| {
+    ) -> CommandResult<anyhow::Result<()>> {
+        let reading = self.input.read_batches(&self.schema, &mut self.report, async |batch| {
             visit(&batch);
-            // The owner aborts the load of a silent client.
+            // The owner disconnects a silent client.
             self.client.get_status().await.map(drop).map_err(classify_error)
         });
-        Ok(reading.await?.identifiers)
+        reading.await
     }
 
-    async fn scan_stored_rows(
+    pub fn report_error(&self, error: LoadError<Failure>) -> Failure {
+        match error {
+            LoadError::Access(failure) => failure,
+            LoadError::Refused(refusal) => self.input.report_error(refusal.into()),
+            LoadError::DamagedIndex(error) => {
+                anyhow!(error).context("cannot read the index of earlier files").into()
+            }
+        }
+    }
+
+    fn finish_reading(&self, result: anyhow::Result<()>) -> CommandResult<FileColumns> {
+        result.map_err(|error| self.input.report_error(error))?;
+        Ok(self.report.columns.clone())
+    }
+}
+
+impl History for InputLoad<'_> {
+    type Error = Failure;
+
+    fn attributes(&self) -> &[(AttributeId, Attribute)] {
+        &self.schema.attributes
+    }
+
+    fn index_directory(&self) -> &Path {
+        &self.config.data_directory
+    }
+
+    fn has_space_for(&self, size_bytes: u64) -> bool {
+        self.config.has_space_for_cache(size_bytes)
+    }
+
+    async fn list_loads(&mut self, row_index: u64) -> CommandResult<Vec<EarlierLoad>> {
+        let loads = self.client.list_loads(row_index).await.map_err(classify_error)?;
+        loads.into_iter().map(decode_load).collect()
+    }
+
+    async fn describe_loads(
+        &mut self,
+        row_indexes: &[u64],
+    ) -> CommandResult<Vec<Option<EarlierLoad>>> {
+        let loads = self.client.describe_loads(row_indexes).await.map_err(classify_error)?;
+        loads.into_iter().map(|load| load.map(decode_load).transpose()).collect()
+    }
+
+    async fn scan_rows(
         &mut self,
         rows: Range<u64>,
         attributes: &BTreeSet<AttributeId>,
-        mut visit: impl FnMut(&SourceBatch),
+        visit: impl FnMut(RowBatch, Vec<u64>),
     ) -> CommandResult {
-        let visit_batch = |rows, fingerprints| {
-            visit(&SourceBatch { rows, fingerprints, identifier_hashes: Vec::new() })
-        };
-        self.client.read_rows(rows, attributes, visit_batch).await.map_err(classify_error)
+        self.client.read_rows(rows, attributes, visit).await.map_err(classify_error)
     }
+}
+
+impl FileLoad for InputLoad<'_> {
+    async fn scan_file(&mut self, visit: impl FnMut(&SourceBatch)) -> CommandResult<FileColumns> {
+        let result = self.read_input(visit).await?;
+        self.finish_reading(result)
+    }
+
+    async fn append_file(
+        &mut self,
+        mut select: impl FnMut(SourceBatch) -> (RowBatch, Vec<u64>),
+    ) -> CommandResult<FileColumns> {
+        let reading = self.input.read_batches(&self.schema, &mut self.report, async |batch| {
+            let (rows, hashes) = select(batch);
+            let result = self.client.append_rows(rows, hashes).await;
+            result.map_err(|error| self.input.report_refusal(error))
+        });
+        let result = reading.await?;
+        self.finish_reading(result)
+    }
+
+    async fn starts_with_file(
+        &mut self,
+        earlier: &EarlierLoad,
+        line_counts: Range<u64>,
+    ) -> CommandResult<bool> {
+        let content_id = self.describe_load(earlier.rows.start).await?.stored.id;
+        self.input.starts_with_content(content_id, line_counts).await
+    }
+}
+
+fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
+    let LoadDescription { stored, name, summary, history_digest } = load;
+    let profile = (!summary.is_empty()).then(|| FileProfile::decode(&summary)).transpose();
+    let profile =
+        profile.map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?;
+    Ok(EarlierLoad { name, rows: stored.rows, profile, history_digest })
 }

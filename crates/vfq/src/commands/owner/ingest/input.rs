@@ -2,6 +2,7 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, Write};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -12,7 +13,7 @@ use tokio::sync::mpsc;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
-use vfq_ingest::{FingerprintKey, Identifiers, IngestOptions, RowReader, SourceBatch};
+use vfq_ingest::{FileColumns, FingerprintKey, IngestError, IngestOptions, RowReader, SourceBatch};
 use vfq_owner::{ContentHasher, LoadId, OwnerError};
 
 use crate::commands::owner::get_failure_kind;
@@ -55,10 +56,11 @@ pub struct Input {
 }
 
 /// What a reader has found besides rows.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ReadReport {
     pub notices: Vec<String>,
-    pub identifiers: Option<Identifiers>,
+    pub columns: FileColumns,
+    pub inferred_options: IngestOptions,
 }
 
 enum Source {
@@ -71,6 +73,8 @@ enum Source {
         file: File,
         batch_sizes: Vec<usize>,
         report: ReadReport,
+        /// The invalid row that follows the batches. It does not matter if the bytes are loaded already.
+        error: Option<Arc<IngestError>>,
     },
 }
 
@@ -165,46 +169,72 @@ impl Input {
             RowReader::from_stream(&mut hasher, &schema.attributes, &schema.options, schema.key)
                 .map_err(report_error)?;
         let mut file = tempfile::tempfile().context("cannot create a temporary file")?;
-        let mut batch_sizes = Vec::new();
+        let (mut batch_sizes, mut error) = (Vec::new(), None);
         for batch in &mut reader {
-            let bytes = encode(&batch.map_err(report_error)?);
+            let bytes = match batch {
+                Ok(batch) => encode(&batch),
+                Err(error @ (IngestError::Io(_) | IngestError::RowTooLarge { .. })) => {
+                    return Err(report_error(error));
+                }
+                Err(row_error) => {
+                    error = Some(Arc::new(row_error));
+                    break;
+                }
+            };
             file.write_all(&bytes).context("cannot write the rows to a temporary file")?;
             batch_sizes.push(bytes.len());
         }
-        let source = Source::Spool { file, batch_sizes, report: ReadReport::new(reader) };
+        let report = ReadReport::new(reader);
         let content_id = hasher.finish()?;
-        if !has_complete_ending(&pipe.last_bytes) {
+        if error.is_none() && !has_complete_ending(&pipe.last_bytes) {
             let error = anyhow!(
                 "it ends inside a line, so its writer may have failed in the middle of a value; if it \
                  is complete, end it with a line break or load it from a file"
             );
             return Err(report_failure(&name, FailureKind::Usage, error));
         }
+        let source = Source::Spool { file, batch_sizes, report, error };
         Ok(Self { absolute_name: name.clone(), name, content_id, source: source.into() })
     }
 
-    /// Passes every batch to `visit`, while another thread parses the next.
+    /// Passes every batch to `visit`, while another thread parses the next, and sets `report`.
+    /// The outer error is that of `visit`, and the inner one is the input's.
     pub async fn read_batches(
         &self,
         schema: &Schema,
+        report: &mut ReadReport,
         mut visit: impl AsyncFnMut(SourceBatch) -> CommandResult,
-    ) -> CommandResult<ReadReport> {
+    ) -> CommandResult<anyhow::Result<()>> {
         let (source, schema) = (self.source.clone(), schema.clone());
         let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCHES);
         let parser = tokio::task::spawn_blocking(move || {
-            source.read_batches(&schema, |batch| Ok(sender.blocking_send(batch)?))
+            let mut report = ReadReport::default();
+            let result =
+                source.read_batches(&schema, &mut report, |batch| Ok(sender.blocking_send(batch)?));
+            (report, result)
         });
         let mut progress = ProgressLine::default();
         while let Some(batch) = batches.recv().await {
             progress.add_rows(batch.rows.row_count);
             visit(batch).await?;
         }
-        parser.await?.map_err(|error| self.report_error(error))
+        let result;
+        (*report, result) = parser.await?;
+        Ok(result)
     }
 
-    /// Whether the input is the regular file that an earlier load read as `absolute_name`.
-    pub fn has_path(&self, absolute_name: &str) -> bool {
-        matches!(*self.source, Source::File { .. }) && self.absolute_name == absolute_name
+    /// Whether the input is a regular file whose first lines, for any of `line_counts`, have `content_id`.
+    pub async fn starts_with_content(
+        &self,
+        content_id: LoadId,
+        line_counts: Range<u64>,
+    ) -> CommandResult<bool> {
+        let Source::File { file, .. } = &*self.source else { return Ok(false) };
+        let mut file = file.try_clone()?;
+        file.rewind()?;
+        let search = move || ContentHasher::new(file).has_prefix(content_id, line_counts);
+        let result = tokio::task::spawn_blocking(search).await?;
+        result.map_err(|error| report_failure(&self.name, FailureKind::Other, error))
     }
 
     /// Reports that the input is invalid or ambiguous.
@@ -222,8 +252,9 @@ impl Source {
     fn read_batches(
         &self,
         Schema { attributes, options, key }: &Schema,
+        report: &mut ReadReport,
         send_batch: impl Fn(SourceBatch) -> anyhow::Result<()>,
-    ) -> anyhow::Result<ReadReport> {
+    ) -> anyhow::Result<()> {
         match self {
             Self::File { file, version } => {
                 let mut reader =
@@ -231,9 +262,11 @@ impl Source {
                 let result = reader.try_for_each(|batch| send_batch(batch?));
                 let is_unchanged = FileVersion::new(&file.metadata()?) == *version;
                 ensure!(is_unchanged, "the file changed while it was being read");
-                result.map(|()| ReadReport::new(reader))
+                *report = ReadReport::new(reader);
+                result
             }
-            Self::Spool { file, batch_sizes, report } => {
+            Self::Spool { file, batch_sizes, report: spooled_report, error } => {
+                report.clone_from(spooled_report);
                 let mut file = file;
                 file.rewind()?;
                 for &size_bytes in batch_sizes {
@@ -241,7 +274,7 @@ impl Source {
                     file.read_exact(&mut bytes)?;
                     send_batch(decode(&bytes)?)?;
                 }
-                Ok(report.clone())
+                error.clone().map_or(Ok(()), |error| Err(error.into()))
             }
         }
     }
@@ -249,7 +282,11 @@ impl Source {
 
 impl ReadReport {
     fn new(reader: RowReader<'_>) -> Self {
-        Self { notices: reader.format_notices(), identifiers: reader.describe_identifiers() }
+        Self {
+            notices: reader.format_notices(),
+            columns: reader.describe_columns(),
+            inferred_options: reader.infer_options(),
+        }
     }
 }
 

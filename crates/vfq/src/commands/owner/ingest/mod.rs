@@ -8,17 +8,24 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::Attribute;
 use vfq_files::{read_toml, write_toml};
-use vfq_ingest::overlap::{Overlap, ProfileBuilder, Repetition};
-use vfq_ingest::{FingerprintKey, IngestOptions, RepeatedRows};
+use vfq_ingest::repeats::{
+    Appended, Declarations, History, ReloadChecker, append_new_rows, update_index,
+};
+use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
 use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
 
-use self::history::{FileHistory, PROFILE_FORMAT};
+use self::history::InputLoad;
 pub use self::input::{FileVersion, has_complete_ending};
-use self::input::{Input, OpenFile, Schema};
+use self::input::{Input, OpenFile, ReadReport, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::{escape_for_terminal, print_diagnostic};
+
+/// A load with this many rows indexes them itself, so that they do not delay the next load.
+const MIN_SELF_INDEXED_ROW_COUNT: u64 = 1 << 16;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,10 +36,10 @@ pub struct Arguments {
     /// Take the columns and options that are not given from a saved mapping
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
-    /// Save the columns and options once the data file is stored
+    /// Save the columns and options, given or inferred, once the data file is stored
     #[arg(long, value_name = "FILE")]
     save_mapping: Option<PathBuf>,
-    /// Identify the load by this text alone, and do not compare its rows with earlier files
+    /// Identify the load by this text instead of its bytes. Implies --repeated-rows keep
     #[arg(long, value_name = "TEXT")]
     load_id: Option<String>,
     /// For `vfq owner watch`: fail unless the file is still as it was found complete
@@ -49,8 +56,13 @@ impl Arguments {
     pub async fn run(&self) -> CommandResult {
         let saved_options =
             self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
-        let options = self.options.clone().with_defaults(saved_options.unwrap_or_default());
-        let key = read_fingerprint_key(&self.publish.config.read()?).map(FingerprintKey)?;
+        let mut flags = self.options.clone();
+        flags.repeated_rows =
+            flags.repeated_rows.or(self.load_id.as_ref().and(Some(RepeatedRows::Keep)));
+        let saved_options: IngestOptions = saved_options.unwrap_or_default();
+        let options = flags.with_defaults(saved_options.clone());
+        let config = self.publish.config.read()?;
+        let key = read_fingerprint_key(&config).map(FingerprintKey)?;
         let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
         let file = OpenFile::open(&self.data_file)?;
         file.exit_on_decoder_panic();
@@ -58,111 +70,146 @@ impl Arguments {
             Input::from_regular_file(file, self.expected_version.clone())?
         } else {
             // No connection stays open while the pipe is read, since its writer can take hours.
-            let attributes = self.publish.control_owner(async |client| {
-                match client
-                    .begin_load(LoadId::generate(), String::new())
-                    .await
-                    .map_err(classify_error)?
-                {
-                    LoadStart::New(attributes) => Ok(attributes),
-                    LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
-                }
-            });
-            Input::from_pipe(file, &create_schema(attributes.await?))?
+            let attributes = self.publish.control_owner(begin_empty_load).await?;
+            Input::from_pipe(file, &create_schema(attributes))?
         };
         let operation = self.publish.control_owner(async |client| {
             let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
             // From here on the owner admits no other load, so the earlier files cannot change.
             let start = client.begin_load(load_id, input.absolute_name.clone()).await;
-            let outcome = match start.map_err(classify_error)? {
-                LoadStart::New(attributes) => {
-                    self.load_input(client, &input, &create_schema(attributes)).await?
+            let (attributes, duplicate) = match start.map_err(classify_error)? {
+                LoadStart::New(attributes) => (attributes, None),
+                LoadStart::Duplicate(stored) => {
+                    let attributes = begin_empty_load(client).await?;
+                    client.commit_load(Vec::new()).await.map_err(classify_error)?;
+                    (attributes, Some(stored))
                 }
-                LoadStart::Duplicate(stored) => self.report_duplicate(&input, stored),
+            };
+            let (schema, report) = (create_schema(attributes), ReadReport::default());
+            let mut load = InputLoad { client, config: &config, input: &input, schema, report };
+            let (outcome, added_row_count) = match duplicate {
+                None => self.load_input(&mut load).await?,
+                Some(stored) => (self.check_duplicate(&mut load, stored).await?, 0),
             };
             if let Some(path) = &self.save_mapping {
-                write_toml(path, &options)?;
+                let options = self.options.clone().with_defaults(saved_options);
+                write_toml(path, &options.with_defaults(load.report.inferred_options.clone()))?;
             }
-            report_publication(client, outcome).await
+            report_publication(load.client, outcome).await?;
+            if added_row_count >= MIN_SELF_INDEXED_ROW_COUNT
+                && begin_empty_load(load.client).await.is_ok()
+            {
+                // The next load repeats this if it fails.
+                update_index(&mut load).await.ok();
+            }
+            Ok(())
         });
         operation.await
     }
 
-    /// Completes the begun load with the rows of `input` that no earlier file has supplied.
-    async fn load_input(
-        &self,
-        client: &mut ControlClient,
-        input: &Input,
-        schema: &Schema,
-    ) -> CommandResult<Outcome> {
-        let action = schema.options.repeated_rows;
-        let history = match self.load_id.is_some() || action == Some(RepeatedRows::Keep) {
-            true => FileHistory::default(),
-            false => FileHistory::fetch(client, input).await?,
-        };
-        let Overlap { mut repetition, coincidence_count } =
-            history.find_overlap(client, input, schema).await?;
-        let ambiguity = repetition.as_mut().and_then(|repetition| repetition.ambiguity.take());
-        if let (Some(ambiguity), None) = (ambiguity, action) {
-            return Err(input.report_error(ambiguity.into()));
+    /// Completes the begun load with the rows that no earlier file has supplied. Also returns their
+    /// number.
+    async fn load_input(&self, load: &mut InputLoad<'_>) -> CommandResult<(Outcome, u64)> {
+        let (input, Schema { options, key, .. }) = (load.input, load.schema.clone());
+        let is_action_saved = self.options.repeated_rows.is_none();
+        let declarations =
+            Declarations { name: &input.absolute_name, options: &options, is_action_saved, key };
+        let result = append_new_rows(load, &declarations).await;
+        let Appended { profile, repeated, notices } =
+            result.map_err(|error| load.report_error(error))?;
+        for notice in load.report.notices.iter().chain(&notices) {
+            print_diagnostic(format_args!("note: {notice}"));
         }
-        let stored = store_rows(client, input, schema, repetition.as_mut()).await?;
-        if coincidence_count > 0 {
-            print_diagnostic(format_args!(
-                "note: rows loaded as new records although stored rows have their values, since \
-                 chance explains that: {coincidence_count}"
-            ));
-        }
+        let stored = load.client.commit_load(profile.encode()).await.map_err(classify_error)?;
         let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
-        let Some(repetition) = repetition else {
-            return Ok((stored, format!("loaded {row_count} rows from {name}")));
+        let Some(evidence) = repeated else {
+            return Ok(((stored, format!("loaded {row_count} rows from {name}")), row_count));
         };
-        let (latest_load, latest_name) = history.get_load(repetition.latest_file_index);
-        let repeated =
-            format!("{} rows that repeat {latest_name} or earlier files", repetition.row_count);
-        Ok(match row_count {
+        let repeated = format!(
+            "{} rows that repeat {} or earlier files",
+            evidence.row_count, evidence.file_name
+        );
+        let outcome = match row_count {
             0 => (
-                latest_load,
+                load.describe_load(evidence.latest_stored_row).await?.stored,
                 format!("{name} was already loaded ({repeated}), so nothing was added"),
             ),
             _ => (stored, format!("loaded {row_count} rows from {name}, and skipped {repeated}")),
-        })
+        };
+        Ok((outcome, row_count))
     }
 
-    fn report_duplicate(&self, input: &Input, stored: StoredLoad) -> Outcome {
-        print_diagnostic(
-            "note: the file was not read, and the stored rows keep the columns and options of their \
-             first load; to append its rows anyway, pass an unused --load-id",
-        );
-        let identity = self
-            .load_id
-            .as_ref()
-            .map_or(input.name.clone(), |label| format!("--load-id {label:?}"));
+    /// Reports an input that is stored already, unless it now has values that were not stored.
+    async fn check_duplicate(
+        &self,
+        load: &mut InputLoad<'_>,
+        stored: StoredLoad,
+    ) -> CommandResult<Outcome> {
+        let identity = match &self.load_id {
+            Some(label) => {
+                print_diagnostic(
+                    "note: the file was not read; to append its rows, pass an unused --load-id",
+                );
+                format!("--load-id {label:?}")
+            }
+            None => {
+                compare_with_first_load(load, &stored, !self.options.mappings.is_empty()).await?;
+                print_diagnostic("note: to append the same rows again, pass an unused --load-id");
+                load.input.name.clone()
+            }
+        };
         let row_count = stored.rows.end - stored.rows.start;
-        (stored, format!("{identity} was already loaded ({row_count} rows), so nothing was added"))
+        Ok((
+            stored,
+            format!("{identity} was already loaded ({row_count} rows), so nothing was added"),
+        ))
     }
 }
 
-/// Appends the rows of `input` other than those of `repetition`, and commits the load.
-async fn store_rows(
+/// Begins a load that is to store nothing, and returns the owner's attributes.
+async fn begin_empty_load(
     client: &mut ControlClient,
-    input: &Input,
-    schema: &Schema,
-    mut repetition: Option<&mut Repetition>,
-) -> CommandResult<StoredLoad> {
-    let mut profile = ProfileBuilder::default();
-    let reading = input.read_batches(schema, async |mut batch| {
-        profile.add_batch(&batch);
-        if let Some(repetition) = &mut repetition {
-            repetition.remove_rows(&mut batch);
+) -> CommandResult<Vec<(AttributeId, Attribute)>> {
+    match client.begin_load(LoadId::generate(), String::new()).await.map_err(classify_error)? {
+        LoadStart::New(attributes) => Ok(attributes),
+        LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
+    }
+}
+
+/// Reads an input whose bytes were loaded as `stored`. It stays loaded even if it is invalid now,
+/// unless it `has_map_flags` that name an unknown attribute or column.
+async fn compare_with_first_load(
+    load: &mut InputLoad<'_>,
+    stored: &StoredLoad,
+    has_map_flags: bool,
+) -> CommandResult {
+    use IngestError::{InvalidColumns, InvalidHeader, UnknownAttribute};
+    let first_load = load.describe_loads(&[stored.rows.start]).await?.pop().flatten();
+    let Some(profile) = first_load.and_then(|first_load| first_load.profile) else { return Ok(()) };
+    let mut checker = ReloadChecker::default();
+    let error = match load.read_input(|batch| checker.add_batch(batch)).await? {
+        Err(error)
+            if has_map_flags
+                && matches!(
+                    error.downcast_ref(),
+                    Some(UnknownAttribute { .. } | InvalidHeader { .. } | InvalidColumns(_))
+                ) =>
+        {
+            return Err(load.input.report_error(error));
         }
-        let result = client.append_rows(batch.rows, batch.fingerprints).await;
-        result.map_err(|error| input.report_refusal(error))
-    });
-    let report = reading.await?;
-    report.notices.iter().for_each(|notice| print_diagnostic(format_args!("note: {notice}")));
-    let summary = PROFILE_FORMAT.encode(&profile.build(report.identifiers.as_ref()));
-    client.commit_load(summary).await.map_err(classify_error)
+        result => result.err(),
+    };
+    match checker.check_values(&profile, &load.report.columns, error.is_none(), load.attributes()) {
+        Ok(true) => {}
+        Err(refusal) if load.schema.options.changed_rows.is_none() => {
+            return Err(load.input.report_error(refusal.into()));
+        }
+        _ => print_diagnostic(format_args!(
+            "note: the stored rows keep the values of their first load, but the file now {}",
+            error.map_or("gives others".into(), |error| format!("is invalid: {error:#}"))
+        )),
+    }
+    Ok(())
 }
 
 async fn report_publication(

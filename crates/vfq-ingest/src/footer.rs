@@ -1,0 +1,169 @@
+//! Finds footers, trailers and header records by their shape, whatever words they use.
+//!
+//! Records resemble each other: some columns are filled in all of them, and some have a digit in all
+//! of them. A row that breaks this pattern where such rows occur is an error, and is never dropped.
+
+use crate::error::{IngestError, Position};
+use crate::totals::FieldRole;
+use crate::value::is_null_marker;
+
+/// The bit of the first unmapped column. The mapped ones have the bits below it.
+const FIRST_UNMAPPED_BIT: u64 = 1 << 32;
+/// After this many records with a date, a code or a category, a last row without one is doubtful.
+const MIN_CONCLUSIVE_ROW_COUNT: u64 = 8;
+
+/// One bit for each column of a row.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RowShape {
+    filled: u64,
+    with_digit: u64,
+    labels: u64,
+}
+
+/// Checks the shapes of one file's rows.
+pub(crate) struct ShapeChecker {
+    /// The mapped dates, codes and categories.
+    dimensions: u64,
+    /// Whether the user has declared that the last rows are records.
+    accepts_last_rows: bool,
+    /// Those of `dimensions` that any record has, or `None` once a record has none.
+    used_dimensions: Option<u64>,
+    record_count: u64,
+    first_row: Option<(Position, RowShape)>,
+    /// What the records after `first_row` have in common.
+    later_pattern: Option<RowShape>,
+    /// The first of the latest rows that may be a footer, and what they have in common.
+    footer: Option<(Position, RowShape)>,
+}
+
+impl RowShape {
+    /// Returns the bit of the mapped or the unmapped column with `index`, or 0 if there are too many.
+    pub fn get_column_bit(role: FieldRole, index: usize) -> u64 {
+        let first_bit = if role == FieldRole::Unmapped { FIRST_UNMAPPED_BIT } else { 1 };
+        if index < 32 { first_bit << index } else { 0 }
+    }
+
+    /// Describes the row whose fields, which `get_field` returns by index, have `column_bits`.
+    #[inline]
+    pub fn new<'a>(column_bits: &[u64], get_field: impl Fn(usize) -> &'a [u8]) -> Self {
+        let mut shape = Self::default();
+        for (index, &bit) in column_bits.iter().enumerate() {
+            let field = get_field(index);
+            if field.iter().any(u8::is_ascii_digit) {
+                shape.with_digit |= bit;
+            } else if !field.is_empty() && !is_null_marker(field) {
+                shape.labels |= bit;
+            }
+        }
+        Self { filled: shape.with_digit | shape.labels, ..shape }
+    }
+
+    fn intersect(self, other: Option<Self>) -> Self {
+        let other = other.unwrap_or(self);
+        let with_digit = self.with_digit & other.with_digit;
+        Self { filled: self.filled & other.filled, with_digit, labels: 0 }
+    }
+}
+
+impl ShapeChecker {
+    /// `roles` has one entry for each mapped column.
+    pub fn new(roles: impl Iterator<Item = FieldRole>, accepts_last_rows: bool) -> Self {
+        let dimensions = (roles.enumerate().filter(|&(_, role)| role == FieldRole::Dimension))
+            .map(|(index, role)| RowShape::get_column_bit(role, index))
+            .sum();
+        Self {
+            dimensions,
+            accepts_last_rows,
+            used_dimensions: Some(0),
+            record_count: 0,
+            first_row: None,
+            later_pattern: None,
+            footer: None,
+        }
+    }
+
+    pub fn add_row(&mut self, position: Position, row: RowShape) -> Result<(), IngestError> {
+        let Some((_, first_row)) = self.first_row else {
+            self.first_row = Some((position, row));
+            self.count_record(row);
+            return Ok(());
+        };
+        let pattern = first_row.intersect(self.later_pattern);
+        let footer = self.footer.take();
+        if self.may_be_footer(row, pattern) {
+            let (position, first) = footer.unwrap_or((position, row));
+            let labels = first.labels | (row.labels * u64::from(self.lacks_dimensions(row)));
+            self.footer = Some((position, RowShape { labels, ..row.intersect(Some(first)) }));
+            return Ok(());
+        }
+        // A record follows, so the rows were no footer, unless two files have been concatenated.
+        if let Some((position, rows)) = footer
+            && rows.labels & pattern.with_digit != 0
+            && self.lacks_dimensions(rows)
+        {
+            return Err(IngestError::UnlikeRecords { position });
+        }
+        footer.into_iter().for_each(|(_, rows)| self.count_record(rows));
+        self.count_record(row);
+        let rows = row.intersect(footer.map(|(_, rows)| rows));
+        self.later_pattern = Some(rows.intersect(self.later_pattern));
+        Ok(())
+    }
+
+    /// Returns the position from which the rows so far may be a footer.
+    pub fn get_footer_position(&self) -> Option<Position> {
+        self.footer.filter(|_| !self.accepts_last_rows).map(|(position, _)| position)
+    }
+
+    /// Checks the first and the last rows of the complete file.
+    pub fn check_outer_rows(&self) -> Result<(), IngestError> {
+        if let Some(position) = self.get_footer_position() {
+            return Err(IngestError::PossibleFooter { position });
+        }
+        match self.first_row.zip(self.later_pattern) {
+            Some(((position, row), pattern)) if self.has_label(row, pattern) => {
+                Err(IngestError::UnlikeRecords { position })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn count_record(&mut self, row: RowShape) {
+        let dimensions = row.filled & self.dimensions;
+        self.used_dimensions =
+            self.used_dimensions.filter(|_| dimensions != 0).map(|used| used | dimensions);
+        self.record_count += 1;
+    }
+
+    fn may_be_footer(&self, row: RowShape, pattern: RowShape) -> bool {
+        let missing = (pattern.filled | self.used_dimensions.unwrap_or(0)) & !row.filled;
+        let has_identifier = row.with_digit & pattern.with_digit >= FIRST_UNMAPPED_BIT;
+        let is_sparse = missing.count_ones() >= 2
+            || self.record_count >= MIN_CONCLUSIVE_ROW_COUNT && !has_identifier;
+        self.has_label(row, pattern)
+            || self.lacks_dimensions(row) && is_sparse
+            || row.filled & self.dimensions == 0
+                && missing & FIRST_UNMAPPED_BIT != 0
+                && row.filled & !pattern.filled == 0
+    }
+
+    /// Whether `row` has text such as `TRL` where the records have a number or an identifier.
+    fn has_label(&self, row: RowShape, pattern: RowShape) -> bool {
+        let (labels, has_dimension) =
+            (row.labels & pattern.with_digit, row.filled & self.dimensions != 0);
+        // In a row with a date or a code, text in a later unmapped column is a remark.
+        let label_columns = if has_dimension { 2 * FIRST_UNMAPPED_BIT - 1 } else { u64::MAX };
+        labels & label_columns != 0 && pattern.filled & !row.filled != 0
+            || labels & FIRST_UNMAPPED_BIT != 0 && !has_dimension
+    }
+
+    /// Whether `row` is the first without any date, code or category.
+    fn lacks_dimensions(&self, row: RowShape) -> bool {
+        row.filled & self.dimensions == 0 && self.used_dimensions.is_some()
+    }
+}
+
+/// Whether `field` is text without a digit, and so neither a number, a date nor NULL.
+pub(crate) fn is_label(field: &[u8]) -> bool {
+    RowShape::new(&[1], |_| field).labels != 0
+}

@@ -1,0 +1,377 @@
+//! Matches the rows of a file with the stored rows of one layout. It states facts, and decides nothing.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
+use vfq_core::base_schema::SERVICE_DATE;
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::Attribute;
+
+use super::index::{HistoryIndex, Scope, get_segment, list_date_tokens};
+use super::profile::{Layout, StoredHash};
+use super::stored_rows::{StoredRow, StoredRows, take_first_row};
+use super::{FileLoad, History, LoadError};
+use crate::fingerprint::IDENTIFIER_MASK;
+use crate::row_hash::{hash_rows, list_dates};
+use crate::{FileColumns, FingerprintKey, SourceBatch};
+
+/// The most pairs of a key and a stored row of release 0.1.0 that one comparison hashes.
+const MAX_LEGACY_PAIR_COUNT: usize = 1 << 30;
+
+/// What is known about a row of the file and the stored row that it matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MatchKind {
+    /// They are one record, with the same values.
+    SameRecord,
+    /// They are one record, with other values.
+    ChangedRecord,
+    /// They are equal in every column of their files.
+    Identical,
+    /// They have equal values, and differ in an unmapped column.
+    DifferentFields,
+    /// They have equal values, and their unmapped columns cannot be compared.
+    UnknownFields,
+    /// The row has the stored values, and others that the stored row lacks.
+    AdditionalValues,
+}
+
+/// The two passes over a file. All exact matches are made before any other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pass {
+    Exact,
+    Remaining,
+}
+
+/// The file whose rows are matched.
+pub struct NewFile {
+    pub columns: FileColumns,
+    pub key: FingerprintKey,
+    /// The number of first rows that are known to be stored.
+    pub prefix_row_count: usize,
+    /// The dates of the other rows.
+    pub dates: FxHashSet<i32>,
+}
+
+pub struct Comparison<'a> {
+    file: &'a NewFile,
+    /// With [`Method::Keys`], any of the layouts that have the file's key.
+    layout: &'a Layout,
+    method: Method,
+    /// The attributes that have values on both sides.
+    shared_attributes: BTreeSet<AttributeId>,
+    /// Whether unequal fingerprints show that rows differ, and not just that columns do.
+    has_same_columns: bool,
+    legacy_pair_count: usize,
+    pub stored_rows: StoredRows,
+}
+
+/// The way in which rows are matched.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Method {
+    /// By the declared key. The detail is the mapped values.
+    Keys,
+    /// The same, where release 0.1.0 has hashed the key together with the values.
+    LegacyKeys,
+    /// By the values of the shared attributes. The detail is the fingerprint.
+    Values,
+}
+
+impl<'a> Comparison<'a> {
+    /// Returns the comparisons that have stored rows, those by key first.
+    pub async fn prepare_all<L: FileLoad>(
+        load: &mut L,
+        index: &'a HistoryIndex,
+        source: &str,
+        file: &'a NewFile,
+    ) -> Result<Vec<Self>, LoadError<L::Error>> {
+        let layouts = index.list_layouts(source);
+        let mut comparisons = Vec::from_iter(layouts.iter().map(|layout| Self::new(file, layout)));
+        comparisons
+            .retain(|entry| entry.method != Method::Values || !entry.shared_attributes.is_empty());
+        comparisons.sort_by_key(|entry| (entry.method, usize::MAX - entry.shared_attributes.len()));
+        comparisons.dedup_by(|later, _| later.method == Method::Keys);
+        // If other comparisons have rows, a row of the prefix must find its own by key, or else it
+        // could take one of theirs.
+        let mut first_row = file.prefix_row_count;
+        for comparison in comparisons.iter_mut().rev() {
+            let is_by_key = comparison.method == Method::Keys;
+            let skipped_row_count = if is_by_key { first_row } else { file.prefix_row_count };
+            comparison.fetch_stored_rows(load, index, skipped_row_count).await?;
+            if !comparison.stored_rows.is_empty() {
+                first_row = 0;
+            }
+        }
+        comparisons.retain(|comparison| !comparison.stored_rows.is_empty());
+        Ok(comparisons)
+    }
+
+    /// Prepares [`Pass::Remaining`], and returns whether it can match any row.
+    pub fn prepare_remaining_pass(&mut self) -> bool {
+        self.stored_rows.remove_matched_rows();
+        if self.method == Method::LegacyKeys {
+            self.stored_rows.sort_by_date();
+        }
+        self.method != Method::Keys && !self.stored_rows.is_empty()
+    }
+
+    /// Whether an unmatched stored row is known to have none of the file's keys.
+    pub fn has_checked_keys(&self) -> bool {
+        self.method != Method::Values && self.legacy_pair_count <= MAX_LEGACY_PAIR_COUNT
+    }
+
+    /// Whether only rows of the same date are compared.
+    pub fn compares_dates(&self) -> bool {
+        self.method != Method::Keys && self.shared_attributes.contains(&SERVICE_DATE)
+    }
+
+    /// Matches the rows of `batch` that have `indexes`. Returns the index, the kind and the stored
+    /// row's index of each match.
+    pub fn match_rows(
+        &mut self,
+        pass: Pass,
+        batch: &SourceBatch,
+        indexes: &[usize],
+    ) -> Vec<(usize, MatchKind, u32)> {
+        if (pass, self.method) == (Pass::Remaining, Method::LegacyKeys) {
+            return self.match_changed_legacy_rows(batch, indexes);
+        }
+        let lookup_hashes = self.compute_lookup_hashes(batch);
+        let detail_hashes = self.compute_detail_hashes(&batch.rows, &batch.fingerprints);
+        let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
+        let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
+        let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
+        // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
+        let implies_key =
+            self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
+        let match_row = |&index: &usize| {
+            let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
+            let required_detail = requires_detail.then_some(detail_hash);
+            let row =
+                self.stored_rows.take_row(start_indexes[index], lookup_hash, required_detail)?;
+            self.has_same_columns |= requires_detail;
+            let kind = match self.method {
+                Method::Keys | Method::LegacyKeys => compare_record(&row, detail_hash),
+                _ if requires_detail && implies_key => MatchKind::SameRecord,
+                _ if requires_detail => MatchKind::Identical,
+                _ if value_hashes[index] != lookup_hash => MatchKind::AdditionalValues,
+                _ if self.has_same_columns => MatchKind::DifferentFields,
+                _ => MatchKind::UnknownFields,
+            };
+            Some((index, kind, row.row_index))
+        };
+        indexes.iter().filter_map(match_row).collect()
+    }
+
+    fn new(file: &'a NewFile, layout: &'a Layout) -> Self {
+        let FileColumns { key, filled_attributes, unmapped_names_hash, .. } = &file.columns;
+        let method = match (layout.stored_hash, key) {
+            (StoredHash::Key { names_hash }, Some(key)) if names_hash == key.names_hash => {
+                Method::Keys
+            }
+            (StoredHash::LegacyIdentifiers { names_hash }, Some(key))
+                if names_hash == key.legacy_names_hash =>
+            {
+                Method::LegacyKeys
+            }
+            _ => Method::Values,
+        };
+        Self {
+            file,
+            layout,
+            method,
+            shared_attributes: filled_attributes & &layout.attributes,
+            has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
+                && layout.stored_hash
+                    == StoredHash::Fingerprint { names_hash: *unmapped_names_hash },
+            legacy_pair_count: 0,
+            stored_rows: StoredRows::new(Vec::new()),
+        }
+    }
+
+    /// Reads the stored rows that a row of the file after the first `skipped_row_count` can match.
+    async fn fetch_stored_rows<L: FileLoad>(
+        &mut self,
+        load: &mut L,
+        index: &HistoryIndex,
+        skipped_row_count: usize,
+    ) -> Result<(), LoadError<L::Error>> {
+        let (file, layout) = (self.file, self.layout);
+        let date_tokens = self.compares_dates().then(|| list_date_tokens(layout, &file.dates));
+        if let Some(tokens) = &date_tokens
+            && index.find_segments(tokens)?.is_empty()
+        {
+            return Ok(());
+        }
+        let row_tokens = match self.has_row_tokens() {
+            true => Some(self.list_row_tokens(load, skipped_row_count).await?),
+            false => None,
+        };
+        let layout_tokens = vec![Scope::Layout(layout).to_token()];
+        let tokens = row_tokens.as_ref().or(date_tokens.as_ref()).unwrap_or(&layout_tokens);
+        let ranges = self.list_ranges(load, &index.find_segments(tokens)?).await?;
+
+        let tokenizer = Scope::of_rows(layout).create_tokenizer();
+        let can_match = |row: &StoredRow| match &row_tokens {
+            Some(tokens) => tokens.binary_search(&tokenizer.hash_word(row.lookup_hash)).is_ok(),
+            None => date_tokens.is_none() || file.dates.contains(&row.date),
+        };
+        let attributes = &layout.attributes | &file.columns.mapped_attributes;
+        let (schema, mut rows) = (load.attributes().to_vec(), Vec::new());
+        for range in ranges {
+            let mut next_row = range.start as u32;
+            let scanning = load.scan_rows(range, &attributes, |batch, stored_hashes| {
+                let batch_rows = self.convert_stored_rows(batch, &stored_hashes, next_row, &schema);
+                next_row += batch_rows.len() as u32;
+                rows.par_extend(batch_rows.into_par_iter().with_min_len(1024).filter(can_match));
+            });
+            scanning.await?;
+        }
+        self.stored_rows = StoredRows::new(rows);
+        Ok(())
+    }
+
+    /// Whether the index has a token for each lookup hash, and only matching rows are needed.
+    fn has_row_tokens(&self) -> bool {
+        self.method == Method::Keys
+            || self.file.columns.key.is_none()
+                && self.shared_attributes == self.layout.attributes
+                && !matches!(self.layout.stored_hash, StoredHash::Key { .. })
+    }
+
+    async fn list_row_tokens<L: FileLoad>(
+        &self,
+        load: &mut L,
+        mut skipped_row_count: usize,
+    ) -> Result<Vec<u64>, L::Error> {
+        let (tokenizer, mut tokens) = (Scope::of_rows(self.layout).create_tokenizer(), Vec::new());
+        let scanning = load.scan_file(|batch| {
+            if skipped_row_count < batch.rows.row_count {
+                let hashes = self.compute_lookup_hashes(batch).into_iter().skip(skipped_row_count);
+                tokens.extend(hashes.map(|hash| tokenizer.hash_word(hash)));
+            }
+            skipped_row_count = skipped_row_count.saturating_sub(batch.rows.row_count);
+        });
+        scanning.await?;
+        tokens.par_sort_unstable();
+        tokens.dedup();
+        Ok(tokens)
+    }
+
+    /// Returns the rows of those segments at `first_rows` that belong to this comparison.
+    async fn list_ranges<H: History>(
+        &self,
+        history: &mut H,
+        first_rows: &[u64],
+    ) -> Result<Vec<Range<u64>>, H::Error> {
+        let tokenizer = Scope::of_rows(self.layout).create_tokenizer();
+        let mut ranges = Vec::<Range<u64>>::new();
+        for (&first_row, load) in first_rows.iter().zip(history.describe_loads(first_rows).await?) {
+            if let Some(load) = load
+                && let Some(profile) = &load.profile
+                && Scope::of_rows(&profile.layout).create_tokenizer() == tokenizer
+            {
+                let segment = get_segment(&load, first_row);
+                let previous = ranges.pop_if(|previous| previous.end == segment.start);
+                ranges.push(previous.map_or(segment.start, |previous| previous.start)..segment.end);
+            }
+        }
+        Ok(ranges)
+    }
+
+    fn convert_stored_rows(
+        &self,
+        mut batch: RowBatch,
+        stored_hashes: &[u64],
+        first_row: u32,
+        schema: &[(AttributeId, Attribute)],
+    ) -> Vec<StoredRow> {
+        let stored_values_hashes = match self.method {
+            Method::LegacyKeys => hash_rows(&batch, &self.layout.attributes),
+            _ => vec![0; batch.row_count],
+        };
+        self.layout.normalize_rows(&mut batch, schema);
+        let lookup_hashes = match self.method {
+            Method::Keys => stored_hashes.into(),
+            Method::LegacyKeys => (stored_values_hashes.iter().zip(stored_hashes))
+                .map(|(values_hash, stored_hash)| values_hash ^ stored_hash & IDENTIFIER_MASK)
+                .collect(),
+            Method::Values => hash_rows(&batch, &self.shared_attributes),
+        };
+        let detail_hashes = self.compute_detail_hashes(&batch, stored_hashes);
+        let rows = list_dates(&batch, &self.shared_attributes).enumerate().map(|(index, date)| {
+            StoredRow {
+                lookup_hash: lookup_hashes[index],
+                detail_hash: detail_hashes[index],
+                stored_values_hash: stored_values_hashes[index],
+                date,
+                row_index: first_row + index as u32,
+            }
+        });
+        rows.collect()
+    }
+
+    fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
+        match self.method {
+            Method::Keys => batch.key_hashes.clone(),
+            Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
+                .zip(&batch.identifier_hashes)
+                .map(|(values_hash, &hash)| hash_legacy_key(self.file.key, values_hash, hash))
+                .collect(),
+            Method::Values => hash_rows(&batch.rows, &self.shared_attributes),
+        }
+    }
+
+    fn compute_detail_hashes(&self, rows: &RowBatch, fingerprints: &[u64]) -> Vec<u64> {
+        if self.method != Method::Values {
+            return hash_rows(rows, &self.file.columns.mapped_attributes);
+        }
+        // A row without a fingerprint consists of its values.
+        let mask = self.get_fingerprint_mask();
+        let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();
+        (hashes.zip(fingerprints))
+            .map(|(hash, &fingerprint)| if fingerprint == 0 { hash } else { fingerprint & mask })
+            .collect()
+    }
+
+    fn get_fingerprint_mask(&self) -> u64 {
+        match self.layout.stored_hash {
+            StoredHash::LegacyIdentifiers { .. } => !IDENTIFIER_MASK,
+            _ => u64::MAX,
+        }
+    }
+
+    /// Finds a key whose values have changed, by hashing it with each stored row of its date.
+    fn match_changed_legacy_rows(
+        &mut self,
+        batch: &SourceBatch,
+        indexes: &[usize],
+    ) -> Vec<(usize, MatchKind, u32)> {
+        let detail_hashes = self.compute_detail_hashes(&batch.rows, &batch.fingerprints);
+        let dates = Vec::from_iter(list_dates(&batch.rows, &self.shared_attributes));
+        let key = self.file.key;
+        let match_row = |&index: &usize| {
+            let rows = self.stored_rows.get_rows_of_date(dates[index]);
+            self.legacy_pair_count += rows.len();
+            if self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT {
+                return None;
+            }
+            let identifier_hash = batch.identifier_hashes[index];
+            let row = take_first_row(rows, |row| {
+                hash_legacy_key(key, row.stored_values_hash, identifier_hash) == row.lookup_hash
+            })?;
+            Some((index, compare_record(&row, detail_hashes[index]), row.row_index))
+        };
+        indexes.iter().filter_map(match_row).collect()
+    }
+}
+
+fn hash_legacy_key(key: FingerprintKey, values_hash: u64, identifier_hash: u64) -> u64 {
+    values_hash ^ key.compute_identifier_bits(values_hash, identifier_hash)
+}
+
+fn compare_record(stored: &StoredRow, values_hash: u64) -> MatchKind {
+    if stored.detail_hash == values_hash { MatchKind::SameRecord } else { MatchKind::ChangedRecord }
+}

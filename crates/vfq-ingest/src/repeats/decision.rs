@@ -1,0 +1,306 @@
+//! Runs the comparisons of one file, and applies the user's declarations to their matches.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use vfq_core::base_schema::SERVICE_DATE;
+
+use super::comparison::{Comparison, MatchKind, NewFile, Pass};
+use super::index::HistoryIndex;
+use super::prefix::{Prefix, PrefixFinder};
+use super::profile::RowDigests;
+use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
+use crate::error::Position;
+use crate::row_hash::{NULL_DATE, hash_rows, list_dates};
+use crate::{FileColumns, RepeatedRows, SourceBatch};
+
+/// The rows of a file that are not appended.
+#[derive(Default)]
+pub struct Selection {
+    /// One entry for each row, or none if no row is omitted.
+    pub is_omitted: Vec<bool>,
+    pub(super) extended_digests: Option<RowDigests>,
+    pub repeated: Option<Evidence>,
+    pub notices: Vec<String>,
+}
+
+/// The matches of one file.
+struct Matches<'a> {
+    file: &'a NewFile,
+    /// One entry for each row. The rows of the prefix are matched too, so that no later row can
+    /// match their stored rows.
+    kinds: Vec<Option<MatchKind>>,
+    /// The matches of the rows after the prefix.
+    tallies: BTreeMap<MatchKind, Tally>,
+    /// For each date, the number of unmatched rows after the prefix and the first one's position.
+    unmatched_dates: FxHashMap<i32, (usize, Position)>,
+}
+
+/// A summary of rows of the file, each of which is related to a stored row.
+#[derive(Clone, Copy)]
+struct Tally {
+    row_count: usize,
+    first_position: Position,
+    latest_stored_row: u64,
+}
+
+/// Decides which rows of the file of `load` repeat earlier files.
+pub async fn select_rows<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+) -> Result<Selection, LoadError<L::Error>> {
+    let mut finder = PrefixFinder::new(index, declarations);
+    let (mut row_count, mut first_position, mut end_by_date) = (0, None, FxHashMap::default());
+    let scanning = load.scan_file(|batch| {
+        finder.add_batch(batch);
+        first_position = first_position.or(batch.positions.first().copied());
+        end_by_date.extend(list_dates(&batch.rows, &[SERVICE_DATE].into()).zip(row_count + 1..));
+        row_count += batch.rows.row_count;
+    });
+    let columns = scanning.await?;
+    let prefix = finder.finish(load).await?;
+    let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
+    end_by_date.retain(|_, end| *end > prefix_row_count);
+    let dates = end_by_date.into_keys().collect();
+    let file = NewFile { columns, key: declarations.key, prefix_row_count, dates };
+
+    let mut matches = Matches {
+        file: &file,
+        kinds: vec![None; row_count],
+        tallies: BTreeMap::new(),
+        unmatched_dates: FxHashMap::default(),
+    };
+    if let Some((prefix, first_position)) = prefix.as_ref().zip(first_position) {
+        matches.add_prefix(load, prefix, first_position).await?;
+    }
+    let mut unchecked_keys = None;
+    if prefix_row_count < row_count {
+        let source = declarations.options.get_source();
+        let mut comparisons = Comparison::prepare_all(load, index, source, &file).await?;
+        matches.run_pass(load, Pass::Exact, &mut comparisons).await?;
+        comparisons.retain_mut(Comparison::prepare_remaining_pass);
+        matches.run_pass(load, Pass::Remaining, &mut comparisons).await?;
+        unchecked_keys = matches.find_unchecked_keys(&comparisons);
+    }
+    let selection = matches.apply_declarations(load, declarations).await?;
+    if let Some(tally) = unchecked_keys
+        && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
+    {
+        let (evidence, _) = tally.describe(load, &file.columns).await?;
+        return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
+    }
+    Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
+}
+
+impl Matches<'_> {
+    /// Counts the rows of `prefix`, which are changed if its bytes now give other values.
+    async fn add_prefix<L: FileLoad>(
+        &mut self,
+        load: &mut L,
+        prefix: &Prefix,
+        first_position: Position,
+    ) -> Result<(), L::Error> {
+        let (layout, mut is_changed) = (&prefix.profile.layout, false);
+        if !prefix.has_same_digests {
+            let mut digests = RowDigests::default();
+            let columns = &self.file.columns;
+            // Release 0.1.0 read some spellings differently even with the same options.
+            let is_comparable =
+                !layout.is_legacy() && layout.attributes.is_subset(&columns.mapped_attributes);
+            let scanning = load.scan_file(|batch| {
+                let row_count = prefix.row_count().saturating_sub(digests.row_count) as usize;
+                let [stored_hashes, hashes] =
+                    [&layout.attributes, &columns.filled_attributes].map(|attributes| {
+                        hash_rows(&batch.rows, attributes).into_iter().take(row_count)
+                    });
+                is_changed |= stored_hashes.ne(hashes);
+                digests.add_batch(batch, |digests| {
+                    is_changed |= is_comparable
+                        && digests.row_count == prefix.row_count()
+                        && digests.values != prefix.profile.digests.values;
+                });
+            });
+            scanning.await?;
+        }
+        let kind = if is_changed { MatchKind::ChangedRecord } else { MatchKind::SameRecord };
+        let (row_count, latest_stored_row) = (self.file.prefix_row_count, prefix.load.rows.start);
+        self.tallies.insert(kind, Tally { row_count, first_position, latest_stored_row });
+        Ok(())
+    }
+
+    async fn run_pass<L: FileLoad>(
+        &mut self,
+        load: &mut L,
+        pass: Pass,
+        comparisons: &mut [Comparison<'_>],
+    ) -> Result<(), L::Error> {
+        if comparisons.is_empty() {
+            return Ok(());
+        }
+        let mut first_row = 0;
+        let scanning = load.scan_file(|batch| {
+            self.match_batch(batch, first_row, pass, comparisons);
+            first_row += batch.rows.row_count;
+        });
+        scanning.await.map(drop)
+    }
+
+    fn match_batch(
+        &mut self,
+        batch: &SourceBatch,
+        first_row: usize,
+        pass: Pass,
+        comparisons: &mut [Comparison<'_>],
+    ) {
+        let kinds = &mut self.kinds[first_row..][..batch.rows.row_count];
+        let prefix_end = self.file.prefix_row_count.saturating_sub(first_row);
+        for comparison in comparisons {
+            let indexes = Vec::from_iter((0..kinds.len()).filter(|&index| kinds[index].is_none()));
+            for (index, kind, stored_row) in comparison.match_rows(pass, batch, &indexes) {
+                kinds[index] = Some(kind);
+                if index >= prefix_end {
+                    let (first_position, latest_stored_row) =
+                        (batch.positions[index], stored_row.into());
+                    let tally = Tally { row_count: 1, first_position, latest_stored_row };
+                    let entry = self.tallies.entry(kind);
+                    entry.and_modify(|total| *total = total.merge(tally)).or_insert(tally);
+                }
+            }
+        }
+        if pass == Pass::Remaining {
+            for (index, date) in list_dates(&batch.rows, &[SERVICE_DATE].into()).enumerate() {
+                if index >= prefix_end && kinds[index].is_none() {
+                    self.unmatched_dates.entry(date).or_insert((0, batch.positions[index])).0 += 1;
+                }
+            }
+        }
+    }
+
+    /// Finds new rows with a key whose dates have unmatched stored rows without that key.
+    fn find_unchecked_keys(&self, comparisons: &[Comparison<'_>]) -> Option<Tally> {
+        self.file.columns.key?;
+        let mut comparisons = comparisons.iter().filter(|entry| !entry.has_checked_keys());
+        comparisons.find_map(|comparison| {
+            let stored_dates = comparison.stored_rows.list_unmatched_dates();
+            let tallies =
+                self.unmatched_dates.iter().filter_map(|(date, &(row_count, first_position))| {
+                    let date = if comparison.compares_dates() { date } else { &NULL_DATE };
+                    let latest_stored_row = (*stored_dates.get(date)?).into();
+                    Some(Tally { row_count, first_position, latest_stored_row })
+                });
+            tallies.reduce(Tally::merge)
+        })
+    }
+
+    async fn apply_declarations<H: History>(
+        self,
+        history: &mut H,
+        declarations: &Declarations<'_>,
+    ) -> Result<Selection, LoadError<H::Error>> {
+        let has_identical_rows = self.tallies.contains_key(&MatchKind::Identical)
+            || self.file.columns.key.is_some() && self.tallies.contains_key(&MatchKind::SameRecord);
+        let (mut omitted, mut notices) = (BTreeMap::new(), Vec::new());
+        for (&kind, &tally) in &self.tallies {
+            match decide_omission(kind, declarations, has_identical_rows) {
+                Ok(is_omitted) => {
+                    omitted.extend(is_omitted.then_some((kind, tally)));
+                    let notice = describe_decision(kind, is_omitted);
+                    notices.extend(notice.map(|notice| format!("{notice}: {}", tally.row_count)));
+                }
+                Err(create_refusal) => {
+                    // Without an action, the rows of all later kinds are undecided too.
+                    let is_undecided = kind >= MatchKind::Identical
+                        && declarations.options.repeated_rows.is_none();
+                    let others = self.tallies.range(kind..).skip(1).filter(|_| is_undecided);
+                    let tally = others.map(|(_, &other)| other).fold(tally, Tally::merge);
+                    let (evidence, new_names) = tally.describe(history, &self.file.columns).await?;
+                    return Err(LoadError::Refused(create_refusal(evidence, new_names).into()));
+                }
+            }
+        }
+        let repeated = match omitted.values().copied().reduce(Tally::merge) {
+            Some(tally) => Some(tally.describe(history, &self.file.columns).await?.0),
+            None => None,
+        };
+        let is_omitted = self.kinds.into_iter().enumerate().map(|(index, kind)| {
+            index < self.file.prefix_row_count
+                || kind.is_some_and(|kind| omitted.contains_key(&kind))
+        });
+        Ok(Selection {
+            is_omitted: is_omitted.collect(),
+            extended_digests: None,
+            repeated,
+            notices,
+        })
+    }
+}
+
+impl Tally {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            row_count: self.row_count + other.row_count,
+            first_position: self.first_position.min(other.first_position),
+            latest_stored_row: self.latest_stored_row.max(other.latest_stored_row),
+        }
+    }
+
+    /// Also returns the names of the attributes of `columns` that the latest stored row lacks.
+    async fn describe<H: History>(
+        self,
+        history: &mut H,
+        columns: &FileColumns,
+    ) -> Result<(Evidence, Vec<String>), H::Error> {
+        let Self { row_count, first_position, latest_stored_row } = self;
+        let load = history.describe_loads(&[latest_stored_row]).await?.pop().flatten();
+        let (file_name, profile) = load.map(|load| (load.name, load.profile)).unwrap_or_default();
+        let new_names = profile
+            .map(|profile| profile.layout.list_missing_attributes(columns, history.attributes()));
+        let evidence = Evidence { row_count, first_position, latest_stored_row, file_name };
+        Ok((evidence, new_names.unwrap_or_default()))
+    }
+}
+
+/// Builds a refusal from its evidence and the names of the newly mapped attributes.
+type RefusalBuilder = fn(Evidence, Vec<String>) -> Refusal;
+
+/// Returns whether rows of `kind` are omitted, unless no declaration decides that.
+fn decide_omission(
+    kind: MatchKind,
+    declarations: &Declarations<'_>,
+    has_identical_rows: bool,
+) -> Result<bool, RefusalBuilder> {
+    use MatchKind::*;
+    use RepeatedRows::*;
+    let is_omitted = match (kind, declarations.options.repeated_rows) {
+        (SameRecord | ChangedRecord, _) => true,
+        (_, None) => return Err(|evidence, _| Refusal::PossibleRepeats(evidence)),
+        (_, Some(Keep)) | (DifferentFields, Some(SkipIdentical)) => false,
+        (Identical, _) | (_, Some(SkipEqual)) => true,
+        // The user says that this file has repeats, and no other rows can be meant.
+        (_, Some(Skip)) if !has_identical_rows && !declarations.is_action_saved => true,
+        (DifferentFields, _) => return Err(|evidence, _| Refusal::DifferentFields(evidence)),
+        _ => return Err(|evidence, _| Refusal::UnknownFields(evidence)),
+    };
+    let drops_values = is_omitted && matches!(kind, ChangedRecord | AdditionalValues);
+    if drops_values && declarations.options.changed_rows.is_none() {
+        return Err(|evidence, new_names| match new_names.is_empty() {
+            true => Refusal::ChangedRecords(evidence),
+            false => Refusal::NewAttributes(evidence, new_names),
+        });
+    }
+    Ok(is_omitted)
+}
+
+fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> {
+    match kind {
+        _ if !is_omitted => Some("rows added although stored rows have their values"),
+        MatchKind::SameRecord | MatchKind::Identical => None,
+        MatchKind::ChangedRecord | MatchKind::AdditionalValues => {
+            Some("changed rows skipped, whose stored values remain")
+        }
+        MatchKind::DifferentFields | MatchKind::UnknownFields => {
+            Some("rows skipped for their values alone")
+        }
+    }
+}

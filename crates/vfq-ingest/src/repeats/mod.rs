@@ -1,0 +1,269 @@
+//! Appends the rows of a file that earlier files have not supplied.
+//!
+//! Only a declared key, a declared action or an exact prefix decides that a row is a repeat. Any
+//! other row that equals a stored one is a [`Refusal`]. `docs/ingest.md` states the rules.
+//!
+//! `prefix` finds the earlier file that a file extends, `comparison` matches its other rows with the
+//! stored rows that `index` selects, and `decision` turns the matches into an outcome.
+
+mod comparison;
+mod decision;
+mod index;
+mod prefix;
+mod profile;
+mod refusal;
+mod stored_rows;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use rayon::prelude::*;
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::schema::Attribute;
+
+use self::decision::{Selection, select_rows};
+use self::index::HistoryIndex;
+pub use self::profile::FileProfile;
+use self::profile::RowDigests;
+pub use self::refusal::{Evidence, Refusal};
+use crate::selection::remove_items;
+use crate::{FileColumns, FingerprintKey, IngestOptions, RepeatedRows, SourceBatch};
+
+/// A load that the owner has committed.
+#[derive(Clone, Debug)]
+pub struct EarlierLoad {
+    /// The absolute path of its file.
+    pub name: String,
+    /// The indexes of the rows that it added.
+    pub rows: Range<u64>,
+    /// `None` if the rows did not come from a file.
+    pub profile: Option<FileProfile>,
+    /// A hash of this load and all earlier ones.
+    pub history_digest: u64,
+}
+
+/// An owner's loads before its first missing row. They must not change while this is in use.
+#[allow(async_fn_in_trait, reason = "no caller sends the futures to another thread")]
+pub trait History {
+    /// The reason that rows cannot be read or written.
+    type Error;
+
+    /// Returns the owner's attributes.
+    fn attributes(&self) -> &[(AttributeId, Attribute)];
+
+    /// Returns the directory of the index files.
+    fn index_directory(&self) -> &Path;
+
+    /// Returns whether an index file of `size_bytes` may be written.
+    fn has_space_for(&self, size_bytes: u64) -> bool;
+
+    /// Returns the loads from the one that holds `row_index` on.
+    async fn list_loads(&mut self, row_index: u64) -> Result<Vec<EarlierLoad>, Self::Error>;
+
+    /// Returns the load that holds each of `row_indexes`, if there is one.
+    async fn describe_loads(
+        &mut self,
+        row_indexes: &[u64],
+    ) -> Result<Vec<Option<EarlierLoad>>, Self::Error>;
+
+    /// Passes the stored `rows` to `visit` in order, with the hash that was stored with each. No
+    /// batch spans two loads. Only the columns of `attributes` are needed.
+    async fn scan_rows(
+        &mut self,
+        rows: Range<u64>,
+        attributes: &BTreeSet<AttributeId>,
+        visit: impl FnMut(RowBatch, Vec<u64>),
+    ) -> Result<(), Self::Error>;
+}
+
+/// The load of a file, which has begun and is not committed yet.
+#[allow(async_fn_in_trait, reason = "no caller sends the futures to another thread")]
+pub trait FileLoad: History {
+    /// Passes the rows of the file to `visit`, in order.
+    async fn scan_file(
+        &mut self,
+        visit: impl FnMut(&SourceBatch),
+    ) -> Result<FileColumns, Self::Error>;
+
+    /// Appends the rows and the hashes that `select` returns for each batch of the file.
+    async fn append_file(
+        &mut self,
+        select: impl FnMut(SourceBatch) -> (RowBatch, Vec<u64>),
+    ) -> Result<FileColumns, Self::Error>;
+
+    /// Returns whether the first lines of the file, for any of `line_counts`, have exactly the bytes
+    /// of the file of `earlier`.
+    async fn starts_with_file(
+        &mut self,
+        earlier: &EarlierLoad,
+        line_counts: Range<u64>,
+    ) -> Result<bool, Self::Error>;
+}
+
+/// What the user has declared about a file.
+pub struct Declarations<'a> {
+    /// The name with which the load is stored.
+    pub name: &'a str,
+    /// The options with which the file is read.
+    pub options: &'a IngestOptions,
+    /// Whether `options.repeated_rows` comes from a saved mapping, and so is not about this file.
+    pub is_action_saved: bool,
+    /// The secret with which the file is read.
+    pub key: FingerprintKey,
+}
+
+/// The result of [`append_new_rows`].
+#[derive(Debug)]
+pub struct Appended {
+    /// The profile with which to commit the load.
+    pub profile: FileProfile,
+    /// The rows that were omitted.
+    pub repeated: Option<Evidence>,
+    /// A message for each kind of row that a declared action has decided.
+    pub notices: Vec<String>,
+}
+
+/// The reason that a file was not appended.
+#[derive(Debug)]
+pub enum LoadError<E> {
+    /// The file or the stored rows cannot be read or written.
+    Access(E),
+    /// The user has to decide, or to correct the file.
+    Refused(Box<Refusal>),
+    /// An index file cannot be read, even after it has been rebuilt.
+    DamagedIndex(io::Error),
+}
+
+impl<E> From<E> for LoadError<E> {
+    fn from(error: E) -> Self {
+        Self::Access(error)
+    }
+}
+
+/// Appends the new rows of a file to `load`. After an error, the caller must abort the load.
+pub async fn append_new_rows<L: FileLoad>(
+    load: &mut L,
+    declarations: &Declarations<'_>,
+) -> Result<Appended, LoadError<L::Error>> {
+    let options = declarations.options;
+    let keeps_every_row =
+        options.repeated_rows == Some(RepeatedRows::Keep) && options.id_columns.is_empty();
+    let selection = run_with_index(load, async |load, index| {
+        if keeps_every_row || index.list_layouts(options.get_source()).is_empty() {
+            return Ok(Selection::default());
+        }
+        select_rows(load, index, declarations).await
+    });
+    let Selection { is_omitted, extended_digests, repeated, notices } = selection.await?;
+
+    let (mut digests, mut key_hashes) = (RowDigests::default(), Vec::new());
+    let mut is_omitted = is_omitted.into_iter();
+    let appending = load.append_file(|batch| {
+        digests.add_batch(&batch, |_| {});
+        key_hashes.extend_from_slice(&batch.key_hashes);
+        let is_omitted = Vec::from_iter(is_omitted.by_ref().take(batch.rows.row_count));
+        remove_rows(batch, &is_omitted)
+    });
+    let columns = appending.await?;
+    check_unique_keys(load, key_hashes, &options.id_columns).await?;
+    let profile = FileProfile::new(options.get_source(), &columns, digests, extended_digests);
+    Ok(Appended { profile, repeated, notices })
+}
+
+/// Indexes the latest loads now, which the next [`append_new_rows`] would otherwise do.
+pub async fn update_index<H: History>(history: &mut H) -> Result<(), LoadError<H::Error>> {
+    run_with_index(history, async |_, _| Ok(())).await
+}
+
+/// Compares a new reading of a file with the load that stored the same bytes.
+#[derive(Default)]
+pub struct ReloadChecker(RowDigests);
+
+impl ReloadChecker {
+    /// Adds the next rows of the file.
+    pub fn add_batch(&mut self, batch: &SourceBatch) {
+        self.0.add_batch(batch, |_| {});
+    }
+
+    /// Refuses a reading that has values which the `stored` load lacks, and otherwise returns
+    /// whether it has exactly the stored ones. `is_complete` is false if an error ended it.
+    pub fn check_values(
+        &self,
+        stored: &FileProfile,
+        columns: &FileColumns,
+        is_complete: bool,
+        attributes: &[(AttributeId, Attribute)],
+    ) -> Result<bool, Refusal> {
+        let new_names = stored.layout.list_missing_attributes(columns, attributes);
+        if !new_names.is_empty() {
+            return Err(Refusal::ReloadWithNewAttributes(new_names));
+        }
+        let is_equal = is_complete && self.0.values == stored.digests.values;
+        // Release 0.1.0 read some spellings differently even with the same options.
+        let is_comparable = is_complete
+            && columns.filled_attributes == stored.layout.attributes
+            && !stored.layout.is_legacy();
+        if is_comparable && !is_equal { Err(Refusal::ReloadWithOtherValues) } else { Ok(is_equal) }
+    }
+}
+
+/// Runs `operation` on an index of all loads. A damaged index is rebuilt from the rows.
+async fn run_with_index<H: History, T>(
+    history: &mut H,
+    operation: impl AsyncFn(&mut H, &HistoryIndex) -> Result<T, LoadError<H::Error>>,
+) -> Result<T, LoadError<H::Error>> {
+    let stored_index = HistoryIndex::open(history).await?;
+    let mut run_operation = async |mut index: HistoryIndex| {
+        index.add_new_loads(history).await?;
+        operation(history, &index).await
+    };
+    match run_operation(stored_index).await {
+        Err(LoadError::DamagedIndex(_)) => run_operation(HistoryIndex::default()).await,
+        result => result,
+    }
+}
+
+/// Returns the other rows of `batch`, and the hash to store with each.
+fn remove_rows(batch: SourceBatch, is_omitted: &[bool]) -> (RowBatch, Vec<u64>) {
+    let SourceBatch { mut rows, fingerprints, key_hashes, .. } = batch;
+    let mut hashes = if key_hashes.is_empty() { fingerprints } else { key_hashes };
+    if is_omitted.contains(&true) {
+        remove_items(&mut hashes, is_omitted);
+        rows.row_count = hashes.len();
+        rows.columns.values_mut().for_each(|column| match column {
+            Column::Integers(values) => remove_items(values, is_omitted),
+            Column::Texts { indexes, .. } => remove_items(indexes, is_omitted),
+        });
+    }
+    (rows, hashes)
+}
+
+async fn check_unique_keys<L: FileLoad>(
+    load: &mut L,
+    mut key_hashes: Vec<u64>,
+    id_columns: &[String],
+) -> Result<(), LoadError<L::Error>> {
+    key_hashes.par_sort_unstable();
+    let groups = key_hashes.chunk_by(|left, right| left == right).filter(|group| group.len() > 1);
+    let mut first_positions = Vec::from_iter(groups.map(|group| (group[0], None)));
+    if first_positions.is_empty() {
+        return Ok(());
+    }
+    let mut positions = None;
+    let scanning = load.scan_file(|batch| {
+        for (key_hash, &position) in batch.key_hashes.iter().zip(&batch.positions) {
+            if positions.is_none()
+                && let Ok(index) = first_positions.binary_search_by_key(key_hash, |entry| entry.0)
+            {
+                positions = first_positions[index].1.replace(position).zip(Some(position));
+            }
+        }
+    });
+    scanning.await?;
+    let (first, second) = positions.expect("every scan of a file gives the same rows");
+    let (id_columns, key_count) = (id_columns.into(), first_positions.len());
+    Err(LoadError::Refused(Refusal::DuplicateKey { first, second, id_columns, key_count }.into()))
+}

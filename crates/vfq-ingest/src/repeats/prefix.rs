@@ -1,0 +1,167 @@
+//! Finds the longest earlier file that is an exact prefix of a new one.
+
+use std::cmp::Reverse;
+use std::io;
+
+use rayon::prelude::*;
+
+use super::index::{HistoryIndex, Scope};
+use super::profile::{FileProfile, RowDigests};
+use super::{Declarations, EarlierLoad, FileLoad, History, LoadError};
+use crate::SourceBatch;
+
+/// The number of prefixes that are looked up together.
+const LOOKUP_BATCH_SIZE: usize = 1 << 22;
+/// An earlier file's bytes are sought in up to two lines for each of its rows, and this many more.
+const MAX_EXTRA_LINE_COUNT: u64 = 64;
+
+/// An earlier file with which the new one starts.
+pub struct Prefix {
+    pub load: EarlierLoad,
+    pub profile: FileProfile,
+    /// False if only its bytes recur, and today's reading of them has other digests.
+    pub has_same_digests: bool,
+}
+
+/// Looks up every prefix of a file's rows.
+pub struct PrefixFinder<'a> {
+    index: &'a HistoryIndex,
+    declarations: &'a Declarations<'a>,
+    digests: RowDigests,
+    pending_prefixes: Vec<RowDigests>,
+    candidates: io::Result<Candidates>,
+}
+
+/// The digests of prefixes, each with the first row of a load that may have them.
+#[derive(Default)]
+struct Candidates {
+    by_digests: Vec<(RowDigests, u64)>,
+    /// The fingerprints of release 0.1.0 depend on the columns that it took for identifiers. So its
+    /// files are found by their values, and confirmed by their bytes.
+    by_legacy_values: Vec<(RowDigests, u64)>,
+}
+
+impl<'a> PrefixFinder<'a> {
+    pub fn new(index: &'a HistoryIndex, declarations: &'a Declarations<'a>) -> Self {
+        let (digests, candidates) = (RowDigests::default(), Ok(Candidates::default()));
+        Self { index, declarations, digests, pending_prefixes: Vec::new(), candidates }
+    }
+
+    /// Adds the next rows of the file.
+    pub fn add_batch(&mut self, batch: &SourceBatch) {
+        self.digests.add_batch(batch, |digests| self.pending_prefixes.push(digests));
+        if self.pending_prefixes.len() + batch.rows.row_count > LOOKUP_BATCH_SIZE {
+            self.look_up_pending_prefixes();
+        }
+    }
+
+    /// Returns the prefix, unless another file has already extended it differently: the new file may
+    /// then have corrected the rows which that one added.
+    pub async fn finish<L: FileLoad>(
+        mut self,
+        load: &mut L,
+    ) -> Result<Option<Prefix>, LoadError<L::Error>> {
+        self.look_up_pending_prefixes();
+        let Self { index, declarations, digests, candidates, .. } = self;
+        let candidates = candidates.map_err(LoadError::DamagedIndex)?;
+        let source = declarations.options.get_source();
+        let mut prefix =
+            find_longest(load, source, candidates.by_digests, |digests| digests).await?;
+
+        let name_token = Scope::Name(source, declarations.name.as_bytes()).to_token();
+        let replaced_file = match index.find_segments(&[name_token])?.last() {
+            Some(&first_row) => describe_file(load, source, first_row).await?,
+            None => None,
+        };
+        let get_values = |digests: RowDigests| digests.values;
+        let legacy_file =
+            find_longest(load, source, candidates.by_legacy_values, get_values).await?;
+        for file in [replaced_file, legacy_file].into_iter().flatten() {
+            let row_count = file.row_count();
+            let line_counts = row_count..2 * row_count + MAX_EXTRA_LINE_COUNT;
+            if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
+                && row_count <= digests.row_count
+                && load.starts_with_file(&file.load, line_counts).await?
+            {
+                prefix = Some(Prefix { has_same_digests: false, ..file });
+            }
+        }
+
+        let Some(prefix) = prefix else { return Ok(None) };
+        let token =
+            Scope::Extension(source).create_tokenizer().hash_digests(prefix.profile.digests);
+        let is_final = prefix.row_count() == digests.row_count;
+        let extensions = load.describe_loads(&index.find_segments(&[token])?).await?;
+        let is_extended = (extensions.into_iter().flatten().filter_map(|load| load.profile))
+            .any(|profile| profile.extended_digests == Some(prefix.profile.digests));
+        Ok((is_final || !is_extended).then_some(prefix))
+    }
+
+    fn look_up_pending_prefixes(&mut self) {
+        let Self { index, pending_prefixes: prefixes, .. } = self;
+        let source = self.declarations.options.get_source();
+        let result = self.candidates.as_mut().map_or(Ok(()), |candidates| {
+            let tokenizer = Scope::File(source).create_tokenizer();
+            let compute_token = |digests: &RowDigests| tokenizer.hash_digests(*digests);
+            look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_digests)?;
+            if !index.list_layouts(source).iter().any(|layout| layout.is_legacy()) {
+                return Ok(());
+            }
+            let tokenizer = Scope::LegacyFile(source).create_tokenizer();
+            let compute_token = |digests: &RowDigests| tokenizer.hash_word(digests.values);
+            look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_legacy_values)
+        });
+        prefixes.clear();
+        if let Err(error) = result {
+            self.candidates = Err(error);
+        }
+    }
+}
+
+impl Prefix {
+    pub fn row_count(&self) -> u64 {
+        self.profile.digests.row_count
+    }
+}
+
+fn look_up_prefixes(
+    index: &HistoryIndex,
+    prefixes: &[RowDigests],
+    compute_token: impl Fn(&RowDigests) -> u64,
+    candidates: &mut Vec<(RowDigests, u64)>,
+) -> io::Result<()> {
+    let mut entries = Vec::from_iter(prefixes.iter().map(|prefix| (compute_token(prefix), prefix)));
+    entries.par_sort_unstable_by_key(|&(token, _)| token);
+    let tokens = Vec::from_iter(entries.iter().map(|&(token, _)| token));
+    index.find_tokens(&tokens, |index, first_row| candidates.push((*entries[index].1, first_row)))
+}
+
+/// Returns the longest of `candidates` whose load has the part of its digests that `select` returns.
+async fn find_longest<H: History, T: PartialEq>(
+    history: &mut H,
+    source: &str,
+    mut candidates: Vec<(RowDigests, u64)>,
+    select: impl Fn(RowDigests) -> T,
+) -> Result<Option<Prefix>, H::Error> {
+    candidates.sort_by_key(|&(digests, first_row)| Reverse((digests.row_count, first_row)));
+    for (digests, first_row) in candidates {
+        if let Some(file) = describe_file(history, source, first_row).await?
+            && select(file.profile.digests) == select(digests)
+        {
+            return Ok(Some(file));
+        }
+    }
+    Ok(None)
+}
+
+async fn describe_file<H: History>(
+    history: &mut H,
+    source: &str,
+    row_index: u64,
+) -> Result<Option<Prefix>, H::Error> {
+    let load = history.describe_loads(&[row_index]).await?.pop().flatten();
+    Ok(load.and_then(|load| {
+        let profile = load.profile.clone().filter(|profile| profile.layout.source == source)?;
+        Some(Prefix { load, profile, has_same_digests: true })
+    }))
+}

@@ -1,0 +1,170 @@
+//! The summary of a file that is committed with its rows.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::ids::AttributeId;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::schema::Attribute;
+use vfq_core::spelling::normalize_text;
+use vfq_core::value::Value;
+use vfq_files::FileFormat;
+
+use crate::row_hash::{hash_rows, mix_bits};
+use crate::{FileColumns, SourceBatch};
+
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 5 };
+const LEGACY_FORMAT: FileFormat = FileFormat { version: 4, ..FORMAT };
+
+/// What a later file is compared with, apart from the stored rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileProfile {
+    pub(super) layout: Layout,
+    /// Covers all rows of the file, including the omitted ones.
+    pub(super) digests: RowDigests,
+    /// The digests of the earlier file that is a prefix of this one.
+    pub(super) extended_digests: Option<RowDigests>,
+}
+
+/// What decides how the rows of a load are compared. An owner has few distinct layouts.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Layout {
+    pub source: String,
+    /// The attributes that have a value in any row.
+    pub attributes: BTreeSet<AttributeId>,
+    pub stored_hash: StoredHash,
+}
+
+/// The meaning of the hash that is stored with each row. `names_hash` covers the hashed columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum StoredHash {
+    Fingerprint {
+        names_hash: u64,
+    },
+    Key {
+        names_hash: u64,
+    },
+    /// A fingerprint of release 0.1.0.
+    LegacyFingerprint,
+    /// 16 bits of such a fingerprint, and 48 bits that cover the identifiers and the values.
+    LegacyIdentifiers {
+        names_hash: u64,
+    },
+}
+
+/// Hashes of a sequence of rows. They do not depend on how the rows are split into batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RowDigests {
+    pub row_count: u64,
+    pub values: u64,
+    pub fingerprints: u64,
+}
+
+/// The profile of release 0.1.0.
+#[derive(Deserialize)]
+struct LegacyProfile {
+    attributes: BTreeSet<AttributeId>,
+    row_count: u64,
+    _changed_row_count: u64,
+    _date_bounds: Option<(i64, i64)>,
+    _has_undated_rows: bool,
+    _has_fingerprints: bool,
+    /// Hashes of the identifier columns' names and of the mapped attributes.
+    identifier_layout: Option<(u64, u64)>,
+    values: u64,
+    _unordered_values: u64,
+    fingerprints: u64,
+}
+
+impl FileProfile {
+    pub(super) fn new(
+        source: &str,
+        columns: &FileColumns,
+        digests: RowDigests,
+        extended_digests: Option<RowDigests>,
+    ) -> Self {
+        let stored_hash = match columns.key {
+            Some(key) => StoredHash::Key { names_hash: key.names_hash },
+            None => StoredHash::Fingerprint { names_hash: columns.unmapped_names_hash },
+        };
+        let attributes = columns.filled_attributes.clone();
+        let layout = Layout { source: source.into(), attributes, stored_hash };
+        Self { layout, digests, extended_digests }
+    }
+
+    /// Returns the summary with which to commit the load.
+    pub fn encode(&self) -> Vec<u8> {
+        FORMAT.encode(self)
+    }
+
+    /// Decodes the `summary` of a load of any release, or returns what is wrong with it.
+    pub fn decode(summary: &[u8]) -> Result<Self, String> {
+        (FORMAT.decode(summary)).or_else(|reason| {
+            LEGACY_FORMAT.decode::<LegacyProfile>(summary).map(Self::from).or(Err(reason))
+        })
+    }
+}
+
+impl From<LegacyProfile> for FileProfile {
+    fn from(profile: LegacyProfile) -> Self {
+        let LegacyProfile { attributes, row_count, values, fingerprints, .. } = profile;
+        let stored_hash = match profile.identifier_layout {
+            Some((names_hash, _)) => StoredHash::LegacyIdentifiers { names_hash },
+            None => StoredHash::LegacyFingerprint,
+        };
+        Self {
+            layout: Layout { source: String::new(), attributes, stored_hash },
+            digests: RowDigests { row_count, values, fingerprints },
+            extended_digests: None,
+        }
+    }
+}
+
+impl Layout {
+    /// Whether release 0.1.0 stored the rows.
+    pub fn is_legacy(&self) -> bool {
+        matches!(
+            self.stored_hash,
+            StoredHash::LegacyFingerprint | StoredHash::LegacyIdentifiers { .. }
+        )
+    }
+
+    /// Returns the names of the attributes that have values in `columns` and none in this layout.
+    pub fn list_missing_attributes(
+        &self,
+        columns: &FileColumns,
+        attributes: &[(AttributeId, Attribute)],
+    ) -> Vec<String> {
+        let missing_ids = &columns.filled_attributes - &self.attributes;
+        let missing = attributes.iter().filter(|(id, _)| missing_ids.contains(id));
+        missing.map(|(_, attribute)| attribute.name.clone()).collect()
+    }
+
+    /// Gives stored `rows` the spelling that their file would have today: `I10` for `I10.X`.
+    pub fn normalize_rows(&self, rows: &mut RowBatch, attributes: &[(AttributeId, Attribute)]) {
+        for (id, attribute) in attributes.iter().filter(|_| self.is_legacy()) {
+            if let Some(Column::Texts { dictionary, .. }) = rows.columns.get_mut(id) {
+                let normalize_value = |value: &Value| {
+                    let text = normalize_text(&attribute.value_type, value.as_text()?);
+                    text.ok().map(Value::Text)
+                };
+                *dictionary = (dictionary.iter())
+                    .map(|value| normalize_value(value).unwrap_or_else(|| value.clone()))
+                    .collect();
+            }
+        }
+    }
+}
+
+impl RowDigests {
+    /// Adds the rows of `batch`, and passes the digests after each one to `visit`.
+    pub fn add_batch(&mut self, batch: &SourceBatch, mut visit: impl FnMut(Self)) {
+        let hashes = hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
+        for (value_hash, &fingerprint) in hashes.into_iter().zip(&batch.fingerprints) {
+            self.row_count += 1;
+            self.values = mix_bits(self.values).wrapping_add(value_hash);
+            self.fingerprints = mix_bits(self.fingerprints).wrapping_add(fingerprint);
+            visit(*self);
+        }
+    }
+}

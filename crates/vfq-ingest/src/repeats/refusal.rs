@@ -1,0 +1,91 @@
+//! The reasons that a valid file cannot be loaded. Each message names what settles it.
+
+use std::fmt;
+
+use crate::error::Position;
+
+const RESET_ADVICE: &str = "Stored rows never change: to replace them, ask the steward for vfq \
+    owner reset, and load the right files into an empty data directory";
+
+/// Rows of a file that are related to stored rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    /// The number of those rows.
+    pub row_count: usize,
+    /// The position of the first one.
+    pub first_position: Position,
+    /// The greatest index among the stored rows.
+    pub latest_stored_row: u64,
+    /// The file that supplied that row.
+    pub file_name: String,
+}
+
+/// A file can be neither loaded whole nor without some rows, unless the user decides.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Refusal {
+    #[error(
+        "{0} have the values of stored rows, so they may be repeats. Pass --id-column with the \
+         columns that identify a record, from the first load on. For rows stored without that key, \
+         pass --repeated-rows keep if these are new records, or --repeated-rows skip if they are \
+         repeats and no other row corrects a stored record. For a file from another system or \
+         table, pass --source NAME"
+    )]
+    PossibleRepeats(Evidence),
+    #[error(
+        "{0} have the values of stored rows, but differ from them in an unmapped column or a time \
+         of day. Pass --repeated-rows skip-identical if they are new records, or --repeated-rows \
+         skip-equal if they are repeats"
+    )]
+    DifferentFields(Evidence),
+    #[error(
+        "{0} have the values of stored rows, and their other columns cannot be compared. Pass the \
+         --id-column that identified those rows, or --repeated-rows keep if these are new records, \
+         or --repeated-rows skip-equal if they are repeats"
+    )]
+    UnknownFields(Evidence),
+    #[error(
+        "{0} may correct rows of their dates that were stored without this --id-column. Pass \
+         --repeated-rows keep if they are new records, or --source NAME for a file from another \
+         system or table"
+    )]
+    UncheckedKeys(Evidence),
+    #[error(
+        "{second} has the same {id_columns:?} as {first} (keys that occur more than once: \
+         {key_count}). Remove the repeated rows or, if they are different records, add an \
+         --id-column that tells them apart"
+    )]
+    DuplicateKey { first: Position, second: Position, id_columns: Vec<String>, key_count: usize },
+    #[error(
+        "{0} are stored records with other values. {RESET_ADVICE}. To keep the stored values and \
+         add only the new records, pass --changed-rows skip. If they are different records, add an \
+         --id-column that tells them apart, or pass --source NAME"
+    )]
+    ChangedRecords(Evidence),
+    #[error(
+        "{0} are records that were stored without {1:?}, so those values would be dropped. \
+         {RESET_ADVICE}. To leave them NULL and add only the new records, pass --changed-rows skip"
+    )]
+    NewAttributes(Evidence, Vec<String>),
+    #[error(
+        "the file was already loaded without {0:?}, so those values would be dropped. \
+         {RESET_ADVICE}. To leave them NULL, pass --changed-rows skip"
+    )]
+    ReloadWithNewAttributes(Vec<String>),
+    #[error(
+        "the file was already loaded with options that gave other values. {RESET_ADVICE}. To keep \
+         the stored values, pass --changed-rows skip"
+    )]
+    ReloadWithOtherValues,
+}
+
+impl fmt::Display for Evidence {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { row_count, first_position, file_name, .. } = self;
+        write!(
+            formatter,
+            "compared with {file_name} and earlier files, {row_count} of its rows, from \
+             {first_position} on,"
+        )
+    }
+}

@@ -1,0 +1,94 @@
+//! The stored rows that a file may repeat, as a multiset from which each match removes one.
+
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+/// Replaces the `row_index` of a row that has been matched.
+const MATCHED: u32 = u32::MAX;
+
+/// What a comparison needs of one stored row.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoredRow {
+    /// The hash by which a row of the file finds this one.
+    pub lookup_hash: u64,
+    /// The hash that tells whether the two rows are the same in every compared respect.
+    pub detail_hash: u64,
+    /// The hash of the values as they are stored, if the comparison needs it.
+    pub stored_values_hash: u64,
+    pub date: i32,
+    pub row_index: u32,
+}
+
+/// Rows in ascending order. Among equal ones, those that have been matched come first.
+pub struct StoredRows(Vec<StoredRow>);
+
+impl StoredRows {
+    pub fn new(mut rows: Vec<StoredRow>) -> Self {
+        rows.par_sort_unstable();
+        Self(rows)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns the index from which [`Self::take_row`] can search for each of `lookup_hashes`.
+    pub fn find_start_indexes(&self, lookup_hashes: &[u64]) -> Vec<usize> {
+        let find_start = |&hash: &u64| self.0.partition_point(|row| row.lookup_hash < hash);
+        lookup_hashes.par_iter().with_min_len(1024).map(find_start).collect()
+    }
+
+    /// Matches a row that has `lookup_hash`, and `detail_hash` if that is given. Between calls with
+    /// and without `detail_hash`, [`Self::remove_matched_rows`] must run.
+    pub fn take_row(
+        &mut self,
+        start_index: usize,
+        lookup_hash: u64,
+        detail_hash: Option<u64>,
+    ) -> Option<StoredRow> {
+        let compare = |row: &StoredRow| {
+            (row.lookup_hash, detail_hash.and(Some(row.detail_hash)), row.row_index != MATCHED)
+                .cmp(&(lookup_hash, detail_hash, true))
+        };
+        let rows = &mut self.0[start_index..];
+        let index = match compare(rows.first()?).is_lt() {
+            true => rows.partition_point(|row| compare(row).is_lt()),
+            false => 0,
+        };
+        rows.get_mut(index).filter(|row| compare(row).is_eq()).map(mark_matched)
+    }
+
+    pub fn remove_matched_rows(&mut self) {
+        self.0.retain(|row| row.row_index != MATCHED);
+    }
+
+    /// Sorts the rows for [`Self::get_rows_of_date`], after which [`Self::take_row`] is invalid.
+    pub fn sort_by_date(&mut self) {
+        self.0.par_sort_by_key(|row| row.date);
+    }
+
+    pub fn get_rows_of_date(&mut self, date: i32) -> &mut [StoredRow] {
+        let start = self.0.partition_point(|row| row.date < date);
+        let end = self.0.partition_point(|row| row.date <= date);
+        &mut self.0[start..end]
+    }
+
+    /// Returns the index of an unmatched row for each date that has one.
+    pub fn list_unmatched_dates(&self) -> FxHashMap<i32, u32> {
+        let rows = self.0.iter().filter(|row| row.row_index != MATCHED);
+        rows.map(|row| (row.date, row.row_index)).collect()
+    }
+}
+
+/// Matches the first unmatched one of `rows` that satisfies `predicate`.
+pub fn take_first_row(
+    rows: &mut [StoredRow],
+    predicate: impl Fn(&StoredRow) -> bool + Sync,
+) -> Option<StoredRow> {
+    let rows = rows.par_iter_mut().with_min_len(1024);
+    rows.find_first(|row| row.row_index != MATCHED && predicate(row)).map(mark_matched)
+}
+
+fn mark_matched(row: &mut StoredRow) -> StoredRow {
+    StoredRow { row_index: std::mem::replace(&mut row.row_index, MATCHED), ..*row }
+}

@@ -1,0 +1,97 @@
+//! Footers and stray quotes never change the number of records silently.
+
+use parquet::data_type::{ByteArrayType, Int32Type};
+
+use crate::parquet::{create_writer, write_column};
+use crate::support::*;
+
+const HEADER: &str = "claim_id,service_date,drug_code,dispense_amount\n";
+
+fn format_records(count: usize) -> String {
+    (0..count).map(|index| format!("K{index},2026-03-02,A10BA02,{}\n", 10 + index % 7)).collect()
+}
+
+#[test]
+fn refuses_a_footer_until_its_lines_are_declared() {
+    for footer in [
+        "EOF,,,",
+        "TRL,,,12",
+        "TRL,2026-03-05,,12",
+        "999999,,,12",
+        ",,,12",
+        "Net billed,,,186.00\nTax,,,14.88",
+        "Generated,by Ann,,",
+        "\n(3 rows affected)\n\nCompletion time: 2026-03-05\n\n",
+        "END,NULL,NULL,NULL\n,,,\n\x1a",
+    ] {
+        let line_count = footer.lines().filter(|line| line.contains(char::is_alphanumeric)).count();
+        for record_count in [1, 12, 70_000] {
+            let input = format!("{HEADER}{}{footer}\n", format_records(record_count));
+            let message = load_values(&input, "").unwrap_err();
+            assert!(message.contains("--footer-lines"), "{footer}: {message}");
+            let rows = load_values(&input, &format!("--footer-lines {line_count}"));
+            assert_eq!(rows.unwrap().len(), record_count, "{footer}");
+        }
+    }
+    assert_error("claim_id,dispense_amount\nK1,5\nK2,5\nTRL,2\n", &["line 4", "--footer-lines"]);
+    let records = "Ann,2026-03-02,5\n".repeat(8);
+    assert_error(format!("patient,service_date,age\n{records}Tax,,2\n"), &["line 10", "footer"]);
+}
+
+#[test]
+fn finds_and_omits_footers_in_every_format() {
+    let mut writer = create_writer("optional binary claim_id (STRING); optional int32 age;");
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<ByteArrayType>(
+        &mut group,
+        ["K1", "K2", "TRL"].map(|id| Some(id.into())).into_iter(),
+    );
+    write_column::<Int32Type>(&mut group, [40, 50, 2].map(Some).into_iter());
+    group.close().unwrap();
+    let objects = "{\"id\":1,\"age\":40}\n{\"id\":2,\"age\":50}\n{\"exported\":2}\n";
+    for input in [writer.into_inner().unwrap(), objects.into()] {
+        assert_error(&input, &[" 3: ", "--footer-lines"]);
+        assert_eq!(load_values(&input, "--footer-lines 1").unwrap(), ["40", "50"]);
+        assert_eq!(load_values(&input, "--footer-lines 0").unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn refuses_header_and_trailer_records_before_and_between_records() {
+    let records = format_records(3);
+    assert_error(format!("{HEADER}HDR,2026-03-05,,\n{records}"), &["line 2", "may be a header"]);
+    assert_error(format!("{HEADER}{records}TRL,,,3\n{HEADER}{records}"), &["line 5", "a trailer"]);
+}
+
+#[test]
+fn loads_sparse_records_and_ignores_the_end_of_file_mark() {
+    let records = format_records(12);
+    for (ending, added_count) in [
+        ("\x1a", 0),
+        ("\x1a\r\n", 0),
+        ("K20,2026-03-02,,\x1a", 1),
+        ("K20,,A10,5\n", 1),
+        ("K20,,,5\nK21,2026-03-02,,\nK22,,,\n", 3),
+    ] {
+        let rows = load_values(format!("{HEADER}{records}{ending}"), "");
+        assert_eq!(rows.unwrap().len(), 12 + added_count, "{ending}");
+    }
+}
+
+#[test]
+fn refuses_quotes_that_enclose_rows_until_their_meaning_is_declared() {
+    for (header, rows) in [
+        ("age,sex,note", ["1,F,\"said it hur", "2,F,ok", "3,M,height 5' 11\""]),
+        ("note,age,sex", ["\"said it hur,1,F", "ok,NA,F", "5' 11\",3,M"]),
+        ("age,note,sex", ["1,\",F", "2,\",F", "3,ok,M"]),
+    ] {
+        for newline in ["\n", "\r\n", "\r"] {
+            let input = format!("{header}{newline}{}{newline}", rows.join(newline));
+            assert_error(&input, &["line 2: a quoted field continues", "--quotes literal"]);
+            assert_eq!(load_values(&input, "--quotes literal").unwrap().len(), 3);
+            assert!(load_values(&input, "--quotes multiline").unwrap().len() < 3);
+        }
+    }
+    assert_error("age,\"note\n1,a\n2,b\"\n3,c\n", &["line 1", "--quotes"]);
+    assert_rows("age,sex,note\n1,F,\"Main St\nSpringfield, IL, US\"\n", &["1|F"]);
+}

@@ -1,0 +1,140 @@
+//! Files without a key: only an exact prefix or a declared action decides that a row is a repeat.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::owner::MemoryOwner;
+use crate::support::format_claims;
+
+#[test]
+fn refuses_any_row_with_stored_values_whatever_its_other_columns_are_called() {
+    let expected = ["1 of its rows, from line 3", "--id-column", "--repeated-rows keep"];
+    for name in ["claim_id", "rx_number", "patient", "note"] {
+        for field in ["703", "703.0", "704"] {
+            let [earlier, input] = ["702,02,20 703,03,5", &format!("705,04,1 {field},03,5")]
+                .map(|rows| format_claims(rows).replace("claim_id", name));
+            for (action, added_count) in [("keep", 2), ("skip", 1), ("skip-equal", 1)] {
+                let mut owner = MemoryOwner::with_file(&earlier, "");
+                owner.assert_refusal(&input, "", &expected);
+                assert_eq!(
+                    owner.load_file(&input, &format!("--repeated-rows {action}")),
+                    Ok(added_count)
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn compares_the_attributes_that_both_files_have() {
+    let mut owner = MemoryOwner::with_file("service_date,age,sex\n2026-03-02,40,F\n", "");
+    for input in [
+        "age\n40\n",
+        "service_date,age,sex\n2026-03-02,40,\n",
+        "service_date,age,payer\n2026-03-02,40,other\n",
+        "service_date,age,sex\n2026-03-02 08:00,40,F\n",
+    ] {
+        owner.assert_refusal(input, "", &["may be repeats"]);
+    }
+    assert_eq!(owner.load_file("service_date,age\n2026-03-02,41\n2026-03-03,40\n", ""), Ok(2));
+    assert_eq!(owner.load_file("payer\nother\n", ""), Ok(1));
+}
+
+#[test]
+fn growing_export_adds_its_new_rows_even_if_they_equal_old_ones() {
+    let mut owner = MemoryOwner::with_file("sex\nF\nM\n", "");
+    assert_eq!(owner.load_file("sex\r\nF\r\nM\r\nF\r\n", ""), Ok(1));
+    assert_eq!(owner.load_file("sex\nF\nM\nF\nF\nM\nTotal\n", ""), Ok(2));
+    assert_eq!(owner.load_file("{\"sex\":\"F\"}\n{\"sex\":\"M\"}\n", ""), Ok(0));
+    assert_eq!(owner.load_file("sex\nU\n", ""), Ok(1));
+    owner.assert_refusal("sex\nF\nM\nF\nF\nM\nF\nU\n", "", &["1 of its rows, from line 8"]);
+    assert_eq!(owner.load_file("sex\nU\nU\n", "--repeated-rows keep"), Ok(2));
+}
+
+#[test]
+fn prefix_must_be_exact_in_unmapped_fields_and_times() {
+    for (earlier, input) in [
+        ("bed,sex\nA,F\n", "bed,sex\nB,F\nA,M\n"),
+        ("service_date\n2026-03-02 08:00\n", "service_date\n2026-03-02 20:00\n2026-03-03 08:00\n"),
+    ] {
+        MemoryOwner::with_file(earlier, "").assert_refusal(input, "", &["may be repeats"]);
+    }
+}
+
+#[test]
+fn refuses_a_growing_export_that_has_corrected_its_last_row() {
+    let mut owner = MemoryOwner::with_file("id,age\nA,30\n", "");
+    assert_eq!(owner.load_file("id,age\nA,30\nB,4", ""), Ok(1));
+    owner.assert_refusal("id,age\nA,30\nB,41\n", "", &["may be repeats"]);
+}
+
+#[test]
+fn refuses_a_growing_export_that_other_options_read_differently() {
+    let earlier = "service_date,years\n01/02/2026,40\n";
+    let input = format!("{earlier}03/04/2026,50\n");
+    for (flags, expected) in [
+        ("--date-order month-first", "other values"),
+        (
+            "--date-order day-first --map service_date=service_date --map age=years",
+            "without [\"age\"]",
+        ),
+    ] {
+        let mut owner = MemoryOwner::with_file(earlier, "--date-order day-first");
+        owner.assert_refusal(&input, flags, &[expected]);
+        assert_eq!(owner.load_file(&input, &format!("{flags} --changed-rows skip")), Ok(1));
+    }
+}
+
+#[test]
+fn skipping_never_drops_newly_mapped_values() {
+    let mut owner = MemoryOwner::with_file("age\n40\n", "");
+    for flags in ["--repeated-rows skip", "--repeated-rows skip-equal"] {
+        owner.assert_refusal("age,sex\n40,F\n50,M\n", flags, &["without [\"sex\"]"]);
+    }
+}
+
+#[test]
+fn skip_is_refused_where_identical_and_equal_rows_give_different_results() {
+    let (earlier, input) = (format_claims("K1,02,10 K2,02,20"), format_claims("K3,02,10 K2,02,20"));
+    for (action, added_count) in [("skip-identical", 1), ("skip-equal", 0)] {
+        let mut owner = MemoryOwner::with_file(&earlier, "");
+        owner.assert_refusal(&input, "--repeated-rows skip", &["line 2", action]);
+        assert_eq!(owner.load_file(&input, &format!("--repeated-rows {action}")), Ok(added_count));
+    }
+    let mut owner = MemoryOwner::with_file(&earlier, "");
+    let renamed = input.replace("claim_id", "number");
+    owner.assert_refusal(renamed, "--repeated-rows skip-identical", &["cannot be compared"]);
+    owner.is_action_saved = true;
+    owner.assert_refusal(format_claims("K3,02,10"), "--repeated-rows skip", &["skip-identical"]);
+    assert_eq!(owner.load_file(format_claims("K3,02,20 K2,02,20"), "--repeated-rows skip"), Ok(1));
+}
+
+#[test]
+fn random_files_are_refused_or_skipped_exactly_as_multisets() {
+    for seed in 0..20 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut owner, mut stored_counts) = (MemoryOwner::new(), [0; 80]);
+        // A distinct first row keeps every file from being a prefix of another.
+        for first_age in 80..100 {
+            let (mut input, mut counts) = (format!("age\n{first_age}\n"), [0; 80]);
+            for _ in 0..random.random_range(0..8) {
+                let age = random.random_range(0..80);
+                counts[age] += 1;
+                input += &format!("{age}\n");
+            }
+            let pairs = counts.into_iter().zip(stored_counts);
+            let repeated_count: u64 = pairs.map(|(count, stored)| u64::min(count, stored)).sum();
+            let mut result = owner.load_file(&input, "");
+            if repeated_count > 0 {
+                let message = result.unwrap_err();
+                assert!(
+                    message.contains(&format!(" {repeated_count} of its rows")),
+                    "seed {seed}: {message}"
+                );
+                result = owner.load_file(&input, "--repeated-rows skip");
+            }
+            assert_eq!(result, Ok(1 + counts.iter().sum::<u64>() - repeated_count), "seed {seed}");
+            stored_counts = std::array::from_fn(|age| stored_counts[age].max(counts[age]));
+        }
+    }
+}
