@@ -1,5 +1,7 @@
 //! Parses dates. A text with two possible meanings is an error, never a guess.
 
+use std::borrow::Cow;
+
 use chrono::format::{Parsed, StrftimeItems};
 use chrono::{Datelike, NaiveDate, NaiveTime};
 
@@ -63,6 +65,7 @@ pub(crate) struct ParsedDate {
 
 /// Parses `text` in any recognized spelling. `notation` is the column's order of day and month.
 pub(crate) fn parse_date(text: &str, notation: Option<Notation>) -> Result<ParsedDate, ValueError> {
+    let text = &*restore_integer(text);
     let digit_count = text.bytes().take_while(u8::is_ascii_digit).count();
     if digit_count == 6 && text.len() == 6 {
         return parse_six_digits(text);
@@ -138,6 +141,23 @@ pub(crate) fn find_time_of_day(field: &[u8]) -> Option<usize> {
             + 1
             + field.get(MIN_DATE_SIZE_BYTES - 1..)?.windows(7).position(is_time)?,
     )
+}
+
+/// Returns `20240131` for `20240131.0` or `2.0240131E+07`, as a column of floats holds it.
+fn restore_integer(text: &str) -> Cow<'_, str> {
+    match text.split_once("E+0") {
+        Some((significand, exponent))
+            if significand.find('.') == Some(1)
+                && exponent.parse() == Ok(significand.len() - 2) =>
+        {
+            significand.replacen('.', "", 1).into()
+        }
+        _ => text
+            .strip_suffix(".0")
+            .filter(|digits| digits.parse::<u32>().is_ok())
+            .unwrap_or(text)
+            .into(),
+    }
 }
 
 /// Parses a month such as `201410`, unless the digits are also a date with a two-digit year.

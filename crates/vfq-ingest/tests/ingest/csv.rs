@@ -62,6 +62,8 @@ fn recognizes_unambiguous_dates() {
         "2015-05-03",
         "2015/5/3",
         "20150503",
+        "20150503.0",
+        "2.0150503E+07",
         "03-May-2015",
         "03MAY2015",
         "3 May 2015",
@@ -98,7 +100,7 @@ fn infers_day_order_from_the_column() {
 
 #[test]
 fn rejects_ambiguous_values_until_an_option_resolves_them() {
-    for text in ["01/02/2024", "201210", "03-May-15", "1/2/24", "45000"] {
+    for text in ["01/02/2024", "201210", "03-May-15", "1/2/24", "45000", "2.01505E+07"] {
         assert_error(format!("service_date\n{text}\n"), &["line 2", text, "--date-format"]);
     }
     let input = "service_date;days_supply\n2024-01-02;1.000\n";

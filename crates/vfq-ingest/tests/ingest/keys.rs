@@ -6,6 +6,7 @@ use parquet::data_type::{ByteArrayType, Int64Type};
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use vfq_core::encoding::encode;
 use vfq_ingest::{FingerprintKey, RowReader};
 
 use crate::owner::MemoryOwner;
@@ -161,4 +162,23 @@ fn stored_hashes_depend_on_the_secret_and_do_not_link_a_patients_records() {
     });
     let words = hashes.flat_map(|bits| [0, 16, 32, 48].map(|shift| (bits >> shift) as u16));
     assert_eq!(BTreeSet::from_iter(words).len(), 32);
+}
+
+#[test]
+fn stored_profiles_and_hashes_match_the_test_vector() {
+    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10"), "--source billing");
+    let flags = "--source billing --id-column claim_id --id-column service_date";
+    assert_eq!(owner.load_file(format_claims("K1,02,10 K2,03,20"), flags), Ok(1));
+    let actual = [0, 1].map(|index| {
+        hex::encode(encode(&(&owner.loads[index].0.profile, &owner.batches[index].2)))
+    });
+    assert_eq!(
+        actual,
+        [
+            "010762696c6c696e6702000300ceb3e1898daacec37801d5d3b5c280d5ffb0c101c896efb1d6f093\
+             e52d0001c896efb1d6f093e52d",
+            "010762696c6c696e6702000301d88cf7c0d8a5d8d2870102b2aaf79fe3dacaeff301b4bac7d3bcc8\
+             c8fa91010101d5d3b5c280d5ffb0c101c896efb1d6f093e52d01b2deb2ead687caa135"
+        ]
+    );
 }

@@ -26,7 +26,7 @@ pub enum OwnerCommand {
     /// Run the owner until SIGINT or SIGTERM
     Run(ConfigArgument),
     /// Append the new rows of a CSV, JSON Lines or Parquet file, and wait for their checkpoint
-    Ingest(ingest::Arguments),
+    Ingest(Box<ingest::Arguments>),
     /// Load each data file that appears or changes in a directory, until SIGINT or SIGTERM
     Watch(watch::Arguments),
     /// Print the loaded files and their rows, as CSV

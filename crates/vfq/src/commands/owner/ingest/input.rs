@@ -72,7 +72,7 @@ enum Source {
     Spool {
         file: File,
         batch_sizes: Vec<usize>,
-        report: ReadReport,
+        report: Box<ReadReport>,
         /// The invalid row that follows the batches. It does not matter if the bytes are loaded already.
         error: Option<Arc<IngestError>>,
     },
@@ -184,7 +184,7 @@ impl Input {
             file.write_all(&bytes).context("cannot write the rows to a temporary file")?;
             batch_sizes.push(bytes.len());
         }
-        let report = ReadReport::new(reader);
+        let report = Box::new(ReadReport::new(reader));
         let content_id = hasher.finish()?;
         if error.is_none() && !has_complete_ending(&pipe.last_bytes) {
             let error = anyhow!(
