@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
@@ -15,9 +14,6 @@ use crate::answer::Answer;
 use crate::error::{convert_query_error, report_usage_error};
 use crate::executor::{ProgressSink, run_interruptibly, wait_for_future};
 use crate::values::{bind_parameters, convert_rows};
-
-/// How long `close` waits for view renewals and declarations.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Keywords<'py> = HashMap<String, Bound<'py, PyAny>>;
 
@@ -81,9 +77,7 @@ impl Session {
     fn close(&self, python: Python<'_>) -> PyResult<()> {
         let Ok(session) = self.get_open_session() else { return Ok(()) };
         *self.session.lock() = None;
-        wait_for_future(python, async move {
-            let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush_background_writes()).await;
-        })
+        wait_for_future(python, async move { drop(session) })
     }
 }
 

@@ -41,8 +41,8 @@ pub struct AnswerStats {
     pub cache_cpu_time: Duration,
     /// The time from submission to the verified answer.
     pub latency: Duration,
-    /// Whether the query waited for owners to build a view.
-    pub waited_for_view: bool,
+    /// The number of rounds that the query joined: 0 if standing views serve it, and usually else 1.
+    pub round_count: usize,
     /// The number of proofs carried over when the query last moved to a newer checkpoint.
     pub reused_proof_count: usize,
 }

@@ -12,8 +12,8 @@ use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::{parse_query, parse_released_query};
 use vfq_verify::answer::{
-    AnswerVerifier, CoveragePolicy, ScanContributions, Statement, VerifiedAnswer, validate_request,
-    version1,
+    AnswerVerifier, CoveragePolicy, RoundContributions, SavedRoundScan, ScanContributions,
+    Statement, VerifiedAnswer, validate_request, version1,
 };
 use vfq_verify::{Trust, VerifiedState};
 
@@ -41,6 +41,8 @@ pub struct SavedAnswer {
     pub statements: Vec<Statement>,
     /// The contributions to each view scan.
     pub scans: Vec<ScanContributions>,
+    /// The contributions to each scan of the round.
+    pub round_scans: Vec<SavedRoundScan>,
 }
 
 /// The unsigned predecessor of [`SavedAnswer`].
@@ -111,6 +113,11 @@ impl SavedAnswer {
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
             scans: answer.contributions().to_vec(),
+            round_scans: answer
+                .round_contributions()
+                .iter()
+                .map(RoundContributions::to_saved)
+                .collect(),
         }
     }
 
@@ -121,7 +128,7 @@ impl SavedAnswer {
         signed.verify(trust.network(), &signed.body.author).map_err(|_| {
             report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
         })?;
-        let Self { author, state, policy, statements, scans } = signed.body;
+        let Self { author, state, policy, statements, scans, round_scans } = signed.body;
         validate_request(policy, statements.len()).map_err(report_invalid)?;
         let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
         let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
@@ -134,6 +141,7 @@ impl SavedAnswer {
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         let verified = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
             verifier.add_saved_contributions(scans)?;
+            verifier.add_saved_results(trust, round_scans)?;
             verifier.finish()
         });
         Ok((verified.map_err(report_invalid)?, author))

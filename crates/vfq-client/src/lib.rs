@@ -17,11 +17,11 @@ mod limiter;
 mod proof_cache;
 mod query;
 pub mod report;
+mod rounds;
 mod session;
 mod session_file;
 mod settings;
 mod synchronizer;
-mod view_usage;
 
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{

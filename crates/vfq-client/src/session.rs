@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::{PublicKey, SecretKey};
-use vfq_core::state::Catalog;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions, LinkShape};
+use vfq_verify::round::RoundTables;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::clock::{BootClock, Clock};
@@ -18,15 +19,17 @@ use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::proof_cache::ProofCache;
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
-use crate::view_usage::ViewUsage;
 use crate::{ClientConfig, ConcurrencyLimiter, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
 /// The time without a receipt after which a write is also sent to another coordinator.
 const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// The most view renewals and declarations in progress that no query waits for.
-const MAX_BACKGROUND_WRITES: u32 = 16;
+/// The estimated size of the results that a session awaits at once. Further queries wait before
+/// they join a round, so that its checkpoint does not age while they wait for the link.
+const MAX_AWAITED_RESULT_BYTES: u32 = 16 << 20;
+/// A query counts as at least this, which keeps a batch within the analyst's share of a round.
+const MIN_AWAITED_RESULT_BYTES: u32 = MAX_AWAITED_RESULT_BYTES / 32;
 
 /// The settings of a [`Session`].
 #[derive(Clone)]
@@ -71,10 +74,10 @@ struct Shared {
     synchronizer: Arc<Synchronizer>,
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
-    view_usage: ViewUsage,
+    round_tables: Mutex<RoundTables>,
     proof_cache: ProofCache,
     limiter: Option<ConcurrencyLimiter>,
-    background_slots: Arc<Semaphore>,
+    free_result_bytes: Semaphore,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
 
@@ -107,10 +110,10 @@ impl Session {
             key,
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
-            view_usage: ViewUsage::open(config.session_file.as_deref()),
+            round_tables: Mutex::default(),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             limiter: options.limiter,
-            background_slots: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITES as usize)),
+            free_result_bytes: Semaphore::new(MAX_AWAITED_RESULT_BYTES as usize),
             _background_sync: background_sync,
         })))
     }
@@ -142,7 +145,9 @@ impl Session {
 
     /// Returns a state that includes every write that was acknowledged to anyone before this call.
     pub async fn sync(&self) -> Result<VerifiedState, QueryError> {
-        Ok(self.synchronizer().sync().await?.state)
+        let state = self.synchronizer().sync().await?.state;
+        self.synchronizer().verify_noted_checkpoints().await?;
+        Ok(state)
     }
 
     /// Submits `write` until a checkpoint includes it. The session's later queries see it.
@@ -162,30 +167,20 @@ impl Session {
         self.submit(Write::sign_request(action, state.catalog(), &self.0.key)).await
     }
 
-    /// Waits for the view renewals and declarations that queries have started in the background.
-    pub async fn flush_background_writes(&self) {
-        drop(self.0.background_slots.acquire_many(MAX_BACKGROUND_WRITES).await);
-    }
-
-    /// Submits `action` without waiting, or drops it if too many such writes are in progress.
-    pub(crate) fn submit_in_background(&self, action: Action, catalog: &Catalog) {
-        let Ok(slot) = self.0.background_slots.clone().try_acquire_owned() else { return };
-        let write = Write::sign_request(action, catalog, &self.0.key);
-        let synchronizer = self.0.synchronizer.clone();
-        tokio::spawn(async move {
-            if let Err(error) = submit_write(&synchronizer, &write).await {
-                tracing::debug!("background write failed: {error}");
-            }
-            drop(slot);
-        });
-    }
-
     pub(crate) fn key(&self) -> &SecretKey {
         &self.0.key
     }
 
-    pub(crate) fn view_usage(&self) -> &ViewUsage {
-        &self.0.view_usage
+    pub(crate) fn round_tables(&self) -> &Mutex<RoundTables> {
+        &self.0.round_tables
+    }
+
+    /// Waits until the session's link has room for results of `size_bytes`.
+    pub(crate) async fn reserve_results(&self, size_bytes: u64) -> SemaphorePermit<'_> {
+        let range = [MIN_AWAITED_RESULT_BYTES, MAX_AWAITED_RESULT_BYTES * 3 / 4].map(u64::from);
+        let permit =
+            self.0.free_result_bytes.acquire_many(size_bytes.clamp(range[0], range[1]) as u32);
+        permit.await.expect("the semaphore stays open")
     }
 
     pub(crate) fn proof_cache(&self) -> &ProofCache {
@@ -240,6 +235,8 @@ async fn sync_periodically(synchronizer: Arc<Synchronizer>, interval: Duration) 
         tokio::time::sleep(interval.mul_f64(rand::random_range(0.75..1.25))).await;
         if let Err(error) = synchronizer.sync().await {
             tracing::debug!("background sync failed: {error}");
+        } else if let Err(error) = synchronizer.verify_noted_checkpoints().await {
+            tracing::debug!("cannot check the checkpoints of results: {error}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps a session's verified state consistent, fresh and moving forward only.
 //!
-//! Syncs are serialized, and each one is verified against the state before it. The age of a
+//! Every state is verified against the latest one before it is adopted. The age of a
 //! checkpoint is bounded by the age of a nonce that it seals, so no wall clock is involved.
 
 use std::path::PathBuf;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use vfq_core::sync::{Nonce, SyncScope};
+use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
 use vfq_verify::{
@@ -28,6 +28,8 @@ use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// [`HEDGE_DELAY`] for the first sync, which transfers the whole state.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(1500);
+/// The most checkpoints of results that wait for a sync.
+const MAX_NOTED_CHECKPOINTS: usize = 256;
 
 /// The cumulative cost of a session's state sync.
 #[derive(Debug, Clone, Copy, Default)]
@@ -54,6 +56,7 @@ pub(crate) struct Synchronizer {
     file: Option<SessionFile>,
     sync_lock: tokio::sync::Mutex<()>,
     latest: watch::Sender<Option<Snapshot>>,
+    noted_checkpoints: Mutex<Vec<VerifiedCheckpoint>>,
     stats: Mutex<SyncStats>,
     /// The evidence that stopped the session, and the file that holds it.
     fork: OnceLock<(Box<ForkEvidence>, Option<PathBuf>)>,
@@ -75,6 +78,7 @@ impl Synchronizer {
             file: session_path.map(SessionFile::new),
             sync_lock: tokio::sync::Mutex::default(),
             latest: watch::Sender::default(),
+            noted_checkpoints: Mutex::default(),
             stats: Mutex::default(),
             fork: OnceLock::new(),
         }
@@ -121,14 +125,70 @@ impl Synchronizer {
             Some(latest) if is_fresh(&latest) => return Ok(latest),
             latest => latest.map(|latest| latest.state),
         };
-        let snapshot = match &self.file {
-            Some(file) => self.sync_through_file(file, known).await?,
-            None => self.fetch_snapshot(known.as_ref()).await?,
-        };
-        self.coordinators.forget_removed(&snapshot.state);
-        self.coordinators.update_table(&snapshot.state);
-        self.latest.send_replace(Some(snapshot.clone()));
-        Ok(snapshot)
+        let known = self.read_session_file(known).await?;
+        let snapshot = self.fetch_snapshot(known.as_ref()).await?;
+        self.adopt_snapshot(&snapshot, known.as_ref()).await?;
+        Ok(self.get_latest().expect("a snapshot has been adopted"))
+    }
+
+    /// Adds `snapshot`, which extends `known`, to the session's history. Rounds and syncs run
+    /// concurrently, so it is first compared with each state that was adopted since `known`.
+    pub async fn adopt_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        known: Option<&VerifiedState>,
+    ) -> Result<(), QueryError> {
+        self.store_checkpoint(snapshot, known).await?;
+        let (size, mut linked_size) =
+            (snapshot.state.tree_size(), known.map(|known| known.tree_size()));
+        loop {
+            let mut unlinked = None;
+            self.latest.send_modify(|latest| match latest {
+                // Every later state of the session extends one that extends `snapshot`.
+                Some(latest) if linked_size >= Some(size) => {
+                    latest.sealed_after = latest.sealed_after.max(snapshot.sealed_after);
+                }
+                Some(latest) if linked_size != Some(latest.state.tree_size()) => {
+                    unlinked = Some(latest.state.checkpoint().clone());
+                }
+                _ => {
+                    self.coordinators.forget_removed(&snapshot.state);
+                    self.coordinators.update_table(&snapshot.state);
+                    let earlier = latest.as_ref().map_or(Duration::ZERO, |old| old.sealed_after);
+                    let sealed_after = earlier.max(snapshot.sealed_after);
+                    *latest = Some(Snapshot { state: snapshot.state.clone(), sealed_after });
+                }
+            });
+            let Some(unlinked) = unlinked else { return Ok(()) };
+            self.verify_consistency([snapshot.state.checkpoint(), &unlinked]).await?;
+            linked_size = Some(unlinked.size());
+        }
+    }
+
+    /// Keeps a checkpoint that has proved results, for [`Self::verify_noted_checkpoints`].
+    pub fn note_checkpoint(&self, checkpoint: &VerifiedCheckpoint) {
+        let mut noted = self.noted_checkpoints.lock();
+        if noted.len() < MAX_NOTED_CHECKPOINTS
+            && !noted.iter().any(|other| other.root() == checkpoint.root())
+        {
+            noted.push(checkpoint.clone());
+        }
+    }
+
+    /// Verifies that the noted checkpoints are consistent with the latest one. Each extends its
+    /// round's checkpoint, but could still begin a fork.
+    pub async fn verify_noted_checkpoints(&self) -> Result<(), QueryError> {
+        let Some(Snapshot { state, .. }) = self.get_latest() else { return Ok(()) };
+        let mut noted = self.noted_checkpoints.lock().clone();
+        noted.retain(|checkpoint| checkpoint.size() <= state.tree_size());
+        let checks = noted.iter().map(|other| self.verify_consistency([other, state.checkpoint()]));
+        futures::future::try_join_all(checks).await?;
+        self.noted_checkpoints.lock().retain(|checkpoint| !noted.contains(checkpoint));
+        Ok(())
+    }
+
+    pub fn read_clock(&self) -> Duration {
+        self.clock.now()
     }
 
     /// Verifies that the shorter of two checkpoints is a prefix of the other.
@@ -159,11 +219,12 @@ impl Synchronizer {
         ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
     }
 
-    async fn sync_through_file(
+    /// Returns `known`, or else the stored state. Fails if any process has stored fork evidence.
+    async fn read_session_file(
         &self,
-        file: &SessionFile,
         mut known: Option<VerifiedState>,
-    ) -> Result<Snapshot, QueryError> {
+    ) -> Result<Option<VerifiedState>, QueryError> {
+        let Some(file) = &self.file else { return Ok(known) };
         if let Some(evidence) = file.read_evidence()? {
             self.fork.get_or_init(|| (Box::new(evidence), Some(file.get_evidence_path())));
             self.check_history()?;
@@ -176,9 +237,16 @@ impl Synchronizer {
                 .inspect_err(|error| tracing::warn!("starting a new session: {error}"))
                 .ok();
         }
-        let snapshot = self.fetch_snapshot(known.as_ref()).await?;
+        Ok(known)
+    }
 
-        // Each checkpoint that another process has stored meanwhile is compared with this one.
+    /// Compares `snapshot` with each checkpoint that another process has stored since `known`.
+    async fn store_checkpoint(
+        &self,
+        snapshot: &Snapshot,
+        known: Option<&VerifiedState>,
+    ) -> Result<(), QueryError> {
+        let Some(file) = &self.file else { return Ok(()) };
         let checkpoint = snapshot.state.checkpoint();
         let mut expected = known.map(|known| known.checkpoint().body().clone());
         while let Some(stored) = file.replace_checkpoint(expected, &snapshot.state).await {
@@ -190,7 +258,7 @@ impl Synchronizer {
             }
             expected = Some(stored.body);
         }
-        Ok(snapshot)
+        Ok(())
     }
 
     async fn fetch_snapshot(&self, known: Option<&VerifiedState>) -> Result<Snapshot, QueryError> {
@@ -219,14 +287,27 @@ impl Synchronizer {
         let request = SyncRequest { scope: SyncScope::Full, known_size, nonce: Some(nonce) };
         let (update, size_bytes) = link.sync(request).await?;
 
-        // An update takes milliseconds, for which the proofs of running queries must not wait.
         let _guard = verification_lock.lock().await;
+        let state = self.verify_update(known, update, size_bytes, Some(nonce)).await?;
+        Ok(Snapshot { state, sealed_after })
+    }
+
+    /// Verifies that `update`, which took `size_bytes`, continues `known` and seals any `nonce`.
+    pub async fn verify_update(
+        &self,
+        known: Option<&VerifiedState>,
+        update: StateUpdate,
+        size_bytes: usize,
+        nonce: Option<Nonce>,
+    ) -> Result<VerifiedState, QueryError> {
+        // An update takes milliseconds, for which the proofs of running queries must not wait.
         let (trust, previous) = (self.trust.clone(), known.cloned());
         let (verified, cpu_time) = run_blocking(move || {
             let mut cpu_time = Duration::ZERO;
             let verified = measure_cpu_time(&mut cpu_time, move || {
                 let state = VerifiedState::advance(&trust, previous.as_ref(), &update)?;
-                state.verify_nonce(&nonce, update.nonce_proof.as_ref()).map(|()| state)
+                let check_nonce = |nonce| state.verify_nonce(&nonce, update.nonce_proof.as_ref());
+                nonce.map_or(Ok(()), check_nonce).map(|()| state)
             });
             (verified, cpu_time)
         })
@@ -235,7 +316,7 @@ impl Synchronizer {
         stats.bytes += size_bytes as u64;
         stats.cpu_time += cpu_time;
         match verified {
-            Ok(state) => Ok(Snapshot { state, sealed_after }),
+            Ok(state) => Ok(state),
             Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
             Err(SyncError::Checkpoint(
                 error @ (CheckpointError::WrongOrigin { .. } | CheckpointError::InvalidSignature),
@@ -245,7 +326,7 @@ impl Synchronizer {
         }
     }
 
-    fn stop_session(&self, evidence: Box<ForkEvidence>) -> QueryError {
+    pub fn stop_session(&self, evidence: Box<ForkEvidence>) -> QueryError {
         let store_evidence = || {
             let path = self.file.as_ref().map(SessionFile::get_evidence_path).filter(|path| {
                 let written = FORK_EVIDENCE_FORMAT.write(path, &evidence);

@@ -12,6 +12,7 @@ mod mirror;
 mod nonces;
 mod request_metrics;
 mod requests;
+mod rounds;
 mod row_proofs;
 mod server;
 
@@ -110,7 +111,7 @@ impl Coordinator {
         }
         let key = read_secret_key(&config.secret_key_file)?;
         let trust = read_toml(&config.trust_file)?;
-        let mirror = Arc::new(Mirror::new());
+        let (mirror, round_events) = Mirror::new();
         let accounts = Accounts::new(mirror.clone());
         let (local_address, listener) = options
             .listener
@@ -130,9 +131,11 @@ impl Coordinator {
             mirror,
             registry,
             row_proofs: row_proofs::RowProofRelay::default(),
+            rounds: rounds::Rounds::new(key.public_key()),
             open_requests: TaskTracker::new(),
             fault_hook: options.fault_hook,
         });
+        tasks.spawn(rounds::follow_rounds(backend.clone(), round_events));
         tasks.spawn(server::accept_connections(listener, backend.clone()));
         Ok(Self { backend, local_address, tasks })
     }

@@ -51,8 +51,14 @@ pub const MAX_TARGET_COST_BYTES: usize = 64 << 10;
 pub const QUERY_WINDOW_BYTES: usize = 4 << 20;
 /// The longest time that one request for proofs may take.
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest time that one request for results may take. No later answer is fresh.
+pub const RESULTS_TIMEOUT: Duration = Duration::from_secs(12);
+
 /// An owner is reported as stalled while more request bytes than this wait for its socket.
 pub const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// The memory for owners' results of recent rounds. Further results are reported as missing.
+pub const MAX_RESULT_MEMORY_BYTES: usize = 1 << 30;
 
 /// The least time beyond an owner's mean round-trip time after which a reply is late.
 pub const MIN_LATE_MARGIN: Duration = Duration::from_millis(40);

@@ -16,6 +16,8 @@ impl RequestTimer {
     pub fn start(request: &Request) -> Self {
         let kind = match request {
             Request::Prove(_) => "prove",
+            Request::JoinRound { .. } => "join_round",
+            Request::GetResults(_) => "get_results",
             Request::Admit => "admit",
             Request::ProveRows(_) => "prove_rows",
             Request::Sync(_) => "sync",

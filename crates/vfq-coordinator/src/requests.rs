@@ -8,18 +8,21 @@ use futures::future::BoxFuture;
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 use vfq_core::entry::Write;
+use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
-use vfq_core::sync::{PrefixProof, SyncScope};
+use vfq_core::sync::{NonceProof, PrefixProof, SealedState, StateUpdate, SyncScope};
 use vfq_net::proofs::ProofChunk;
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
+use vfq_net::rounds::RoundUpdate;
 use vfq_net::{RegistryClient, Responder};
 
 use crate::admission::Peer;
 use crate::fan_out::{ChunkSink, FanOut};
-use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, SYNC_TIMEOUT};
+use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, RESULTS_TIMEOUT, SYNC_TIMEOUT};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
 use crate::request_metrics::RequestTimer;
+use crate::rounds::{OpenRound, Rounds, join_round, send_results};
 use crate::row_proofs::RowProofRelay;
 use crate::{FaultHook, Interception};
 
@@ -36,6 +39,7 @@ pub struct Backend {
     pub registry: RegistryClient,
     pub nonces: NonceBatcher,
     pub fan_out: FanOut,
+    pub rounds: Rounds,
     pub row_proofs: RowProofRelay,
     /// Closed once the coordinator shuts down.
     pub open_requests: TaskTracker,
@@ -63,7 +67,15 @@ impl Backend {
         }
     }
 
-    fn apply_fault_hook(&self, mut response: Response) -> Response {
+    /// Fails if the mirror could have missed the revocation of a reader.
+    fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
+        if self.mirror.get_age() > MAX_MIRROR_AGE {
+            return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
+        }
+        Ok(())
+    }
+
+    pub fn apply_fault_hook(&self, mut response: Response) -> Response {
         if let Some(hook) = &self.fault_hook {
             hook.alter_response(&mut response);
         }
@@ -135,11 +147,33 @@ impl RequestHandler {
             }
             (Request::Submit(write), _) => backend.submit_write(*write).await?,
             (Request::Prove(request), Principal::Analyst(analyst)) => {
-                if backend.mirror.get_age() > MAX_MIRROR_AGE {
-                    return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
-                }
+                backend.require_recent_checkpoint()?;
                 let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
                 backend.fan_out.collect_proofs(analyst, &peer.account, request, sink).await?;
+                Response::Done
+            }
+            (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
+                if request.body.analyst == analyst =>
+            {
+                let round = timeout(SYNC_TIMEOUT, join_round(backend, request)).await;
+                let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
+                Response::Round(self.build_round_update(&round, known_size).await?)
+            }
+            (Request::GetRound { first, known_size }, Principal::Analyst(_)) => {
+                backend.require_recent_checkpoint()?;
+                let round = timeout(SYNC_TIMEOUT, backend.rounds.wait_for_round_from(first)).await;
+                let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))?;
+                let mut update = self.build_round_update(&round, known_size).await?;
+                let scans = round.content.lanes.iter().flatten();
+                update.scans = scans.map(|scan| (scan.scan.clone(), scan.list_owners())).collect();
+                Response::Round(update)
+            }
+            (Request::GetResults(request), Principal::Analyst(analyst)) => {
+                backend.require_recent_checkpoint()?;
+                let delivery = send_results(backend, (analyst, &peer.account), request, responder);
+                timeout(RESULTS_TIMEOUT, delivery).await.map_err(|_| {
+                    RequestError::Unavailable(format!("no results within {RESULTS_TIMEOUT:?}"))
+                })??;
                 Response::Done
             }
             (Request::Admit, Principal::Analyst(analyst)) => {
@@ -150,9 +184,7 @@ impl RequestHandler {
                 Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
             }
             (Request::ProveRows(request), Principal::Analyst(analyst)) => {
-                if backend.mirror.get_age() > MAX_MIRROR_AGE {
-                    return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
-                }
+                backend.require_recent_checkpoint()?;
                 let alter = |response| backend.apply_fault_hook(response);
                 backend.row_proofs.collect_proofs(analyst, request, &responder, &alter).await?;
                 Response::Done
@@ -183,6 +215,31 @@ impl RequestHandler {
         let Ok(Some((sealed, nonce_proof))) = timeout(SYNC_TIMEOUT, checkpoint).await else {
             return Err(build_checkpoint_timeout_error(SYNC_TIMEOUT));
         };
+        let update = self.build_update(&sealed, scope, known_size, nonce_proof).await?;
+        Ok(Response::State(Box::new(update)))
+    }
+
+    async fn build_round_update(
+        &self,
+        round: &OpenRound,
+        known_size: u64,
+    ) -> Result<Box<RoundUpdate>, RequestError> {
+        let entry_proof = self.backend.mirror.prove_leaf(round.id.0, round.id.checkpoint_size());
+        let (Some(sealed), Some(entry_proof)) = (&round.sealed, entry_proof) else {
+            return Err(RequestError::Unavailable(format!("round {} has no checkpoint", round.id)));
+        };
+        let update = self.build_update(sealed, SyncScope::Full, known_size, None).await?;
+        let proof = RoundProof { manifest: round.manifest.clone(), entry_proof };
+        Ok(Box::new(RoundUpdate { update, proof, scans: Vec::new() }))
+    }
+
+    async fn build_update(
+        &self,
+        sealed: &SealedState,
+        scope: SyncScope,
+        known_size: u64,
+        nonce_proof: Option<NonceProof>,
+    ) -> Result<StateUpdate, RequestError> {
         let size = sealed.checkpoint.size();
         if known_size > size {
             let reason = format!("known_size {known_size} exceeds the registry's size {size}");
@@ -199,7 +256,7 @@ impl RequestHandler {
             let request_count = (members.len() + owners.len() + roots.len()) / RECORDS_PER_REQUEST;
             self.peer.account.charge_requests(request_count as u32, Instant::now());
         }
-        Ok(Response::State(Box::new(update)))
+        Ok(update)
     }
 }
 

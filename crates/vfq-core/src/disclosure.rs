@@ -1,8 +1,9 @@
-//! The limit on how finely a view may describe an owner's rows.
+//! The limit on how finely a view or a row scan may describe an owner's rows.
 //!
 //! The planner, the registry and each owner apply the same check.
 
-use std::collections::BTreeSet;
+use std::array::from_fn;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,11 +11,13 @@ use crate::base_schema::AGE;
 use crate::ids::AttributeId;
 use crate::level::Level;
 use crate::predicate::Predicate;
+use crate::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use crate::schema::{Attribute, Domain, ValueType};
+use crate::value::Value;
 use crate::value_set::ValueSet;
 use crate::view::ViewDefinition;
 
-/// Which views may be built.
+/// Which views may be built, and which row scans evaluated.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DisclosureLimit {
@@ -22,7 +25,7 @@ pub struct DisclosureLimit {
     pub max_dimensions: usize,
 }
 
-/// A view exceeds a [`DisclosureLimit`].
+/// A view or a row scan exceeds a [`DisclosureLimit`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants and their fields")]
 pub enum DisclosureError {
@@ -46,11 +49,16 @@ impl DisclosureLimit {
         definition: &ViewDefinition,
         schema: &[Attribute],
     ) -> Result<(), DisclosureError> {
-        let (dimension_count, max_dimensions) = (definition.dimensions.len(), self.max_dimensions);
+        self.check_scan(&to_row_scan(definition), schema)
+    }
+
+    /// Like [`Self::check`], for a valid row scan.
+    pub fn check_scan(&self, scan: &RowScan, schema: &[Attribute]) -> Result<(), DisclosureError> {
+        let (dimension_count, max_dimensions) = (scan.groups.len(), self.max_dimensions);
         if dimension_count > max_dimensions {
             return Err(DisclosureError::TooManyDimensions { dimension_count, max_dimensions });
         }
-        if list_narrowings(definition, schema).contains(&(SINGLE_DAY | SINGLE_AGE)) {
+        if narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE) {
             return Err(DisclosureError::SingleDayAndAge);
         }
         Ok(())
@@ -62,14 +70,29 @@ pub const SINGLE_DAY: u8 = 1;
 /// The flag of a narrowing to one year of age.
 pub const SINGLE_AGE: u8 = 2;
 
-/// Returns, as combinations of [`SINGLE_DAY`] and [`SINGLE_AGE`], what each alternative of the
-/// filter determines together with the dimensions.
-pub fn list_narrowings(definition: &ViewDefinition, schema: &[Attribute]) -> BTreeSet<u8> {
-    let grouped_flags = (definition.dimensions.iter())
-        .filter(|dimension| dimension.level == Level::Exact)
-        .fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
-    let alternatives = list_alternative_flags(&definition.filter, definition, schema);
-    alternatives.into_iter().map(|flags| flags | grouped_flags).collect()
+/// Whether some alternative of a filter has each combination of flags, which is the index.
+type Narrowings = [bool; 4];
+
+/// Returns the scan that has the cells of the view `definition`.
+pub fn to_row_scan(definition: &ViewDefinition) -> RowScan {
+    let groups = definition.dimensions.iter().map(|dimension| RowGrouping {
+        attribute: dimension.attribute,
+        partition: Partition::Level(dimension.level),
+    });
+    let (filter, measures) = (definition.filter.clone(), definition.measures.clone());
+    RowScan { filter, groups: groups.collect(), measures }
+}
+
+/// Returns whether one alternative of the filter, together with the groups, has all of `flags`.
+pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
+    let narrow_groups = scan.groups.iter().filter(|group| match group.partition {
+        Partition::Level(level) => level == Level::Exact,
+        _ => is_narrow(group.attribute, &ValueSet::all(), scan, schema),
+    });
+    let missing_flags =
+        narrow_groups.fold(flags, |flags, group| flags & !get_flag(group.attribute, schema));
+    let mut alternatives = (0..).zip(list_narrowings(&scan.filter, scan, schema));
+    alternatives.any(|(flags, exists)| exists && flags & missing_flags == missing_flags)
 }
 
 fn get_flag(attribute: AttributeId, schema: &[Attribute]) -> u8 {
@@ -80,46 +103,68 @@ fn get_flag(attribute: AttributeId, schema: &[Attribute]) -> u8 {
     }
 }
 
-/// Returns the distinct flags of the terms in the disjunctive normal form of `filter`.
-fn list_alternative_flags(
+/// Returns the flags of the terms in the disjunctive normal form of `filter`.
+fn list_narrowings(
     filter: &Predicate<AttributeId>,
-    view: &ViewDefinition,
+    scan: &RowScan,
     schema: &[Attribute],
-) -> BTreeSet<u8> {
+) -> Narrowings {
+    let build_term = |flags: u8| from_fn(|index| index == usize::from(flags));
+    let list_terms = |operand| list_narrowings(operand, scan, schema);
     match filter {
-        Predicate::In(attribute, set) => {
-            let flag = get_flag(*attribute, schema);
-            let level = view.find_dimension(*attribute).map(|index| view.dimensions[index].level);
-            let is_narrow = flag != 0
-                && has_one_value_per_cell(
-                    set,
-                    &schema[attribute.index()].value_type.domain(),
-                    level,
-                );
-            [if is_narrow { flag } else { 0 }].into()
+        Predicate::In(attribute, set) if is_narrow(*attribute, set, scan, schema) => {
+            build_term(get_flag(*attribute, schema))
         }
-        Predicate::Or(operands) => operands
-            .iter()
-            .flat_map(|operand| list_alternative_flags(operand, view, schema))
-            .collect(),
-        Predicate::And(operands) => operands.iter().fold([0].into(), |terms, operand| {
-            let operand_terms = list_alternative_flags(operand, view, schema);
-            terms
-                .iter()
-                .flat_map(|left| operand_terms.iter().map(move |right| left | right))
-                .collect()
-        }),
+        Predicate::In(..) => build_term(0),
+        Predicate::Or(operands) => (operands.iter().map(list_terms))
+            .fold([false; 4], |left, right| from_fn(|index| left[index] || right[index])),
+        Predicate::And(operands) => {
+            operands.iter().map(list_terms).fold(build_term(0), |left, right| {
+                from_fn(|flags| {
+                    (0..4).any(|a| (0..4).any(|b| left[a] && right[b] && a | b == flags))
+                })
+            })
+        }
     }
 }
 
-/// Returns whether `set` has members, and a grouping at `level` separates all of them.
-fn has_one_value_per_cell(set: &ValueSet, domain: &Domain, level: Option<Level>) -> bool {
-    let &Domain::Integers { min, max } = domain else { return false };
+/// Returns whether `attribute` has a flag, and `set` and its grouping leave single values of it.
+fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[Attribute]) -> bool {
+    if get_flag(attribute, schema) == 0 {
+        return false;
+    }
+    let Domain::Integers { min, max } = schema[attribute.index()].value_type.domain() else {
+        return false;
+    };
     let members = set.intersection(&ValueSet::range(min.into(), Some((max + 1).into())));
     let ranges =
         members.ranges().filter_map(|(start, end)| Some(start.as_integer()?..end?.as_integer()?));
-    let keys = ranges.flatten().map(|value| level.map(|level| level.apply_integer(value)));
-    !members.is_empty() && keys.is_sorted_by(|left, right| left < right)
+    let group = scan.groups.iter().find(|group| group.attribute == attribute);
+    match group.map(|group| &group.partition) {
+        // The analyst chooses each class freely, so each counts as an alternative of the filter.
+        Some(Partition::Classes(classes)) => has_class_of_one_value(classes, ranges),
+        partition => {
+            let keys = ranges.flatten().map(|value| partition.map(|key| key.apply(&value.into())));
+            !members.is_empty() && keys.is_sorted_by(|left, right| left < right)
+        }
+    }
+}
+
+fn has_class_of_one_value(
+    Classes { boundaries, classes }: &Classes,
+    ranges: impl Iterator<Item = Range<i64>>,
+) -> bool {
+    let mut value_counts = vec![0; classes.len()];
+    for mut range in ranges {
+        while !range.is_empty() {
+            let index = boundaries.partition_point(|boundary| *boundary <= range.start.into());
+            let boundary = boundaries.get(index).and_then(Value::as_integer);
+            let end = boundary.map_or(range.end, |boundary| boundary.min(range.end));
+            value_counts[classes[index] as usize] += end - range.start;
+            range.start = end;
+        }
+    }
+    value_counts.contains(&1)
 }
 
 #[cfg(test)]
@@ -135,6 +180,31 @@ mod tests {
         let dimensions = dimensions.iter().map(|&(id, level)| Dimension::new(id, level)).collect();
         let definition = ViewDefinition { dimensions, measures: Vec::new(), filter };
         DisclosureLimit::default().check(&definition, &build_base_schema())
+    }
+
+    #[test]
+    fn rejects_weeks_and_classes_that_isolate_a_day_or_an_age() {
+        let check_scan = |date: Partition, age: Partition, filter| {
+            let groups = [(SERVICE_DATE, date), (AGE, age)]
+                .map(|(attribute, partition)| RowGrouping { attribute, partition });
+            let scan = RowScan { filter, groups: groups.into(), measures: Vec::new() };
+            DisclosureLimit::default().check_scan(&scan, &build_base_schema()).is_ok()
+        };
+        let exact = || Partition::Level(Level::Exact);
+        let classify = |boundaries: [i64; 2], classes: [u32; 3]| {
+            let boundaries = boundaries.map(Value::from).into();
+            Partition::Classes(Classes { boundaries, classes: classes.into() })
+        };
+        let select = |attribute, start: i64, end: i64| {
+            Predicate::In(attribute, ValueSet::range(start.into(), Some(end.into())))
+        };
+        assert!(check_scan(exact(), classify([18, 65], [0, 1, 2]), Predicate::TRUE));
+        assert!(!check_scan(exact(), classify([40, 41], [0, 1, 0]), Predicate::TRUE));
+        assert!(check_scan(exact(), classify([1, 41], [0, 1, 0]), Predicate::TRUE));
+        assert!(!check_scan(exact(), classify([18, 65], [0, 1, 2]), select(AGE, 17, 90)));
+        // Day 4 is a Monday.
+        assert!(!check_scan(Partition::Week, exact(), select(SERVICE_DATE, 3, 5)));
+        assert!(check_scan(Partition::Week, exact(), select(SERVICE_DATE, 4, 6)));
     }
 
     #[test]

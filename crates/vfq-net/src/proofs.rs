@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{DecodeError, serialize_bytes};
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::round::Refusal;
 
 /// An analyst's request for one proof from each of several owners.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +95,25 @@ pub enum MissingReason {
     TooLarge,
     /// The proof would exceed the owner's bandwidth limit.
     BandwidthLimit,
+    /// The analyst has exceeded the owner's rate limit.
+    RateLimit,
+    /// The owner's result is malformed or wrongly signed, or the log holds another.
+    InvalidResult,
+    /// The coordinator cannot deliver a logged result in this round. A later round may succeed.
+    NotInRound,
+}
+
+impl From<Refusal> for MissingReason {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Declined => Self::Declined,
+            Refusal::InvalidScan => Self::InvalidScan,
+            Refusal::TooLarge => Self::TooLarge,
+            Refusal::BandwidthLimit => Self::BandwidthLimit,
+            Refusal::RateLimit => Self::RateLimit,
+            Refusal::NotAsked => Self::NotInRound,
+        }
+    }
 }
 
 /// The outcomes for some of the targets of one [`ProveRequest`].

@@ -3,6 +3,8 @@
 //! Each frame holds one message. Requests are multiplexed by id. A request receives any number of
 //! partial responses and then one final result.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::SignedCheckpoint;
@@ -11,10 +13,13 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, LogProof, Round, RoundId, RoundRequest};
 use vfq_core::state::{RegistryState, Rejection};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 
 use crate::proofs::{ProofChunk, ProveRequest};
+use crate::rounds::{ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
 /// Identifies an unfinished request on one connection. The dialer chooses it.
@@ -42,6 +47,8 @@ pub enum OwnerMessage {
     /// A batch of final [`Outcome`](crate::proofs::Outcome) items for the oldest unanswered
     /// proof requests, in order.
     Outcomes(Bytes),
+    /// The same for the oldest unanswered requests of one lane.
+    LaneOutcomes(Lane, Bytes),
 }
 
 /// A message from the server.
@@ -60,6 +67,8 @@ pub enum ServerMessage {
     StateChanged(u64),
     /// To an analyst: whether to send [`Request::Admit`] before each query. Initially false.
     SetCongested(bool),
+    /// To an owner: a batch of [`LaneRequest`](crate::rounds::LaneRequest) items.
+    LaneRequests(Lane, Bytes),
 }
 
 /// An operation that a server performs for the dialer.
@@ -102,6 +111,39 @@ pub enum Request {
     SubscribeRowProofs,
     /// From an owner to a coordinator. The result is [`Response::Done`].
     ReportRowProofs(Vec<(TaskId, TaskReport)>),
+    /// To a coordinator. The result is the [`Response::Round`] of the round that lists `request`.
+    JoinRound {
+        /// The scans.
+        request: Signed<RoundRequest>,
+        /// The size of the checkpoint whose state the caller holds, or 0.
+        known_size: u64,
+    },
+    /// To a coordinator, for an audit. The result is the [`Response::Round`], with its scans, of
+    /// the first open round from `first` on. It waits for one.
+    GetRound {
+        /// The earliest round to return. Its checkpoint must not precede `known_size`.
+        first: RoundId,
+        /// The size of the checkpoint whose state the caller holds, or 0.
+        known_size: u64,
+    },
+    /// To a coordinator. Yields [`Response::Results`] and [`Response::LogProof`] until every owner
+    /// has a logged result or a reason, and then [`Response::Done`].
+    GetResults(ResultsRequest),
+    /// To the registry's leader: put these scans in a round. The result is [`Response::Done`],
+    /// which does not promise that the round commits.
+    QueueScans(Signed<RoundRequest>),
+    /// To the registry's leader: log these result roots. The result is
+    /// [`Response::InvalidOwners`], which does not promise that the others commit.
+    SubmitResultRoots(LaneId, Vec<SubmittedRoot>),
+    /// To the leader that proposed an entry. The result is [`Response::Multiproof`].
+    ProveResultRoots {
+        /// The entry's round.
+        round: RoundId,
+        /// The entry's root.
+        root: Hash,
+        /// Some of the entry's owners.
+        owners: OwnerSet,
+    },
 }
 
 /// Asks for the changes of the registry's state since a checkpoint.
@@ -152,6 +194,18 @@ pub enum Response {
     RowProof(OwnerId, RowProofOutcome),
     /// To an owner: a command for one of its row-proof tasks.
     RowProofCommand(TaskId, TaskCommand),
+    /// A round and its checkpoint.
+    Round(Box<RoundUpdate>),
+    /// The outcomes of some owners in one lane.
+    Results(Vec<ResultChunk>),
+    /// The proof that some earlier results of the request are logged.
+    LogProof(LogProof),
+    /// The scans of a round whose entry is in the next [`Self::Entries`].
+    RoundContent(Arc<Round>),
+    /// The owners whose result roots do not match the round or their keys.
+    InvalidOwners(OwnerSet),
+    /// The leaves of some owners in an entry's tree, and then their siblings.
+    Multiproof(Vec<Hash>),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

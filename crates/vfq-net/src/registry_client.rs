@@ -92,7 +92,7 @@ impl RegistryClient {
         let node_count = self.links.len();
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         let mut attempts = FuturesUnordered::new();
-        let needs_leader = matches!(request, Request::Submit(_) | Request::SealNonces(_));
+        let needs_leader = !matches!(request, Request::ProveConsistency { .. });
         let mut successes = self.last_leader_index.subscribe();
         let mut selector = NodeSelector::new(node_count, *successes.borrow());
         let mut search_guard = None;

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
 use vfq_core::rows::{RowBatch, RowSource};
+use vfq_core::schema::Attribute;
 use vfq_core::view::View;
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::proofs::{MissingReason, ProofRequest};
@@ -37,7 +40,7 @@ pub struct OwnerConfig {
     pub metrics_listen_address: Option<String>,
     /// The coordinators to dial first. The owner then follows the list in the registry.
     pub coordinators: Vec<Endpoint>,
-    /// The owner declines views that this policy does not allow.
+    /// The owner declines views and scans that this policy does not allow.
     #[serde(default)]
     pub disclosure: DisclosurePolicy,
     /// The limits on CPU, disk, bandwidth and memory.
@@ -90,6 +93,10 @@ pub trait Interceptor: Send + Sync {
         proof: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
         honest_prover.prove(request, proof)
+    }
+
+    /// Changes the encoded cells that a result for a scan at a root commits to.
+    fn alter_cells(&self, _: &RowScan, _schema: &[Attribute], _: &OwnerRoot, _cells: &mut Vec<u8>) {
     }
 
     /// Returns rows that a view aggregates in place of the batch that starts at the given row index.

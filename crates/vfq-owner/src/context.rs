@@ -16,7 +16,8 @@ use crate::config::{OwnerConfig, OwnerOptions};
 use crate::coordinators::Coordinators;
 use crate::error::{OwnerError, RowLoss};
 use crate::identity::Identity;
-use crate::limits::{limit_bandwidth, limit_disk};
+use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
+use crate::link_prover::LinkProver;
 use crate::prover::RequestHandler;
 use crate::query_log::QueryBuffer;
 use crate::status::Publication;
@@ -78,11 +79,20 @@ impl Context {
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
             interceptor: options.interceptor.clone(),
         });
-        let prover = limit_bandwidth(handler.clone(), config.limits.upload_bytes_per_second);
+        let state = watch::Sender::default();
+        let prover = Arc::new(LinkProver {
+            handler: handler.clone(),
+            identity: identity.clone(),
+            state: state.subscribe(),
+            disclosure: config.disclosure,
+            upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
+            analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
+        });
         let link_options = LinkOptions { shape: options.link_shape.clone(), prover: Some(prover) };
         let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
         Ok(Self {
-            coordinators: Coordinators::new(identity.clone(), link_options, options.availability),
+            coordinators: Coordinators::new(identity.clone(), link_options, options.availability)
+                .with_state(state),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             load_lock: Arc::default(),
             rows_changed: Notify::new(),

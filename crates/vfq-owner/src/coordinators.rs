@@ -103,6 +103,11 @@ impl Coordinators {
         }
     }
 
+    /// Publishes the verified states to `state`, which may have receivers already.
+    pub fn with_state(self, state: watch::Sender<Option<VerifiedOwnerState>>) -> Self {
+        Self { state, ..self }
+    }
+
     /// Opens, closes or stalls the connections.
     pub fn set_availability(&self, availability: Availability) {
         self.configure_links(|settings| settings.availability = availability);

@@ -1,11 +1,12 @@
-//! An owner's own limits on how finely views describe its rows. They add to the network's limit.
+//! An owner's own limits on how finely answers describe its rows. They add to the network's limit.
 
 use serde::{Deserialize, Serialize};
-use vfq_core::disclosure::{DisclosureLimit, SINGLE_AGE, SINGLE_DAY, list_narrowings};
+use vfq_core::disclosure::{DisclosureLimit, SINGLE_AGE, SINGLE_DAY, narrows_to, to_row_scan};
+use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
 
-/// Which views an owner builds and proves.
+/// Which views an owner builds and proves. The same limits apply to each row scan.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DisclosurePolicy {
@@ -21,16 +22,27 @@ pub struct DisclosurePolicy {
 
 impl DisclosurePolicy {
     pub(crate) fn allows_view(&self, definition: &ViewDefinition, schema: &[Attribute]) -> bool {
+        let limit = DisclosureLimit { max_dimensions: self.max_dimensions };
+        self.allows_scan(&to_row_scan(definition), schema, &limit)
+    }
+
+    /// Returns whether both the policy and `network_limit` allow `scan`.
+    pub(crate) fn allows_scan(
+        &self,
+        scan: &RowScan,
+        schema: &[Attribute],
+        network_limit: &DisclosureLimit,
+    ) -> bool {
         let count_attributes = || {
-            let without_measures = ViewDefinition { measures: Vec::new(), ..definition.clone() };
-            without_measures.attributes().len()
+            let mut attributes = scan.filter.columns();
+            attributes.extend(scan.groups.iter().map(|group| group.attribute));
+            attributes.len()
         };
-        let narrows_to =
-            |flag: u8| list_narrowings(definition, schema).iter().any(|flags| flags & flag != 0);
-        DisclosureLimit { max_dimensions: self.max_dimensions }.check(definition, schema).is_ok()
+        let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
+        DisclosureLimit { max_dimensions }.check_scan(scan, schema).is_ok()
             && self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
-            && (self.allow_single_day || !narrows_to(SINGLE_DAY))
-            && (self.allow_single_age || !narrows_to(SINGLE_AGE))
+            && (self.allow_single_day || !narrows_to(scan, schema, SINGLE_DAY))
+            && (self.allow_single_age || !narrows_to(scan, schema, SINGLE_AGE))
     }
 }
 

@@ -78,6 +78,14 @@ impl ServedVersions {
     pub fn get_version(&self, number: u64) -> Option<&Arc<Version>> {
         self.iter().rfind(|version| version.root().version == number)
     }
+
+    /// Like [`Self::get_version`], with the reason that the owner cannot answer at `number`.
+    pub fn require_version(&self, number: u64) -> Result<&Arc<Version>, MissingReason> {
+        if self.has_lost_rows {
+            return Err(MissingReason::DataLost);
+        }
+        self.get_version(number).ok_or(MissingReason::UnknownVersion)
+    }
 }
 
 impl Prover for ServedVersions {

@@ -14,6 +14,7 @@ mod error;
 pub mod fuzzing;
 mod key_set;
 mod node;
+mod rounds;
 mod server;
 #[cfg(test)]
 mod simulation;

@@ -9,15 +9,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
-use vfq_core::encoding::{count_encoded_bytes, decode, encode, encode_into};
+use vfq_core::encoding::{DecodeError, count_encoded_bytes, decode, encode, encode_into};
 use vfq_core::entry::Genesis;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
+use vfq_core::round::{ResultRoots, Round};
 use vfq_core::state::{Applied, RegistryState, Rejection};
 use vfq_core::sync::{Nonce, SealedCheckpoint, SealedState};
 
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
+use crate::rounds::RecentRounds;
 use crate::storage::raft_log::{LogId, RaftEntry, Snapshot};
 
 /// The data of one Raft entry.
@@ -29,12 +32,39 @@ pub(crate) struct Batch {
     /// The index and nonce of each node that asks to leave recovery.
     pub recovery_nonces: Vec<(usize, Nonce)>,
     pub timestamp_ms: u64,
+    /// Follows the other fields unless it is empty, so earlier batches keep their encoding.
+    #[serde(skip)]
+    pub rounds: RoundEntries,
+}
+
+/// The entries of a batch that exist from format version 2 on.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct RoundEntries {
+    /// The leader has checked the owners' signatures. The state's rules may still reject an entry.
+    pub result_roots: Vec<ResultRoots>,
+    /// The round that the batch's seal closes.
+    pub round: Option<Round>,
 }
 
 impl Batch {
     /// Returns the `data` of the Raft entry. It allocates once, because a batch can have 2 MiB.
     pub fn encode(&self) -> Vec<u8> {
-        encode_into(Vec::with_capacity(count_encoded_bytes(self)), self)
+        let extension = (FormatVersion::V2, &self.rounds);
+        let bytes = encode_into(Vec::with_capacity(count_encoded_bytes(&(self, extension))), self);
+        match self.rounds {
+            RoundEntries { ref result_roots, round: None } if result_roots.is_empty() => bytes,
+            _ => encode_into(bytes, &extension),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match postcard::take_from_bytes(bytes)? {
+            (batch, []) => Ok(batch),
+            (batch, extension) => {
+                let (_, rounds): (FormatVersion, _) = decode(extension)?;
+                Ok(Self { rounds, ..batch })
+            }
+        }
     }
 }
 
@@ -50,6 +80,7 @@ pub(crate) struct AppliedBatch {
 /// The state and the log at one checkpoint.
 pub(crate) struct SealedLog {
     pub sealed: SealedState,
+    pub rounds: RecentRounds,
     pub archive: Archive,
 }
 
@@ -66,6 +97,7 @@ impl SealedLog {
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
     pub state: RegistryState,
+    rounds: RecentRounds,
     pub archive: Archive,
 }
 
@@ -74,13 +106,18 @@ impl StateMachine {
         let state = RegistryState::from_genesis(genesis).map_err(io::Error::other)?;
         let mut archive = Archive { store, head: ArchiveHead::default() };
         archive.append_entries(&genesis.to_leaves())?;
-        Ok(Self { applied_id: LogId::default(), state, archive })
+        Ok(Self { applied_id: LogId::default(), state, rounds: RecentRounds::default(), archive })
     }
 
     /// The blocks that `snapshot` refers to need not be in `store` yet.
     pub fn from_snapshot(snapshot: &Snapshot, store: Arc<BlockStore>) -> io::Result<Self> {
         let (state, head) = decode(&snapshot.data).map_err(io::Error::other)?;
-        Ok(Self { applied_id: snapshot.last_id, state, archive: Archive { store, head } })
+        Ok(Self {
+            applied_id: snapshot.last_id,
+            state,
+            rounds: RecentRounds::default(),
+            archive: Archive { store, head },
+        })
     }
 
     pub fn build_snapshot(&self) -> Snapshot {
@@ -100,7 +137,7 @@ impl StateMachine {
         if entry.data.is_empty() {
             return Ok(None);
         }
-        let batch: Batch = decode(&entry.data).map_err(io::Error::other)?;
+        let batch = Batch::decode(&entry.data).map_err(io::Error::other)?;
         let mut leaves = Vec::new();
         let apply_write = |bytes: &Bytes| {
             let write = decode(bytes).map_err(|error| Rejection::Malformed(error.to_string()))?;
@@ -109,15 +146,30 @@ impl StateMachine {
             Ok(applied)
         };
         let results = batch.writes.iter().map(apply_write).collect();
+        self.apply_round_entries(batch.rounds, &mut leaves);
         self.archive.append_entries(&leaves)?;
         let sealed_log = self.append_seal(batch.nonce_roots, batch.timestamp_ms)?;
         Ok(Some(AppliedBatch { results, recovery_nonces: batch.recovery_nonces, sealed_log }))
+    }
+
+    /// A rejected entry is dropped. Its coordinators see that in the log, and submit it again.
+    fn apply_round_entries(&mut self, entries: RoundEntries, leaves: &mut Vec<Vec<u8>>) {
+        for entry in &entries.result_roots {
+            leaves.extend(self.state.admit_result_roots(entry).unwrap_or_default());
+        }
+        let Some(round) = entries.round else { return };
+        let manifest = round.to_manifest();
+        if let Ok(round_leaves) = self.state.open_round(manifest.compute_digest()) {
+            leaves.extend(round_leaves);
+            self.rounds.push_round(round, manifest, &self.state);
+        }
     }
 
     fn append_seal(&mut self, nonce_roots: Vec<Hash>, timestamp_ms: u64) -> io::Result<SealedLog> {
         // The siblings of a last leaf are the frontier before it, so no tile has to be read.
         let seal_proof = self.archive.head.frontier.hashes().iter().rev().copied().collect();
         let seal = self.state.seal(nonce_roots, timestamp_ms);
+        self.rounds.expire_rounds(&self.state);
         self.archive.append_entries(&seal.to_leaves())?;
 
         let (catalog, frontier) = (self.state.catalog(), &self.archive.head.frontier);
@@ -132,6 +184,7 @@ impl StateMachine {
         let checkpoint = SealedCheckpoint { signed, seal, seal_proof };
         Ok(SealedLog {
             sealed: SealedState { checkpoint, state: self.state.clone() },
+            rounds: self.rounds.clone(),
             archive: self.archive.clone(),
         })
     }

@@ -27,6 +27,7 @@
 //! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
 //! | `state`, `records` | The last leaf seals this catalog and these signed owner roots | `state` without its `*_rules` files, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
 //! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format` without `prefix`, `batch_hash`, `interner` |
+//! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
 //! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
 //! | [`fraud`], `admission` | Logged roots contradict each other; a write is authentic | No others |
 //!
@@ -41,6 +42,7 @@ mod fork;
 pub mod fraud;
 pub mod proof;
 mod records;
+pub mod round;
 mod state;
 mod trust;
 

@@ -12,7 +12,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::{DecompressedKey, Signable};
 use vfq_core::merkle::{Blake3Hasher, compute_root_from_inclusion};
 use vfq_core::state::{Catalog, DeltaError, OwnerState, RegistryState};
-use vfq_core::sync::{Nonce, NonceProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope};
+use vfq_core::sync::{
+    Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope,
+};
 
 use crate::records::{OwnerKeys, RecordVerifier};
 use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint};
@@ -225,21 +227,32 @@ fn verify_history(
     update: &StateUpdate,
 ) -> Result<VerifiedCheckpoint, SyncError> {
     let checkpoint = verify_sealed_checkpoint(trust, &update.checkpoint)?;
-    let Some(known) = known else { return Ok(checkpoint) };
+    if let Some(known) = known {
+        verify_extension(known, &checkpoint, update.prefix_proof.as_ref())?;
+    }
+    Ok(checkpoint)
+}
+
+/// Verifies that `known` is a prefix of `checkpoint`.
+pub(crate) fn verify_extension(
+    known: &VerifiedCheckpoint,
+    checkpoint: &VerifiedCheckpoint,
+    prefix_proof: Option<&PrefixProof>,
+) -> Result<(), SyncError> {
     if checkpoint.size() < known.size() {
         return Err(SyncError::Stale { size: checkpoint.size(), known_size: known.size() });
     }
     let missing_proof = ForkError::WrongPrefixSize { expected: known.size(), actual: 0 };
-    let prefix_proof = update.prefix_proof.as_ref().ok_or(missing_proof)?;
+    let prefix_proof = prefix_proof.ok_or(missing_proof)?;
     // Replaced keys are checked first, so that whoever obtains them cannot halt a session.
     let [sequence, known_sequence] =
-        [&checkpoint, known].map(|checkpoint| checkpoint.signed().key_set.body.sequence);
+        [checkpoint, known].map(|checkpoint| checkpoint.signed().key_set.body.sequence);
     if sequence < known_sequence {
         return Err(SyncError::ReplacedKeySet { sequence, known_sequence });
     }
-    match ForkEvidence::detect(known, &checkpoint, prefix_proof)? {
+    match ForkEvidence::detect(known, checkpoint, prefix_proof)? {
         Some(evidence) => Err(SyncError::Fork(Box::new(evidence))),
-        None => Ok(checkpoint),
+        None => Ok(()),
     }
 }
 

@@ -1,4 +1,6 @@
-//! Connects a [`Scatter`] to the coordinators' links, and verifies proofs as they arrive.
+//! Connects a [`Scatter`] to the coordinators' links, and verifies contributions as they arrive.
+//!
+//! To the scatter, each lane of a round is one more scan, which follows the scans of views.
 
 use std::time::Duration;
 
@@ -9,13 +11,17 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
+use vfq_core::round::Lane;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::RequestError;
-use vfq_net::{LinkError, ProofStream};
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{LinkError, ResponseStream};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
+use vfq_verify::round::{RoundError, VerifiedRound};
+use vfq_verify::{ForkEvidence, SyncError};
 
+use super::lane_fetch::LaneFetch;
 use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
@@ -58,6 +64,9 @@ impl FetchLimits {
     pub fn new(verifier: &AnswerVerifier, estimated_bytes: u64, grace_period: Duration) -> Self {
         let proof_count: usize =
             verifier.scans().iter().map(|scan| scan.bound().targets.len()).sum();
+        // An owner's results for all scans of a lane arrive together.
+        let result_counts = verifier.round_scans().iter().map(|scan| scan.bound().targets.len());
+        let proof_count = proof_count + result_counts.max().unwrap_or(0);
         let mean_bytes = (estimated_bytes as usize / proof_count.max(1)).min(MAX_PROOF_BYTES);
         let max_proof_bytes =
             (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
@@ -65,10 +74,11 @@ impl FetchLimits {
     }
 }
 
-/// Requests every proof that `verifier` lacks, and reports a reason for each that stays missing.
-pub(super) async fn fetch_proofs(
+/// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
+pub(super) async fn fetch_contributions(
     session: &Session,
     verifier: &mut AnswerVerifier,
+    round: Option<&VerifiedRound>,
     known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
@@ -76,14 +86,19 @@ pub(super) async fn fetch_proofs(
     let coordinators = &session.synchronizer().coordinators;
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
-    let routes = table.get_routes(Preference::for_proof_size(limits.expected_proof_bytes));
-    let scans = verifier.scans();
-    let owners_by_scan = scans.iter().map(|scan| {
-        scan.slots()
-            .list_missing()
-            .map(|(owner, _)| owner)
-            .filter(|owner| owner.index() < routes.len())
+    let lanes = round.map_or(Ok(Vec::new()), |round| LaneFetch::for_answer(round, verifier));
+    let lanes = lanes.map_err(|error| QueryError::Unavailable(error.to_string()))?;
+    // These coordinators have already asked their owners for the lane.
+    let routes = table.get_routes(match lanes.last().map(|last| last.verifier.lane().lane) {
+        Some(Lane::Fast) => Preference::Primary,
+        Some(Lane::Slow) => Preference::Secondary,
+        None => Preference::for_proof_size(limits.expected_proof_bytes),
     });
+    let scans = verifier.scans();
+    let owners_by_scan = (scans.iter())
+        .map(|scan| scan.slots().list_missing().map(|(owner, _)| owner).collect())
+        .chain(lanes.iter().map(|lane| lane.list_missing_owners(verifier)))
+        .map(|owners| owners.into_iter().filter(|owner| owner.index() < routes.len()));
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
         Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
@@ -93,6 +108,8 @@ pub(super) async fn fetch_proofs(
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
         guard: session.limiter().map(|(limiter, key)| limiter.start_fetch(key)),
         table: &table,
+        lanes,
+        fork: None,
         verifier,
         known,
         limits,
@@ -106,11 +123,14 @@ pub(super) async fn fetch_proofs(
     fetch.run_to_completion().await;
     fetch.report_failures();
     fetch.update_routing_table();
-    Ok(())
+    let synchronizer = session.synchronizer();
+    let checkpoints = fetch.lanes.iter().flat_map(|lane| lane.verifier.list_checkpoints());
+    checkpoints.for_each(|checkpoint| synchronizer.note_checkpoint(checkpoint));
+    fetch.fork.map_or(Ok(()), |evidence| Err(synchronizer.stop_session(evidence)))
 }
 
-/// A chunk, or the reason that the request will yield no more chunks.
-type Reply = (RequestId, Result<ProofChunk, ReportedReason>);
+/// A response with its size in bytes, or the reason that the request will yield no more.
+type Reply = (RequestId, Result<(Response, usize), ReportedReason>);
 
 struct ReceivedProof {
     request: RequestId,
@@ -123,6 +143,8 @@ struct ReceivedProof {
 
 struct Fetch<'a> {
     table: &'a RoutingTable,
+    lanes: Vec<LaneFetch>,
+    fork: Option<Box<ForkEvidence>>,
     verifier: &'a mut AnswerVerifier,
     known: &'a KnownProofs,
     encoded_scans: Vec<Bytes>,
@@ -190,7 +212,12 @@ impl Fetch<'_> {
 
     fn report_failures(&mut self) {
         for (scan_index, owner, reason) in self.scatter.list_failures() {
-            self.verifier.report_failure(scan_index, owner, reason);
+            match scan_index.checked_sub(self.encoded_scans.len()) {
+                Some(lane_index) => {
+                    self.lanes[lane_index].report_failure(self.verifier, owner, reason)
+                }
+                None => self.verifier.report_failure(scan_index, owner, reason),
+            }
         }
     }
 
@@ -201,22 +228,21 @@ impl Fetch<'_> {
             self.table.peers[usize::from(coordinator)].demote();
         }
         let mut unavailable_owners = self.table.unavailable_owners.lock();
-        for scan in self.verifier.scans() {
-            unavailable_owners.retain(|&owner| !scan.slots().is_filled(owner));
-            let missing = scan
-                .slots()
-                .list_missing()
-                .filter(|(_, reason)| matches!(reason, Offline | Stalled));
+        for slots in self.verifier.list_slots() {
+            unavailable_owners.retain(|&owner| !slots.is_filled(owner));
+            let missing =
+                slots.list_missing().filter(|(_, reason)| matches!(reason, Offline | Stalled));
             unavailable_owners.extend(missing.map(|(owner, _)| owner));
         }
     }
 
     /// Handles `first` and the replies that have already arrived, until a batch is full.
     fn handle_ready_replies(&mut self, first: Reply) {
+        let slice_end = self.stats.verify_cpu_time + TIME_SLICE;
         self.handle_reply(first);
         // The bound keeps an endless stream of empty chunks from suppressing timeouts.
         for _ in 0..BATCH_SIZE {
-            if self.is_batch_full() {
+            if self.is_batch_full() || self.stats.verify_cpu_time > slice_end {
                 break;
             }
             let Some(reply) = self.replies.next().now_or_never().flatten() else { break };
@@ -226,7 +252,20 @@ impl Fetch<'_> {
 
     fn handle_reply(&mut self, (request, result): Reply) {
         match result {
-            Ok(chunk) => self.handle_chunk(request, &chunk),
+            Ok((response, size_bytes)) => {
+                let scan_index = self.scatter.get_request(request).scan_index;
+                match (scan_index.checked_sub(self.encoded_scans.len()), response) {
+                    (None, Response::Proofs(chunk)) => self.handle_chunk(request, &chunk),
+                    (None, _) => {}
+                    (Some(lane_index), response) => {
+                        let mut cpu_time = self.stats.verify_cpu_time;
+                        let handle = || self.handle_lane_response(lane_index, request, response);
+                        measure_cpu_time(&mut cpu_time, handle);
+                        self.stats.verify_cpu_time = cpu_time;
+                        self.stats.answer_bytes += size_bytes as u64;
+                    }
+                }
+            }
             // The proofs that precede the end of a request are judged first.
             Err(reason) if self.unverified.iter().any(|proof| proof.request == request) => {
                 self.ended_requests.push((request, reason));
@@ -252,14 +291,24 @@ impl Fetch<'_> {
                 known_prefix_bytes: self.known.get_prefix(request.scan_index, owner).len() as u32,
             };
             let link = &self.table.peers[usize::from(request.coordinator)].link;
-            let chunks = link.prove(ProveRequest {
-                scan: self.encoded_scans[request.scan_index].clone(),
-                targets: request.owners.iter().map(build_target).collect(),
-                expected_proof_bytes,
-                max_proof_bytes: max_proof_bytes as u32,
-            });
+            let responses =
+                link.send_request(match request.scan_index.checked_sub(self.encoded_scans.len()) {
+                    Some(lane_index) => Request::GetResults(
+                        self.lanes[lane_index].build_request(&request.owners, max_proof_bytes),
+                    ),
+                    None => Request::Prove(ProveRequest {
+                        scan: self.encoded_scans[request.scan_index].clone(),
+                        targets: request.owners.iter().map(build_target).collect(),
+                        expected_proof_bytes,
+                        max_proof_bytes: max_proof_bytes as u32,
+                    }),
+                });
             let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
-            self.replies.push(read_replies(id, chunks, max_bytes.min(MAX_ANSWER_BYTES as usize)));
+            self.replies.push(read_replies(
+                id,
+                responses,
+                max_bytes.min(MAX_ANSWER_BYTES as usize),
+            ));
         }
         self.replies.len() - earlier_count
     }
@@ -316,6 +365,45 @@ impl Fetch<'_> {
         }
     }
 
+    fn handle_lane_response(&mut self, lane_index: usize, request: RequestId, response: Response) {
+        let (lane, now) = (&mut self.lanes[lane_index], self.start.elapsed());
+        match response {
+            Response::Results(chunks) => {
+                for chunk in chunks {
+                    let opening_count = lane.add_chunk(&mut self.scatter, request, &chunk, now);
+                    self.pacer.record_proofs(
+                        opening_count,
+                        chunk.outcomes.0.len().min(opening_count * self.limits.max_proof_bytes),
+                    );
+                }
+            }
+            Response::LogProof(proof) => {
+                match lane.verify_log_proof(&mut self.scatter, request, proof) {
+                    Ok(results) => {
+                        for result in results {
+                            let owner = result.owner();
+                            if let Err(reason) = lane.add_result(self.verifier, &result) {
+                                self.scatter.record_failure(request, owner, reason);
+                            } else if let Some(latency) =
+                                self.scatter.record_verified(request, owner, now)
+                            {
+                                self.pacer.record_latency(request, latency, self.start + now);
+                            }
+                        }
+                    }
+                    Err(error) => {
+                        tracing::debug!("rejected a log proof: {error}");
+                        self.scatter.close_request(request, ReportedReason::InvalidProof, now);
+                        if let RoundError::History(SyncError::Fork(evidence)) = error {
+                            self.fork = Some(evidence);
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
     fn verify_received(&mut self) {
         while let Some(scan_index) = self.unverified.first().map(|first| first.scan_index) {
             // Two coordinators can deliver different proofs for one owner. Each is judged by
@@ -363,15 +451,19 @@ impl Fetch<'_> {
     }
 }
 
-/// Yields the chunks of request `id` up to a total of `max_bytes`, and then one error.
-fn read_replies(id: RequestId, chunks: ProofStream, max_bytes: usize) -> BoxStream<'static, Reply> {
-    let read_reply = move |open: Option<(ProofStream, usize)>| async move {
-        let (mut chunks, remaining_bytes) = open?;
-        let reason = match chunks.next().await {
-            Some(Ok(chunk)) if chunk.0.len() < remaining_bytes => {
-                // Empty chunks count too, so that every stream ends.
-                let remaining_bytes = remaining_bytes - chunk.0.len().max(1);
-                return Some(((id, Ok(chunk)), Some((chunks, remaining_bytes))));
+/// Yields the responses of request `id` up to a total of `max_bytes`, and then one error.
+fn read_replies(
+    id: RequestId,
+    responses: ResponseStream,
+    max_bytes: usize,
+) -> BoxStream<'static, Reply> {
+    let read_reply = move |open: Option<ResponseStream>| async move {
+        let mut responses = open?;
+        let earlier_bytes = responses.received_bytes();
+        let reason = match responses.next().await {
+            Some(Ok(response)) if responses.received_bytes() <= max_bytes => {
+                let size_bytes = responses.received_bytes() - earlier_bytes;
+                return Some(((id, Ok((response, size_bytes))), Some(responses)));
             }
             Some(Err(LinkError::Request(RequestError::Overloaded(_)))) => {
                 ReportedReason::Overloaded
@@ -380,15 +472,18 @@ fn read_replies(id: RequestId, chunks: ProofStream, max_bytes: usize) -> BoxStre
         };
         Some(((id, Err(reason)), None))
     };
-    stream::unfold(Some((chunks, max_bytes)), read_reply).boxed()
+    stream::unfold(Some(responses), read_reply).boxed()
 }
 
-fn convert_reason(reason: MissingReason) -> ReportedReason {
+pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
     match reason {
         MissingReason::Offline => ReportedReason::Offline,
         MissingReason::Stalled => ReportedReason::Stalled,
         MissingReason::Declined => ReportedReason::Declined,
         MissingReason::BandwidthLimit => ReportedReason::BandwidthLimit,
+        MissingReason::RateLimit => ReportedReason::RateLimit,
+        MissingReason::InvalidResult => ReportedReason::InvalidProof,
+        MissingReason::NotInRound => ReportedReason::Unreachable,
         MissingReason::DataLost => ReportedReason::DataLost,
         MissingReason::TooLarge => ReportedReason::ProofTooLarge,
         MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {

@@ -1,13 +1,14 @@
-//! Runs a query: plans it at a recent checkpoint, fetches its proofs, and accepts the answer if
-//! that checkpoint is still fresh.
+//! Runs a query: plans it, fetches its contributions at a recent checkpoint or at that of a new
+//! round, and accepts the answer if that checkpoint is still fresh.
 
 mod admission;
 mod fetch;
+mod lane_fetch;
 mod options;
 mod pacer;
 mod planning;
+mod round_request;
 mod scatter;
-mod view_wait;
 
 use std::time::Duration;
 
@@ -16,18 +17,23 @@ use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
 
 use self::admission::request_admission;
-use self::fetch::{FetchLimits, fetch_proofs};
+use self::fetch::{FetchLimits, fetch_contributions};
 pub use self::options::{CrossCheckMode, Progress, QueryOptions};
 use self::planning::{PlannedQuery, plan_statements};
+use self::round_request::{estimate_result_bytes, list_scans};
 use crate::clock::measure_cpu_time;
-use crate::proof_cache::{KnownProofs, ProofCache};
+use crate::proof_cache::ProofCache;
+use crate::rounds::JoinedRound;
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
 
 /// The greatest age of an answer's checkpoint when the answer is accepted.
 pub const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 
-/// The delays before missing proofs are requested again, if coverage depends on them.
+/// The delays before missing contributions are requested again, if coverage depends on them.
 const REFETCH_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
+
+/// A query fails once this many of its rounds have expired. Results cannot be carried over.
+const MAX_EXPIRED_ROUNDS: usize = 2;
 
 impl Session {
     /// Returns the verified answer to one SQL statement.
@@ -53,33 +59,86 @@ impl Session {
 
     async fn run_query(&self, sqls: &[&str], options: &QueryOptions) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
-        // Overload is judged once, before the query costs anything or waits for a view.
-        let _guard = self.limiter().map(|(limiter, key)| limiter.admit_query(key)).transpose()?;
-        request_admission(&synchronizer.coordinators.get_table()).await?;
         let mut stats = AnswerStats::default();
-        // Holds a round's proofs for the next round, however large they are.
+        // Holds an attempt's proofs for the next attempt, however large they are.
         let mut carried_proofs = ProofCache::new(0);
-        let mut refetch_permit = None;
+        let (mut admission, mut refetch_permit) = (None, None);
+        let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
         loop {
-            let PlannedQuery { snapshot, statements, estimated_bytes } =
-                plan_statements(self, sqls, options, &mut stats).await?;
+            let mut snapshot = self.get_recent_snapshot().await?;
+            let PlannedQuery { statements, mut estimated_bytes } =
+                plan_statements(sqls, &snapshot.state, options)?;
+            let build_verifier =
+                |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
+            let mut verifier =
+                build_verifier(&snapshot.state).map_err(QueryError::InvalidRequest)?;
+            let (mut joined, mut reservation) = (None, None);
+            if !verifier.round_scans().is_empty() {
+                let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
+                estimated_bytes += result_bytes;
+                reservation = Some(self.reserve_results(result_bytes).await);
+                let round = self.join_round(list_scans(&verifier, &snapshot.state)).await?;
+                snapshot = joined.insert(round).snapshot.clone();
+                stats.round_count += 1;
+            } else if admission.is_none() {
+                // A round admits its own queries. Others are judged once, before they cost anything.
+                let guard = self.limiter().map(|(limiter, key)| limiter.admit_query(key));
+                admission = Some(guard.transpose()?);
+                request_admission(&synchronizer.coordinators.get_table()).await?;
+            }
+            let adoption = async {
+                let Some(JoinedRound { snapshot, known, .. }) = &joined else { return Ok(()) };
+                synchronizer.adopt_snapshot(snapshot, Some(known)).await
+            };
+            if joined.is_some() {
+                let Ok(round_verifier) = build_verifier(&snapshot.state) else {
+                    // A view of the plan has been retired since.
+                    adoption.await?;
+                    continue;
+                };
+                verifier = round_verifier;
+            }
+
             let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
-            let mut verifier =
-                AnswerVerifier::new(&snapshot.state, options.get_policy(), statements)
-                    .map_err(QueryError::InvalidRequest)?;
             let mut carried_stats = AnswerStats::default();
             carried_proofs.supply_proofs(&mut verifier, &mut carried_stats).await;
             stats.reused_proof_count = carried_stats.cached_proof_count;
             stats.verify_cpu_time += carried_stats.verify_cpu_time;
             let known = cache.supply_proofs(&mut verifier, &mut stats).await;
-            self.collect_proofs(&mut verifier, &known, estimated_bytes, options, &mut stats)
-                .await?;
+            let mut limits = FetchLimits::new(&verifier, estimated_bytes, options.grace_period);
+            if refetch_delays.len() < REFETCH_DELAYS.len() {
+                limits.max_proof_bytes = MAX_PROOF_BYTES;
+            }
+            let round = joined.as_ref().map(|joined| &joined.round);
+            let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, &mut stats);
+            tokio::try_join!(fetch, adoption)?;
+            drop(reservation);
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
-            if !is_fresh() {
+
+            let mut refetch_delay = None;
+            if !verifier.is_coverage_met(|_| false) {
+                if verifier.is_coverage_met(is_transient) {
+                    refetch_delay = refetch_delays.split_off_first();
+                }
+                if refetch_delay.is_none() {
+                    check_coordinator_failures(&verifier)?;
+                }
+            }
+            if refetch_delay.is_some() || !is_fresh() {
                 carried_proofs = ProofCache::new(usize::MAX);
                 carried_proofs.store_proofs(verifier.scans());
-                if let (None, Some((limiter, _))) = (&refetch_permit, self.limiter()) {
+                if let Some(&delay) = refetch_delay {
+                    sleep(delay).await;
+                } else if joined.is_some() {
+                    expired_round_count += 1;
+                    if expired_round_count == MAX_EXPIRED_ROUNDS {
+                        return Err(QueryError::Unavailable(format!(
+                            "the results did not arrive within {MAX_CHECKPOINT_AGE:?} of their \
+                             round: use fewer or coarser groups"
+                        )));
+                    }
+                } else if let (None, Some((limiter, _))) = (&refetch_permit, self.limiter()) {
                     refetch_permit = Some(limiter.acquire_refetch_permit().await);
                 }
                 continue;
@@ -103,52 +162,31 @@ impl Session {
             }
         }
     }
+}
 
-    /// Fails if coordinators, rather than owners, are the reason that coverage is not met.
-    async fn collect_proofs(
-        &self,
-        verifier: &mut AnswerVerifier,
-        known: &KnownProofs,
-        estimated_bytes: u64,
-        options: &QueryOptions,
-        stats: &mut AnswerStats,
-    ) -> Result<(), QueryError> {
-        use ReportedReason::{Overloaded, ProofTooLarge, Stalled, Unreachable};
-        // A quick refusal is no longer possible for a query that has waited for a view.
-        let retries_overload = stats.waited_for_view;
-        let is_transient = |reason| match reason {
-            Overloaded => retries_overload,
-            _ => matches!(reason, ProofTooLarge | Stalled | Unreachable),
-        };
-        let mut limits = FetchLimits::new(verifier, estimated_bytes, options.grace_period);
-        let mut delays = REFETCH_DELAYS.into_iter();
-        loop {
-            fetch_proofs(self, verifier, known, limits, stats).await?;
-            if verifier.is_coverage_met(|_| false) {
-                return Ok(());
-            }
-            match delays.next() {
-                Some(delay) if verifier.is_coverage_met(is_transient) => sleep(delay).await,
-                _ => break,
-            }
-            limits.max_proof_bytes = MAX_PROOF_BYTES;
+/// Returns whether asking again soon may remove `reason`.
+fn is_transient(reason: ReportedReason) -> bool {
+    use ReportedReason::{ProofTooLarge, Stalled, Unreachable};
+    matches!(reason, ProofTooLarge | Stalled | Unreachable)
+}
+
+/// Fails if coordinators, rather than owners, are the reason that coverage is not met.
+fn check_coordinator_failures(verifier: &AnswerVerifier) -> Result<(), QueryError> {
+    let reasons = verifier.list_slots().flat_map(|slots| slots.list_missing());
+    let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
+    match failures.max_by_key(|(_, reason)| *reason) {
+        Some((owner, reason))
+            if verifier.is_coverage_met(ReportedReason::is_coordinator_failure) =>
+        {
+            let message = format!(
+                "too few coordinators served the query (for owner {owner}: {})",
+                ExclusionReason::Reported(reason)
+            );
+            Err(match reason {
+                ReportedReason::Overloaded => QueryError::Overloaded(message),
+                _ => QueryError::Unavailable(message),
+            })
         }
-        let reasons = verifier.scans().iter().flat_map(|scan| scan.slots().list_missing());
-        let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
-        match failures.max_by_key(|(_, reason)| *reason) {
-            Some((owner, reason))
-                if verifier.is_coverage_met(ReportedReason::is_coordinator_failure) =>
-            {
-                let message = format!(
-                    "too few coordinators served the query (for owner {owner}: {})",
-                    ExclusionReason::Reported(reason)
-                );
-                Err(match reason {
-                    Overloaded => QueryError::Overloaded(message),
-                    _ => QueryError::Unavailable(message),
-                })
-            }
-            _ => Ok(()),
-        }
+        _ => Ok(()),
     }
 }

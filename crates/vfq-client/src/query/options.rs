@@ -99,10 +99,4 @@ impl QueryOptions {
     pub(super) fn get_policy(&self) -> CoveragePolicy {
         CoveragePolicy { min_coverage: self.min_coverage, scope: self.coverage_scope }
     }
-
-    pub(super) fn report_progress(&self, progress: Progress) {
-        if let Some(on_progress) = &self.on_progress {
-            on_progress(progress);
-        }
-    }
 }

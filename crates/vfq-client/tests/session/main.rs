@@ -6,4 +6,3 @@ mod history;
 mod network;
 mod proof_cache;
 mod saved_answers;
-mod views;

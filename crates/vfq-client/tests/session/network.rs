@@ -44,8 +44,6 @@ pub enum Behavior {
     /// Answers pings but no request.
     Silent,
     Overloaded,
-    /// Refuses only requests for proofs as overloaded.
-    RefusesProofs,
     /// Reports congestion to each new connection and admits no query, but serves every other request.
     Congested,
     ClaimsOffline,
@@ -346,9 +344,7 @@ fn handle_request(
 ) -> Option<RequestResult> {
     match (backend.behaviors[coordinator_index as usize], request) {
         (Behavior::Silent, _) => None,
-        (Behavior::Overloaded, _) | (Behavior::RefusesProofs, Request::Prove(_)) => {
-            Some(Err(RequestError::Overloaded("mock".into())))
-        }
+        (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
         (Behavior::Congested, Request::Admit) => Some(Err(RequestError::Overloaded("mock".into()))),
         (_, Request::Admit) => Some(Ok(Response::Done)),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),

@@ -7,13 +7,10 @@ use std::time::Duration;
 use vfq_core::ids::OwnerId;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 
-use super::query::Query;
+use super::query::Job;
 use crate::limits::MAX_TARGET_COST_BYTES;
 
-/// A chunk is sent at this size, which takes 5 ms at 100 Mbit/s.
-const CHUNK_BYTES: usize = 60 << 10;
-
-/// The capacity beyond [`CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
+/// The capacity beyond [`Job::CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
 const SPARE_BYTES: usize = 4 << 10;
 
 /// A sweep sends a chunk whose first outcome is at least this old.
@@ -23,8 +20,8 @@ const MAX_CHUNK_AGE: Duration = Duration::from_millis(200);
 /// slow owners do not hold back the rest, and the number of partial chunks stays logarithmic.
 const OUTCOMES_PER_STRAGGLER: usize = 16;
 
-pub struct Collector {
-    query: Arc<Query>,
+pub struct Collector<J> {
+    query: Arc<J>,
     /// The targets that have no final outcome.
     pending_count: usize,
     /// The pending targets that were reported as late.
@@ -42,8 +39,8 @@ struct Chunk {
     has_late_notice: bool,
 }
 
-impl Collector {
-    pub fn new(query: Arc<Query>, target_count: usize) -> Self {
+impl<J: Job> Collector<J> {
+    pub fn new(query: Arc<J>, target_count: usize) -> Self {
         Self { query, pending_count: target_count, late_count: 0, chunk: Chunk::default() }
     }
 
@@ -76,7 +73,7 @@ impl Collector {
             _ => 0,
         };
         let outcome = match outcome.omit_prefix(known_prefix_bytes) {
-            Outcome::Proof(proof) if proof.len() > self.query.max_proof_bytes => {
+            Outcome::Proof(proof) if proof.len() > self.query.get_max_proof_bytes() => {
                 Outcome::Missing(MissingReason::TooLarge)
             }
             outcome => outcome,
@@ -86,7 +83,7 @@ impl Collector {
         self.chunk.proof_count += usize::from(matches!(outcome, Outcome::Proof(_)));
         self.pending_count -= 1;
         self.late_count -= usize::from(was_late);
-        if self.chunk.items.len() >= CHUNK_BYTES || self.pending_count == self.late_count {
+        if self.chunk.items.len() >= J::CHUNK_BYTES || self.pending_count == self.late_count {
             self.send_chunk();
         }
     }
@@ -106,7 +103,7 @@ impl Collector {
     fn append_outcome(&mut self, owner: OwnerId, outcome: Outcome<'_>, now: Duration) {
         if self.chunk.items.is_empty() {
             let expected_bytes = self.pending_count * self.query.estimate_target_bytes();
-            self.chunk.items.reserve(expected_bytes.min(CHUNK_BYTES + SPARE_BYTES));
+            self.chunk.items.reserve(expected_bytes.min(J::CHUNK_BYTES + SPARE_BYTES));
             self.chunk.started_at = now;
         }
         append_item(&mut self.chunk.items, &(owner, outcome));

@@ -30,18 +30,19 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::round::Lane;
 use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_net::Connection;
 use vfq_net::limits::MAX_SCAN_BYTES;
-use vfq_net::proofs::{Outcome, ProveRequest};
+use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
 use vfq_net::protocol::RequestError;
 
 use self::availability::AvailabilityTable;
 use self::congestion::AdmittedFractions;
-pub use self::query::ChunkSink;
 use self::query::Query;
+pub use self::query::{ChunkSink, Job};
 use self::router::Router;
-use self::scheduler::{Job, Scheduler};
+use self::scheduler::Scheduler;
 use self::shard::Shards;
 use self::shedding::{Backlog, compute_served_fraction};
 use self::timing::QueueingDelay;
@@ -50,6 +51,7 @@ use crate::admission::{Account, Load};
 use crate::limits::QUERY_TIMEOUT;
 use crate::mirror::Mirror;
 use crate::requests::RequestHandler;
+use crate::rounds::LaneJob;
 
 const DEFAULT_BATCH_INTERVAL_MS: u8 = 20;
 const MAX_DEFAULT_SHARD_COUNT: usize = 8;
@@ -63,7 +65,7 @@ pub struct FanOut {
     mirror: Arc<Mirror>,
     load: Load,
     /// Bounded by `load`, since every job holds a reservation.
-    jobs: mpsc::UnboundedSender<Job>,
+    jobs: mpsc::UnboundedSender<scheduler::Job>,
     shards: Shards,
 }
 
@@ -111,6 +113,11 @@ impl FanOut {
     /// Passes a new connection of `owner` to its shard.
     pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
         self.shards.add_connection(owner, connection, handler);
+    }
+
+    /// Sends one lane of a round to `targets` at once. The registry has already scheduled it.
+    pub fn send_lane(&self, lane: Lane, job: LaneJob, targets: Vec<ProofTarget>) {
+        self.shards.send_lane(lane, Arc::new(job), targets);
     }
 
     pub fn count_serving_owners(&self) -> usize {
@@ -165,7 +172,9 @@ impl FanOut {
         let query = Arc::new(Query::new(analyst, &request, reservation, sink));
         let _cancel_on_drop = query.cancellation.clone().drop_guard();
         // Sending fails only during shutdown, which also closes the analyst's connection.
-        let _ = self.jobs.send(Job { query: query.clone(), targets: request.targets.into() });
+        let _ = self
+            .jobs
+            .send(scheduler::Job { query: query.clone(), targets: request.targets.into() });
         timeout(QUERY_TIMEOUT, query.wait_until_answered()).await.map_err(|_| {
             RequestError::Unavailable(format!("the query did not finish within {QUERY_TIMEOUT:?}"))
         })

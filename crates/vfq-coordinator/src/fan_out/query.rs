@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use vfq_core::ids::MemberId;
-use vfq_net::proofs::{ProofChunk, ProveRequest};
+use vfq_net::proofs::{ProofChunk, ProofRequest, ProofTarget, ProveRequest, append_item};
 
 use crate::admission::Reservation;
 use crate::limits::{MIN_TARGET_COST_BYTES, QUERY_WINDOW_BYTES};
@@ -23,6 +23,27 @@ pub trait ChunkSink: Send + Sync {
     fn count_unsent_bytes(&self) -> usize;
 }
 
+/// What a router needs to know about the requests that it sends.
+pub trait Job {
+    /// A chunk of outcomes is delivered at this size.
+    const CHUNK_BYTES: usize;
+
+    /// Appends the request for `target` to the `batch` of its connection.
+    fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>);
+
+    /// Returns the bytes that one more target is expected to cost: its request and its reply.
+    fn estimate_target_bytes(&self) -> usize;
+
+    /// Returns the size above which a reply is dropped.
+    fn get_max_proof_bytes(&self) -> usize;
+
+    /// Records that owners sent `size_bytes`.
+    fn record_cost(&self, size_bytes: usize);
+
+    /// Forwards `chunk`, which has `final_count` final outcomes, `proof_count` of them proofs.
+    fn deliver_chunk(&self, chunk: ProofChunk, final_count: usize, proof_count: usize);
+}
+
 pub struct Query {
     pub analyst: MemberId,
     pub scan: Bytes,
@@ -35,6 +56,45 @@ pub struct Query {
     /// The bytes that were charged to the analyst and have not arrived.
     prepaid_bytes: AtomicUsize,
     completion: Notify,
+}
+
+impl Job for Query {
+    /// Takes 5 ms at 100 Mbit/s.
+    const CHUNK_BYTES: usize = 60 << 10;
+
+    fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {
+        let Self { analyst, ref scan, .. } = *self;
+        append_item(batch, &ProofRequest { analyst, version: target.version, scan });
+    }
+
+    fn estimate_target_bytes(&self) -> usize {
+        let proof_bytes = self.proof_bytes.load(Relaxed) / self.proof_count.load(Relaxed);
+        (self.scan.len() + proof_bytes).max(MIN_TARGET_COST_BYTES)
+    }
+
+    fn get_max_proof_bytes(&self) -> usize {
+        self.max_proof_bytes
+    }
+
+    /// What was not prepaid becomes the analyst's excess.
+    fn record_cost(&self, size_bytes: usize) {
+        let prepaid_bytes =
+            self.prepaid_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(size_bytes));
+        let excess_bytes = size_bytes.saturating_sub(prepaid_bytes);
+        self.reservation.account.excess_bytes.fetch_add(excess_bytes, Relaxed);
+    }
+
+    fn deliver_chunk(&self, chunk: ProofChunk, final_count: usize, proof_count: usize) {
+        self.proof_bytes.fetch_add(chunk.0.len(), Relaxed);
+        self.proof_count.fetch_add(proof_count, Relaxed);
+        if !self.cancellation.is_cancelled() {
+            self.sink.send_chunk(chunk);
+        }
+        // Releasing comes after sending, so that the request's result follows every chunk.
+        if self.reservation.release_targets(final_count) == 0 {
+            self.completion.notify_one();
+        }
+    }
 }
 
 impl Query {
@@ -58,22 +118,8 @@ impl Query {
         }
     }
 
-    /// Returns the bytes that one more target is expected to cost: its scan and its proof.
-    pub fn estimate_target_bytes(&self) -> usize {
-        let proof_bytes = self.proof_bytes.load(Relaxed) / self.proof_count.load(Relaxed);
-        (self.scan.len() + proof_bytes).max(MIN_TARGET_COST_BYTES)
-    }
-
     pub fn add_prepaid_bytes(&self, size_bytes: usize) {
         self.prepaid_bytes.fetch_add(size_bytes, Relaxed);
-    }
-
-    /// Records that owners sent `size_bytes`. What was not prepaid becomes the analyst's excess.
-    pub fn record_cost(&self, size_bytes: usize) {
-        let prepaid_bytes =
-            self.prepaid_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(size_bytes));
-        let excess_bytes = size_bytes.saturating_sub(prepaid_bytes);
-        self.reservation.account.excess_bytes.fetch_add(excess_bytes, Relaxed);
     }
 
     /// Returns and clears the excess of all of the analyst's queries.
@@ -87,19 +133,6 @@ impl Query {
         let dispatched_count = self.reservation.count_targets() - undispatched_count;
         let used_bytes = dispatched_count * target_bytes + self.sink.count_unsent_bytes();
         QUERY_WINDOW_BYTES.saturating_sub(used_bytes).div_ceil(target_bytes).min(undispatched_count)
-    }
-
-    /// Forwards `chunk`, which has `final_count` final outcomes, `proof_count` of them proofs.
-    pub fn deliver_chunk(&self, chunk: ProofChunk, final_count: usize, proof_count: usize) {
-        self.proof_bytes.fetch_add(chunk.0.len(), Relaxed);
-        self.proof_count.fetch_add(proof_count, Relaxed);
-        if !self.cancellation.is_cancelled() {
-            self.sink.send_chunk(chunk);
-        }
-        // Releasing comes after sending, so that the request's result follows every chunk.
-        if self.reservation.release_targets(final_count) == 0 {
-            self.completion.notify_one();
-        }
     }
 
     /// Waits until every target has a final outcome.

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use vfq_core::ids::MemberId;
 use vfq_net::proofs::ProofTarget;
 
-use super::query::Query;
+use super::query::{Job as _, Query};
 use super::router::Assignment;
 use crate::limits::{
     ANALYST_BURST, ANALYST_BYTES_PER_OWNER_SECOND, MAX_ANALYST_DEBT, MIN_ANALYST_BYTES_PER_SECOND,

@@ -14,8 +14,10 @@ use tokio::task::{AbortHandle, JoinSet, LocalSet, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::sync::CancellationToken;
 use vfq_core::ids::OwnerId;
+use vfq_core::round::Lane;
 use vfq_core::state::RegistryState;
 use vfq_net::frame::FrameError;
+use vfq_net::proofs::ProofTarget;
 use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
@@ -25,6 +27,7 @@ use super::timing::ShardClock;
 use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
 use crate::mirror::Mirror;
 use crate::requests::{RequestFuture, RequestHandler};
+use crate::rounds::LaneJob;
 use crate::server::serve_until_revoked;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
@@ -41,6 +44,7 @@ pub struct Shards(Arc<[mpsc::UnboundedSender<ShardMessage>]>);
 enum ShardMessage {
     Connection(OwnerId, Connection, RequestHandler),
     Batch(Vec<Assignment>),
+    Lane(Lane, Assignment<LaneJob>),
 }
 
 impl Shards {
@@ -83,11 +87,7 @@ impl Shards {
     pub fn send_assignments(&self, assignments: impl IntoIterator<Item = Assignment>) {
         let mut batches: Vec<Vec<Assignment>> = self.0.iter().map(|_| Vec::new()).collect();
         for Assignment { query, targets } in assignments {
-            let mut targets_by_shard = vec![Vec::new(); self.0.len()];
-            for target in targets {
-                targets_by_shard[self.get_shard_index(target.owner)].push(target);
-            }
-            for (batch, targets) in batches.iter_mut().zip(targets_by_shard) {
+            for (batch, targets) in batches.iter_mut().zip(self.split_targets(targets)) {
                 if !targets.is_empty() {
                     batch.push(Assignment { query: query.clone(), targets });
                 }
@@ -98,6 +98,24 @@ impl Shards {
                 self.send_message(index, ShardMessage::Batch(batch));
             }
         }
+    }
+
+    /// Sends each shard its part of the `targets` of one lane.
+    pub fn send_lane(&self, lane: Lane, job: Arc<LaneJob>, targets: Vec<ProofTarget>) {
+        for (index, targets) in self.split_targets(targets).into_iter().enumerate() {
+            if !targets.is_empty() {
+                let assignment = Assignment { query: job.clone(), targets };
+                self.send_message(index, ShardMessage::Lane(lane, assignment));
+            }
+        }
+    }
+
+    fn split_targets(&self, targets: Vec<ProofTarget>) -> Vec<Vec<ProofTarget>> {
+        let mut targets_by_shard = vec![Vec::new(); self.0.len()];
+        for target in targets {
+            targets_by_shard[self.get_shard_index(target.owner)].push(target);
+        }
+        targets_by_shard
     }
 
     fn get_shard_index(&self, owner: OwnerId) -> usize {
@@ -112,6 +130,8 @@ impl Shards {
 
 struct Shard {
     router: Router,
+    /// They add and remove connections together with `router`, so the identifiers agree.
+    lane_routers: [Router<LaneJob>; Lane::ALL.len()],
     clock: ShardClock,
     tasks: FxHashMap<ConnectionId, AbortHandle>,
 }
@@ -131,7 +151,10 @@ async fn run_shard(
 ) {
     let start_time = Instant::now();
     let clock = ShardClock::new(start_time);
-    let shard = Rc::new(RefCell::new(Shard { router, clock, tasks: FxHashMap::default() }));
+    let lane_routers =
+        Lane::ALL.map(|_| Router::new(Arc::default(), Default::default(), Default::default()));
+    let shard =
+        Rc::new(RefCell::new(Shard { router, lane_routers, clock, tasks: FxHashMap::default() }));
     let mut notices = NoticeQueue::default();
     let mut sweeps = interval(SWEEP_INTERVAL);
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -140,6 +163,11 @@ async fn run_shard(
                     Some(message) = inbox.recv() => match message {
                         ShardMessage::Connection(owner, connection, handler) => {
                             start_connection(&shard, owner, connection, handler);
+                        }
+                        ShardMessage::Lane(lane, assignment) => {
+                            let shard = &mut *shard.borrow_mut();
+                            let now = shard.read_clock();
+                            shard.lane_routers[lane.index()].dispatch_assignment(assignment, now);
                         }
                         ShardMessage::Batch(assignments) => {
                             let shard = &mut *shard.borrow_mut();
@@ -153,6 +181,7 @@ async fn run_shard(
                         let shard = &mut *shard.borrow_mut();
                         let now = shard.read_clock();
                         shard.router.sweep(now);
+                shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
         let load = shard.router.measure_load(now, shard.clock.measure_slowdown());
         congestion_control.add_sample(load, start_time.elapsed());
                         if let Some(sealed) = mirror.get_latest() {
@@ -172,8 +201,9 @@ fn start_connection(
     if let Err(error) = connection.move_to_current_runtime() {
         return tracing::warn!(%owner, %error, "cannot register the owner's connection");
     }
-    let Shard { router, tasks, .. } = &mut *shard.borrow_mut();
+    let Shard { router, lane_routers, tasks, .. } = &mut *shard.borrow_mut();
     let id = router.add_connection(owner);
+    lane_routers.iter_mut().for_each(|router| assert_eq!(router.add_connection(owner), id));
     let service = OwnerService { shard: shard.clone(), id, handler: handler.clone() };
     tasks.insert(id, spawn_local(serve_until_revoked(connection, service, handler)).abort_handle());
     for surplus_id in router.list_connections(owner).iter().rev().skip(MAX_CONNECTIONS_PER_OWNER) {
@@ -201,14 +231,29 @@ impl Service for OwnerService {
         let shard = &mut *self.shard.borrow_mut();
         let now = shard.read_clock();
         match message {
-            OwnerMessage::SetServing(is_serving) => shard.router.set_serving(self.id, is_serving),
+            OwnerMessage::SetServing(is_serving) => {
+                shard.router.set_serving(self.id, is_serving);
+                shard
+                    .lane_routers
+                    .iter_mut()
+                    .for_each(|lane| lane.set_serving(self.id, is_serving));
+            }
+            OwnerMessage::LaneOutcomes(lane, batch) => {
+                shard.lane_routers[lane.index()].handle_outcomes(self.id, &batch, now)?;
+            }
             OwnerMessage::Outcomes(batch) => shard.router.handle_outcomes(self.id, &batch, now)?,
         }
         Ok(())
     }
 
     fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<ServerMessage> {
-        self.shard.borrow_mut().router.poll_message(self.id, context)
+        let Shard { router, lane_routers, .. } = &mut *self.shard.borrow_mut();
+        for (lane, router) in Lane::ALL.into_iter().zip(lane_routers) {
+            if let Poll::Ready(batch) = router.poll_batch(self.id, context) {
+                return Poll::Ready(ServerMessage::LaneRequests(lane, batch));
+            }
+        }
+        router.poll_message(self.id, context)
     }
 }
 
@@ -217,6 +262,7 @@ impl Drop for OwnerService {
         let shard = &mut *self.shard.borrow_mut();
         let now = shard.read_clock();
         shard.router.remove_connection(self.id, now);
+        shard.lane_routers.iter_mut().for_each(|router| router.remove_connection(self.id, now));
         shard.tasks.remove(&self.id);
     }
 }

@@ -4,7 +4,7 @@
 //! whichever then delivers a checkpoint second is dropped. No single node is trusted: the state
 //! decides who may read aggregates, so each checkpoint is verified before it is published.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,13 +16,14 @@ use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
+use vfq_core::round::{EntryProof, Manifest, Round, RoundId};
 use vfq_core::state::{RegistryState, ReplayError};
 use vfq_core::sync::{SealedCheckpoint, SealedState};
 use vfq_net::protocol::{Request, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_verify::{SyncError, Trust, verify_sealed_state};
 
-use super::Mirror;
+use super::{Mirror, RoundEntry};
 use crate::limits::FOLLOW_TIMEOUT;
 
 /// The shortest interval between two attempts while no node is followed.
@@ -107,8 +108,13 @@ async fn follow_node(
     trust: &Trust,
     may_resume: bool,
 ) -> Result<Infallible, FollowError> {
-    let start_replica =
-        |state, frontier: &_| Replica { mirror, trust, state, log: MerkleWindow::new(frontier) };
+    let start_replica = |state, frontier: &_| Replica {
+        mirror,
+        trust,
+        state,
+        log: MerkleWindow::new(frontier),
+        rounds: BTreeMap::new(),
+    };
     let position = mirror.get_position().filter(|_| may_resume);
     let mut replica = position.map(|(state, frontier)| start_replica(state, &frontier));
     let known_size = replica.as_ref().map(|replica| replica.log.size());
@@ -117,7 +123,11 @@ async fn follow_node(
         match (responses.receive_response().await?, &mut replica) {
             (Response::Snapshot { checkpoint, state, frontier }, replica) => {
                 let replica = replica.insert(start_replica(*state, &frontier));
-                replica.publish_checkpoint(*checkpoint, &frontier, &[])?;
+                replica.publish_checkpoint(*checkpoint, &frontier, &[], Vec::new())?;
+            }
+            (Response::RoundContent(content), Some(replica)) => {
+                let manifest = content.to_manifest();
+                replica.rounds.insert(manifest.compute_digest(), (content, manifest));
             }
             (Response::Entries { leaves, checkpoint }, Some(replica)) => {
                 if !replica.apply_leaves(&leaves, *checkpoint)? {
@@ -135,6 +145,8 @@ struct Replica<'a> {
     trust: &'a Trust,
     state: RegistryState,
     log: MerkleWindow<LogHasher>,
+    /// The rounds of the next leaves, by the digest that their entries must hold.
+    rounds: BTreeMap<Hash, (Arc<Round>, Manifest)>,
 }
 
 impl Replica<'_> {
@@ -147,10 +159,23 @@ impl Replica<'_> {
         let frontier = self.log.frontier();
         self.log.prune_before(frontier.size());
         let leaf_hashes: Vec<Hash> = leaves.iter().map(|leaf| LogHasher::hash_leaf(leaf)).collect();
-        let mut entries = Vec::new();
-        for (leaf, &leaf_hash) in leaves.iter().zip(&leaf_hashes) {
-            self.log.push(leaf_hash);
-            entries.extend(self.state.replay_leaf(leaf)?);
+        leaf_hashes.iter().for_each(|&leaf_hash| self.log.push(leaf_hash));
+        let (mut entries, mut round_entries) = (Vec::new(), Vec::new());
+        let mut rounds = std::mem::take(&mut self.rounds);
+        for (index, leaf) in (frontier.size()..).zip(leaves) {
+            let Some(entry) = self.state.replay_leaf(leaf)? else { continue };
+            match entries.push_mut(entry) {
+                Entry::Round(digest) if let Some((content, manifest)) = rounds.remove(digest) => {
+                    let (id, state) = (RoundId(index), Box::new(self.state.clone()));
+                    round_entries.push(RoundEntry::Round { id, content, manifest, state });
+                }
+                Entry::ResultRoots(entry) => {
+                    let proof =
+                        EntryProof::build(&self.log, checkpoint.clone(), index, entry.clone())?;
+                    round_entries.push(RoundEntry::ResultRoots(Arc::new(proof)));
+                }
+                _ => {}
+            }
         }
         let Some(Entry::Seal(seal)) = entries.pop() else {
             return Err(FollowError::LogMismatch(checkpoint.body.size));
@@ -162,7 +187,7 @@ impl Replica<'_> {
                 self.mirror.record_challenge_answer(answer.body);
             }
         }
-        self.publish_checkpoint(checkpoint, &frontier, &leaf_hashes)
+        self.publish_checkpoint(checkpoint, &frontier, &leaf_hashes, round_entries)
     }
 
     fn publish_checkpoint(
@@ -170,6 +195,7 @@ impl Replica<'_> {
         checkpoint: SealedCheckpoint,
         frontier: &Frontier<LogHasher>,
         leaf_hashes: &[Hash],
+        round_entries: Vec<RoundEntry>,
     ) -> Result<bool, FollowError> {
         let sealed = SealedState { checkpoint, state: self.state.clone() };
         let verified = verify_sealed_state(self.trust, &sealed)?;
@@ -188,6 +214,6 @@ impl Replica<'_> {
             }
             .into());
         }
-        Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes))
+        Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes, round_entries))
     }
 }

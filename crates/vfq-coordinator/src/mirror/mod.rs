@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 pub use follower::{follow_key_set, follow_registry};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, broadcast, watch};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
 use vfq_core::entry::ChallengeAnswer;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
+use vfq_core::round::{EntryProof, Manifest, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{PrefixProof, SealedState};
 
@@ -30,6 +31,24 @@ pub struct Mirror {
     log: RwLock<MerkleWindow<LogHasher>>,
     challenge_answers: Mutex<ChallengeAnswers>,
     lag_reports: Notify,
+    round_events: mpsc::UnboundedSender<RoundEvents>,
+}
+
+/// A new checkpoint, with the entries about rounds since the previous one.
+pub struct RoundEvents {
+    pub sealed: Arc<SealedState>,
+    pub entries: Vec<RoundEntry>,
+}
+
+pub enum RoundEntry {
+    /// A round whose content matches its entry, with the state after that entry.
+    Round {
+        id: RoundId,
+        content: Arc<Round>,
+        manifest: Manifest,
+        state: Box<RegistryState>,
+    },
+    ResultRoots(Arc<EntryProof>),
 }
 
 /// Recent answers with their sizes in bytes, oldest first.
@@ -40,8 +59,10 @@ struct ChallengeAnswers {
 }
 
 impl Mirror {
-    pub fn new() -> Self {
-        Self {
+    /// Also returns the receiver of every checkpoint's entries about rounds.
+    pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<RoundEvents>) {
+        let (round_events, receiver) = mpsc::unbounded_channel();
+        let mirror = Self {
             latest: watch::Sender::new(None),
             checkpoints: broadcast::Sender::new(SUBSCRIPTION_CAPACITY),
             first_update_time: OnceLock::new(),
@@ -49,7 +70,9 @@ impl Mirror {
             log: RwLock::default(),
             challenge_answers: Mutex::default(),
             lag_reports: Notify::new(),
-        }
+            round_events,
+        };
+        (Arc::new(mirror), receiver)
     }
 
     pub fn get_latest(&self) -> Option<Arc<SealedState>> {
@@ -89,6 +112,11 @@ impl Mirror {
         PrefixProof::build(&*self.log.read(), known_size, size).ok()
     }
 
+    /// Returns the inclusion proof of the leaf at `index`, if the mirror holds it.
+    pub fn prove_leaf(&self, index: u64, size: u64) -> Option<Vec<Hash>> {
+        self.log.read().prove_inclusion(index, size).ok()
+    }
+
     pub fn get_challenge_answer(&self, owner: OwnerId) -> Option<ChallengeAnswer> {
         let recent = self.challenge_answers.lock();
         recent
@@ -116,11 +144,16 @@ impl Mirror {
         sealed: SealedState,
         frontier: &Frontier<LogHasher>,
         leaf_hashes: &[Hash],
+        mut entries: Vec<RoundEntry>,
     ) -> bool {
         let (mut log, size) = (self.log.write(), sealed.checkpoint.size());
         if size <= log.size() {
             return false;
         }
+        entries.retain(|entry| match entry {
+            RoundEntry::Round { id, .. } => id.0 >= log.size(),
+            RoundEntry::ResultRoots(proof) => proof.index >= log.size(),
+        });
         if log.size() < frontier.size() {
             *log = MerkleWindow::new(frontier);
         }
@@ -133,6 +166,8 @@ impl Mirror {
         self.first_update_time.get_or_init(Instant::now);
         *self.updated_at.lock() = Instant::now();
         self.latest.send_replace(Some(sealed.clone()));
+        // Sending fails only during shutdown.
+        let _ = self.round_events.send(RoundEvents { sealed: sealed.clone(), entries });
         // Sending fails if no nonce batch is waiting.
         let _ = self.checkpoints.send(sealed);
         true

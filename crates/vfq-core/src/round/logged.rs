@@ -62,6 +62,8 @@ pub struct LogOrder {
     coordinator_keys: Arc<[PublicKey]>,
     /// Indexed by owner id.
     ranks: Arc<[u32]>,
+    /// Indexed by owner id: the result of [`select_coordinators`].
+    routes: Arc<[Option<[usize; 2]>]>,
 }
 
 /// The index of each owner's leaf in the tree of one entry.
@@ -96,10 +98,19 @@ impl LogOrder {
             return self.clone();
         }
         let mut owners = Vec::from_iter((0..owner_count as u32).map(OwnerId));
-        owners.sort_by_cached_key(|&owner| select_coordinators(owner, &*coordinator_keys));
+        let routes: Arc<[_]> =
+            owners.iter().map(|&owner| select_coordinators(owner, &*coordinator_keys)).collect();
+        owners.sort_by_key(|owner| routes[owner.index()]);
         let mut ranks = vec![0; owner_count];
         (0..).zip(owners).for_each(|(rank, owner)| ranks[owner.index()] = rank);
-        Self { coordinator_keys, ranks: ranks.into() }
+        Self { coordinator_keys, ranks: ranks.into(), routes }
+    }
+
+    /// Returns the owners whose primary (`rank` 0) or secondary (1) coordinator has `key`.
+    pub fn list_assigned_owners(&self, key: &PublicKey, rank: usize) -> Vec<OwnerId> {
+        let is_assigned = |route: &[usize; 2]| self.coordinator_keys[route[rank]] == *key;
+        let routes = (0..).map(OwnerId).zip(&*self.routes);
+        routes.filter_map(|(owner, route)| route.filter(is_assigned).map(|_| owner)).collect()
     }
 
     /// Returns the indexes in an entry of `owners`, or `None` if one of them is not enrolled.

@@ -151,6 +151,13 @@ impl Round {
     }
 }
 
+impl RoundScan {
+    /// Returns the owners that any analyst has asked.
+    pub fn list_owners(&self) -> OwnerSet {
+        self.askers.iter().fold(OwnerSet::default(), |all, (_, owners)| all.union(owners))
+    }
+}
+
 impl Manifest {
     /// Returns the content of the round's log entry.
     pub fn compute_digest(&self) -> Hash {

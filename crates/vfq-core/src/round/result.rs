@@ -136,6 +136,9 @@ impl ResultLeaf<'_> {
 }
 
 impl<'a> Opening<'a> {
+    /// The size of the signature, with which the encoding starts.
+    pub const SIGNATURE_BYTES: usize = 64;
+
     /// Decodes an opening of `leaf_count` leaves that occupies all of `bytes`.
     pub fn decode(bytes: &'a [u8], leaf_count: usize) -> Option<Self> {
         let (signature, mut remainder) = bytes.split_first_chunk()?;

@@ -48,6 +48,20 @@ impl RegistryState {
         Some(&self.open_rounds.0[index].admitted_owners[lane.lane.index()])
     }
 
+    /// Returns whether `round` still admits result roots.
+    pub fn is_round_open(&self, round: RoundId) -> bool {
+        self.open_rounds.find_index(round).is_some()
+    }
+
+    /// Returns the mean row count of the active ones among `owners`, or 0.
+    pub fn compute_mean_row_count(&self, owners: &OwnerSet) -> u64 {
+        let roots = self.owners().filter_map(|record| record.active_root());
+        let roots = roots.filter(|root| owners.contains(root.owner));
+        let (sum, count) =
+            roots.fold((0, 0), |(sum, count), root| (sum + root.row_count, count + 1));
+        sum / count.max(1)
+    }
+
     /// Fails unless the network's format version has rounds.
     pub fn require_rounds(&self) -> Result<(), Rejection> {
         if self.catalog.format_version() < FormatVersion::V2 {

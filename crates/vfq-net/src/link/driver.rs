@@ -9,24 +9,18 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::decode;
 use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::round::Lane;
 
+use super::answers::{MAX_UNSENT_OUTCOME_BYTES, SlowLane, answer_batch, require_prover};
 use super::stream::ResponseSink;
-use super::{LinkError, LinkOptions, LinkStatus, Prover};
+use super::{LinkError, LinkOptions, LinkStatus};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
 use crate::frame::{FrameError, FrameWriter};
 use crate::limits::{
     BUSY_PING_INTERVAL, CONNECT_TIMEOUT, HANDSHAKE_TIMEOUT, IDLE_PING_INTERVAL, MAX_PROOF_BYTES,
     MAX_RECONNECT_DELAY, MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT,
-    SERVER_IDLE_TIMEOUT,
 };
-use crate::proofs::{MissingReason, Outcome, append_item, decode_items};
 use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
-
-/// Outcomes share a frame up to this size, so small proofs do not wait for a large one after them.
-const OUTCOME_FRAME_BYTES: usize = 16 << 10;
-
-/// An owner stops proving while more than this waits for the socket.
-const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 pub enum Command {
     Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
@@ -47,6 +41,7 @@ pub struct Driver {
     /// A request that is always open, and therefore does not make the link busy.
     subscription: Option<RequestId>,
     is_serving: Option<bool>,
+    slow_lane: SlowLane,
 }
 
 impl Driver {
@@ -67,6 +62,7 @@ impl Driver {
             open_requests: FxHashMap::default(),
             subscription: None,
             is_serving: None,
+            slow_lane: SlowLane::default(),
         }
     }
 
@@ -89,6 +85,7 @@ impl Driver {
                 Ok(connection) => {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
+                    self.slow_lane = SlowLane::default();
                     self.is_receiving.send_replace(false);
                     self.is_congested.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
@@ -160,6 +157,8 @@ impl Driver {
         loop {
             // Leaving commands queued keeps their slots, which refuses further requests.
             let accepts_commands = writer.queued_bytes() < MAX_PROOF_BYTES;
+            let evaluates_slow_lane =
+                !self.slow_lane.is_idle() && writer.queued_bytes() <= MAX_UNSENT_OUTCOME_BYTES;
             tokio::select! {
                 biased;
                 Some(command) = self.commands.recv(), if accepts_commands => {
@@ -177,6 +176,9 @@ impl Driver {
                         writer.queue_message(&ClientMessage::Ping);
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
+                }
+                answer = self.slow_lane.answer_next(self.options.prover.as_ref()), if evaluates_slow_lane => {
+                    writer.queue_message(&answer?);
                 }
                 frame = reader.read_frame(MAX_SERVER_FRAME_BYTES) => {
                     self.handle_frame(&frame?, &mut writer).await?;
@@ -233,10 +235,17 @@ impl Driver {
                 }
             }
             ServerMessage::ProofRequests(batch) => {
-                let violation = FrameError::ProtocolViolation("the link has no prover");
-                answer_batch(self.options.prover.as_deref().ok_or(violation)?, &batch, writer)
-                    .await?;
+                let prover = require_prover(self.options.prover.as_ref())?;
+                let prove = |request, proof: &mut _| prover.prove(request, proof);
+                answer_batch(&batch, writer, OwnerMessage::Outcomes, prove).await?;
             }
+            ServerMessage::LaneRequests(Lane::Fast, batch) => {
+                let prover = require_prover(self.options.prover.as_ref())?;
+                let build_message = |outcomes| OwnerMessage::LaneOutcomes(Lane::Fast, outcomes);
+                let evaluate = |request, reply: &mut _| prover.evaluate_lane(&request, reply);
+                answer_batch(&batch, writer, build_message, evaluate).await?;
+            }
+            ServerMessage::LaneRequests(Lane::Slow, batch) => self.slow_lane.push_batch(batch)?,
         }
         Ok(())
     }
@@ -245,37 +254,6 @@ impl Driver {
         let address = self.endpoint.address.clone();
         LinkError::Disconnected { address, reason: reason.to_string() }
     }
-}
-
-async fn answer_batch(
-    prover: &dyn Prover,
-    batch: &[u8],
-    writer: &mut FrameWriter,
-) -> Result<(), FrameError> {
-    let queue_outcomes = |writer: &mut FrameWriter, outcomes: Vec<u8>| {
-        if !outcomes.is_empty() {
-            writer.queue_message(&ClientMessage::Owner(OwnerMessage::Outcomes(outcomes.into())));
-        }
-    };
-    let [mut proof, mut outcomes] = [(); 2].map(|()| Vec::with_capacity(OUTCOME_FRAME_BYTES));
-    for request in decode_items(batch) {
-        if writer.queued_bytes() > MAX_UNSENT_OUTCOME_BYTES {
-            let flush = timeout(SERVER_IDLE_TIMEOUT, writer.flush());
-            flush.await.map_err(|_| FrameError::Unresponsive)??;
-        }
-        proof.clear();
-        let outcome = match prover.prove(request?, &mut proof) {
-            Ok(()) if proof.len() <= MAX_PROOF_BYTES => Outcome::Proof(&proof),
-            Ok(()) => Outcome::Missing(MissingReason::TooLarge),
-            Err(reason) => Outcome::Missing(reason),
-        };
-        if outcomes.len() + proof.len() > OUTCOME_FRAME_BYTES {
-            queue_outcomes(writer, std::mem::take(&mut outcomes));
-        }
-        append_item(&mut outcomes, &outcome);
-    }
-    queue_outcomes(writer, outcomes);
-    Ok(())
 }
 
 /// Dead-peer detection. It counts timer periods, not elapsed time, so that a pause of this process

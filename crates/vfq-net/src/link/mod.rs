@@ -3,6 +3,7 @@
 //! A link never repeats a request. Requests fail at once while it is disconnected, so the caller
 //! can use another server; only the first connection attempt is waited for.
 
+mod answers;
 mod driver;
 mod stream;
 
@@ -22,12 +23,19 @@ use crate::connection::{Endpoint, Refusal};
 use crate::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
 use crate::proofs::{MissingReason, ProofRequest, ProveRequest};
 use crate::protocol::{Request, RequestError, RequestId, Response, SyncRequest};
+use crate::rounds::LaneRequest;
 use crate::shape::LinkShape;
 
 /// Answers the proof requests that arrive on an owner's link.
 pub trait Prover: Send + Sync {
     /// Writes the proof for `request` to the empty buffer `proof`. It runs on the link's task.
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason>;
+
+    /// Writes the reply to a lane's request to an empty buffer. It runs on the link's task for the
+    /// fast lane, and on another thread for the slow one.
+    fn evaluate_lane(&self, _: &LaneRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+        Err(MissingReason::Declined)
+    }
 }
 
 /// The optional parts of a link.

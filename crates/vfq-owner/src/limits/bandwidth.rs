@@ -1,16 +1,12 @@
-//! Keeps the proofs that an owner sends within `limits.upload_bytes_per_second`.
+//! Keeps the proofs and results that an owner sends within `limits.upload_bytes_per_second`.
 //!
 //! A proof above the limit is refused, not delayed. A queue would make every analyst wait for this
 //! owner, and would delay its roots, which share the connections.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
-
-use crate::prover::RequestHandler;
+use vfq_net::proofs::MissingReason;
 
 /// An idle owner saves the allowance of this period, so that single large proofs pass.
 const BURST_PERIOD: Duration = Duration::from_secs(10);
@@ -18,20 +14,8 @@ const BURST_PERIOD: Duration = Duration::from_secs(10);
 const REPLY_OVERHEAD_BYTES: f64 = 36.0;
 const MIN_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Returns the prover for the owner's connections. Audit challenges do not pass through it.
-pub fn limit_bandwidth(
-    handler: Arc<RequestHandler>,
-    bytes_per_second: Option<u64>,
-) -> Arc<dyn Prover> {
-    let Some(bytes_per_second) = bytes_per_second else { return handler };
-    let bucket = Mutex::new(TokenBucket::new(bytes_per_second, Instant::now()));
-    Arc::new(LimitedProver { handler, bucket })
-}
-
-struct LimitedProver {
-    handler: Arc<RequestHandler>,
-    bucket: Mutex<TokenBucket>,
-}
+/// The allowance that an owner's connections share.
+pub struct UploadLimit(Option<Mutex<TokenBucket>>);
 
 struct TokenBucket {
     bytes_per_second: f64,
@@ -40,11 +24,22 @@ struct TokenBucket {
     next_warning_time: Instant,
 }
 
-impl Prover for LimitedProver {
-    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
-        self.bucket.lock().charge_reply(Instant::now());
-        self.handler
-            .answer_request(request, proof, |size_bytes| self.bucket.lock().take_bytes(size_bytes))
+impl UploadLimit {
+    pub fn new(bytes_per_second: Option<u64>) -> Self {
+        Self(bytes_per_second.map(|rate| Mutex::new(TokenBucket::new(rate, Instant::now()))))
+    }
+
+    /// Charges a reply's frame and the `size_bytes` that it has even if it is a refusal.
+    pub fn charge_reply(&self, size_bytes: usize) {
+        if let Some(mut bucket) = self.0.as_ref().map(Mutex::lock) {
+            bucket.charge_reply(Instant::now());
+            bucket.available_bytes -= size_bytes as f64;
+        }
+    }
+
+    /// Charges `size_bytes` if they are available.
+    pub fn take_bytes(&self, size_bytes: usize) -> Result<(), MissingReason> {
+        self.0.as_ref().map_or(Ok(()), |bucket| bucket.lock().take_bytes(size_bytes))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The limits on an owner's CPU, disk, bandwidth and memory.
 
+mod analyst_rate;
 mod bandwidth;
 mod disk;
 
@@ -8,7 +9,8 @@ use std::io;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::bandwidth::limit_bandwidth;
+pub(crate) use self::analyst_rate::AnalystLimit;
+pub(crate) use self::bandwidth::UploadLimit;
 pub(crate) use self::disk::{check_space_for_rows, limit_disk};
 
 /// A lower `disk_bytes` would leave too little for the version journal.
@@ -24,6 +26,8 @@ pub struct ResourceLimits {
     pub disk_bytes: Option<u64>,
     /// The mean rate at which the owner sends proofs, over all its connections.
     pub upload_bytes_per_second: Option<u64>,
+    /// The scans that the owner answers for one analyst in a minute. A statement is usually one.
+    pub analyst_scans_per_minute: Option<u32>,
     /// The memory for on-demand views. The owner declines a new one that does not fit.
     pub on_demand_view_bytes: usize,
     /// The memory for superseded versions. The owner publishes less often to stay within it.
@@ -67,6 +71,7 @@ impl Default for ResourceLimits {
             cpu_cores: 0,
             disk_bytes: None,
             upload_bytes_per_second: None,
+            analyst_scans_per_minute: None,
             on_demand_view_bytes: 256 << 20,
             superseded_version_bytes: 384 << 20,
             query_log_bytes: 1 << 30,

@@ -1,10 +1,13 @@
 //! Restates a logged request in terms of raw values. An owner receives no SQL, only the cells of a
 //! view to prove.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use chrono::NaiveDate;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::value::{Value, encode_date};
 use vfq_core::value_set::ValueSet;
@@ -16,6 +19,9 @@ impl LoggedQuery {
     /// Returns the view whose cells are the requested groups, and the schema that it refers to.
     /// Returns `None` if the request was invalid or named an unknown view.
     pub fn build_definition(&self) -> Option<(ViewDefinition, Vec<Attribute>)> {
+        if let Some((scan, attributes)) = &self.row_scan {
+            return restate_row_scan(scan, attributes);
+        }
         let (scan, view) = (self.scan.as_ref()?, self.view.as_ref()?);
         let map_attribute =
             |id| Some(AttributeId(view.attributes.keys().position(|&key| key == id)? as u16));
@@ -44,6 +50,44 @@ impl LoggedQuery {
         };
         Some((definition, view.attributes.values().cloned().collect()))
     }
+
+    /// Describes each grouping of a row scan that [`Self::build_definition`] cannot express.
+    pub fn describe_other_groups(&self) -> Vec<String> {
+        let Some((scan, attributes)) = &self.row_scan else { return Vec::new() };
+        let describe_group = |group: &RowGrouping| {
+            let name = &attributes[&group.attribute].name;
+            match &group.partition {
+                Partition::Level(_) => None,
+                Partition::Week => Some(format!("the week of {name}")),
+                Partition::Classes(classes) => {
+                    let class_count = BTreeSet::from_iter(&classes.classes).len();
+                    Some(format!("{class_count} classes of {name}"))
+                }
+            }
+        };
+        scan.groups.iter().filter_map(describe_group).collect()
+    }
+}
+
+fn restate_row_scan(
+    scan: &RowScan,
+    attributes: &BTreeMap<AttributeId, Attribute>,
+) -> Option<(ViewDefinition, Vec<Attribute>)> {
+    let map_attribute = |id| AttributeId(attributes.range(..id).count() as u16);
+    let mut scan = scan.clone();
+    scan.filter = scan
+        .filter
+        .substitute(&mut |id, set| Some(Predicate::in_set(map_attribute(id), set.clone())))?;
+    let groups = scan.groups.iter_mut().map(|group| &mut group.attribute);
+    groups.chain(&mut scan.measures).for_each(|id| *id = map_attribute(*id));
+    let schema = Vec::from_iter(attributes.values().cloned());
+    scan.validate(&schema).ok()?;
+    let RowScan { filter, groups, measures } = scan;
+    let dimensions = groups.into_iter().filter_map(|group| match group.partition {
+        Partition::Level(level) => Some(Dimension::new(group.attribute, level)),
+        _ => None,
+    });
+    Some((ViewDefinition { dimensions: dimensions.collect(), measures, filter }, schema))
 }
 
 /// Returns the raw values whose keys at `level` are in `keys`.

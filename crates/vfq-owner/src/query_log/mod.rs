@@ -15,8 +15,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
+use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
@@ -52,6 +54,8 @@ pub struct LoggedQuery {
     pub scan: Option<Scan>,
     /// The view that `scan` reads, if the owner knew it.
     pub view: Option<Arc<LoggedView>>,
+    /// In place of `scan`: the row scan of a round, with the attributes that it reads.
+    pub row_scan: Option<(RowScan, BTreeMap<AttributeId, Attribute>)>,
     /// The reason that the owner sent no proof.
     pub refusal: Option<MissingReason>,
 }
@@ -75,12 +79,23 @@ struct LogRecord<'a> {
     dropped_count: u64,
 }
 
+/// Follows a [`LogRecord`] unless it is empty: announced attributes that its row scans read.
+type NewAttributes = Vec<(AttributeId, Attribute)>;
+
 #[derive(Serialize, Deserialize)]
 struct LogEntry<'a> {
     time_ms: u64,
     #[serde(borrow)]
     request: ProofRequest<'a>,
-    refusal: Option<MissingReason>,
+    outcome: LoggedOutcome,
+}
+
+/// The first two variants have the encoding of an optional reason, which earlier files hold.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum LoggedOutcome {
+    Proved,
+    ProofRefused(MissingReason),
+    RowScan(Option<MissingReason>),
 }
 
 /// Passes the logged requests to `visit`, oldest first, until it fails. Returns the number of
@@ -90,30 +105,47 @@ pub fn read_query_log(
     mut visit: impl FnMut(LoggedQuery) -> std::io::Result<()>,
 ) -> std::io::Result<u64> {
     let mut views = BTreeMap::new();
+    let mut attributes = BTreeMap::from_iter((0..).map(AttributeId).zip(build_base_schema()));
     let (mut dropped_count, mut visit_result) = (0, Ok(()));
     for path in [PREVIOUS_FILE_NAME, FILE_NAME].map(|name| data_directory.join(name)) {
         let read_record = |_, payload: &[u8]| {
-            let record: LogRecord =
-                decode(payload).map_err(|error| FileError::invalid(&path, error))?;
+            let (record, new_attributes) = (decode::<(LogRecord, NewAttributes)>(payload))
+                .or_else(|_| decode(payload).map(|record| (record, Vec::new())))
+                .map_err(|error| FileError::invalid(&path, error))?;
+            attributes.extend(new_attributes);
             views.extend(record.new_views.into_iter().map(|(id, view)| (id, Arc::new(view))));
             dropped_count += record.dropped_count;
             if visit_result.is_ok() {
-                visit_result = decode_entries(record.entries).try_for_each(|entry| {
-                    let LogEntry {
-                        time_ms,
-                        request: ProofRequest { analyst, version, scan },
-                        refusal,
-                    } = entry;
-                    let scan: Option<Scan> = decode(scan).ok();
-                    let view = scan.as_ref().and_then(|scan| views.get(&scan.view)).cloned();
-                    visit(LoggedQuery { time_ms, analyst, version, scan, view, refusal })
-                });
+                visit_result = decode_entries(record.entries)
+                    .try_for_each(|entry| visit(entry.to_query(&views, &attributes)));
             }
             Ok(())
         };
         scan_records(&path, read_record).map_err(std::io::Error::other)?;
     }
     visit_result.map(|()| dropped_count)
+}
+
+impl LogEntry<'_> {
+    fn to_query(
+        &self,
+        views: &BTreeMap<ViewId, Arc<LoggedView>>,
+        attributes: &BTreeMap<AttributeId, Attribute>,
+    ) -> LoggedQuery {
+        let ProofRequest { analyst, version, scan: bytes } = self.request;
+        let (scan, row_scan, refusal): (Option<Scan>, Option<RowScan>, _) = match self.outcome {
+            LoggedOutcome::Proved => (decode(bytes).ok(), None, None),
+            LoggedOutcome::ProofRefused(reason) => (decode(bytes).ok(), None, Some(reason)),
+            LoggedOutcome::RowScan(refusal) => (None, decode(bytes).ok(), refusal),
+        };
+        let view = scan.as_ref().and_then(|scan| views.get(&scan.view)).cloned();
+        let row_scan = row_scan.and_then(|scan| {
+            let used = scan.attributes().into_iter();
+            let used = used.map(|id| Some((id, attributes.get(&id)?.clone())));
+            Some((scan, used.collect::<Option<_>>()?))
+        });
+        LoggedQuery { time_ms: self.time_ms, analyst, version, scan, view, row_scan, refusal }
+    }
 }
 
 /// The requests that have not been written yet.
@@ -126,6 +158,8 @@ pub(crate) struct QueryBuffer {
 
 #[derive(Default)]
 struct PendingEntries {
+    /// The announced attributes that the row scans in `entries` read.
+    attributes: BTreeSet<AttributeId>,
     entries: Vec<u8>,
     dropped_count: u64,
 }
@@ -133,6 +167,31 @@ struct PendingEntries {
 impl QueryBuffer {
     /// Adds one request.
     pub fn record_request(&self, request: ProofRequest, refusal: Option<MissingReason>) {
+        self.push_entry(
+            request,
+            refusal.map_or(LoggedOutcome::Proved, LoggedOutcome::ProofRefused),
+            [],
+        );
+    }
+
+    /// Adds one request whose bytes are a row scan. `scan` is their decoding, if they have one.
+    pub fn record_row_scan(
+        &self,
+        request: ProofRequest,
+        scan: Option<&RowScan>,
+        refusal: Option<MissingReason>,
+    ) {
+        let attributes = scan.into_iter().flat_map(RowScan::attributes);
+        let announced = attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+        self.push_entry(request, LoggedOutcome::RowScan(refusal), announced);
+    }
+
+    fn push_entry(
+        &self,
+        request: ProofRequest,
+        outcome: LoggedOutcome,
+        attributes: impl IntoIterator<Item = AttributeId>,
+    ) {
         let mut pending = self.pending.lock();
         let previous_size = pending.entries.len();
         if previous_size >= MAX_BUFFER_BYTES {
@@ -141,8 +200,9 @@ impl QueryBuffer {
         }
         append_item(
             &mut pending.entries,
-            &LogEntry { time_ms: read_wall_clock_ms(), request, refusal },
+            &LogEntry { time_ms: read_wall_clock_ms(), request, outcome },
         );
+        pending.attributes.extend(attributes);
         if previous_size == 0 || pending.entries.len() >= FLUSH_BYTES {
             self.has_grown.notify_one();
         }
@@ -178,6 +238,10 @@ pub(crate) async fn write_query_log(context: Arc<Context>) {
 struct LogWriter {
     /// The views that this process has defined in the current file.
     defined_views: BTreeSet<ViewId>,
+    /// The same for attributes.
+    defined_attributes: BTreeSet<AttributeId>,
+    /// The attributes that the entries in progress read.
+    used_attributes: BTreeSet<AttributeId>,
     dropped_count: u64,
 }
 
@@ -185,6 +249,7 @@ impl LogWriter {
     /// A failure must not stop the owner from answering, so it is reported and counted.
     fn write_entries(&mut self, context: &Context, pending: &PendingEntries) {
         self.dropped_count += pending.dropped_count;
+        self.used_attributes.clone_from(&pending.attributes);
         let max_file_bytes = context.config.limits.get_query_log_bytes() / 2;
         let mut parts =
             VecDeque::from_iter(split_entries(&pending.entries, max_file_bytes as usize / 4));
@@ -193,7 +258,7 @@ impl LogWriter {
                 self.dropped_count = 0;
                 continue;
             };
-            self.defined_views.clear();
+            self.forget_definitions();
             match (error, decode_entries(entries).count()) {
                 // The definitions of the entries' views do not fit one file together.
                 (FileError::Invalid { .. }, 2..) => {
@@ -219,7 +284,7 @@ impl LogWriter {
         let (mut length, mut record) =
             (read_file_length(&path)?, self.encode_record(context, entries));
         if !fits_after(length, &record) {
-            self.defined_views.clear();
+            self.forget_definitions();
             (length, record) = (0, self.encode_record(context, entries));
             if !fits_after(0, &record) {
                 let reason =
@@ -233,16 +298,29 @@ impl LogWriter {
         Ok(())
     }
 
+    fn forget_definitions(&mut self) {
+        self.defined_views.clear();
+        self.defined_attributes.clear();
+    }
+
     fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
         // An encoded scan starts with its view.
         let view_ids = decode_entries(entries)
+            .filter(|entry| !matches!(entry.outcome, LoggedOutcome::RowScan(_)))
             .filter_map(|entry| decode_items(entry.request.scan).next()?.ok());
         let new_ids: BTreeSet<ViewId> =
             view_ids.filter(|id| !self.defined_views.contains(id)).collect();
         let new_views: Vec<_> =
             new_ids.into_iter().filter_map(|id| Some((id, describe_view(context, id)?))).collect();
         self.defined_views.extend(new_views.iter().map(|(id, _)| id));
-        encode(&LogRecord { new_views, entries, dropped_count: self.dropped_count })
+        let record = LogRecord { new_views, entries, dropped_count: self.dropped_count };
+        let state = context.coordinators.watch_state().borrow().clone();
+        let schema = state.as_ref().map_or(&[][..], |state| state.catalog().attributes());
+        let new_ids = self.used_attributes.difference(&self.defined_attributes);
+        let new_attributes: NewAttributes =
+            new_ids.filter_map(|&id| Some((id, schema.get(id.index())?.clone()))).collect();
+        self.defined_attributes.extend(new_attributes.iter().map(|(id, _)| id));
+        if new_attributes.is_empty() { encode(&record) } else { encode(&(record, new_attributes)) }
     }
 }
 

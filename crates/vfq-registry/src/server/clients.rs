@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::round::RoundId;
 use vfq_core::state::Principal;
 use vfq_core::sync::PrefixProof;
 use vfq_net::protocol::{Request, RequestError, Response};
@@ -19,6 +20,7 @@ use vfq_net::{Connection, Listener, Refusal, Responder, serve_requests};
 
 use super::authentication::Authenticator;
 use super::driver::{DriverHandle, Input};
+use super::rounds::RoundService;
 use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::SealedLog;
@@ -29,7 +31,7 @@ const MAX_FEED_LAG_BYTES: usize = 48 << 20;
 /// A reader that lacks more of the log than this gets a snapshot instead.
 const MAX_RESUMED_BYTES: u64 = 8 << 20;
 
-type RequestResult = Result<Response, RequestError>;
+pub(super) type RequestResult = Result<Response, RequestError>;
 
 /// Returns the task that accepts the connections of clients on `socket`.
 pub(super) fn accept_clients(
@@ -66,9 +68,15 @@ fn authorize_client(log: Option<&SealedLog>, client_key: &PublicKey) -> Result<(
 /// Serves `connection` until it closes, its key is revoked, or the node goes out of service.
 async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connection: Connection) {
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
+    let rounds = RoundService::new(driver.clone());
     let handle_request = |request, responder| match request {
         Request::Submit(write) => submit_write(&driver, &authenticator, *write),
         Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
+        Request::QueueScans(request) => rounds.queue_scans(request).boxed(),
+        Request::SubmitResultRoots(lane, roots) => rounds.submit_roots(lane, roots).boxed(),
+        Request::ProveResultRoots { round, root, owners } => {
+            ready(rounds.prove_roots(round, &root, &owners)).boxed()
+        }
         Request::Follow => send_feed(&driver, None, responder).boxed(),
         Request::FollowFrom(size) => send_feed(&driver, Some(size), responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
@@ -106,7 +114,7 @@ fn submit_write<'a>(
 }
 
 /// Spares a follower the signature check of a write that it would redirect.
-fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError> {
+pub(super) fn check_leadership(driver: &DriverHandle) -> Result<(), RequestError> {
     let status = driver.status.borrow();
     if status.leader_index == Some(status.node_index) {
         return Ok(());
@@ -170,6 +178,9 @@ async fn send_feed(
     while responder.unsent_bytes() < MAX_FEED_LAG_BYTES {
         if log.get_size() > sent_size {
             let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
+            for round in log.rounds.list_from(RoundId(sent_size)) {
+                responder.send(Response::RoundContent(round.content.clone()));
+            }
             responder.send(Response::Entries {
                 leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),
                 checkpoint: Box::new(log.get_checkpoint().clone()),
@@ -182,6 +193,6 @@ async fn send_feed(
     Err(RequestError::Overloaded("the feed's reader lags too far behind the log".into()))
 }
 
-fn build_out_of_service_error() -> RequestError {
+pub(super) fn build_out_of_service_error() -> RequestError {
     RequestError::Unavailable("the registry node is out of service".into())
 }

@@ -17,6 +17,7 @@ use vfq_net::protocol::RequestError;
 use crate::node::message::PeerMessage;
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
+use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots};
 use crate::state_machine::SealedLog;
 use crate::{FaultHook, NodeStatus, RecoveryRefusal};
 
@@ -31,6 +32,8 @@ pub(super) enum Input {
     Disconnect(PublicKey),
     Writes(Vec<AuthenticatedWrite>),
     NonceRoot(PublicKey, Hash, oneshot::Sender<Result<(), RequestError>>),
+    RoundRequest(AuthenticatedRequest, oneshot::Sender<Result<(), RequestError>>),
+    ResultRoots(AuthenticatedRoots, oneshot::Sender<Result<(), RequestError>>),
     ForceRecovery(BTreeSet<usize>, oneshot::Sender<Result<(), RecoveryRefusal>>),
 }
 
@@ -141,6 +144,8 @@ fn handle_input(node: &mut Node, input: Input, environment: &mut ServerEnvironme
         Input::Disconnect(peer_key) => node.handle_disconnect(peer_key),
         Input::Writes(writes) => writes.into_iter().for_each(|write| node.submit_write(write)),
         Input::NonceRoot(key, root, reply) => drop(reply.send(node.submit_nonce_root(key, root))),
+        Input::RoundRequest(request, reply) => drop(reply.send(node.submit_round_request(request))),
+        Input::ResultRoots(roots, reply) => drop(reply.send(node.submit_result_roots(roots))),
         Input::ForceRecovery(missing_nodes, reply) => {
             drop(reply.send(node.force_recovery(missing_nodes, environment)))
         }

@@ -6,6 +6,7 @@ mod driver;
 mod http;
 pub(crate) mod operator;
 mod peers;
+mod rounds;
 mod settings;
 
 use std::net::TcpListener;

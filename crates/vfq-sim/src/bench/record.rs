@@ -59,7 +59,7 @@ pub(super) struct AnswerCosts {
     pub owner_coverage: f64,
     /// The fraction of selected owners that were excluded although they had no scheduled outage.
     pub healthy_excluded: f64,
-    pub waited_for_view: bool,
+    pub is_on_demand: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -174,7 +174,7 @@ impl Summary {
             failed: samples.len() - answers.len() - refused,
             overloaded: overload_ms.count(),
             verified_per_second: compute_ratio(answers.len() as f64, seconds),
-            on_demand: answers.iter().filter(|costs| costs.waited_for_view).count(),
+            on_demand: answers.iter().filter(|costs| costs.is_on_demand).count(),
             p50_ms,
             p95_ms,
             p99_ms,

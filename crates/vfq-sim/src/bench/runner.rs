@@ -183,7 +183,7 @@ async fn measure_query(
             healthy_excluded: compute_healthy_excluded(answer, |owner| {
                 outages.is_healthy(owner, &period_ms)
             }),
-            waited_for_view: answer.stats.waited_for_view,
+            is_on_demand: answer.stats.round_count > 0,
         }),
         Err(QueryError::Refused { .. }) => Outcome::Refused,
         Err(error @ QueryError::Overloaded(_)) => Outcome::Overloaded(error.to_string()),

@@ -41,8 +41,7 @@ pub enum ExclusionReason {
 
 /// An unverifiable account, by coordinators or by the client, of why an answer lacks a proof.
 ///
-/// Where two coordinators disagree, the lesser reason is reported. `InvalidProof` is the greatest,
-/// so one coordinator cannot make an owner look dishonest.
+/// Saved answers hold the index of the variant, so a new one goes last.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReportedReason {
     /// The owner is not connected.
@@ -70,6 +69,8 @@ pub enum ReportedReason {
     Overloaded,
     /// Each of the owner's coordinators delivered a proof that failed verification.
     InvalidProof,
+    /// The analyst has exceeded the owner's rate limit.
+    RateLimit,
 }
 
 impl ExclusionReason {
@@ -80,6 +81,12 @@ impl ExclusionReason {
 }
 
 impl ReportedReason {
+    /// Returns the reason to report where two coordinators disagree. That is never `InvalidProof`,
+    /// so one coordinator cannot make an owner look dishonest.
+    pub fn combine(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |&reason| (reason == Self::InvalidProof, reason))
+    }
+
     /// Returns whether the reason concerns the coordinators and says nothing about the owner.
     pub fn is_coordinator_failure(self) -> bool {
         matches!(self, Self::Timeout | Self::Unreachable | Self::Overloaded)
@@ -101,6 +108,7 @@ impl fmt::Display for ExclusionReason {
             Self::Reported(ReportedReason::Stalled) => "stalled",
             Self::Reported(ReportedReason::Declined) => "declined",
             Self::Reported(ReportedReason::BandwidthLimit) => "bandwidth_limit",
+            Self::Reported(ReportedReason::RateLimit) => "rate_limit",
             Self::Reported(ReportedReason::DataLost) => "data_lost",
             Self::Reported(ReportedReason::OwnerError) => "owner_error",
             Self::Reported(ReportedReason::ProofTooLarge) => "proof_too_large",

@@ -17,7 +17,7 @@ pub mod version1;
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
 pub use scan_proofs::ScanProofs;
-pub use scan_results::ScanResults;
+pub use scan_results::{RoundContributions, SavedRoundScan, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
 pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

@@ -1,20 +1,73 @@
 //! Collects at most one on-demand result from each target of one row scan.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundRowScan;
-use vfq_core::row_scan::{CellAccumulator, CellCodec, RowScanError};
+use vfq_core::round::ResultEvidence;
+use vfq_core::row_scan::{CellAccumulator, CellCodec, RowScan, RowScanError};
 use vfq_core::scan::GroupTotals;
 use vfq_core::state::OwnerRecord;
 
 use super::slots::Slots;
-use super::{ContributionError, ScanContributions};
+use super::{ContributionError, ReportedReason, ScanContributions};
 use crate::VerifiedState;
 use crate::proof::MAX_SCAN_GROUPS;
+use crate::round::{SavedResults, VerifiedResult};
+
+/// What the targets of one row scan contributed to an answer.
+#[derive(Debug, Clone)]
+pub struct RoundContributions {
+    scan: RowScan,
+    cells: ScanContributions,
+    /// One for each owner with cells, by ascending owner id.
+    results: Vec<VerifiedResult>,
+}
+
+/// [`RoundContributions`] in the form in which they are saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedRoundScan {
+    /// The results, if there is any.
+    pub results: Option<SavedResults>,
+    /// The other targets, by ascending owner id.
+    pub failures: Vec<(OwnerId, ReportedReason)>,
+}
+
+impl RoundContributions {
+    /// Returns the scan.
+    pub fn scan(&self) -> &RowScan {
+        &self.scan
+    }
+
+    /// Returns each owner's encoded cells, and the targets that have none.
+    pub fn cells(&self) -> &ScanContributions {
+        &self.cells
+    }
+
+    /// Returns the results that hold those cells, by ascending owner id.
+    pub fn results(&self) -> &[VerifiedResult] {
+        &self.results
+    }
+
+    /// Returns the signed claim of `owner`, if it has contributed.
+    pub fn get_evidence(&self, owner: OwnerId) -> Option<ResultEvidence> {
+        let index = self.results.binary_search_by_key(&owner, VerifiedResult::owner).ok()?;
+        self.results[index].to_evidence(&self.scan)
+    }
+
+    /// Returns what is needed to verify the contributions again.
+    pub fn to_saved(&self) -> SavedRoundScan {
+        let results = SavedResults::new(&self.results, &self.scan.compute_digest());
+        SavedRoundScan { results, failures: self.cells.failures.clone() }
+    }
+}
 
 /// The well-formed cells of one row scan, by owner.
 pub struct ScanResults {
     bound: BoundRowScan,
+    digest: Hash,
+    results: Vec<VerifiedResult>,
     codec: CellCodec,
     accumulator: CellAccumulator,
     pub(super) slots: Slots,
@@ -33,6 +86,8 @@ impl ScanResults {
             slots: Slots::new(state.owners().len(), &bound.targets),
             row_counts: state.owners().map(OwnerRecord::row_count).collect(),
             max_cell_bytes: usize::MAX,
+            digest: bound.scan.compute_digest(),
+            results: Vec::with_capacity(bound.targets.len()),
             bound,
             codec,
         })
@@ -48,13 +103,20 @@ impl ScanResults {
         &self.slots
     }
 
-    /// Adds the encoded `cells`. The caller must have checked that `owner` has committed them.
-    #[expect(dead_code, reason = "nothing authenticates on-demand results yet")]
-    pub(super) fn add_cells(
-        &mut self,
-        owner: OwnerId,
-        cells: Bytes,
-    ) -> Result<(), ContributionError> {
+    /// Returns the digest of the scan.
+    pub fn digest(&self) -> Hash {
+        self.digest
+    }
+
+    /// Adds the cells that `result` has for the scan. It must be of the answer's round.
+    pub(super) fn add_result(&mut self, result: &VerifiedResult) -> Result<(), ContributionError> {
+        let cells = result.get_cells(&self.digest).map_err(ContributionError::Refused)?;
+        self.add_cells(result.owner(), cells)?;
+        self.results.push(result.clone());
+        Ok(())
+    }
+
+    fn add_cells(&mut self, owner: OwnerId, cells: Bytes) -> Result<(), ContributionError> {
         let partition = self.slots.fill(owner, cells.clone())?;
         if cells.len() > self.max_cell_bytes {
             self.slots.drop_contribution(owner);
@@ -78,11 +140,14 @@ impl ScanResults {
     }
 
     /// Returns the totals of all owners but the ascending `excluded`, and the cells of all owners.
-    pub(super) fn finish(self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
+    pub(super) fn finish(mut self, excluded: &[OwnerId]) -> (GroupTotals, RoundContributions) {
+        self.results.retain(|result| self.slots.is_filled(result.owner()));
+        self.results.sort_by_key(VerifiedResult::owner);
         let is_counted = excluded.iter().any(|&owner| self.slots.is_filled(owner));
         let accumulator =
             if is_counted { self.accumulate_cells(excluded) } else { self.accumulator };
-        (accumulator.finish(), self.slots.into_contributions())
+        let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
+        (accumulator.finish(), RoundContributions { scan, cells, results: self.results })
     }
 
     fn accumulate_cells(&self, excluded: &[OwnerId]) -> CellAccumulator {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::OwnerId;
+use vfq_core::round::Refusal;
 use vfq_core::row_scan::CellError;
 
 use super::ReportedReason;
@@ -20,6 +21,10 @@ pub enum ContributionError {
     Proof(#[from] ProofError),
     #[error(transparent)]
     Cells(#[from] CellError),
+    #[error("the result belongs to the round of another checkpoint")]
+    OtherRound,
+    #[error("the result has no cells for the scan: {0:?}")]
+    Refused(Refusal),
 }
 
 /// What the targets of one scan contributed, in the form in which it is saved.

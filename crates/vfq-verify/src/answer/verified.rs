@@ -10,7 +10,7 @@ use vfq_core::table::ResultTable;
 
 use super::{
     Coverage, CoveragePolicy, CoverageReport, Exclusion, ExclusionReason, ReportedReason,
-    ScanContributions,
+    RoundContributions, ScanContributions,
 };
 use crate::proof::MAX_SCAN_GROUPS;
 use crate::{VerifiedCheckpoint, VerifiedState};
@@ -77,6 +77,7 @@ pub struct VerifiedAnswer {
     pub(super) summary: AnswerSummary,
     pub(super) tables: Vec<ResultTable>,
     pub(super) contributions: Vec<ScanContributions>,
+    pub(super) round_contributions: Vec<RoundContributions>,
 }
 
 impl VerifiedAnswer {
@@ -93,6 +94,11 @@ impl VerifiedAnswer {
     /// Returns the inputs from which the answer can be verified again.
     pub fn contributions(&self) -> &[ScanContributions] {
         &self.contributions
+    }
+
+    /// Returns the same for the scans that owners answered in a round.
+    pub fn round_contributions(&self) -> &[RoundContributions] {
+        &self.round_contributions
     }
 
     /// Returns the checkpoint.

@@ -14,10 +14,11 @@ use super::bound_statement::{BoundStatement, ScanList};
 use super::coverage::Participant;
 use super::{
     AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope,
-    ExclusionReason, ReportedReason, ScanContributions, ScanProofs, ScanResults, Slots, Statement,
-    StatementSummary, VerifiedAnswer,
+    ExclusionReason, ReportedReason, SavedRoundScan, ScanContributions, ScanProofs, ScanResults,
+    Slots, Statement, StatementSummary, VerifiedAnswer,
 };
-use crate::VerifiedState;
+use crate::round::{RoundError, RoundTables, VerifiedResult};
+use crate::{Trust, VerifiedState};
 
 /// The most statements in one answer.
 pub const MAX_STATEMENTS: usize = 64;
@@ -40,6 +41,8 @@ pub enum AnswerError {
     Scan(#[from] ScanError),
     #[error(transparent)]
     RowScan(#[from] RowScanError),
+    #[error(transparent)]
+    Round(#[from] RoundError),
     #[error("there are contributions to {actual} scans, but the plans have {expected} scans")]
     ScanCount { expected: usize, actual: usize },
     #[error("the contribution of owner {owner} is rejected: {error}")]
@@ -124,6 +127,12 @@ impl AnswerVerifier {
         &self.round_scans
     }
 
+    /// Iterates over the progress of the scans of both kinds.
+    pub fn list_slots(&self) -> impl Iterator<Item = &Slots> {
+        (self.scans.iter().map(ScanProofs::slots))
+            .chain(self.round_scans.iter().map(ScanResults::slots))
+    }
+
     /// Returns the version of the root that a proof from `owner` must match.
     pub fn get_version(&self, owner: OwnerId) -> Option<u64> {
         self.participants.get(owner.index())?.map(|participant| participant.version)
@@ -163,6 +172,54 @@ impl AnswerVerifier {
         Ok(())
     }
 
+    /// Adds the cells that `result` has for one of [`Self::round_scans`].
+    pub fn add_result(
+        &mut self,
+        scan_index: usize,
+        result: &VerifiedResult,
+    ) -> Result<(), ContributionError> {
+        if result.round().state().checkpoint().root() != self.state.checkpoint().root() {
+            return Err(ContributionError::OtherRound);
+        }
+        self.round_scans[scan_index].add_result(result)
+    }
+
+    /// Like [`Self::report_failure`], for one of [`Self::round_scans`].
+    pub fn report_result_failure(
+        &mut self,
+        scan_index: usize,
+        owner: OwnerId,
+        reason: ReportedReason,
+    ) {
+        self.round_scans[scan_index].slots.report_failure(owner, reason);
+    }
+
+    /// Like [`Self::add_saved_contributions`], for [`VerifiedAnswer::round_contributions`].
+    pub fn add_saved_results(
+        &mut self,
+        trust: &Trust,
+        saved: Vec<SavedRoundScan>,
+    ) -> Result<(), AnswerError> {
+        let (expected, actual) = (self.round_scans.len(), saved.len());
+        if actual != expected {
+            return Err(AnswerError::ScanCount { expected, actual });
+        }
+        let mut tables = RoundTables::default();
+        for (index, SavedRoundScan { results, failures }) in saved.into_iter().enumerate() {
+            let digest = self.round_scans[index].digest();
+            let results =
+                results.map(|saved| saved.verify(trust, &self.state, digest, &mut tables));
+            for result in results.transpose()?.unwrap_or_default() {
+                self.add_result(index, &result)
+                    .map_err(|error| AnswerError::Contribution { owner: result.owner(), error })?;
+            }
+            if !self.round_scans[index].slots.report_saved_failures(&failures) {
+                return Err(AnswerError::UnreportedExclusion(index));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the contributions so far meet the threshold, or would if the missing ones
     /// arrived whose reason satisfies `is_expected`.
     pub fn is_coverage_met(&self, is_expected: impl Fn(ReportedReason) -> bool) -> bool {
@@ -191,14 +248,14 @@ impl AnswerVerifier {
         let excluded = list_excluded_owners(&participants);
         let (mut view_totals, contributions): (Vec<_>, _) =
             self.scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
-        let (mut round_totals, _): (Vec<_>, Vec<_>) =
+        let (mut round_totals, round_contributions): (Vec<_>, Vec<_>) =
             self.round_scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
         let tables = self.statements.iter().map(|bound| {
             let totals = (view_totals[bound.view_scan_range.clone()].iter_mut())
                 .chain(&mut round_totals[bound.round_scan_range.clone()]);
             build_table(bound, totals.map(std::mem::take).collect())
         });
-        Ok(VerifiedAnswer { summary, tables: tables.collect(), contributions })
+        Ok(VerifiedAnswer { summary, tables: tables.collect(), contributions, round_contributions })
     }
 
     /// Excludes `owner` whatever it has contributed.
@@ -218,9 +275,7 @@ impl AnswerVerifier {
         is_expected: impl Fn(ReportedReason) -> bool,
     ) -> Vec<Option<Participant>> {
         let mut participants = self.participants.clone();
-        let slots = (self.scans.iter().map(ScanProofs::slots))
-            .chain(self.round_scans.iter().map(ScanResults::slots));
-        for (owner, reason) in slots.flat_map(Slots::list_failures) {
+        for (owner, reason) in self.list_slots().flat_map(Slots::list_failures) {
             if reason == ReportedReason::TooManyGroups || !is_expected(reason) {
                 exclude_owner(&mut participants, owner, ExclusionReason::Reported(reason));
             }

@@ -14,8 +14,6 @@ use crate::process::block_on;
 
 /// Longer than the library's default, because a command already takes about this long to sync.
 const GRACE_PERIOD_MS: u16 = 250;
-/// How long the command stays after the answer, for view renewals and declarations.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct QueryCommand {
@@ -60,9 +58,7 @@ impl QueryCommand {
         let options = self.build_options()?;
         block_on(async {
             let session = open_session(&self.config.path, Some(options.timeout)).await?;
-            let result = self.run_query(&session, options).await;
-            let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush_background_writes()).await;
-            result
+            self.run_query(&session, options).await
         })
     }
 

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Output, TestCluster, run_vfq, wait_until};
+use crate::harness::{Output, TestCluster, run_vfq};
 
 const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
 
@@ -81,22 +81,14 @@ fn concurrent_calls_keep_session_order_and_survive_a_coordinator() {
 }
 
 #[test]
-fn builds_an_on_demand_view_and_states_each_cross_check() {
+fn answers_a_statement_without_a_view_in_a_round_and_verifies_it_offline() {
     let cluster = TestCluster::start("--owners 4 --registry-nodes 1");
     let [before, after] = ["<", ">="].map(|operator| format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare' AND service_date {operator} '2023-05-17'"));
     cluster.run_query(&["--standing-only"], &before).assert_failure(2, "no standing view");
     let path = cluster.get_path("answer");
-    for (flags, expected) in [
-        (&["--no-cross-check"][..], "on_demand"),
-        (&[], "on_demand_bounded"),
-        (&[], "on_demand"),
-        (&["--cross-check"], "on_demand_bounded"),
-        (&["--save", &path], "on_demand_bounded"),
-    ] {
-        let report = cluster.run_query(flags, &before).assert_success().parse_json();
-        assert_eq!(report["basis"], expected, "{flags:?}");
-    }
-    assert_eq!(run_verify(&cluster, &path).parse_json()["basis"], "on_demand_bounded");
+    let report = cluster.run_query(&["--save", &path], &before).assert_success().parse_json();
+    assert_ne!(report["basis"], "standing");
+    assert_eq!(run_verify(&cluster, &path).assert_success().parse_json()["rows"], report["rows"]);
 
     let total = format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare'");
     let group =
@@ -136,33 +128,6 @@ fn reports_a_new_attribute_and_keeps_its_values_text() {
     assert!(print_output(&["attributes", "--format", "csv"]).ends_with("\nward,1,,category\n"));
     let owners = run_as(&cluster, "analyst.toml", &["owners", "--format", "json"]).parse_json();
     assert_eq!((&owners[2]["status"], &owners[2]["row_count"]), (&json!("active"), &json!(5)));
-}
-
-#[test]
-fn learns_a_code_set_in_the_background_and_checks_it_exactly() {
-    let cluster = TestCluster::new();
-    let up = "up --owners 2 --rows 200000..200000 --registry-nodes 1 --analysts 8";
-    cluster.run_cluster_command(up).assert_success();
-    let codes = cluster.query_rows(
-        "SELECT diagnosis_code, COUNT(*) FROM records WHERE diagnosis_code IS NOT NULL \
-         GROUP BY 1 ORDER BY 2 DESC LIMIT 40",
-    );
-    let codes: Vec<_> =
-        codes.as_array().unwrap().iter().filter_map(|row| row[0].as_str()).collect();
-    let sql = format!("{COUNT_ALL} WHERE diagnosis_code IN ('{}')", codes.join("', '"));
-    let run_query = |flags: &[&str]| cluster.run_query(flags, &sql).assert_success().parse_json();
-
-    let standing = run_query(&[]);
-    assert_eq!(standing["basis"], "standing");
-    wait_until("the learned view is used", || run_query(&[])["basis"] == "on_demand_exact");
-    // A code set has three views. They appear in any order, and each is checked at its first use.
-    let get_size = |report: &serde_json::Value| report["stats"]["answer_bytes"].as_u64().unwrap();
-    wait_until("an answer without a cross-check takes a quarter of the bytes", || {
-        let learned = run_query(&[]);
-        assert_eq!(learned["rows"], standing["rows"]);
-        assert_ne!(learned["basis"], "on_demand_bounded");
-        learned["basis"] == "on_demand" && get_size(&learned) * 4 < get_size(&standing)
-    });
 }
 
 #[test]

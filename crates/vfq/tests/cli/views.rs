@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Output, TestCluster, run_vfq, wait_until};
+use crate::harness::{Output, TestCluster, run_vfq};
 
 const FLAGS: &str = "--owners 3 --registry-nodes 1";
 /// No default view has exact amounts.
@@ -73,24 +73,4 @@ fn refuses_invalid_view_definitions() {
     ] {
         run_as(&cluster, "steward", &["view", "create", sql]).assert_failure(2, expected_text);
     }
-}
-
-#[test]
-fn a_shape_that_recurs_is_learned_for_other_constants_too() {
-    let cluster = TestCluster::new().start_processes(&format!("{FLAGS} --rows 200000..200000"));
-    let format_sql = |sex: &str| {
-        format!(
-            "SELECT LEFT(diagnosis_code, 2), COUNT(*) FROM records WHERE sex = '{sex}' GROUP BY 1"
-        )
-    };
-    let steps = explain_statement(&cluster, &format_sql("F"))["steps"].take();
-    assert_eq!([&steps[0]["action"], &steps[1]["action"]], ["scan", "learn_if_recurring"]);
-    for sex in ["F", "M", "F"] {
-        assert_eq!(find_view(&cluster, steps[1]["definition"].as_str().unwrap()), None);
-        cluster.query_rows(&format_sql(sex));
-    }
-    wait_until("a query uses the learned view", || {
-        cluster.run_query(&[], &format_sql("U")).assert_success().parse_json()["basis"]
-            != "standing"
-    });
 }

@@ -24,7 +24,7 @@ use crate::coordinators::Route;
 const FIBONACCI_MULTIPLIER: u32 = 0x9e37_79b9;
 
 /// Identifies a request within one fetch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct RequestId(u32);
 
 impl RequestId {

@@ -73,6 +73,6 @@ impl Target {
             Attempt::Late(_) => Some(ReportedReason::Stalled),
             Attempt::Failed(reason) => Some(*reason),
         });
-        reasons.min()
+        reasons.reduce(ReportedReason::combine)
     }
 }

@@ -12,20 +12,19 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_net::frame::FrameError;
-use vfq_net::proofs::{
-    MissingReason, Outcome, ProofRequest, ProofTarget, append_item, decode_items,
-};
+use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, decode_items};
 use vfq_net::protocol::ServerMessage;
 
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::congestion::LoadSample;
-use super::query::Query;
+use super::query::{Job, Query};
 use super::shedding::{Backlog, find_trimmed_max};
 use super::timing::{
     QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
@@ -40,8 +39,8 @@ const CONGESTION_DIVISOR: usize = 64;
 const MIN_OUTLIER_COUNT: usize = 2;
 
 /// The targets of one query that are asked in one batch.
-pub struct Assignment {
-    pub query: Arc<Query>,
+pub struct Assignment<J = Query> {
+    pub query: Arc<J>,
     pub targets: Vec<ProofTarget>,
 }
 
@@ -49,11 +48,12 @@ pub struct Assignment {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ConnectionId(usize);
 
-pub struct Router {
+/// Serves one queue of each connection, which owners answer in order.
+pub struct Router<J = Query> {
     availability: Arc<AvailabilityTable>,
     owners: FxHashMap<OwnerId, OwnerRoute>,
     connections: Slab<OwnerConnection>,
-    collectors: Collectors,
+    collectors: Collectors<J>,
     queueing_delay: QueueingDelay,
     backlog: Backlog,
     /// The requests that were added to connections since the last sweep.
@@ -94,10 +94,9 @@ struct PendingRequest {
     is_late: bool,
 }
 
-#[derive(Default)]
-struct Collectors(Slab<Collector>);
+struct Collectors<J>(Slab<Collector<J>>);
 
-impl Router {
+impl<J: Job> Router<J> {
     pub fn new(
         availability: Arc<AvailabilityTable>,
         queueing_delay: QueueingDelay,
@@ -107,7 +106,7 @@ impl Router {
             availability,
             owners: FxHashMap::default(),
             connections: Slab::new(),
-            collectors: Collectors::default(),
+            collectors: Collectors(Slab::new()),
             queueing_delay,
             backlog,
             dispatched_count: 0,
@@ -168,11 +167,17 @@ impl Router {
 
     /// Returns the next message to send on the connection.
     pub fn poll_message(&mut self, id: ConnectionId, context: &Context<'_>) -> Poll<ServerMessage> {
+        match self.connections[id.0].state_change.take() {
+            Some(size) => Poll::Ready(ServerMessage::StateChanged(size)),
+            None => self.poll_batch(id, context).map(ServerMessage::ProofRequests),
+        }
+    }
+
+    /// Returns the requests that wait for the connection.
+    pub fn poll_batch(&mut self, id: ConnectionId, context: &Context<'_>) -> Poll<Bytes> {
         let connection = &mut self.connections[id.0];
-        if let Some(size) = connection.state_change.take() {
-            Poll::Ready(ServerMessage::StateChanged(size))
-        } else if !connection.batch.is_empty() {
-            Poll::Ready(ServerMessage::ProofRequests(take(&mut connection.batch).into()))
+        if !connection.batch.is_empty() {
+            Poll::Ready(take(&mut connection.batch).into())
         } else {
             connection
                 .waker
@@ -183,11 +188,11 @@ impl Router {
     }
 
     /// Adds a request to the batch of each target's connection.
-    pub fn dispatch_assignment(&mut self, assignment: Assignment, now: Duration) {
+    pub fn dispatch_assignment(&mut self, assignment: Assignment<J>, now: Duration) {
         let Assignment { query, targets } = assignment;
         let collector_index =
             self.collectors.0.insert(Collector::new(query.clone(), targets.len()));
-        for ProofTarget { owner, version, known_prefix_bytes } in targets {
+        for target @ ProofTarget { owner, known_prefix_bytes, .. } in targets {
             let mut request = PendingRequest {
                 collector_index,
                 known_prefix_bytes,
@@ -207,8 +212,7 @@ impl Router {
                     }
                     connection.pending.push_back(request);
                     self.dispatched_count += 1;
-                    let item = ProofRequest { analyst: query.analyst, version, scan: &query.scan };
-                    append_item(&mut connection.batch, &item);
+                    query.append_request(&target, &mut connection.batch);
                     connection.wake_task();
                 }
                 Err(reason) => {
@@ -363,7 +367,7 @@ impl OwnerConnection {
     }
 }
 
-impl Collectors {
+impl<J: Job> Collectors<J> {
     fn report_late(&mut self, request: &mut PendingRequest, owner: OwnerId, now: Duration) {
         request.is_late = true;
         self.0[request.collector_index].record_late_notice(owner, now);

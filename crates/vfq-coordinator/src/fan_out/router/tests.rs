@@ -4,6 +4,8 @@ use rand::{Rng, SeedableRng};
 use vfq_core::ids::MemberId;
 use vfq_net::proofs::{ProofChunk, ProveRequest};
 
+use vfq_net::proofs::{ProofRequest, append_item};
+
 use super::*;
 use crate::admission::Load;
 use crate::fan_out::ChunkSink;

@@ -81,7 +81,8 @@ fn format_query(time: DateTime<Utc>, analyst_name: &str, query: &LoggedQuery) ->
         query.version.to_string(),
         query.refusal.map_or("answered".to_owned(), |reason| format!("refused: {reason:?}")),
         query.build_definition().map_or(String::new(), |(definition, schema)| {
-            escape_for_terminal(&describe_view(&definition, &schema))
+            let parts = [vec![describe_view(&definition, &schema)], query.describe_other_groups()];
+            escape_for_terminal(&parts.concat().join(" -- also by "))
         }),
     ]
 }

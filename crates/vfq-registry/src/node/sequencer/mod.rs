@@ -1,5 +1,9 @@
 //! The leader's queue: groups requests into batches, and answers writes once they are signed.
 
+mod fair_queue;
+mod root_queue;
+mod round_queue;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
@@ -7,15 +11,18 @@ use tokio::sync::oneshot;
 use vfq_core::entry::MAX_NONCE_ROOTS;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
-use vfq_core::state::{Applied, Rejection};
+use vfq_core::state::{Applied, RegistryState, Rejection};
 use vfq_core::sync::{Nonce, Receipt};
 use vfq_net::protocol::RequestError;
 
-use super::count_ticks;
+use self::root_queue::RootQueue;
+use self::round_queue::RoundQueue;
+use super::{Node, count_ticks};
 use crate::archive::tile_reader::TileReader;
-use crate::state_machine::{Batch, SealedLog};
+use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots};
+use crate::state_machine::{Batch, RoundEntries, SealedLog};
 
-/// The shortest interval between seals, unless a full batch waits.
+/// The shortest interval between seals, unless a full batch, a round or result roots wait.
 const BUSY_SEAL_INTERVAL_TICKS: u64 = count_ticks(100);
 
 /// Leaves a margin, so that checkpoints are at most a second apart.
@@ -52,6 +59,10 @@ pub(super) struct Sequencer {
     /// The replies of each proposed batch, by Raft index.
     proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
     unsigned_writes: VecDeque<UnsignedWrite>,
+    rounds: RoundQueue,
+    result_roots: RootQueue,
+    /// The state at the latest checkpoint, once that includes every batch of earlier terms.
+    state: Option<RegistryState>,
 }
 
 /// An applied or rejected write that waits for a checkpoint of at least `tree_size` leaves.
@@ -61,8 +72,28 @@ struct UnsignedWrite {
     reply: WriteReply,
 }
 
+impl Node {
+    pub fn submit_round_request(
+        &mut self,
+        request: AuthenticatedRequest,
+    ) -> Result<(), RequestError> {
+        self.get_sequencer()?.rounds.add_request(request)
+    }
+
+    pub fn submit_result_roots(&mut self, roots: AuthenticatedRoots) -> Result<(), RequestError> {
+        let Sequencer { rounds, result_roots, state, .. } = self.get_sequencer()?;
+        let Some(state) = state else {
+            return Err(RequestError::Unavailable("the leader has no checkpoint yet".into()));
+        };
+        let (round, lane) = (roots.round.clone(), roots.lane);
+        rounds.record_answers(&round.content, lane, result_roots.add_roots(roots, state));
+        Ok(())
+    }
+}
+
 impl Sequencer {
     pub fn tick(&mut self) {
+        self.rounds.tick();
         self.ticks_since_batch = self.ticks_since_batch.map(|ticks| ticks + 1);
     }
 
@@ -104,9 +135,14 @@ impl Sequencer {
         let is_idle = self.queued_writes.is_empty()
             && self.nonce_roots.is_empty()
             && self.queued_recovery_nonces.is_empty();
-        let interval_ticks =
-            if is_idle { IDLE_SEAL_INTERVAL_TICKS } else { BUSY_SEAL_INTERVAL_TICKS };
+        let interval_ticks = match is_idle {
+            _ if !self.result_roots.is_empty() => 1,
+            true => IDLE_SEAL_INTERVAL_TICKS,
+            false => BUSY_SEAL_INTERVAL_TICKS,
+        };
+        let round = self.state.as_ref().and_then(|state| self.rounds.take_round(state));
         if self.queued_size_bytes < FULL_BATCH_SIZE_BYTES
+            && round.is_none()
             && self.ticks_since_batch.is_some_and(|ticks| ticks < interval_ticks)
         {
             return None;
@@ -127,6 +163,10 @@ impl Sequencer {
             nonce_roots: std::mem::take(&mut self.nonce_roots).into_values().flatten().collect(),
             recovery_nonces: std::mem::take(&mut self.queued_recovery_nonces).into_iter().collect(),
             timestamp_ms,
+            rounds: RoundEntries {
+                result_roots: self.result_roots.take_entries(raft_index),
+                round,
+            },
         })
     }
 
@@ -137,6 +177,7 @@ impl Sequencer {
         tree_size: u64,
         results: Vec<Result<Applied, Rejection>>,
     ) {
+        self.result_roots.record_batch(raft_index, tree_size);
         let replies = self.proposed_replies.remove(&raft_index).unwrap_or_default();
         let writes = results.into_iter().zip(replies);
         self.unsigned_writes.extend(writes.map(|(result, reply)| UnsignedWrite {
@@ -148,6 +189,9 @@ impl Sequencer {
 
     /// Answers every write that the signed checkpoint of `log` covers.
     pub fn answer_writes(&mut self, log: &SealedLog) {
+        if self.result_roots.record_checkpoint(log.get_size()) {
+            self.state = Some(log.sealed.state.clone());
+        }
         let reader = TileReader::new(&log.archive);
         while let Some(write) =
             self.unsigned_writes.pop_front_if(|write| write.tree_size <= log.get_size())

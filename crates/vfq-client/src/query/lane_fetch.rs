@@ -1,0 +1,166 @@
+//! Verifies the results of one lane as they arrive, and adds them to an answer. It performs no I/O.
+//!
+//! Signatures take most of the time, so they are checked while the results are still being logged.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use vfq_core::ids::OwnerId;
+use vfq_core::round::LogProof;
+use vfq_net::proofs::{MissingReason, Outcome};
+use vfq_net::rounds::{ResultChunk, ResultsRequest};
+use vfq_verify::answer::{AnswerVerifier, ContributionError, ReportedReason};
+use vfq_verify::round::{
+    HashedResult, LaneVerifier, RoundError, SignedResult, VerifiedResult, VerifiedRound,
+};
+
+use super::fetch::convert_reason;
+use super::scatter::{RequestId, Scatter};
+
+/// A larger batch costs less for each signature, but more of it remains after the last result.
+const SIGNATURE_BATCH_SIZE: usize = 500;
+
+pub(super) struct LaneFetch {
+    pub verifier: LaneVerifier,
+    /// The indexes into [`AnswerVerifier::round_scans`] of the scans in this lane.
+    scan_indexes: Vec<usize>,
+    /// The results whose signatures have not been checked, and where each comes from.
+    unchecked: Vec<((RequestId, OwnerId), HashedResult)>,
+    /// Every source so far, with its result while that waits only for a log proof.
+    received: HashMap<(RequestId, OwnerId), Option<SignedResult>>,
+}
+
+impl LaneFetch {
+    /// Returns one for each lane of `round` that holds a scan of `answer`.
+    pub fn for_answer(
+        round: &VerifiedRound,
+        answer: &AnswerVerifier,
+    ) -> Result<Vec<Self>, RoundError> {
+        let digests = Vec::from_iter(answer.round_scans().iter().map(|scan| scan.digest()));
+        let lanes = LaneVerifier::for_scans(round, digests.iter().copied())?.into_iter();
+        let lanes = lanes.map(|verifier| Self {
+            scan_indexes: (0..digests.len())
+                .filter(|&index| verifier.scans().contains(&digests[index]))
+                .collect(),
+            verifier,
+            unchecked: Vec::new(),
+            received: HashMap::default(),
+        });
+        Ok(lanes.collect())
+    }
+
+    /// Returns the owners from which any of the lane's scans lacks a result, in ascending order.
+    pub fn list_missing_owners(&self, answer: &AnswerVerifier) -> Vec<OwnerId> {
+        let scans = self.scan_indexes.iter().map(|&index| answer.round_scans()[index].slots());
+        let mut owners =
+            Vec::from_iter(scans.flat_map(|slots| slots.list_missing()).map(|missing| missing.0));
+        owners.sort();
+        owners.dedup();
+        owners
+    }
+
+    pub fn build_request(&self, owners: &[OwnerId], max_opening_bytes: usize) -> ResultsRequest {
+        ResultsRequest {
+            lane: self.verifier.lane(),
+            positions: self.verifier.positions().to_vec(),
+            owners: owners.iter().copied().collect(),
+            max_opening_bytes: max_opening_bytes as u32,
+        }
+    }
+
+    /// Handles the outcomes that `request` has delivered, and returns the number of openings.
+    pub fn add_chunk(
+        &mut self,
+        scatter: &mut Scatter,
+        request: RequestId,
+        chunk: &ResultChunk,
+        now: Duration,
+    ) -> usize {
+        let mut opening_count = 0;
+        for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
+            match outcome {
+                Outcome::Late => scatter.record_late(request, owner, now),
+                Outcome::Missing(reason) => {
+                    scatter.record_failure(request, owner, convert_reason(reason));
+                }
+                // A log proof needs all of its owners, even those that another request has delivered.
+                Outcome::Proof(opening) => {
+                    if scatter.get_request(request).owners.binary_search(&owner).is_ok()
+                        && let Entry::Vacant(entry) = self.received.entry((request, owner))
+                    {
+                        entry.insert(None);
+                        opening_count += 1;
+                        let opening = chunk.outcomes.0.slice_ref(opening);
+                        match self.verifier.hash_result(owner, chunk.assignment, opening) {
+                            Ok(result) => self.unchecked.push(((request, owner), result)),
+                            Err(_) => {
+                                scatter.record_failure(request, owner, ReportedReason::InvalidProof)
+                            }
+                        }
+                    }
+                }
+            }
+        }
+        if self.unchecked.len() >= SIGNATURE_BATCH_SIZE {
+            self.check_signatures(scatter);
+        }
+        opening_count
+    }
+
+    /// Returns the results of `request` that `proof` shows to be logged.
+    pub fn verify_log_proof(
+        &mut self,
+        scatter: &mut Scatter,
+        request: RequestId,
+        proof: LogProof,
+    ) -> Result<Vec<VerifiedResult>, RoundError> {
+        if self.unchecked.iter().any(|((other, _), _)| *other == request) {
+            self.check_signatures(scatter);
+        }
+        self.verifier
+            .verify_log_proof(proof, |owner| self.received.get_mut(&(request, owner))?.take())
+    }
+
+    fn check_signatures(&mut self, scatter: &mut Scatter) {
+        let (sources, results): (Vec<_>, _) = self.unchecked.drain(..).unzip();
+        for ((request, owner), result) in
+            sources.into_iter().zip(self.verifier.verify_signatures(results))
+        {
+            match result {
+                Ok(result) => drop(self.received.insert((request, owner), Some(result))),
+                Err(_) => scatter.record_failure(request, owner, ReportedReason::InvalidProof),
+            }
+        }
+    }
+
+    /// Adds `result` to each scan that lacks it. Fails if one of them still does.
+    pub fn add_result(
+        &self,
+        answer: &mut AnswerVerifier,
+        result: &VerifiedResult,
+    ) -> Result<(), ReportedReason> {
+        for &index in &self.scan_indexes {
+            if answer.round_scans()[index].slots().is_missing(result.owner()) {
+                answer.add_result(index, result).map_err(|error| match error {
+                    ContributionError::Refused(refusal) => {
+                        convert_reason(MissingReason::from(refusal))
+                    }
+                    _ => ReportedReason::InvalidProof,
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn report_failure(
+        &self,
+        answer: &mut AnswerVerifier,
+        owner: OwnerId,
+        reason: ReportedReason,
+    ) {
+        self.scan_indexes
+            .iter()
+            .for_each(|&index| answer.report_result_failure(index, owner, reason));
+    }
+}

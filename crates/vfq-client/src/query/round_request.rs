@@ -1,0 +1,40 @@
+//! What an answer asks of a round.
+
+use bytes::Bytes;
+use vfq_core::encoding::encode;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::plan::BoundRowScan;
+use vfq_net::limits::MAX_PROOF_BYTES;
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::AnswerVerifier;
+
+/// The signature, the salt and a typical path that accompany an owner's cells.
+const RESULT_OVERHEAD_BYTES: u64 = 220;
+
+/// Returns each round scan of `verifier` with the owners to ask.
+pub(super) fn list_scans(
+    verifier: &AnswerVerifier,
+    state: &VerifiedState,
+) -> Vec<(Bytes, OwnerSet)> {
+    let active_count = state.owners().filter(|record| record.active_root().is_some()).count();
+    let scans = verifier.round_scans().iter().map(|results| {
+        let BoundRowScan { scan, targets, .. } = results.bound();
+        let owners = match targets.len() == active_count {
+            true => OwnerSet::all(),
+            false => targets.iter().map(|&(owner, _)| owner).collect(),
+        };
+        (encode(scan).into(), owners)
+    });
+    scans.collect()
+}
+
+/// Estimates the size of all results for the round scans of `verifier`.
+pub(super) fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedState) -> u64 {
+    let row_count = state.compute_mean_row_count(&OwnerSet::all());
+    let sizes = verifier.round_scans().iter().map(|results| {
+        let BoundRowScan { scan, targets, .. } = results.bound();
+        let cell_bytes = scan.estimate_cost(state.catalog().attributes(), row_count).result_bytes;
+        targets.len() as u64 * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
+    });
+    sizes.sum()
+}

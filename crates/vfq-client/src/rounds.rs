@@ -1,0 +1,119 @@
+//! Gets row scans into a round, and the session to that round's checkpoint.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use vfq_core::keys::Signed;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::RoundRequest;
+use vfq_core::state::Principal;
+use vfq_core::sync::Nonce;
+use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::rounds::RoundUpdate;
+use vfq_net::{Link, LinkError};
+use vfq_verify::VerifiedState;
+use vfq_verify::round::VerifiedRound;
+
+use crate::failover::{Timeouts, ask_any_coordinator};
+use crate::synchronizer::Snapshot;
+use crate::{QueryError, Session};
+
+/// The time without a round after which a second coordinator gets the same request.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// A refusal carries no proof, so it counts once one in this many coordinators, and two, report it.
+const REFUSAL_DIVISOR: usize = 8;
+
+/// A round that lists a request of the session.
+pub(crate) struct JoinedRound {
+    pub round: VerifiedRound,
+    pub snapshot: Snapshot,
+    /// The state that `snapshot` is known to extend.
+    pub known: VerifiedState,
+}
+
+impl Session {
+    /// Returns a round that holds `scans`. The caller must pass it to
+    /// [`Synchronizer::adopt_snapshot`](crate::synchronizer::Synchronizer::adopt_snapshot) before
+    /// it accepts an answer.
+    pub(crate) async fn join_round(
+        &self,
+        scans: Vec<(Bytes, OwnerSet)>,
+    ) -> Result<JoinedRound, QueryError> {
+        let (synchronizer, known) = (self.synchronizer(), self.state());
+        known.require_rounds().map_err(QueryError::Rejected)?;
+        let Some(Principal::Analyst(analyst)) = known.find_principal(&self.key().public_key())
+        else {
+            return Err(QueryError::Denied("the key belongs to no analyst".into()));
+        };
+        let sign_request = || {
+            let (nonce, issued_at_ms) = (Nonce(rand::random()), known.catalog().clock_ms());
+            let request = RoundRequest { analyst, nonce, issued_at_ms, scans: scans.clone() };
+            (synchronizer.read_clock(), Signed::sign(request, known.network(), self.key()))
+        };
+        // Hedged attempts share a request, so that owners evaluate it once.
+        let shared_request = Mutex::new(None);
+        let table = synchronizer.coordinators.get_table();
+        let coordinator_count = table.get_enrolled_peers().len();
+        let refusal_quorum =
+            coordinator_count.div_ceil(REFUSAL_DIVISOR).max(2).min(coordinator_count);
+        let refusing_keys = Mutex::new(BTreeSet::new());
+        let attempt = async |link: Link| {
+            let (sealed_after, request) =
+                shared_request.lock().get_or_insert_with(sign_request).clone();
+            let (body, known_size) = (request.body.clone(), known.tree_size());
+            let mut responses = link.send_request(Request::JoinRound { request, known_size });
+            let response = responses.receive_response().await.map_err(|error| match error {
+                LinkError::Request(RequestError::Overloaded(reason)) => {
+                    let mut keys = refusing_keys.lock();
+                    keys.insert(link.endpoint().public_key);
+                    match keys.len() >= refusal_quorum {
+                        true => QueryError::Overloaded(reason),
+                        false => QueryError::Unavailable(reason),
+                    }
+                }
+                // The request's round may have no checkpoint, and the leader lists a request once.
+                LinkError::Request(RequestError::Unavailable(reason)) => {
+                    shared_request.lock().take();
+                    QueryError::Unavailable(reason)
+                }
+                error => error.into(),
+            })?;
+            let (round, _) =
+                self.verify_round(&known, response, responses.received_bytes()).await?;
+            round.verify_request(&body).map_err(report_invalid_round)?;
+            Ok((Snapshot { state: round.state().clone(), sealed_after }, round))
+        };
+        let timeouts = Timeouts {
+            hedge_delay: HEDGE_DELAY,
+            total: synchronizer.timeout,
+            is_exhaustive: false,
+        };
+        let (snapshot, round) = ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
+        Ok(JoinedRound { round, snapshot, known })
+    }
+
+    /// Verifies a [`Response::Round`] that continues from `known`. Its scans are not verified.
+    async fn verify_round(
+        &self,
+        known: &VerifiedState,
+        response: Response,
+        size_bytes: usize,
+    ) -> Result<(VerifiedRound, Vec<(Bytes, OwnerSet)>), QueryError> {
+        let Response::Round(response) = response else {
+            return Err(LinkError::UnexpectedResponse.into());
+        };
+        let RoundUpdate { update, proof, scans } = *response;
+        let state =
+            self.synchronizer().verify_update(Some(known), update, size_bytes, None).await?;
+        let round =
+            VerifiedRound::verify(self.trust(), &state, proof, &mut self.round_tables().lock());
+        Ok((round.map_err(report_invalid_round)?, scans))
+    }
+}
+
+/// Only the coordinator is at fault for certain, so another one is asked.
+fn report_invalid_round(error: impl std::fmt::Display) -> QueryError {
+    QueryError::Unavailable(format!("invalid round: {error}"))
+}

@@ -1,0 +1,248 @@
+//! The coordinator's part in rounds. `docs/rounds.md` gives the sequence.
+//!
+//! ```text
+//! mirror -> OpenRound -> LaneRun -> shards -> owners
+//!                          |  ^------------------'
+//!                          |-> registry: result roots, then their paths
+//!                          '-> analysts: openings, then log proofs
+//! ```
+//!
+//! Nothing here must survive: owners give the same results again, and clients can join a new round.
+
+mod delivery;
+mod lane_run;
+mod plan;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{sleep, timeout};
+use vfq_core::ids::MemberId;
+use vfq_core::keys::{PublicKey, Signable, Signed};
+use vfq_core::round::{
+    EntryProof, Lane, LaneId, LeafIndexes, LogOrder, Manifest, Round, RoundId, RoundRequest,
+};
+use vfq_core::state::RegistryState;
+use vfq_core::sync::SealedState;
+use vfq_net::Responder;
+use vfq_net::protocol::{Request, RequestError};
+use vfq_net::rounds::ResultsRequest;
+
+use self::delivery::Delivery;
+use self::lane_run::LaneRun;
+pub use self::plan::LaneJob;
+use self::plan::LanePlan;
+use crate::admission::Account;
+use crate::limits::{MAX_REQUESTS_PER_SECOND, MAX_RESULT_MEMORY_BYTES};
+use crate::mirror::{RoundEntry, RoundEvents};
+use crate::requests::Backend;
+
+/// The time without effect after which a submission is repeated, since the leader may have failed.
+const RESUBMIT_DELAY: Duration = Duration::from_millis(250);
+/// The wait for a round that a client has seen, after which the mirror tries another node.
+const LAG_TIMEOUT: Duration = Duration::from_millis(100);
+/// Results are kept this long after their last use. A later request asks the owners again.
+const RESULT_RETENTION: Duration = Duration::from_millis(1_500);
+/// A round that seems older is sent to owners only on request, so that a coordinator that catches
+/// up does not flood them. A wrong wall clock therefore costs one round trip and nothing else.
+const MAX_UNREQUESTED_ROUND_AGE: Duration = Duration::from_secs(3);
+/// An audit is outside the round's budget, so it counts against its key's request rate with this
+/// multiple of the owners' time,
+const AUDIT_CHARGE_FACTOR: u32 = 20;
+/// and with at least this much.
+const MIN_AUDIT_CHARGE: Duration = Duration::from_millis(100);
+
+/// The rounds that still admit result roots.
+pub struct Rounds {
+    own_key: PublicKey,
+    open_rounds: watch::Sender<BTreeMap<RoundId, Arc<OpenRound>>>,
+    free_memory_bytes: Arc<Semaphore>,
+}
+
+pub struct OpenRound {
+    pub id: RoundId,
+    pub content: Arc<Round>,
+    pub manifest: Manifest,
+    /// `None` if the mirror has received no checkpoint that ends with the round's seal.
+    pub sealed: Option<Arc<SealedState>>,
+    state: RegistryState,
+    order: LogOrder,
+    lanes: [OpenLane; Lane::ALL.len()],
+}
+
+#[derive(Default)]
+struct OpenLane {
+    entries: watch::Sender<Vec<Arc<LoggedEntry>>>,
+    /// The results that the lane's askers share.
+    run: Mutex<Weak<LaneRun>>,
+}
+
+struct LoggedEntry {
+    proof: Arc<EntryProof>,
+    indexes: LeafIndexes,
+}
+
+impl Rounds {
+    pub fn new(own_key: PublicKey) -> Self {
+        let free_memory_bytes = Arc::new(Semaphore::new(MAX_RESULT_MEMORY_BYTES));
+        Self { own_key, open_rounds: watch::Sender::default(), free_memory_bytes }
+    }
+
+    /// Returns the first open round from `first` on that has a checkpoint.
+    pub async fn wait_for_round_from(&self, first: RoundId) -> Arc<OpenRound> {
+        self.wait_for(|rounds| {
+            rounds.range(first..).map(|(_, round)| round).find(|round| round.sealed.is_some())
+        })
+        .await
+    }
+
+    async fn wait_for(
+        &self,
+        find_round: impl Fn(&BTreeMap<RoundId, Arc<OpenRound>>) -> Option<&Arc<OpenRound>>,
+    ) -> Arc<OpenRound> {
+        let mut rounds = self.open_rounds.subscribe();
+        loop {
+            if let Some(round) = find_round(&rounds.borrow_and_update()) {
+                return round.clone();
+            }
+            rounds.changed().await.expect("self holds the sender");
+        }
+    }
+}
+
+/// Submits `request` until a round lists it, or the leader refuses it.
+pub async fn join_round(
+    backend: &Backend,
+    request: Signed<RoundRequest>,
+) -> Result<Arc<OpenRound>, RequestError> {
+    let digest = request.body.compute_digest(backend.mirror.wait_for_size(0).await.state.network());
+    let submission = async {
+        loop {
+            match backend.registry.call(Request::QueueScans(request.clone())).await {
+                Ok(_) | Err(RequestError::Unavailable(_)) => sleep(RESUBMIT_DELAY).await,
+                Err(error) => return error,
+            }
+            backend.mirror.report_lag();
+        }
+    };
+    // Another coordinator may have submitted the request, so earlier rounds count too.
+    let round = backend.rounds.wait_for(|rounds| {
+        rounds.values().rfind(|round| round.manifest.requests.contains(&digest))
+    });
+    tokio::select! {
+        biased;
+        round = round => Ok(round),
+        error = submission => Err(error),
+    }
+}
+
+/// Sends each owner of `request` its opening and a log proof, or a reason.
+pub async fn send_results(
+    backend: &Arc<Backend>,
+    (analyst, account): (MemberId, &Account),
+    request: ResultsRequest,
+    responder: Responder,
+) -> Result<(), RequestError> {
+    let LaneId { round: id, lane } = request.lane;
+    let wait_for_round = || backend.rounds.wait_for(|rounds| Some(rounds.range(id..).next()?.1));
+    let round = loop {
+        match timeout(LAG_TIMEOUT, wait_for_round()).await {
+            Ok(round) if round.id == id => break round,
+            Ok(_) => return Err(RequestError::Unavailable(format!("round {id} is not open"))),
+            Err(_) => backend.mirror.report_lag(),
+        }
+    };
+    let delivery = Delivery::new(&round, analyst, &request)?;
+    let run = if !delivery.is_audit() {
+        get_shared_run(backend, &round, lane)
+    } else {
+        // Owners must log and limit every reader, so an auditor's results come from them anew.
+        let plan = LanePlan::new(round, lane, Some((analyst, request.positions)));
+        let charge = MIN_AUDIT_CHARGE.max(plan.estimate_time() * AUDIT_CHARGE_FACTOR);
+        let request_count = charge.as_secs_f64() * f64::from(MAX_REQUESTS_PER_SECOND);
+        account.charge_requests(request_count as u32, Instant::now());
+        LaneRun::start(backend.clone(), plan)
+    };
+    delivery.send_results(backend, &run, &responder).await;
+    Ok(())
+}
+
+/// Opens the rounds that the mirror reports, and sends their lanes to this coordinator's owners.
+pub async fn follow_rounds(
+    backend: Arc<Backend>,
+    mut events: mpsc::UnboundedReceiver<RoundEvents>,
+) {
+    let Rounds { own_key, open_rounds, .. } = &backend.rounds;
+    let mut order = LogOrder::default();
+    while let Some(RoundEvents { sealed, entries }) = events.recv().await {
+        for entry in entries {
+            match entry {
+                RoundEntry::Round { id, content, manifest, state } => {
+                    order = order.update(&state);
+                    let round = Arc::new(OpenRound {
+                        id,
+                        content,
+                        manifest,
+                        sealed: (sealed.checkpoint.size() == id.checkpoint_size())
+                            .then(|| sealed.clone()),
+                        state: *state,
+                        order: order.clone(),
+                        lanes: Default::default(),
+                    });
+                    let is_used = |lane: &Lane| !round.content.lanes[lane.index()].is_empty();
+                    for lane in
+                        Lane::ALL.into_iter().filter(|lane| round.is_recent() && is_used(lane))
+                    {
+                        // The slow lane uses the connection that is otherwise idle.
+                        let owners = order.list_assigned_owners(own_key, lane.index());
+                        get_shared_run(&backend, &round, lane).ask_owners(owners);
+                    }
+                    open_rounds.send_modify(|rounds| drop(rounds.insert(id, round)));
+                }
+                RoundEntry::ResultRoots(proof) => {
+                    let LaneId { round, lane } = proof.entry.lane;
+                    if let Some(round) = open_rounds.borrow().get(&round)
+                        && let Some(indexes) = round.order.index_leaves(&proof.entry.owners)
+                    {
+                        let entry = Arc::new(LoggedEntry { proof, indexes });
+                        round.lanes[lane.index()].entries.send_modify(|all| all.push(entry));
+                    }
+                }
+            }
+        }
+        open_rounds.send_if_modified(|rounds| {
+            let is_open = |round| sealed.state.is_round_open(round);
+            while let Some(oldest) = rounds.first_entry().filter(|oldest| !is_open(*oldest.key())) {
+                oldest.remove();
+            }
+            false
+        });
+    }
+}
+
+impl OpenRound {
+    fn is_recent(&self) -> bool {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.sealed.as_ref().is_some_and(|sealed| {
+            let timestamp = Duration::from_millis(sealed.checkpoint.seal.timestamp_ms);
+            now.saturating_sub(timestamp) < MAX_UNREQUESTED_ROUND_AGE
+        })
+    }
+}
+
+fn get_shared_run(backend: &Arc<Backend>, round: &Arc<OpenRound>, lane: Lane) -> Arc<LaneRun> {
+    let mut shared = round.lanes[lane.index()].run.lock();
+    let run = shared.upgrade().unwrap_or_else(|| {
+        LaneRun::start(backend.clone(), LanePlan::new(round.clone(), lane, None))
+    });
+    *shared = Arc::downgrade(&run);
+    let retained = run.clone();
+    tokio::spawn(async move {
+        sleep(RESULT_RETENTION).await;
+        drop(retained);
+    });
+    run
+}

@@ -1,0 +1,127 @@
+//! What each owner is asked in one lane.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::round::{Lane, LaneId, RoundScan};
+use vfq_core::row_scan::RowScan;
+use vfq_net::limits::MAX_PROOF_BYTES;
+use vfq_net::proofs::{ProofChunk, ProofTarget, append_item};
+use vfq_net::rounds::{AssignedScan, LaneTask};
+
+use super::OpenRound;
+use crate::fan_out::Job;
+use crate::limits::ASSUMED_UPLINK_BYTES_PER_MS;
+
+pub struct LanePlan {
+    pub round: Arc<OpenRound>,
+    pub lane: LaneId,
+    /// The only reader and the positions that it reads, in place of the round's askers.
+    auditor: Option<(MemberId, Vec<u32>)>,
+    /// By the askers that name the owner. Most rounds have only one or two.
+    tasks: FxHashMap<Vec<bool>, Option<Arc<Task>>>,
+}
+
+/// The part of a lane that some owners receive.
+pub struct Task {
+    /// The digest of their assignment.
+    pub assignment: Hash,
+    encoded: Vec<u8>,
+}
+
+/// Sends owners their tasks through the shards.
+pub struct LaneJob {
+    pub tasks: FxHashMap<OwnerId, Arc<Task>>,
+    pub expected_time: Duration,
+    pub chunks: mpsc::UnboundedSender<ProofChunk>,
+}
+
+impl LanePlan {
+    pub fn new(round: Arc<OpenRound>, lane: Lane, auditor: Option<(MemberId, Vec<u32>)>) -> Self {
+        Self { lane: LaneId { round: round.id, lane }, round, auditor, tasks: FxHashMap::default() }
+    }
+
+    /// Returns the digest of each of the lane's scans.
+    pub fn get_scan_digests(&self) -> &[Hash] {
+        &self.round.manifest.lanes[self.lane.lane.index()]
+    }
+
+    /// Estimates the time that the largest owner needs to evaluate the lane and to send its reply.
+    pub fn estimate_time(&self) -> Duration {
+        let state = &self.round.state;
+        let schema = state.catalog().attributes();
+        let row_count = state.owners().map(|record| record.row_count()).max().unwrap_or(0);
+        let scans = self.get_scans().iter().filter_map(|other| decode::<RowScan>(&other.scan).ok());
+        let times_us = scans.filter(|scan| scan.validate(schema).is_ok()).map(|scan| {
+            let cost = scan.estimate_cost(schema, row_count);
+            let result_bytes = cost.result_bytes.min(MAX_PROOF_BYTES as u64);
+            cost.evaluation_us + result_bytes * 1_000 / ASSUMED_UPLINK_BYTES_PER_MS
+        });
+        Duration::from_micros(times_us.sum())
+    }
+
+    /// Returns the task of `owner`, or `None` if no scan of the lane asks it.
+    pub fn get_task(&mut self, owner: OwnerId) -> Option<Arc<Task>> {
+        let askers = self.get_scans().iter().flat_map(|scan| &scan.askers);
+        let key = Vec::from_iter(askers.map(|(_, owners)| owners.contains(owner)));
+        if let Some(task) = self.tasks.get(&key) {
+            return task.clone();
+        }
+        let task = key.contains(&true).then(|| Arc::new(self.build_task(owner)));
+        self.tasks.insert(key, task.clone());
+        task
+    }
+
+    fn get_scans(&self) -> &[RoundScan] {
+        &self.round.content.lanes[self.lane.lane.index()]
+    }
+
+    fn build_task(&self, owner: OwnerId) -> Task {
+        let positions = Vec::from_iter(self.round.content.list_positions(self.lane.lane, owner));
+        let assignment = self.round.manifest.build_assignment(self.lane.lane, &positions);
+        let scans = positions.into_iter().map(|position| {
+            let RoundScan { scan, askers } = &self.get_scans()[position as usize];
+            let askers = askers.iter().filter(|(_, owners)| owners.contains(owner));
+            let analysts = match &self.auditor {
+                Some((auditor, read)) => {
+                    read.contains(&position).then_some(*auditor).into_iter().collect()
+                }
+                None => askers.map(|(analyst, _)| *analyst).collect(),
+            };
+            AssignedScan { position, scan, analysts }
+        });
+        let task =
+            LaneTask { lane: self.lane, scan_count: assignment.scan_count, scans: scans.collect() };
+        Task { assignment: assignment.compute_digest(), encoded: encode(&task) }
+    }
+}
+
+impl Job for LaneJob {
+    const CHUNK_BYTES: usize = 256 << 10;
+
+    /// Appends the two fields of a [`LaneRequest`](vfq_net::rounds::LaneRequest).
+    fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {
+        append_item(batch, &target.version);
+        batch.extend_from_slice(&self.tasks[&target.owner].encoded);
+    }
+
+    fn estimate_target_bytes(&self) -> usize {
+        (self.expected_time.as_micros() as u64 * ASSUMED_UPLINK_BYTES_PER_MS / 1_000) as usize
+    }
+
+    fn get_max_proof_bytes(&self) -> usize {
+        MAX_PROOF_BYTES
+    }
+
+    fn record_cost(&self, _size_bytes: usize) {}
+
+    fn deliver_chunk(&self, chunk: ProofChunk, _final_count: usize, _proof_count: usize) {
+        // Sending fails once nobody waits for the results.
+        let _ = self.chunks.send(chunk);
+    }
+}

@@ -1,0 +1,42 @@
+//! Answers the requests that arrive on the owner's connections, within the owner's limits.
+
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use vfq_net::Prover;
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_net::rounds::LaneRequest;
+use vfq_verify::VerifiedOwnerState;
+
+use crate::disclosure::DisclosurePolicy;
+use crate::identity::Identity;
+use crate::limits::{AnalystLimit, UploadLimit};
+use crate::prover::RequestHandler;
+
+/// The prover of the owner's connections. Audit challenges do not pass through it.
+pub struct LinkProver {
+    pub handler: Arc<RequestHandler>,
+    pub identity: Arc<Identity>,
+    pub state: watch::Receiver<Option<VerifiedOwnerState>>,
+    pub disclosure: DisclosurePolicy,
+    pub upload_limit: UploadLimit,
+    pub analyst_limit: AnalystLimit,
+}
+
+impl Prover for LinkProver {
+    fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
+        self.upload_limit.charge_reply(0);
+        self.handler.answer_request(request, proof, |size_bytes| {
+            self.analyst_limit.charge_scans(request.analyst, 1)?;
+            self.upload_limit.take_bytes(size_bytes)
+        })
+    }
+
+    fn evaluate_lane(
+        &self,
+        request: &LaneRequest<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        crate::rounds::evaluate_lane(self, request, reply)
+    }
+}

@@ -1,0 +1,293 @@
+//! Verifies the results of one lane in three steps: the tree, the signature and the log.
+//!
+//! The steps are separate so that the costly second one runs while the results are being logged.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vfq_core::entry::Entry;
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::{Signable, Signed};
+use vfq_core::merkle::{MerkleError, MultiproofLayout, PrunedTree};
+use vfq_core::round::{
+    EntryProof, Lane, LaneId, LeafIndexes, LogProof, Opening, Refusal, ResultEvidence, ResultLeaf,
+    ResultRoot,
+};
+use vfq_core::row_scan::RowScan;
+
+use super::{RoundError, SignatureCheck, VerifiedRound, verify_entry};
+use crate::VerifiedCheckpoint;
+use crate::state::verify_extension;
+
+/// Verifies owners' openings of the same scans of one lane.
+pub struct LaneVerifier {
+    selection: Arc<Selection>,
+    /// The entries that have been verified. Every coordinator sends the same few.
+    entries: Vec<Arc<VerifiedEntry>>,
+    slots: Vec<Hash>,
+}
+
+/// An opening, and the result root that it implies.
+#[derive(Debug)]
+pub struct HashedResult {
+    check: SignatureCheck,
+    assignment: Hash,
+    opening: Bytes,
+    selection: Arc<Selection>,
+}
+
+/// An opening of a result root that its owner has signed.
+#[derive(Debug)]
+pub struct SignedResult(HashedResult);
+
+/// An opening of the result root that the log holds for its owner. Clones share their content.
+#[derive(Debug, Clone)]
+pub struct VerifiedResult {
+    owner: OwnerId,
+    pub(super) assignment: Hash,
+    opening: Bytes,
+    pub(super) batch: Arc<LoggedBatch>,
+}
+
+/// The scans that an opening covers.
+#[derive(Debug)]
+struct Selection {
+    round: VerifiedRound,
+    lane: LaneId,
+    /// The digest of the scan at each leaf index of `layout`.
+    scans: Vec<Hash>,
+    layout: MultiproofLayout,
+}
+
+#[derive(Debug)]
+pub(super) struct VerifiedEntry {
+    pub proof: Arc<EntryProof>,
+    pub indexes: LeafIndexes,
+    checkpoint: VerifiedCheckpoint,
+}
+
+/// What the results of one [`LogProof`] share.
+#[derive(Debug)]
+pub(super) struct LoggedBatch {
+    selection: Arc<Selection>,
+    pub entry: Arc<VerifiedEntry>,
+    pub tree: PrunedTree,
+}
+
+impl LaneVerifier {
+    /// Returns a verifier for each lane of `round` that holds one of the scans with these `digests`.
+    pub fn for_scans(
+        round: &VerifiedRound,
+        digests: impl IntoIterator<Item = Hash>,
+    ) -> Result<Vec<Self>, RoundError> {
+        let mut lanes = BTreeMap::<Lane, BTreeMap<u32, Hash>>::new();
+        for digest in digests {
+            let (lane, position) = round.find_scan(&digest)?;
+            lanes.entry(lane).or_default().insert(position, digest);
+        }
+        let verifiers = lanes.into_iter().map(|(lane, scans)| {
+            let (positions, scans): (Vec<_>, _) = scans.into_iter().unzip();
+            let scan_count = round.proof.manifest.lanes[lane.index()].len() as u32;
+            let layout = MultiproofLayout::new(scan_count, &positions)
+                .expect("the positions are distinct indexes into the lane");
+            let (lane, round) = (LaneId { round: round.id(), lane }, round.clone());
+            let selection = Arc::new(Selection { round, lane, scans, layout });
+            Self { selection, entries: Vec::new(), slots: Vec::new() }
+        });
+        Ok(verifiers.collect())
+    }
+
+    /// Returns the round and the lane.
+    pub fn lane(&self) -> LaneId {
+        self.selection.lane
+    }
+
+    /// Returns the positions of the scans, in ascending order.
+    pub fn positions(&self) -> &[u32] {
+        self.selection.layout.leaf_indexes()
+    }
+
+    /// Returns the digests of the scans, by position.
+    pub fn scans(&self) -> &[Hash] {
+        &self.selection.scans
+    }
+
+    /// Iterates over the checkpoints that have proved entries. Each extends the round's.
+    pub fn list_checkpoints(&self) -> impl Iterator<Item = &VerifiedCheckpoint> {
+        self.entries.iter().map(|entry| &entry.checkpoint)
+    }
+
+    /// Computes the result root that `opening` implies for `owner` at its root in the round.
+    pub fn hash_result(
+        &mut self,
+        owner: OwnerId,
+        assignment: Hash,
+        opening: Bytes,
+    ) -> Result<HashedResult, RoundError> {
+        let selection = self.selection.clone();
+        let root = (selection.compute_root(owner, assignment, &opening, &mut self.slots))
+            .ok_or(RoundError::MalformedResult(owner))?;
+        let digest = root.body.compute_digest(selection.round.state.network());
+        let check = SignatureCheck { owner, digest, signature: root.signature };
+        Ok(HashedResult { check, assignment, opening, selection })
+    }
+
+    /// Verifies the signatures of `results` as one batch.
+    ///
+    /// # Panics
+    /// If another verifier has hashed one of them.
+    pub fn verify_signatures(
+        &self,
+        results: Vec<HashedResult>,
+    ) -> impl Iterator<Item = Result<SignedResult, RoundError>> + use<> {
+        let checks = Vec::from_iter(results.iter().map(|result| self.get_check(result)));
+        let verdicts = self.selection.round.tables.keys.verify_signatures(&checks);
+        results.into_iter().zip(verdicts).map(|(result, is_valid)| match is_valid {
+            true => Ok(SignedResult(result)),
+            false => Err(RoundError::InvalidSignature(result.check.owner)),
+        })
+    }
+
+    /// Verifies that the log holds the result that `take_result` returns for each owner of `proof`.
+    ///
+    /// # Panics
+    /// If another verifier has hashed one of them.
+    pub fn verify_log_proof(
+        &mut self,
+        proof: LogProof,
+        mut take_result: impl FnMut(OwnerId) -> Option<SignedResult>,
+    ) -> Result<Vec<VerifiedResult>, RoundError> {
+        let entry = self.verify_entry(proof.entry)?;
+        let (owners, layout) =
+            entry.indexes.build_layout(&proof.owners).ok_or(RoundError::WrongEntry)?;
+        let results = owners.into_iter().map(|owner| {
+            let result = take_result(owner).filter(|result| result.0.check.owner == owner);
+            result.map(|result| result.0).ok_or(RoundError::MalformedResult(owner))
+        });
+        let results = results.collect::<Result<Vec<_>, _>>()?;
+        let leaves = results.iter().map(|result| self.get_check(result).digest);
+        let tree = layout.build_tree(leaves.chain(proof.siblings).collect())?;
+        let (expected, actual) = (entry.proof.entry.root, tree.root());
+        if actual != expected {
+            return Err(MerkleError::RootMismatch { expected, actual }.into());
+        }
+        let batch = Arc::new(LoggedBatch { selection: self.selection.clone(), entry, tree });
+        let accept = |HashedResult { check, assignment, opening, .. }| VerifiedResult {
+            owner: check.owner,
+            assignment,
+            opening,
+            batch: batch.clone(),
+        };
+        Ok(results.into_iter().map(accept).collect())
+    }
+
+    fn get_check(&self, result: &HashedResult) -> SignatureCheck {
+        assert!(Arc::ptr_eq(&result.selection, &self.selection), "the result is of another lane");
+        result.check
+    }
+
+    fn verify_entry(&mut self, proof: Arc<EntryProof>) -> Result<Arc<VerifiedEntry>, RoundError> {
+        if let Some(known) = self.entries.iter().find(|known| known.proof.entry == proof.entry) {
+            return Ok(known.clone());
+        }
+        let Selection { round, lane, .. } = &*self.selection;
+        let indexes = round.tables.order.index_leaves(&proof.entry.owners);
+        let indexes =
+            indexes.filter(|_| proof.entry.lane == *lane).ok_or(RoundError::WrongEntry)?;
+        let checkpoint = VerifiedCheckpoint::verify(&round.trust, &proof.checkpoint)
+            .map_err(|error| RoundError::History(error.into()))?;
+        verify_extension(round.state.checkpoint(), &checkpoint, Some(&proof.prefix_proof))?;
+        let entry = Entry::ResultRoots(proof.entry.clone());
+        verify_entry(&checkpoint, &entry, proof.index, &proof.inclusion_proof)?;
+        Ok(self.entries.push_mut(Arc::new(VerifiedEntry { proof, indexes, checkpoint })).clone())
+    }
+}
+
+impl VerifiedResult {
+    /// Returns the owner.
+    pub fn owner(&self) -> OwnerId {
+        self.owner
+    }
+
+    /// Returns the round.
+    pub fn round(&self) -> &VerifiedRound {
+        &self.batch.selection.round
+    }
+
+    /// Returns a checkpoint that includes the result root. It extends the round's.
+    pub fn checkpoint(&self) -> &VerifiedCheckpoint {
+        &self.batch.entry.checkpoint
+    }
+
+    /// Returns the encoded cells of the scan with `digest`. Their bounds have not been checked.
+    pub fn get_cells(&self, digest: &Hash) -> Result<Bytes, Refusal> {
+        match self.find_leaf(digest) {
+            Some((_, ResultLeaf::Cells(_, cells))) => Ok(self.opening.slice_ref(cells)),
+            Some((_, ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal))) => {
+                Err(refusal)
+            }
+            Some((_, ResultLeaf::Absent)) | None => Err(Refusal::NotAsked),
+        }
+    }
+
+    /// Returns the owner's signed claim about `scan` alone, or `None` if it has no cells for it.
+    pub fn to_evidence(&self, scan: &RowScan) -> Option<ResultEvidence> {
+        let (root, position, opening) = self.open_scan(&scan.compute_digest())?;
+        let [ResultLeaf::Cells(salt, cells)] = opening.leaves[..] else { return None };
+        Some(ResultEvidence {
+            root,
+            scan: scan.clone(),
+            cells: cells.to_vec(),
+            salt,
+            position,
+            scan_count: self.batch.selection.layout.tree_size(),
+            path: opening.siblings.to_vec(),
+        })
+    }
+
+    /// Returns the signed root, and the position and the opening of the scan with `digest` alone.
+    pub(super) fn open_scan(
+        &self,
+        digest: &Hash,
+    ) -> Option<(Signed<ResultRoot>, u32, Opening<'_>)> {
+        let (selection, mut slots) = (&self.batch.selection, Vec::new());
+        let (position, leaf) = self.find_leaf(digest)?;
+        let root =
+            selection.compute_root(self.owner, self.assignment, &self.opening, &mut slots)?;
+        slots.truncate(selection.scans.len() + selection.layout.sibling_count());
+        let layout = MultiproofLayout::new(selection.layout.tree_size(), &[position])?;
+        let siblings = selection.layout.build_tree(slots).ok()?.prove(&layout)?[1..].into();
+        let opening = Opening { signature: root.signature, leaves: [leaf][..].into(), siblings };
+        Some((root, position, opening))
+    }
+
+    fn find_leaf(&self, digest: &Hash) -> Option<(u32, ResultLeaf<'_>)> {
+        let Selection { scans, layout, .. } = &*self.batch.selection;
+        let index = scans.iter().position(|other| other == digest)?;
+        let leaf = Opening::decode(&self.opening, scans.len())?.leaves[index];
+        Some((layout.leaf_indexes()[index], leaf))
+    }
+}
+
+impl Selection {
+    /// Returns the unverified root that `opening` implies, and leaves its nodes in `slots`.
+    fn compute_root(
+        &self,
+        owner: OwnerId,
+        assignment: Hash,
+        opening: &[u8],
+        slots: &mut Vec<Hash>,
+    ) -> Option<Signed<ResultRoot>> {
+        let owner_root = self.round.state.get_root_digest(owner)?;
+        let Opening { signature, leaves, siblings } = Opening::decode(opening, self.scans.len())?;
+        let leaves = leaves.iter().zip(&self.scans);
+        slots.clear();
+        slots.extend(leaves.map(|(leaf, scan)| leaf.compute_hash(scan, &owner_root)));
+        slots.extend(siblings);
+        let tree_root = self.layout.compute_root(slots).ok()?;
+        let body = ResultRoot { owner, lane: self.lane, owner_root, assignment, tree_root };
+        Some(Signed { body, signature })
+    }
+}
