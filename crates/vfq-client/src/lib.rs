@@ -34,6 +34,7 @@ pub use error::{ErrorKind, QueryError};
 pub use limiter::ConcurrencyLimiter;
 pub use query::{CrossCheckMode, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
 pub use report::Report;
+pub use rounds::AuditedRound;
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};

@@ -183,6 +183,25 @@ impl LaneVerifier {
         Ok(results.into_iter().map(accept).collect())
     }
 
+    /// Does all three steps for the assignment and the opening of each owner of `proof`, by
+    /// ascending owner. Fails if any of them is invalid.
+    pub fn verify_batch(
+        &mut self,
+        proof: LogProof,
+        openings: Vec<(Hash, Bytes)>,
+    ) -> Result<Vec<VerifiedResult>, RoundError> {
+        if openings.len() != proof.owners.len() {
+            return Err(RoundError::WrongEntry);
+        }
+        let hashed = (proof.owners.iter().zip(openings))
+            .map(|(owner, (assignment, opening))| self.hash_result(owner, assignment, opening))
+            .collect::<Result<_, _>>()?;
+        let mut signed = (proof.owners.iter().zip(self.verify_signatures(hashed)))
+            .map(|(owner, result)| result.map(|result| (owner, result)))
+            .collect::<Result<BTreeMap<_, _>, _>>()?;
+        self.verify_log_proof(proof, |owner| signed.remove(&owner))
+    }
+
     fn get_check(&self, result: &HashedResult) -> SignatureCheck {
         assert!(Arc::ptr_eq(&result.selection, &self.selection), "the result is of another lane");
         result.check

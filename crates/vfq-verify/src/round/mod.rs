@@ -103,6 +103,11 @@ impl VerifiedRound {
             .ok_or(RoundError::MissingRequest)
     }
 
+    /// Iterates over the digests of the scans, by lane and by position.
+    pub fn list_scans(&self) -> impl Iterator<Item = Hash> {
+        self.proof.manifest.lanes.iter().flatten().copied()
+    }
+
     /// Returns the lane and the position of the scan with `digest`.
     pub fn find_scan(&self, digest: &Hash) -> Result<(Lane, u32), RoundError> {
         self.proof.manifest.find_scan(digest).ok_or(RoundError::MissingScan(*digest))

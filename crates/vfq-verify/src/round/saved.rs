@@ -1,6 +1,5 @@
 //! The evidence from which the results of one scan can be verified again, offline.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,18 +45,7 @@ impl SavedResults {
         let mut verifier = LaneVerifier::for_scans(&round, [digest])?.remove(0);
         let mut results = Vec::new();
         for (proof, openings) in self.batches {
-            if openings.len() != proof.owners.len() {
-                return Err(RoundError::WrongEntry);
-            }
-            let hashed = (proof.owners.iter().zip(openings))
-                .map(|(owner, (assignment, opening))| {
-                    verifier.hash_result(owner, assignment, opening)
-                })
-                .collect::<Result<_, _>>()?;
-            let mut signed = (proof.owners.iter().zip(verifier.verify_signatures(hashed)))
-                .map(|(owner, result)| result.map(|result| (owner, result)))
-                .collect::<Result<BTreeMap<_, _>, _>>()?;
-            results.extend(verifier.verify_log_proof(proof, |owner| signed.remove(&owner))?);
+            results.extend(verifier.verify_batch(proof, openings)?);
         }
         Ok(results)
     }

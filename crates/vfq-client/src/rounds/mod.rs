@@ -1,5 +1,7 @@
 //! Gets row scans into a round, and the session to that round's checkpoint.
 
+mod sampling;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use vfq_net::{Link, LinkError};
 use vfq_verify::VerifiedState;
 use vfq_verify::round::VerifiedRound;
 
+pub use self::sampling::AuditedRound;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};
@@ -81,7 +84,7 @@ impl Session {
                 error => error.into(),
             })?;
             let (round, _) =
-                self.verify_round(&known, response, responses.received_bytes()).await?;
+                self.verify_round(Some(&known), response, responses.received_bytes()).await?;
             round.verify_request(&body).map_err(report_invalid_round)?;
             Ok((Snapshot { state: round.state().clone(), sealed_after }, round))
         };
@@ -97,7 +100,7 @@ impl Session {
     /// Verifies a [`Response::Round`] that continues from `known`. Its scans are not verified.
     async fn verify_round(
         &self,
-        known: &VerifiedState,
+        known: Option<&VerifiedState>,
         response: Response,
         size_bytes: usize,
     ) -> Result<(VerifiedRound, Vec<(Bytes, OwnerSet)>), QueryError> {
@@ -105,8 +108,7 @@ impl Session {
             return Err(LinkError::UnexpectedResponse.into());
         };
         let RoundUpdate { update, proof, scans } = *response;
-        let state =
-            self.synchronizer().verify_update(Some(known), update, size_bytes, None).await?;
+        let state = self.synchronizer().verify_update(known, update, size_bytes, None).await?;
         let round =
             VerifiedRound::verify(self.trust(), &state, proof, &mut self.round_tables().lock());
         Ok((round.map_err(report_invalid_round)?, scans))
