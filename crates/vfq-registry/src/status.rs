@@ -17,6 +17,9 @@ pub struct NodeStatus {
     pub checkpoint_size: Option<u64>,
     /// The number of archive blocks that failed their checksum and await repair.
     pub damaged_block_count: usize,
+    /// The number of archive blocks that the node has yet to fetch after it received a snapshot.
+    #[serde(default)]
+    pub missing_block_count: u64,
     /// Why the node is out of service, and what an operator can do about it.
     pub problem: Option<String>,
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -9,16 +10,22 @@ use serde::{Deserialize, Serialize};
 use vfq_core::encoding::encode;
 
 use super::ArchiveError;
+use super::block_set::BlockSet;
 use crate::storage::disk::Disk;
+use crate::storage::wal::{encode_record, read_record};
 
 /// One block holds exactly one full tile of hashes.
 pub(crate) const BLOCK_SIZE_BYTES: usize = 8192;
 
 /// A block followed by its CRC-32.
-const RECORD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES + 4;
+pub(super) const RECORD_SIZE_BYTES: usize = BLOCK_SIZE_BYTES + 4;
 
-/// Limits a file to about 1 GiB.
-const BLOCKS_PER_FILE: u64 = 1 << 17;
+/// Limits a file to about 1 GiB, or to 1 MiB in unit tests.
+pub(super) const BLOCKS_PER_FILE: u64 = if cfg!(test) { 1 << 7 } else { 1 << 17 };
+
+/// Holds one record: [`MISSING_FORMAT_VERSION`] and the [`BlockSet`] of missing blocks.
+const MISSING_FILE_NAME: &str = "missing.ranges";
+const MISSING_FORMAT_VERSION: u32 = 1;
 
 /// Further damaged blocks are found again by the next scrub.
 const MAX_DAMAGED_BLOCK_COUNT: usize = 4096;
@@ -59,6 +66,12 @@ impl BlockId {
         self.index % BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64
     }
 
+    /// Returns the block in `record`, if its checksum matches.
+    pub(super) fn parse_record(self, record: &[u8]) -> Option<&[u8]> {
+        let (block, checksum) = record.split_last_chunk()?;
+        (*checksum == self.compute_checksum(block)).then_some(block)
+    }
+
     /// The checksum covers the id, so a block at the wrong offset fails it.
     fn compute_checksum(self, block: &[u8]) -> [u8; 4] {
         let mut hasher = crc32fast::Hasher::new();
@@ -68,30 +81,105 @@ impl BlockId {
     }
 }
 
-/// Reads and writes blocks, and records which of them need repair.
+/// Reads and writes blocks, and records which of them it does not hold.
 pub(crate) struct BlockStore {
     disk: Arc<dyn Disk>,
     unsynced_files: Mutex<BTreeSet<String>>,
+    /// The blocks whose last read failed.
     damaged_blocks: Mutex<BTreeSet<BlockId>>,
+    /// The blocks that a snapshot has skipped. Whatever the disk has at their offsets is
+    /// *unconfirmed*: it may be of entries that never committed.
+    missing_blocks: Mutex<BlockSet>,
+    /// The content of [`MISSING_FILE_NAME`], or `None` if it must be written again.
+    stored_missing_blocks: Mutex<Option<BlockSet>>,
+    /// The blocks in cold storage. They are read only for HTTP clients, and never repaired.
+    cold_blocks: Mutex<BlockSet>,
 }
 
 impl BlockStore {
+    /// Creates a store that accepts every block with a valid checksum.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, unsynced_files: Mutex::default(), damaged_blocks: Mutex::default() }
+        Self {
+            disk,
+            unsynced_files: Mutex::default(),
+            damaged_blocks: Mutex::default(),
+            missing_blocks: Mutex::default(),
+            stored_missing_blocks: Mutex::new(Some(BlockSet::default())),
+            cold_blocks: Mutex::default(),
+        }
+    }
+
+    /// Returns another store on the same disk, which also reads unconfirmed blocks.
+    pub fn open_unconfirmed(&self) -> Self {
+        Self::new(self.disk.clone())
+    }
+
+    /// Loads the set of missing blocks. Returns `false` if its file is damaged.
+    pub(super) fn load_missing_blocks(&self) -> io::Result<bool> {
+        let Some(bytes) = self.disk.read_file(MISSING_FILE_NAME)? else { return Ok(true) };
+        *self.stored_missing_blocks.lock() = None;
+        let Some((MISSING_FORMAT_VERSION, blocks)) = read_record(&mut bytes.as_slice()) else {
+            return Ok(false);
+        };
+        *self.missing_blocks.lock() = blocks;
+        Ok(true)
+    }
+
+    /// Notices the files that an operator has moved to cold storage or back.
+    pub fn load_cold_blocks(&self) -> io::Result<()> {
+        let mut cold_blocks = BlockSet::default();
+        for indexes in self.disk.list_links()?.iter().filter_map(|name| parse_entries_name(name)) {
+            cold_blocks.insert(Stream::Entries, indexes.clone());
+            self.missing_blocks.lock().remove(Stream::Entries, indexes);
+        }
+        self.damaged_blocks.lock().retain(|&id| !cold_blocks.contains(id));
+        *self.cold_blocks.lock() = cold_blocks;
+        Ok(())
+    }
+
+    /// The change is not durable before [`Self::sync`].
+    pub fn mark_missing(&self, stream: Stream, indexes: Range<u64>) {
+        self.missing_blocks.lock().insert(stream, indexes);
+    }
+
+    pub fn get_missing_blocks(&self) -> BlockSet {
+        self.missing_blocks.lock().clone()
+    }
+
+    /// Returns the first block from `id` on, in its stream, that is neither missing nor cold.
+    pub fn find_local_block(&self, mut id: BlockId) -> BlockId {
+        loop {
+            let held = self.missing_blocks.lock().skip_members(id);
+            id = self.cold_blocks.lock().skip_members(held);
+            if id == held {
+                return id;
+            }
+        }
     }
 
     /// Reads a block that must exist. One that is missing or fails its checksum is queued for
     /// repair.
     pub fn read_block(&self, id: BlockId) -> Result<Vec<u8>, ArchiveError> {
-        if let Ok(mut block) =
-            self.disk.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
-            && block.split_off(BLOCK_SIZE_BYTES) == id.compute_checksum(&block)
+        let is_missing = self.missing_blocks.lock().contains(id);
+        if !is_missing
+            && let Ok(mut record) =
+                self.disk.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
+            && id.parse_record(&record).is_some()
         {
-            return Ok(block);
+            // An operator may have restored the file.
+            self.damaged_blocks.lock().remove(&id);
+            record.truncate(BLOCK_SIZE_BYTES);
+            return Ok(record);
+        }
+        if self.cold_blocks.lock().contains(id) {
+            return Err(ArchiveError::ColdBlock(id));
         }
         let error = ArchiveError::DamagedBlock(id);
         let mut damaged_blocks = self.damaged_blocks.lock();
-        if damaged_blocks.len() < MAX_DAMAGED_BLOCK_COUNT && damaged_blocks.insert(id) {
+        if damaged_blocks.len() < MAX_DAMAGED_BLOCK_COUNT
+            && damaged_blocks.insert(id)
+            && !is_missing
+        {
             tracing::warn!("{error}");
         }
         Err(error)
@@ -103,7 +191,17 @@ impl BlockStore {
         first: BlockId,
         blocks: &[[u8; BLOCK_SIZE_BYTES]],
     ) -> io::Result<()> {
-        let blocks: Vec<_> = first.iter_from().zip(blocks).collect();
+        let indexes = first.index..first.index + blocks.len() as u64;
+        let mut blocks: Vec<_> = first.iter_from().zip(blocks).collect();
+        let cold_blocks = self.cold_blocks.lock().clone();
+        for (id, block) in blocks.extract_if(.., |(id, _)| cold_blocks.contains(*id)) {
+            if self.read_block(id).is_ok_and(|cold_block| cold_block != block) {
+                let name = id.get_file_name();
+                return Err(io::Error::other(format!(
+                    "{name} links to another history; remove it"
+                )));
+            }
+        }
         for file_blocks in blocks.chunk_by(|_, (next, _)| next.get_file_offset() != 0) {
             let mut records = Vec::with_capacity(file_blocks.len() * RECORD_SIZE_BYTES);
             for &(id, block) in file_blocks {
@@ -114,6 +212,7 @@ impl BlockStore {
             self.disk.write_at(&id.get_file_name(), id.get_file_offset(), &records)?;
             self.unsynced_files.lock().insert(id.get_file_name());
         }
+        self.missing_blocks.lock().remove(first.stream, indexes);
         let mut damaged_blocks = self.damaged_blocks.lock();
         for (id, _) in blocks {
             damaged_blocks.remove(&id);
@@ -121,13 +220,27 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Makes every written block durable.
+    /// Makes every written block durable, and then the set of missing blocks.
     pub fn sync(&self) -> io::Result<()> {
         let names = std::mem::take(&mut *self.unsynced_files.lock());
-        names.iter().try_for_each(|name| self.disk.sync_file(name))
+        names.iter().try_for_each(|name| self.disk.sync_file(name))?;
+        let (blocks, mut stored) = (self.get_missing_blocks(), self.stored_missing_blocks.lock());
+        if stored.as_ref() != Some(&blocks) {
+            let record = encode_record(&(MISSING_FORMAT_VERSION, &blocks));
+            self.disk.replace_file(MISSING_FILE_NAME, &record)?;
+            *stored = Some(blocks);
+        }
+        Ok(())
     }
 
     pub fn list_damaged_blocks(&self) -> Vec<BlockId> {
         self.damaged_blocks.lock().iter().copied().collect()
     }
+}
+
+/// Returns the indexes of the blocks in the file of [`Stream::Entries`] that has `name`.
+fn parse_entries_name(name: &str) -> Option<Range<u64>> {
+    let file_index: u32 = name.strip_prefix("entries-")?.strip_suffix(".blocks")?.parse().ok()?;
+    let first_index = u64::from(file_index) * BLOCKS_PER_FILE;
+    Some(first_index..first_index + BLOCKS_PER_FILE)
 }

@@ -4,7 +4,10 @@
 //! of each stream stays in memory and in snapshots, so a block on disk never changes, and any node
 //! can supply any block to another. Memory use does not depend on the size of the log.
 
+pub(crate) mod block_set;
 pub(crate) mod blocks;
+pub(crate) mod cold_storage;
+mod rebuild;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tile_reader;
@@ -31,6 +34,8 @@ pub(crate) const TILE_WIDTH: u64 = 1 << TILE_HEIGHT;
 pub(crate) enum ArchiveError {
     #[error("the block at offset {} of {} is missing or damaged, and awaits repair from a peer", .0.get_file_offset(), .0.get_file_name())]
     DamagedBlock(BlockId),
+    #[error("{} is in cold storage, which is offline or damaged at offset {}", .0.get_file_name(), .0.get_file_offset())]
+    ColdBlock(BlockId),
     #[error("the requested range is beyond the end of the log")]
     OutOfRange,
     #[error(transparent)]
@@ -77,6 +82,32 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
+    /// Loads the sets of missing and of cold blocks. If the former is lost, no block is confirmed.
+    pub fn load_block_sets(&self) -> io::Result<()> {
+        if !self.store.load_missing_blocks()? {
+            self.mark_missing_after(&ArchiveHead::default());
+        }
+        self.store.load_cold_blocks()
+    }
+
+    /// Records that the store holds none of the blocks that follow `held`.
+    pub fn mark_missing_after(&self, held: &ArchiveHead) {
+        for stream in self.head.list_streams() {
+            let indexes = held.get_block_count(stream)..self.head.get_block_count(stream);
+            self.store.mark_missing(stream, indexes);
+        }
+    }
+
+    /// Returns the missing blocks within the log. A crash can leave others beyond its end.
+    pub fn get_missing_blocks(&self) -> block_set::BlockSet {
+        let mut blocks = block_set::BlockSet::default();
+        for (stream, indexes) in self.store.get_missing_blocks().iter() {
+            blocks
+                .insert(stream, indexes.start..indexes.end.min(self.head.get_block_count(stream)));
+        }
+        blocks
+    }
+
     /// Appends encoded entries. After an error the archive must be discarded.
     ///
     /// # Panics

@@ -1,7 +1,9 @@
 use vfq_core::merkle::{compute_root, prove_inclusion, verify_inclusion};
 
+use super::cold_storage::move_files;
 use super::tile_reader::TileReader;
 use super::*;
+use crate::storage::disk::{DirectoryDisk, Disk};
 use crate::storage::memory_disk::MemoryDisk;
 
 /// Enough for two full levels of tiles and a third partial one.
@@ -12,7 +14,7 @@ fn build_entry(index: u64) -> Vec<u8> {
 }
 
 /// Returns an archive, and its size and root after each append.
-fn build_archive(disk: Arc<MemoryDisk>) -> (Archive, Vec<(u64, Hash)>) {
+fn build_archive(disk: Arc<dyn Disk>) -> (Archive, Vec<(u64, Hash)>) {
     let mut archive =
         Archive { store: Arc::new(BlockStore::new(disk)), head: ArchiveHead::default() };
     let entries: Vec<_> = (0..ENTRY_COUNT).map(build_entry).collect();
@@ -26,7 +28,7 @@ fn build_archive(disk: Arc<MemoryDisk>) -> (Archive, Vec<(u64, Hash)>) {
 
 #[test]
 fn reads_back_entries_across_blocks() {
-    let (archive, _) = build_archive(Arc::default());
+    let (archive, _) = build_archive(Arc::new(MemoryDisk::default()));
     for range in [0..0, 0..1, 255..1300, 1024..1024, 65_900..ENTRY_COUNT, ENTRY_COUNT..ENTRY_COUNT]
     {
         let bundle = archive.read_bundle(range.clone()).unwrap();
@@ -39,7 +41,7 @@ fn reads_back_entries_across_blocks() {
 
 #[test]
 fn proves_inclusion_at_every_earlier_size() {
-    let (archive, roots) = build_archive(Arc::default());
+    let (archive, roots) = build_archive(Arc::new(MemoryDisk::default()));
     let reader = TileReader::new(&archive);
     for (size, root) in roots {
         assert_eq!(compute_root(&reader, size).unwrap(), root);
@@ -72,7 +74,7 @@ fn reports_a_damaged_block_until_it_is_rewritten() {
 #[test]
 fn splits_a_write_at_a_file_boundary() {
     let directory = tempfile::tempdir().unwrap();
-    let disk = crate::storage::disk::DirectoryDisk::new(directory.path().to_owned());
+    let disk = DirectoryDisk::new(directory.path().to_owned());
     let store = BlockStore::new(Arc::new(disk));
     let first = BlockId { stream: Stream::Entries, index: (1 << 17) - 1 };
     let blocks = [1, 2, 3].map(|byte| [byte; BLOCK_SIZE_BYTES]);
@@ -81,4 +83,46 @@ fn splits_a_write_at_a_file_boundary() {
         assert_eq!(store.read_block(id).unwrap(), expected);
     }
     assert_eq!(directory.path().read_dir().unwrap().count(), 2);
+}
+
+#[test]
+fn cold_storage_serves_entries_while_it_is_online_and_is_needed_for_no_proof() {
+    let root = tempfile::tempdir().unwrap();
+    let [data, wiped_data, cold, offline] =
+        ["data", "wiped", "cold", "offline"].map(|name| root.path().join(name));
+    let (archive, roots) = build_archive(Arc::new(DirectoryDisk::new(data.clone())));
+    let expected = archive.read_bundle(0..ENTRY_COUNT).unwrap();
+    let count_moved_files = |archive, directory, kept_file_count| {
+        let mut count = 0;
+        move_files(archive, directory, &cold, kept_file_count, |_| count += 1).map(|()| count)
+    };
+    let store = Arc::new(BlockStore::new(Arc::new(DirectoryDisk::new(wiped_data.clone()))));
+    let wiped = Archive { store, head: archive.head.clone() };
+    wiped.mark_missing_after(&ArchiveHead::default());
+    wiped.store.sync().unwrap();
+    assert_eq!(count_moved_files(&wiped, &wiped_data, 0).unwrap(), 0);
+    assert_eq!(count_moved_files(&archive, &data, 1).unwrap(), 0);
+
+    let first = BlockId { stream: Stream::Entries, index: 0 };
+    let [path, cold_path] = [&data, &cold].map(|directory| directory.join(first.get_file_name()));
+    let intact = std::fs::read(&path).unwrap();
+    for damaged_path in [&path, &cold_path] {
+        std::fs::write(damaged_path, [&intact[1..], &[0]].concat()).unwrap();
+        assert!(count_moved_files(&archive, &data, 0).is_err() && !path.is_symlink());
+        std::fs::write(&path, &intact).unwrap();
+    }
+    std::fs::remove_file(cold_path).unwrap();
+    assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 1);
+    assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 0);
+    assert!(archive.read_bundle(0..ENTRY_COUNT).unwrap() == expected);
+    assert_eq!(count_moved_files(&wiped, &wiped_data, 0).unwrap(), 1);
+    wiped.store.load_cold_blocks().unwrap();
+    assert_eq!(wiped.store.read_block(first).unwrap(), expected[..BLOCK_SIZE_BYTES]);
+
+    std::fs::rename(&cold, offline).unwrap();
+    assert!(matches!(archive.read_bundle(0..1), Err(ArchiveError::ColdBlock(_))));
+    assert_eq!(archive.store.list_damaged_blocks(), []);
+    for (size, root) in roots {
+        assert_eq!(compute_root(&TileReader::new(&archive), size).unwrap(), root);
+    }
 }

@@ -1,6 +1,6 @@
-//! Copies archive blocks from peers: those that a snapshot refers to, and those found damaged.
+//! Fetches archive blocks from peers in the background: first those that a read has failed on, then
+//! those that a snapshot has skipped. Consensus never waits for a block.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use super::message::PeerMessage;
@@ -8,18 +8,25 @@ use super::recovery::get_generation;
 use super::store::Store;
 use super::{Environment, count_ticks};
 use crate::archive::Archive;
+use crate::archive::block_set::BlockSet;
 use crate::archive::blocks::{BlockId, Stream};
 use crate::state_machine::StateMachine;
 
 /// 2 MiB.
 const MAX_BLOCKS_PER_REQUEST: usize = 256;
+const MIN_BLOCKS_PER_REQUEST: usize = 16;
+
+/// Raft's messages queue behind a response, so requests shrink if one takes longer than this.
+const TARGET_RESPONSE_TICKS: u64 = count_ticks(200);
+
+/// Bounds the time for which rebuilding delays consensus.
+const MAX_REBUILT_BLOCKS: usize = 8;
 
 /// The time after which a request goes to the next peer.
 const REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
 
-/// Scrubbing reads 5 MiB a second, and pauses after each pass.
-const SCRUBBED_BLOCKS_PER_TICK: usize = 32;
-const SCRUB_PAUSE_TICKS: u64 = count_ticks(3_000);
+/// While other blocks are being fetched, the interval at which unavailable ones are tried again.
+const RETRY_INTERVAL_TICKS: u64 = count_ticks(10_000);
 
 /// Answers a [`PeerMessage::BlockRequest`].
 pub(super) fn read_requested_blocks(
@@ -28,88 +35,105 @@ pub(super) fn read_requested_blocks(
     block_count: usize,
     generation: u64,
 ) -> PeerMessage {
+    let Archive { store, head } = &machine.archive;
     // A node of an earlier generation may hold a history that disaster recovery has abandoned.
     let is_same_history = get_generation(machine.applied_id.term) >= generation;
-    let end_index =
-        if is_same_history { machine.archive.head.get_block_count(first.stream) } else { 0 };
+    let end_index = if is_same_history { head.get_block_count(first.stream) } else { 0 };
     let ids = first
         .iter_from()
         .take(block_count.min(MAX_BLOCKS_PER_REQUEST))
-        .take_while(|id| id.index < end_index);
-    let blocks: Vec<_> = ids.map_while(|id| machine.archive.store.read_block(id).ok()).collect();
-    PeerMessage::BlockResponse { first, blocks: blocks.concat().into() }
+        .take_while(|&id| id.index < end_index && store.find_local_block(id) == id);
+    let blocks: Vec<_> = ids.map_while(|id| store.read_block(id).ok()).collect();
+    if !blocks.is_empty() {
+        return PeerMessage::BlockResponse { first, blocks: blocks.concat().into() };
+    }
+    let next = store.find_local_block(BlockId { index: first.index.saturating_add(1), ..first });
+    let unconfirmed_tile = match first.stream {
+        Stream::Hashes(_) => store.open_unconfirmed().read_block(first).ok().map(Into::into),
+        Stream::Entries | Stream::Offsets => None,
+    };
+    let next_index = if next.index < end_index { next.index } else { u64::MAX };
+    PeerMessage::BlockUnavailable { first, next_index, unconfirmed_tile }
 }
 
 /// Has at most one request outstanding.
 #[derive(Default)]
 pub(super) struct BlockTransfer {
-    /// The peer to ask first.
+    /// The peer that is being asked, or that supplied the last blocks.
     pub peer: usize,
-    /// The requests that have failed since one succeeded.
-    pub failure_count: usize,
-    request: Option<OutstandingRequest>,
-    /// For each stream, the end of the blocks that have been copied ahead of the applied state.
-    copied_counts: BTreeMap<Stream, u64>,
+    search: Option<Search>,
+    blocks_per_request: usize,
+    /// The blocks that no peer had. They must not delay the others.
+    unavailable_blocks: BlockSet,
+    tick_count: u64,
 }
 
-struct OutstandingRequest {
+/// Asks one peer after the other for the blocks from `first` on.
+struct Search {
     first: BlockId,
-    remaining_ticks: u64,
+    asked_count: usize,
+    /// The lowest later index that one of the asked peers holds.
+    next_index: u64,
+    deadline_tick: u64,
+    start_tick: u64,
 }
 
 impl BlockTransfer {
     pub fn tick(&mut self) {
-        if let Some(request) = &mut self.request {
-            request.remaining_ticks -= 1;
-        }
-        if self.request.take_if(|request| request.remaining_ticks == 0).is_some() {
-            self.peer += 1;
-            self.failure_count += 1;
+        self.tick_count += 1;
+        if self.search.is_none() || self.tick_count.is_multiple_of(RETRY_INTERVAL_TICKS) {
+            self.unavailable_blocks = BlockSet::default();
         }
     }
 
-    /// Returns the first block of `target` that `archive` lacks.
-    pub fn find_missing_block(&self, archive: &Archive, target: &Archive) -> Option<BlockId> {
-        let next_blocks = target
-            .head
-            .list_streams()
-            .map(|stream| BlockId { stream, index: self.count_held_blocks(archive, stream) });
-        next_blocks.into_iter().find(|id| id.index < target.head.get_block_count(id.stream))
-    }
-
-    /// Unless a request is outstanding, requests missing blocks of `target`, or else damaged ones.
+    /// Sends the next request, if one is due.
     pub fn request_blocks(
         &mut self,
         store: &Store,
-        target: Option<&StateMachine>,
         environment: &mut dyn Environment,
-    ) {
+    ) -> io::Result<()> {
         let (archive, node_count) = (&store.machine.archive, store.settings.get_node_count());
-        if self.request.is_some() || node_count == 1 {
-            return;
-        }
-        let first = match target {
-            Some(target) => self.find_missing_block(archive, &target.archive),
-            // A block that no peer can supply must not hold up the others.
-            None => {
-                let blocks = archive.store.list_damaged_blocks();
-                (self.failure_count / (node_count - 1))
-                    .checked_rem(blocks.len())
-                    .map(|position| blocks[position])
+        if let Some(search) = &self.search {
+            if self.tick_count < search.deadline_tick {
+                return Ok(());
             }
-        };
-        let Some(first) = first else { return };
-        let machine = target.unwrap_or(&store.machine);
-        let block_count =
-            machine.archive.head.get_block_count(first.stream).saturating_sub(first.index) as usize;
+            self.peer += 1;
+        }
+        if let Some(search) = self.search.take_if(|search| search.asked_count + 1 >= node_count)
+            && !rebuild_blocks(archive, search.first)?
+        {
+            let Search { first, next_index, .. } = search;
+            self.unavailable_blocks.insert(first.stream, first.index..next_index);
+        }
+        self.search = self.search.take().or_else(|| {
+            let first = self.select_block(archive)?;
+            Some(Search {
+                first,
+                asked_count: 0,
+                next_index: u64::MAX,
+                deadline_tick: 0,
+                start_tick: self.tick_count,
+            })
+        });
+        let Some(search) = &mut self.search else { return Ok(()) };
+        search.asked_count += 1;
+        if node_count == 1 {
+            search.deadline_tick = self.tick_count + 1;
+            return Ok(());
+        }
+        search.deadline_tick = self.tick_count + REQUEST_TIMEOUT_TICKS;
         self.peer %= node_count;
         if self.peer == store.settings.node_index {
             self.peer = (self.peer + 1) % node_count;
         }
-        let generation = get_generation(machine.applied_id.term);
+        let (first, generation) = (search.first, get_generation(store.machine.applied_id.term));
+        let block_count = archive.head.get_block_count(first.stream).saturating_sub(first.index);
+        self.blocks_per_request =
+            self.blocks_per_request.clamp(MIN_BLOCKS_PER_REQUEST, MAX_BLOCKS_PER_REQUEST);
+        let block_count = self.blocks_per_request.min(block_count as usize);
         environment
             .send_message(self.peer, PeerMessage::BlockRequest { first, block_count, generation });
-        self.request = Some(OutstandingRequest { first, remaining_ticks: REQUEST_TIMEOUT_TICKS });
+        Ok(())
     }
 
     /// Stores the blocks of a [`PeerMessage::BlockResponse`] durably.
@@ -119,58 +143,59 @@ impl BlockTransfer {
         first: BlockId,
         blocks: &[u8],
     ) -> io::Result<()> {
-        let Some(request) = self.request.as_mut().filter(|request| request.first == first) else {
-            return Ok(());
-        };
-        let (blocks, _) = blocks.as_chunks();
-        if blocks.is_empty() {
-            request.remaining_ticks = 1;
-            return Ok(());
+        // A node of release 0.1.0 sends no blocks if it has none. The request then times out.
+        if let Some(search) =
+            self.search.take_if(|search| search.first == first && !blocks.is_empty())
+        {
+            let is_fast = self.tick_count - search.start_tick <= TARGET_RESPONSE_TICKS;
+            self.blocks_per_request =
+                if is_fast { self.blocks_per_request * 2 } else { self.blocks_per_request / 2 };
+            archive.store.write_blocks(first, blocks.as_chunks().0)?;
+            archive.store.sync()?;
         }
-        archive.store.write_blocks(first, blocks)?;
-        archive.store.sync()?;
-        let held_count = self.count_held_blocks(archive, first.stream);
-        self.copied_counts.insert(first.stream, held_count.max(first.index + blocks.len() as u64));
-        (self.request, self.failure_count) = (None, 0);
         Ok(())
     }
 
-    fn count_held_blocks(&self, archive: &Archive, stream: Stream) -> u64 {
-        archive
-            .head
-            .get_block_count(stream)
-            .max(self.copied_counts.get(&stream).copied().unwrap_or(0))
+    /// Handles a [`PeerMessage::BlockUnavailable`].
+    pub fn handle_unavailable(
+        &mut self,
+        archive: &Archive,
+        first: BlockId,
+        next_index: u64,
+        unconfirmed_tile: Option<&[u8]>,
+    ) -> io::Result<()> {
+        let Some(search) = self.search.as_mut().filter(|search| search.first == first) else {
+            return Ok(());
+        };
+        search.next_index = search.next_index.min(next_index);
+        search.deadline_tick = self.tick_count + 1;
+        match unconfirmed_tile.filter(|tile| archive.is_valid_tile(first, tile)) {
+            Some(tile) => self.store_blocks(archive, first, tile),
+            None => Ok(()),
+        }
+    }
+
+    fn select_block(&self, archive: &Archive) -> Option<BlockId> {
+        let damaged_blocks = archive.store.list_damaged_blocks().into_iter().rev();
+        let missing_blocks = archive.get_missing_blocks();
+        let damaged_ranges = damaged_blocks.map(|id| (id.stream, id.index..id.index + 1));
+        damaged_ranges.chain(missing_blocks.iter()).find_map(|(stream, indexes)| {
+            let id = self.unavailable_blocks.skip_members(BlockId { stream, index: indexes.start });
+            indexes.contains(&id.index).then_some(id)
+        })
     }
 }
 
-/// Reads every block in turn, so that damage is found while peers still hold intact copies.
-#[derive(Default)]
-pub(super) struct Scrubber {
-    /// `None` between passes.
-    next_block: Option<BlockId>,
-    remaining_pause_ticks: u64,
-}
-
-impl Scrubber {
-    pub fn tick(&mut self, archive: &Archive) {
-        if self.remaining_pause_ticks > 0 {
-            self.remaining_pause_ticks -= 1;
-            return;
-        }
-        let start = self.next_block.unwrap_or(BlockId { stream: Stream::Entries, index: 0 });
-        let streams = archive.head.list_streams().filter(|&stream| stream >= start.stream);
-        let mut ids = streams.flat_map(|stream| {
-            let first_index = if stream == start.stream { start.index } else { 0 };
-            (first_index..archive.head.get_block_count(stream))
-                .map(move |index| BlockId { stream, index })
-        });
-        for id in ids.by_ref().take(SCRUBBED_BLOCKS_PER_TICK) {
-            // A failed read queues the block for repair.
-            let _ = archive.store.read_block(id);
-        }
-        self.next_block = ids.next();
-        if self.next_block.is_none() {
-            self.remaining_pause_ticks = SCRUB_PAUSE_TICKS;
-        }
+/// Rebuilds some blocks from `first` on, and returns whether `first` was among them.
+fn rebuild_blocks(archive: &Archive, first: BlockId) -> io::Result<bool> {
+    let mut is_rebuilt = false;
+    for id in first.iter_from().take(MAX_REBUILT_BLOCKS) {
+        let Some(block) = archive.rebuild_block(id) else { break };
+        archive.store.write_blocks(id, block.as_chunks().0)?;
+        is_rebuilt = true;
     }
+    if is_rebuilt {
+        archive.store.sync()?;
+    }
+    Ok(is_rebuilt)
 }

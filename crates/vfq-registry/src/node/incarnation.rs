@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use vfq_core::sync::Nonce;
 
-use super::block_transfer::{BlockTransfer, Scrubber, read_requested_blocks};
+use super::block_transfer::{BlockTransfer, read_requested_blocks};
 use super::message::{PeerMessage, RaftMessage};
 use super::recovery::{
     Exemption, Recovery, RecoveryReport, RecoveryRequest, RecoveryTarget, ReportedPhase,
     get_generation,
 };
 use super::replica::{Replica, get_raft_id};
+use super::scrubber::Scrubber;
 use super::store::{DiskCondition, Store};
-use super::{Environment, HaltReason, NodeSettings, Peer, Stop, count_ticks};
-use crate::state_machine::StateMachine;
-use crate::storage::raft_log::{LogId, LogImage, RaftLog, Snapshot};
+use super::{Environment, HaltReason, IncarnationError, NodeSettings, Peer, count_ticks};
+use crate::storage::raft_log::{LogId, RaftLog};
 
 /// The time after which a recovering node asks for a log again.
 const LOG_REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
@@ -28,28 +28,17 @@ pub(super) struct Incarnation {
     pub phase: Phase,
     pub store: Store,
     nonce: Nonce,
-    download: Option<Download>,
+    /// The peer that recovery last asked for its log.
+    log_source: Option<usize>,
     block_transfer: BlockTransfer,
     scrubber: Scrubber,
     tick_count: u64,
     next_log_request_tick: u64,
 }
 
-/// A peer's snapshot that waits for its archive blocks. A node acknowledges a snapshot only when
-/// it holds the whole history, so compaction never reduces the number of copies of an entry.
-struct Download {
-    machine: StateMachine,
-    purpose: DownloadPurpose,
-}
-
-enum DownloadPurpose {
-    Recovery { target: RecoveryTarget, log: RaftLog },
-    CatchUp { leader: usize, term: u64, snapshot: Snapshot },
-}
-
 impl Incarnation {
     /// Loads the disk, and skips recovery if the restart mark proves it current.
-    pub fn open(settings: Arc<NodeSettings>, nonce: Nonce) -> Result<Self, Stop> {
+    pub fn open(settings: Arc<NodeSettings>, nonce: Nonce) -> Result<Self, IncarnationError> {
         let (mut store, log, condition) = Store::open(settings)?;
         Ok(match condition {
             DiskCondition::Current => {
@@ -74,10 +63,34 @@ impl Incarnation {
         }
     }
 
-    pub fn tick(&mut self, environment: &mut dyn Environment) -> Result<(), Stop> {
+    /// Describes what a node without recent checkpoints is waiting for.
+    pub fn describe_wait(&self) -> String {
+        match (&self.phase, self.log_source) {
+            (Phase::Recovering(_), Some(source)) => format!(
+                "recovery waits for the log of node {source}; check the link to it, and restore \
+                 any block file that it reports as damaged"
+            ),
+            (Phase::Recovering(_), None) => "recovery waits for the other nodes to commit its \
+                 nonce, or to stop restarting; check their status"
+                .to_owned(),
+            (Phase::Active(replica), _) => match replica.get_leader_index() {
+                None => "no leader is elected; a majority of nodes must be running, connected and \
+                     out of recovery"
+                    .to_owned(),
+                Some(leader) => format!(
+                    "node {leader} leads, but this node lags, or fewer than {} nodes sign with a \
+                     key of key set {}",
+                    self.store.settings.min_signature_count,
+                    self.store.machine.state.catalog().key_set().body.sequence
+                ),
+            },
+        }
+    }
+
+    pub fn tick(&mut self, environment: &mut dyn Environment) -> Result<(), IncarnationError> {
         self.tick_count += 1;
         self.block_transfer.tick();
-        self.scrubber.tick(&self.store.machine.archive);
+        self.scrubber.tick(&self.store.machine.archive)?;
         match &mut self.phase {
             Phase::Recovering(recovery) => {
                 if let Some(request) = recovery.tick() {
@@ -99,27 +112,22 @@ impl Incarnation {
         peer: Peer,
         message: PeerMessage,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), IncarnationError> {
         let generation = get_generation(self.get_log().hard_state.term);
         match (message, &mut self.phase) {
             (
                 PeerMessage::Raft(RaftMessage { term, .. }) | PeerMessage::Snapshot { term, .. },
                 Phase::Active(_),
             ) if get_generation(term) > generation => {
-                return Err(Stop::Recover(None));
+                return Err(IncarnationError::Recover(None));
             }
             (PeerMessage::Raft(message), Phase::Active(replica)) => {
                 replica.handle_raft_message(peer.index, message)?
             }
-            (PeerMessage::Snapshot { term, snapshot }, Phase::Active(_))
+            (PeerMessage::Snapshot { term, snapshot }, Phase::Active(replica))
                 if get_generation(term) == generation =>
             {
-                let purpose = DownloadPurpose::CatchUp {
-                    leader: peer.index,
-                    term,
-                    snapshot: snapshot.clone(),
-                };
-                self.start_download(peer.index, &snapshot, purpose)?;
+                replica.handle_snapshot(peer.index, term, snapshot);
             }
             (PeerMessage::Signature { size, signature }, Phase::Active(replica)) => {
                 replica.handle_signature(peer.index, size, signature, environment);
@@ -145,14 +153,15 @@ impl Incarnation {
                         .send_message(peer.index, PeerMessage::LogResponse { target, image });
                 }
             }
-            (PeerMessage::LogResponse { target, image }, Phase::Recovering(_))
+            (PeerMessage::LogResponse { target, image }, Phase::Recovering(recovery))
                 if target.nonce == self.nonce =>
             {
-                self.receive_log(
-                    peer.index,
-                    target,
-                    &image.ok_or(Stop::Halt(HaltReason::Diverged))?,
-                )?;
+                let image = image.ok_or(IncarnationError::Halt(HaltReason::Diverged))?;
+                if let Some(log) = RaftLog::from_image(&image) {
+                    self.store.install_snapshot(&image.snapshot, &recovery.log)?;
+                    self.block_transfer.peer = peer.index;
+                    self.leave_recovery(target, log)?;
+                }
             }
             (PeerMessage::BlockRequest { first, block_count, generation }, _) => {
                 let response =
@@ -162,17 +171,19 @@ impl Incarnation {
             (PeerMessage::BlockResponse { first, blocks }, _) => {
                 self.block_transfer.store_blocks(&self.store.machine.archive, first, &blocks)?;
             }
+            (PeerMessage::BlockUnavailable { first, next_index, unconfirmed_tile }, _) => {
+                let (archive, tile) = (&self.store.machine.archive, unconfirmed_tile.as_deref());
+                self.block_transfer.handle_unavailable(archive, first, next_index, tile)?;
+            }
             // In particular, a recovering node ignores Raft and therefore counts toward no quorum.
             _ => {}
         }
         Ok(())
     }
 
-    pub fn flush(&mut self, environment: &mut dyn Environment) -> Result<(), Stop> {
+    pub fn flush(&mut self, environment: &mut dyn Environment) -> Result<(), IncarnationError> {
         self.advance_recovery(environment)?;
-        self.advance_download()?;
-        let target = self.download.as_ref().map(|download| &download.machine);
-        self.block_transfer.request_blocks(&self.store, target, environment);
+        self.block_transfer.request_blocks(&self.store, environment)?;
         match &mut self.phase {
             Phase::Recovering(_) => Ok(()),
             Phase::Active(replica) => replica.flush(&mut self.store, environment),
@@ -184,7 +195,7 @@ impl Incarnation {
             phase,
             store,
             nonce,
-            download: None,
+            log_source: None,
             block_transfer: BlockTransfer::default(),
             scrubber: Scrubber::default(),
             tick_count: 0,
@@ -210,7 +221,7 @@ impl Incarnation {
         peer: Peer,
         request: RecoveryRequest,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), IncarnationError> {
         let RecoveryRequest { nonce, round, exemption } = request;
         let report = match &mut self.phase {
             Phase::Recovering(recovery) => recovery.get_report(),
@@ -237,15 +248,17 @@ impl Incarnation {
             .as_ref()
             .is_some_and(|exemption| exemption.generation > get_generation(report.term))
         {
-            return Err(Stop::Recover(exemption));
+            return Err(IncarnationError::Recover(exemption));
         }
         environment.send_message(peer.index, PeerMessage::RecoveryReport { nonce, round, report });
         Ok(())
     }
 
-    fn advance_recovery(&mut self, environment: &mut dyn Environment) -> Result<(), Stop> {
+    fn advance_recovery(
+        &mut self,
+        environment: &mut dyn Environment,
+    ) -> Result<(), IncarnationError> {
         if let Phase::Recovering(recovery) = &mut self.phase
-            && self.download.is_none()
             && self.tick_count >= self.next_log_request_tick
             && let Some((source, target)) = recovery.find_target()
         {
@@ -257,68 +270,17 @@ impl Incarnation {
                 source,
                 PeerMessage::LogRequest { target, position: self.store.get_position() },
             );
+            self.log_source = Some(source);
             self.next_log_request_tick = self.tick_count + LOG_REQUEST_TIMEOUT_TICKS;
         }
         Ok(())
     }
 
-    fn receive_log(
+    fn leave_recovery(
         &mut self,
-        source: usize,
         target: RecoveryTarget,
-        image: &LogImage,
-    ) -> Result<(), Stop> {
-        match RaftLog::from_image(image) {
-            Some(log) => self.start_download(
-                source,
-                &image.snapshot,
-                DownloadPurpose::Recovery { target, log },
-            ),
-            None => Ok(()),
-        }
-    }
-
-    fn start_download(
-        &mut self,
-        source: usize,
-        snapshot: &Snapshot,
-        purpose: DownloadPurpose,
-    ) -> Result<(), Stop> {
-        if self.download.is_none() {
-            let machine =
-                StateMachine::from_snapshot(snapshot, self.store.machine.archive.store.clone())?;
-            self.download = Some(Download { machine, purpose });
-            (self.block_transfer.peer, self.block_transfer.failure_count) = (source, 0);
-        }
-        Ok(())
-    }
-
-    /// Installs the download if its blocks are complete, and abandons it if no peer supplies them.
-    fn advance_download(&mut self) -> Result<(), Stop> {
-        if self.block_transfer.failure_count >= self.store.settings.get_node_count() {
-            self.download = None;
-        }
-        let archive = &self.store.machine.archive;
-        let is_complete = |download: &mut Download| {
-            self.block_transfer.find_missing_block(archive, &download.machine.archive).is_none()
-        };
-        let Some(Download { machine, purpose }) = self.download.take_if(is_complete) else {
-            return Ok(());
-        };
-        match (purpose, &mut self.phase) {
-            (DownloadPurpose::Recovery { target, log }, Phase::Recovering(_)) => {
-                self.store.machine = machine;
-                self.leave_recovery(target, log)?;
-            }
-            (DownloadPurpose::CatchUp { leader, term, snapshot }, Phase::Active(replica)) => {
-                replica.handle_snapshot(leader, term, snapshot);
-            }
-            _ => unreachable!("the phase does not change during a download"),
-        }
-        Ok(())
-    }
-
-    fn leave_recovery(&mut self, target: RecoveryTarget, mut log: RaftLog) -> Result<(), Stop> {
+        mut log: RaftLog,
+    ) -> Result<(), IncarnationError> {
         log.hard_state.term = log.hard_state.term.max(target.term);
         // An earlier incarnation may have voted in this term. A vote for itself elects nobody,
         // because a campaign starts a new term.

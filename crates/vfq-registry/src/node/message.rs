@@ -71,10 +71,17 @@ pub(crate) enum PeerMessage {
         block_count: usize,
         generation: u64,
     },
-    /// The leading requested blocks that the sender holds intact, which may be none.
+    /// The leading requested blocks that the sender holds intact.
     BlockResponse {
         first: BlockId,
         blocks: Bytes,
+    },
+    /// The sender holds no block from `first` up to `next_index`.
+    BlockUnavailable {
+        first: BlockId,
+        next_index: u64,
+        /// What the sender's disk has for `first`. The requester can verify a tile by itself.
+        unconfirmed_tile: Option<Bytes>,
     },
 }
 

@@ -9,6 +9,7 @@ mod incarnation;
 pub(crate) mod message;
 pub(crate) mod recovery;
 mod replica;
+mod scrubber;
 pub(crate) mod sequencer;
 mod signing;
 mod store;
@@ -44,6 +45,9 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The wait after a storage error before the disk is loaded again.
 const REOPEN_DELAY_TICKS: u64 = count_ticks(500);
 
+/// A node that has had no checkpoint for this long reports a problem, whatever the cause.
+pub(crate) const STALL_TIMEOUT_MS: u64 = 10_000;
+
 const KEY_SET_BROADCAST_INTERVAL_TICKS: u64 = count_ticks(500);
 
 /// The effects of a node, apart from its disks.
@@ -78,8 +82,10 @@ pub(crate) struct Node {
     key_set: Signed<RegistryKeySet>,
     /// The nonce of the latest incarnation.
     nonce: Nonce,
-    incarnation: Result<Incarnation, Closure>,
+    incarnation: Result<Incarnation, Outage>,
     tick_count: u64,
+    /// The `tick_count` at the latest checkpoint of any incarnation.
+    checkpoint_tick: u64,
 }
 
 /// An authenticated sender.
@@ -90,7 +96,7 @@ struct Peer {
 }
 
 /// Why an incarnation ends.
-enum Stop {
+enum IncarnationError {
     /// The outcome of a disk operation is unknown, so memory may differ from the disk.
     Storage(io::Error),
     Recover(Option<Exemption>),
@@ -98,7 +104,7 @@ enum Stop {
 }
 
 /// Why a node has no incarnation.
-enum Closure {
+enum Outage {
     NotOpened,
     StorageFailed { error: io::Error, reopen_tick: u64 },
     Halted(HaltReason),
@@ -129,8 +135,9 @@ impl Node {
             key_set: settings.key_set.clone(),
             settings: Arc::new(settings),
             nonce: nonce_seed,
-            incarnation: Err(Closure::NotOpened),
+            incarnation: Err(Outage::NotOpened),
             tick_count: 0,
+            checkpoint_tick: 0,
         };
         node.open_incarnation(environment);
         node
@@ -145,15 +152,20 @@ impl Node {
         let node_index = self.settings.node_index;
         let mut status = NodeStatus { node_index, ..NodeStatus::default() };
         (status.role, status.problem) = match &self.incarnation {
-            Err(Closure::NotOpened) => (NodeRole::Recovering, None),
-            Err(Closure::StorageFailed { error, .. }) => {
+            Err(Outage::NotOpened) => (NodeRole::Recovering, None),
+            Err(Outage::StorageFailed { error, .. }) => {
                 (NodeRole::StorageFailed, Some(error.to_string()))
             }
-            Err(Closure::Halted(reason)) => (NodeRole::NeedsOperator, Some(reason.to_string())),
+            Err(Outage::Halted(reason)) => (NodeRole::NeedsOperator, Some(reason.to_string())),
             Ok(incarnation) => {
                 status.term = incarnation.get_log().hard_state.term;
+                let archive = &incarnation.store.machine.archive;
+                let missing_blocks = archive.get_missing_blocks();
+                let unreadable_blocks = archive.store.list_damaged_blocks().into_iter();
                 status.damaged_block_count =
-                    incarnation.store.machine.archive.store.list_damaged_blocks().len();
+                    unreadable_blocks.filter(|&id| !missing_blocks.contains(id)).count();
+                status.missing_block_count =
+                    missing_blocks.iter().map(|(_, indexes)| indexes.end - indexes.start).sum();
                 match &incarnation.phase {
                     Phase::Recovering(recovery) => match recovery.find_problem() {
                         Some(problem) => (NodeRole::NeedsOperator, Some(problem.to_string())),
@@ -167,6 +179,16 @@ impl Node {
                 }
             }
         };
+        if let Ok(incarnation) = &self.incarnation
+            && self.tick_count - self.checkpoint_tick >= count_ticks(STALL_TIMEOUT_MS)
+        {
+            status.problem.get_or_insert_with(|| {
+                format!(
+                    "no checkpoint for over {STALL_TIMEOUT_MS} ms: {}",
+                    incarnation.describe_wait()
+                )
+            });
+        }
         status
     }
 
@@ -178,7 +200,7 @@ impl Node {
             self.propose_key_set();
         }
         match self.incarnation {
-            Err(Closure::StorageFailed { reopen_tick, .. }) if self.tick_count >= reopen_tick => {
+            Err(Outage::StorageFailed { reopen_tick, .. }) if self.tick_count >= reopen_tick => {
                 self.open_incarnation(environment);
             }
             _ => self.run_incarnation(environment, Incarnation::tick),
@@ -240,13 +262,17 @@ impl Node {
         };
         let exemption = recovery.create_exemption(missing_nodes)?;
         tracing::warn!(?exemption, "an operator has started disaster recovery");
-        self.stop_incarnation(Stop::Recover(Some(exemption)), environment);
+        self.stop_incarnation(IncarnationError::Recover(Some(exemption)), environment);
         Ok(())
     }
 
     /// Does the disk writes and sends that the calls since the last flush require.
     pub fn flush(&mut self, environment: &mut dyn Environment) {
         self.run_incarnation(environment, Incarnation::flush);
+        if self.get_replica().is_some_and(|replica| std::mem::take(&mut replica.has_new_checkpoint))
+        {
+            self.checkpoint_tick = self.tick_count;
+        }
         self.adopt_logged_key_set(environment);
     }
 
@@ -261,7 +287,7 @@ impl Node {
     fn run_incarnation(
         &mut self,
         environment: &mut dyn Environment,
-        operation: impl FnOnce(&mut Incarnation, &mut dyn Environment) -> Result<(), Stop>,
+        operation: impl FnOnce(&mut Incarnation, &mut dyn Environment) -> Result<(), IncarnationError>,
     ) {
         if let Ok(incarnation) = &mut self.incarnation
             && let Err(stop) = operation(incarnation, environment)
@@ -270,18 +296,18 @@ impl Node {
         }
     }
 
-    fn stop_incarnation(&mut self, stop: Stop, environment: &mut dyn Environment) {
+    fn stop_incarnation(&mut self, stop: IncarnationError, environment: &mut dyn Environment) {
         environment.publish_log(None);
-        let previous = std::mem::replace(&mut self.incarnation, Err(Closure::NotOpened));
+        let previous = std::mem::replace(&mut self.incarnation, Err(Outage::NotOpened));
         self.incarnation = match stop {
-            Stop::Storage(error) => Err(Closure::StorageFailed {
+            IncarnationError::Storage(error) => Err(Outage::StorageFailed {
                 error,
                 reopen_tick: self.tick_count + REOPEN_DELAY_TICKS,
             }),
-            Stop::Recover(exemption) => previous.map(|incarnation| {
+            IncarnationError::Recover(exemption) => previous.map(|incarnation| {
                 incarnation.reenter_recovery(self.derive_next_nonce(), exemption)
             }),
-            Stop::Halt(reason) => Err(Closure::Halted(reason)),
+            IncarnationError::Halt(reason) => Err(Outage::Halted(reason)),
         };
     }
 
@@ -332,7 +358,7 @@ impl Node {
         if self.key_set.body.keys[self.settings.node_index].public_key
             != self.settings.secret_key.public_key()
         {
-            self.stop_incarnation(Stop::Halt(HaltReason::Replaced), environment);
+            self.stop_incarnation(IncarnationError::Halt(HaltReason::Replaced), environment);
         }
     }
 
@@ -360,7 +386,7 @@ impl NodeSettings {
     }
 }
 
-impl From<io::Error> for Stop {
+impl From<io::Error> for IncarnationError {
     fn from(error: io::Error) -> Self {
         Self::Storage(error)
     }

@@ -14,8 +14,8 @@ use super::message::{PeerMessage, RaftMessage};
 use super::sequencer::Sequencer;
 use super::signing::UnsignedSeals;
 use super::store::Store;
-use super::{Environment, NodeSettings, Stop, count_ticks};
-use crate::state_machine::{SealedLog, StateMachine};
+use super::{Environment, IncarnationError, NodeSettings, count_ticks};
+use crate::state_machine::SealedLog;
 use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
 
 const HEARTBEAT_INTERVAL_TICKS: usize = count_ticks(100) as usize;
@@ -49,11 +49,13 @@ pub(super) struct Replica {
     applied_nonces: BTreeMap<usize, Nonce>,
     /// The ticks since each unacknowledged snapshot was sent, by Raft id.
     snapshot_ages: BTreeMap<u64, u64>,
+    /// Set by each published checkpoint, and cleared by the node.
+    pub has_new_checkpoint: bool,
 }
 
 impl Replica {
     /// Starts from a `log` that is known to be current.
-    pub fn start(store: &mut Store, log: RaftLog) -> Result<Self, Stop> {
+    pub fn start(store: &mut Store, log: RaftLog) -> Result<Self, IncarnationError> {
         // After a failed sync, a read can return data that is not on the disk. Writing everything
         // again makes it durable, and removes a torn final record.
         store.rewrite_wal(&log)?;
@@ -83,6 +85,7 @@ impl Replica {
             unsigned_seals: UnsignedSeals::default(),
             applied_nonces: BTreeMap::new(),
             snapshot_ages: BTreeMap::new(),
+            has_new_checkpoint: false,
         };
         replica.expire_leader_timeout();
         Ok(replica)
@@ -138,7 +141,11 @@ impl Replica {
         }
     }
 
-    pub fn handle_raft_message(&mut self, peer: usize, message: RaftMessage) -> Result<(), Stop> {
+    pub fn handle_raft_message(
+        &mut self,
+        peer: usize,
+        message: RaftMessage,
+    ) -> Result<(), IncarnationError> {
         let Some(message) = message.into_library() else { return Ok(()) };
         let raft = &self.raw_node.raft;
         if message.msg_type == MessageType::MsgHeartbeat
@@ -146,13 +153,12 @@ impl Replica {
             && message.commit > raft.raft_log.last_index()
         {
             tracing::error!("the leader holds an acknowledgment for entries that this node lacks");
-            return Err(Stop::Recover(None));
+            return Err(IncarnationError::Recover(None));
         }
         self.step(peer, message);
         Ok(())
     }
 
-    /// The archive must already hold the blocks that `snapshot` refers to.
     pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot) {
         let mut message =
             eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
@@ -177,9 +183,11 @@ impl Replica {
         root: Hash,
         signatures: Vec<NodeSignature>,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
-        if let Some(log) =
-            self.unsigned_seals.take_with_signatures(size, root, signatures).map_err(Stop::Halt)?
+    ) -> Result<(), IncarnationError> {
+        if let Some(log) = self
+            .unsigned_seals
+            .take_with_signatures(size, root, signatures)
+            .map_err(IncarnationError::Halt)?
         {
             self.publish_checkpoint(log, environment);
         }
@@ -191,7 +199,7 @@ impl Replica {
         &mut self,
         store: &mut Store,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), IncarnationError> {
         self.propose_batches(environment.read_wall_clock_ms());
         while self.raw_node.has_ready() {
             self.process_ready(store, environment)?;
@@ -227,7 +235,7 @@ impl Replica {
         &mut self,
         store: &mut Store,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), IncarnationError> {
         let mut ready = self.raw_node.ready();
         // Only a leader has messages that may precede the sync, which then overlaps the followers'.
         self.send_messages(ready.take_messages(), store, environment);
@@ -238,8 +246,7 @@ impl Replica {
         let log = &mut self.raw_node.mut_store().log;
         if has_snapshot {
             let snapshot = Snapshot::from(ready.snapshot());
-            store.machine =
-                StateMachine::from_snapshot(&snapshot, store.machine.archive.store.clone())?;
+            store.install_snapshot(&snapshot, log)?;
             *log = RaftLog::new(hard_state, snapshot.last_id);
         }
         assert!(log.update(hard_state, &entries), "Raft appends consecutive entries");
@@ -286,7 +293,7 @@ impl Replica {
         entry: &RaftEntry,
         store: &mut Store,
         environment: &mut dyn Environment,
-    ) -> Result<(), Stop> {
+    ) -> Result<(), IncarnationError> {
         let Some(batch) = store.machine.apply_entry(entry)? else { return Ok(()) };
         self.applied_nonces.extend(batch.recovery_nonces);
         let size = batch.sealed_log.get_size();
@@ -315,6 +322,7 @@ impl Replica {
     }
 
     fn publish_checkpoint(&mut self, log: SealedLog, environment: &mut dyn Environment) {
+        self.has_new_checkpoint = true;
         let log = Arc::new(log);
         // A client that holds a receipt must find its checkpoint on this node.
         environment.publish_log(Some(log.clone()));

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::compute_root;
 
-use super::{HaltReason, NodeSettings, Stop, count_ticks};
+use super::{HaltReason, IncarnationError, NodeSettings, count_ticks};
 use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::StateMachine;
 use crate::storage::mark::Mark;
-use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog};
+use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 
 /// The pause before the write-ahead log is read back, after it was rewritten or read back.
@@ -47,7 +47,9 @@ pub(super) struct Store {
 impl Store {
     /// Loads the disk and applies the committed entries. It leaves the write-ahead log and the
     /// mark unchanged, so a node that crashes in recovery finds the same condition again.
-    pub fn open(settings: Arc<NodeSettings>) -> Result<(Self, RaftLog, DiskCondition), Stop> {
+    pub fn open(
+        settings: Arc<NodeSettings>,
+    ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
         let contents = load_wal(&*settings.disk)?;
         let condition = match Mark::read(&*settings.mark_disk, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
@@ -56,13 +58,15 @@ impl Store {
             None => DiskCondition::Unproved { lost_id: LogId::default() },
         };
         let blocks = Arc::new(BlockStore::new(settings.disk.clone()));
+        blocks.load_cold_blocks()?;
         let mut machine = match &contents.snapshot {
             Some(snapshot) => StateMachine::from_snapshot(snapshot, blocks)?,
             None => StateMachine::from_genesis(&settings.genesis, blocks)?,
         };
         if machine.state.network() != settings.genesis.body.network() {
-            return Err(Stop::Halt(HaltReason::WrongNetwork));
+            return Err(IncarnationError::Halt(HaltReason::WrongNetwork));
         }
+        machine.archive.load_block_sets()?;
         let log = contents.log;
         let is_committed = |entry: &&RaftEntry| entry.id.index <= log.hard_state.commit_index;
         for entry in log.iter_after(machine.applied_id.index).take_while(is_committed) {
@@ -93,6 +97,21 @@ impl Store {
         self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
+    }
+
+    /// Continues from a peer's `snapshot`, without the blocks that it refers to. The caller then
+    /// discards `log` and calls [`Self::rewrite_wal`].
+    pub fn install_snapshot(&mut self, snapshot: &Snapshot, log: &RaftLog) -> io::Result<()> {
+        let held = self.machine.archive.clone();
+        // These entries may have committed with this node's acknowledgment. They stay on the disk
+        // as unconfirmed blocks, so that a snapshot never reduces the number of copies of a block.
+        let skipped_entries = log.iter_after(self.machine.applied_id.index);
+        for entry in skipped_entries.take_while(|entry| entry.id.index <= snapshot.last_id.index) {
+            self.machine.apply_entry(entry)?;
+        }
+        self.machine = StateMachine::from_snapshot(snapshot, held.store)?;
+        self.machine.archive.mark_missing_after(&held.head);
+        self.machine.archive.store.load_cold_blocks()
     }
 
     /// Compacts the write-ahead log if it has outgrown its limit. `log` keeps the entries since
@@ -147,6 +166,10 @@ impl Store {
         position: &AppliedPosition,
     ) -> Result<bool, ArchiveError> {
         let archive = &self.machine.archive;
+        // Every history starts with the genesis, so an empty node depends on no tile.
+        if position.applied_id == LogId::default() {
+            return Ok(true);
+        }
         if position.tree_size <= archive.head.frontier.size() {
             return Ok(
                 compute_root(&TileReader::new(archive), position.tree_size)? == position.root
@@ -159,5 +182,62 @@ impl Store {
 
     fn write_mark(&self, log: &RaftLog) -> io::Result<()> {
         Mark::from(log).write(&*self.settings.mark_disk, &self.settings.mark_name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::testing::{build_genesis, derive_key};
+
+    use super::*;
+    use crate::archive::blocks::BlockId;
+    use crate::state_machine::Batch;
+    use crate::storage::memory_disk::MemoryDisk;
+
+    fn open_empty_store() -> Store {
+        let genesis = build_genesis(0);
+        let settings = NodeSettings {
+            node_index: 0,
+            secret_key: derive_key("registry", 0),
+            key_set: genesis.key_set.clone(),
+            genesis: Arc::new(genesis.sign(&derive_key("steward", 0))),
+            min_signature_count: 3,
+            compaction_size_bytes: usize::MAX,
+            disk: Arc::new(MemoryDisk::default()),
+            mark_disk: Arc::new(MemoryDisk::default()),
+            mark_name: "mark".to_owned(),
+        };
+        Store::open(Arc::new(settings)).ok().unwrap().0
+    }
+
+    #[test]
+    fn snapshot_keeps_the_blocks_of_acknowledged_entries_only_if_they_committed() {
+        let build_entry = |index, root_byte| {
+            let batch = Batch { nonce_roots: vec![Hash([root_byte; 32])], ..Batch::default() };
+            RaftEntry { id: LogId { term: 1, index }, data: batch.encode().into() }
+        };
+        let mut leader = open_empty_store();
+        for index in 1..=1_100 {
+            leader.machine.apply_entry(&build_entry(index, 0)).unwrap();
+        }
+        for root_byte in [0, 1] {
+            let (mut follower, mut log) = (open_empty_store(), RaftLog::default());
+            let entries = Vec::from_iter((1..=1_100).map(|index| build_entry(index, root_byte)));
+            assert!(log.update(log.hard_state, &entries));
+            follower.install_snapshot(&leader.machine.build_snapshot(), &log).unwrap();
+            let (archive, mut rebuilt_count) = (&follower.machine.archive, 0);
+            // The offsets follow from the entries that the first pass confirms.
+            let missing_blocks = archive.get_missing_blocks();
+            for (stream, indexes) in missing_blocks.iter().chain(missing_blocks.iter()) {
+                for id in indexes.map(|index| BlockId { stream, index }) {
+                    let Some(block) = archive.rebuild_block(id) else { continue };
+                    assert_eq!(block, leader.machine.archive.store.read_block(id).unwrap());
+                    archive.store.write_blocks(id, block.as_chunks().0).unwrap();
+                    rebuilt_count += 1;
+                }
+            }
+            assert_eq!(rebuilt_count > 0, root_byte == 0);
+            assert_eq!(archive.get_missing_blocks().iter().count() == 0, root_byte == 0);
+        }
     }
 }

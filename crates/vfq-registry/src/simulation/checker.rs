@@ -32,6 +32,8 @@ pub(super) enum Violation {
     UncommittedSignature,
     #[error("the successor of a confirmed root was rejected: {0}")]
     RejectedWrite(String),
+    #[error("node {node_index} has no recent checkpoint, and reports no problem")]
+    UnreportedStall { node_index: usize },
     #[error("verification failed: {0}")]
     Unverifiable(String),
     #[error("no {expected} within {timeout_ms} ms: {statuses}")]

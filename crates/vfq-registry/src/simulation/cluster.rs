@@ -16,12 +16,15 @@ use super::network::{Event, Network};
 use super::workload::Workload;
 use crate::NodeRole;
 use crate::node::message::PeerMessage;
-use crate::node::{Node, NodeSettings, TICK_INTERVAL};
+use crate::node::{Node, NodeSettings, STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::fault::FaultyDisk;
 use crate::storage::memory_disk::MemoryDisk;
 
 /// Service must resume within this time after the last fault.
 const LIVENESS_TIMEOUT_MS: u64 = 10_000;
+
+/// A node notices a checkpoint at its next flush, which the simulation delays at random.
+const FLUSH_MARGIN_MS: u64 = 1_000;
 
 const OWNER_COUNT: u32 = 3;
 const WORKLOAD_INTERVAL_MS: u64 = 20;
@@ -98,6 +101,7 @@ impl Cluster {
             mark_disk: add_faults(&host.mark_disk),
             mark_name: MARK_NAME.to_owned(),
         };
+        host.stalled_tick_count = 0;
         host.node = Some(Node::open(settings, Nonce(self.rng.random()), &mut Effects::default()));
     }
 
@@ -184,6 +188,11 @@ impl Cluster {
             if status.role == NodeRole::Leader {
                 self.checker.check_leader(status.term, index)?;
             }
+            let is_stalled =
+                host.stalled_tick_count * TICK_INTERVAL_MS > STALL_TIMEOUT_MS + FLUSH_MARGIN_MS;
+            if is_stalled && effects.published_logs.is_empty() && status.problem.is_none() {
+                return Err(Violation::UnreportedStall { node_index: index });
+            }
         }
         for log in effects.published_logs {
             if let Some(log) = &log {
@@ -193,6 +202,7 @@ impl Cluster {
                     return Err(Violation::Regression { previous_size, size });
                 }
                 self.checker.check_checkpoint(log.get_checkpoint())?;
+                host.stalled_tick_count = 0;
             }
             host.latest_log = log;
         }
@@ -217,6 +227,8 @@ impl Cluster {
             Event::Tick => {
                 let delay_ms = self.rng.random_range(TICK_INTERVAL_MS - 5..=TICK_INTERVAL_MS + 5);
                 self.network.schedule_event(delay_ms, index, Event::Tick);
+                let host = &mut self.hosts[index];
+                host.stalled_tick_count += u64::from(host.paused_until_ms <= self.network.now_ms);
                 self.step_node(index, |node, effects| node.tick(effects))
             }
             event if self.hosts[index].paused_until_ms > self.network.now_ms => {

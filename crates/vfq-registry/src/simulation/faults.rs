@@ -77,6 +77,7 @@ impl Cluster {
     pub fn end_faults(&mut self) {
         self.network.blocked_links.clear();
         self.network.fault_probability = 0.0;
+        self.network.drops_blocks = false;
         for index in 0..self.hosts.len() {
             self.hosts[index].paused_until_ms = 0;
             *self.hosts[index].write_fault.0.lock() = None;

@@ -30,6 +30,8 @@ pub(super) struct Host {
     pub latest_log: Option<Arc<SealedLog>>,
     /// The host has lost data, and has not been seen intact since.
     pub is_degraded: bool,
+    /// The ticks since the node started or published a checkpoint.
+    pub stalled_tick_count: u64,
 }
 
 /// The number of writes that still succeed, and the way in which all later ones fail.
@@ -58,6 +60,7 @@ impl Host {
             node: None,
             latest_log: None,
             is_degraded: false,
+            stalled_tick_count: 0,
         }
     }
 
@@ -71,9 +74,10 @@ impl Host {
 
     /// Returns whether the node serves, and its disk holds everything that it should.
     pub fn is_intact(&self) -> bool {
-        let Some(head) = self.latest_log.as_ref().map(|log| &log.archive.head) else {
+        let Some(archive) = self.latest_log.as_ref().map(|log| &log.archive) else {
             return false;
         };
+        let head = &archive.head;
         // A separate store, so that these reads do not tell the node which blocks to repair.
         let store = BlockStore::new(self.disk.clone());
         let is_stream_intact = |stream| {
@@ -82,6 +86,7 @@ impl Host {
         };
         let mark = Mark::read(&*self.mark_disk, MARK_NAME);
         mark.is_some_and(|mark| mark.matches_wal(&load_wal(&*self.disk).unwrap()))
+            && archive.get_missing_blocks().iter().next().is_none()
             && head.list_streams().all(is_stream_intact)
     }
 

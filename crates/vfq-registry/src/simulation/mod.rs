@@ -6,6 +6,7 @@
 mod checker;
 mod cluster;
 mod faults;
+mod history_scenarios;
 mod host;
 mod network;
 mod scenarios;

@@ -23,6 +23,8 @@ pub(super) struct Network {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The probability of a loss, and also of a duplicate and of a long delay.
     pub fault_probability: f64,
+    /// Whether every transfer of archive blocks is lost.
+    pub drops_blocks: bool,
     /// The recipient and the event, by time and then by order of scheduling.
     events: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -48,6 +50,9 @@ impl Network {
         sender_key: PublicKey,
         message: &PeerMessage,
     ) {
+        if self.drops_blocks && matches!(message, PeerMessage::BlockRequest { .. }) {
+            return;
+        }
         if self.blocked_links.contains(&link) || rng.random_bool(self.fault_probability) {
             return;
         }

@@ -26,6 +26,11 @@ pub(crate) trait Disk: Send + Sync {
 
     /// Creates or replaces the file atomically. Durable on return.
     fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Returns the names that are symbolic links, without following them.
+    fn list_links(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
 }
 
 /// A directory of the real file system.
@@ -63,6 +68,18 @@ impl DirectoryDisk {
 }
 
 impl Disk for DirectoryDisk {
+    fn list_links(&self) -> io::Result<Vec<String>> {
+        create_private_directory(&self.directory).map_err(io::Error::other)?;
+        let mut names = Vec::new();
+        for entry in self.directory.read_dir()? {
+            let entry = entry?;
+            if entry.file_type()?.is_symlink() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        Ok(names)
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         match self.access_file(name, |path| std::fs::read(path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

@@ -60,6 +60,10 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
+    fn list_links(&self) -> io::Result<Vec<String>> {
+        self.disk.list_links()
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         self.disk.read_file(name)
     }

@@ -186,7 +186,7 @@ fn read_image(input: &mut &[u8]) -> Option<LogImage> {
 }
 
 /// Decodes the record at the start of `input` and, if it is valid, advances past it.
-pub(super) fn read_record<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+pub(crate) fn read_record<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     let (payload, rest) = split_record(input)?;
     let value = decode(payload).ok()?;
     *input = rest;

@@ -175,3 +175,36 @@ async fn replaces_a_minority_and_then_a_majority_under_new_keys() {
         while cluster.publish_roots(1).await.checkpoint.key_set != key_set {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovers_when_the_only_current_node_has_lost_its_tiles() {
+    let (mut cluster, _) = start_with_history(3).await;
+    let get_path = |node: &TestNode, name| node.config.data_directory.join(name);
+    let old_wals = Vec::from_iter(
+        cluster.nodes.iter().map(|node| std::fs::read(get_path(node, "raft.wal")).unwrap()),
+    );
+    cluster.publish_roots(OWNER_COUNT).await;
+    let receipt = cluster.publish_roots(OWNER_COUNT).await;
+    cluster.assert_extends(&receipt).await;
+    for node in &mut cluster.nodes {
+        node.stop().await;
+    }
+    // A restart writes a snapshot, after which no replay recreates a tile.
+    cluster.nodes[0].start().await;
+    cluster.nodes[0].wait_for_status(|status| status.role == NodeRole::Follower).await;
+    cluster.nodes[0].stop().await;
+    for (node, old_wal) in cluster.nodes.iter_mut().zip(old_wals) {
+        match node.config.node_index {
+            0 => std::fs::write(get_path(node, "tiles-0-000000.blocks"), []).unwrap(),
+            _ => std::fs::write(get_path(node, "raft.wal"), old_wal).unwrap(),
+        }
+        node.start().await;
+    }
+    cluster.assert_extends(&receipt).await;
+    for node in &cluster.nodes {
+        node.wait_for_status(|status| {
+            (status.missing_block_count, status.damaged_block_count) == (0, 0)
+        })
+        .await;
+    }
+}

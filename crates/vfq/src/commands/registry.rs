@@ -1,8 +1,10 @@
-//! `vfq registry`: runs a registry node, and repairs a registry that has lost nodes.
+//! `vfq registry`: runs a node, archives its old entries, and repairs a registry that has lost nodes.
 
 use std::path::{Path, PathBuf};
 
-use vfq_registry::{Registry, RegistryConfig, RegistryError, RegistryOptions, force_recovery};
+use vfq_registry::{
+    Registry, RegistryConfig, RegistryError, RegistryOptions, force_recovery, move_to_cold_storage,
+};
 
 use crate::exit::{CommandResult, Failure, FailureKind, classify_file_error};
 use crate::output::print_diagnostic;
@@ -26,6 +28,18 @@ pub enum RegistryCommand {
         #[arg(long, value_name = "INDEXES", value_delimiter = ',')]
         missing: Vec<usize>,
     },
+    /// Move old log entries to cold storage. The node may be running
+    Archive {
+        /// The configuration of a node on this machine
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// An existing directory on the cold storage, which nodes can share
+        #[arg(long = "to", value_name = "DIR")]
+        cold_directory: PathBuf,
+        /// The newest entries to keep, in complete files of 1 GiB
+        #[arg(long, value_name = "GIB", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+        keep: u64,
+    },
 }
 
 impl RegistryCommand {
@@ -33,6 +47,9 @@ impl RegistryCommand {
         match self {
             Self::Run { config } => block_on(run_node(&config)),
             Self::Recover { config, missing } => block_on(recover_cluster(&config, missing)),
+            Self::Archive { config, cold_directory, keep } => {
+                archive_entries(&config, &cold_directory, keep)
+            }
         }
     }
 }
@@ -51,6 +68,23 @@ async fn recover_cluster(config_file: &Path, missing_nodes: Vec<usize>) -> Comma
     let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
     force_recovery(&config, missing_nodes.into_iter().collect()).await.map_err(classify_error)?;
     print_diagnostic("Recovery has started. `vfq ready` waits until it has finished.");
+    Ok(())
+}
+
+fn archive_entries(
+    config_file: &Path,
+    cold_directory: &Path,
+    kept_file_count: u64,
+) -> CommandResult {
+    let config = RegistryConfig::load(config_file).map_err(Failure::usage)?;
+    let mut file_count = 0;
+    let report_file = |path: &Path| {
+        file_count += 1;
+        print_diagnostic(format!("Archived {}", path.display()));
+    };
+    move_to_cold_storage(&config.data_directory, cold_directory, kept_file_count, report_file)
+        .map_err(classify_error)?;
+    print_diagnostic(format!("Archived {file_count} GiB of entries."));
     Ok(())
 }
 

@@ -60,6 +60,11 @@ impl Probe for Registry {
                 "The archive blocks that await repair.",
                 status.damaged_block_count as f64,
             ),
+            (
+                "vfq_registry_missing_blocks",
+                "The archive blocks that the node has yet to fetch.",
+                status.missing_block_count as f64,
+            ),
         ]
     }
 

@@ -1,0 +1,120 @@
+//! Moves complete files of entries to cold storage, and leaves a symbolic link for each.
+//!
+//! Tiles and offsets stay, so no proof depends on cold storage. The node may be running: it opens a
+//! file by name for each read, and a link replaces a file atomically.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+use std::sync::Arc;
+
+use vfq_files::{FileError, create_private_directory, sync_directory};
+
+use super::Archive;
+use super::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, RECORD_SIZE_BYTES, Stream};
+use crate::RegistryError;
+use crate::state_machine::StateMachine;
+use crate::storage::disk::DirectoryDisk;
+use crate::storage::wal::load_wal;
+
+const FILE_SIZE_BYTES: u64 = BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64;
+const READ_BUFFER_BYTES: usize = 1 << 20;
+
+/// Moves the complete files of entries in `data_directory`, except for the newest
+/// `kept_file_count`, to this network's subdirectory of `cold_directory`. Calls `report_file` with
+/// the new path of each.
+///
+/// Nodes can share `cold_directory`. A file that it already has is linked, also if the node has not
+/// fetched that file yet.
+pub fn move_to_cold_storage(
+    data_directory: &Path,
+    cold_directory: &Path,
+    kept_file_count: u64,
+    report_file: impl FnMut(&Path),
+) -> Result<(), RegistryError> {
+    let disk = Arc::new(DirectoryDisk::new(data_directory.to_owned()));
+    // The blocks of the stored snapshot are durable, and no replay writes them again.
+    let snapshot = load_wal(&*disk)?.snapshot.ok_or_else(|| {
+        FileError::invalid(data_directory, "the node has no log yet; wait until it is ready")
+    })?;
+    let machine = StateMachine::from_snapshot(&snapshot, Arc::new(BlockStore::new(disk)))?;
+    // `cold_directory` must exist, so that a mistyped path does not fill the local disk.
+    let parent = cold_directory.canonicalize().map_err(FileError::with_path(cold_directory))?;
+    let cold_directory = parent.join(machine.state.network().0.to_string());
+    Ok(move_files(&machine.archive, data_directory, &cold_directory, kept_file_count, report_file)?)
+}
+
+pub(super) fn move_files(
+    archive: &Archive,
+    data_directory: &Path,
+    cold_directory: &Path,
+    kept_file_count: u64,
+    mut report_file: impl FnMut(&Path),
+) -> Result<(), FileError> {
+    archive.load_block_sets().map_err(FileError::with_path(data_directory))?;
+    create_private_directory(cold_directory)?;
+    let missing_blocks = archive.get_missing_blocks();
+    let file_count = archive.head.get_block_count(Stream::Entries) / BLOCKS_PER_FILE;
+    for file_index in 0..file_count.saturating_sub(kept_file_count) {
+        let first = BlockId { stream: Stream::Entries, index: file_index * BLOCKS_PER_FILE };
+        let [path, cold_path] =
+            [data_directory, cold_directory].map(|directory| directory.join(first.get_file_name()));
+        let is_incomplete = missing_blocks.iter().any(|(stream, indexes)| {
+            let overlaps =
+                indexes.start < first.index + BLOCKS_PER_FILE && first.index < indexes.end;
+            stream == Stream::Entries && overlaps
+        });
+        let is_copied = cold_path.metadata().is_ok_and(|file| file.len() == FILE_SIZE_BYTES);
+        if path.is_symlink() || (is_incomplete && !is_copied) {
+            continue;
+        }
+        if !is_incomplete {
+            let expected = hash_blocks(&path, first)?;
+            if !is_copied {
+                copy_durably(&path, &cold_path).map_err(FileError::with_path(&cold_path))?;
+            }
+            sync_directory(cold_directory)?;
+            if hash_blocks(&cold_path, first)? != expected {
+                let reason = format!("the content differs from that of {}", path.display());
+                return Err(FileError::invalid(&cold_path, reason));
+            }
+        }
+        replace_with_link(&path, &cold_path).map_err(FileError::with_path(&path))?;
+        sync_directory(data_directory)?;
+        report_file(&cold_path);
+    }
+    Ok(())
+}
+
+/// Checks every block of the complete file that starts with `first`, and returns their hash.
+fn hash_blocks(path: &Path, first: BlockId) -> Result<blake3::Hash, FileError> {
+    let file = File::open(path).map_err(FileError::with_path(path))?;
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
+    let (mut hasher, mut record) = (blake3::Hasher::new(), [0; RECORD_SIZE_BYTES]);
+    for id in first.iter_from().take(BLOCKS_PER_FILE as usize) {
+        reader.read_exact(&mut record).map_err(FileError::with_path(path))?;
+        hasher.update(id.parse_record(&record).ok_or_else(|| {
+            FileError::invalid(
+                path,
+                format!("the block at offset {} is damaged", id.get_file_offset()),
+            )
+        })?);
+    }
+    Ok(hasher.finalize())
+}
+
+fn copy_durably(source: &Path, target: &Path) -> io::Result<()> {
+    let directory = target.parent().expect("the target is a file in a directory");
+    let mut copy = tempfile::NamedTempFile::new_in(directory)?;
+    io::copy(&mut File::open(source)?, copy.as_file_mut())?;
+    copy.as_file().sync_all()?;
+    Ok(copy.persist(target).map(drop)?)
+}
+
+fn replace_with_link(path: &Path, target: &Path) -> io::Result<()> {
+    let link_path = path.with_extension("tmp");
+    // An interrupted run may have left it.
+    let _ = fs::remove_file(&link_path);
+    std::os::unix::fs::symlink(target, &link_path)?;
+    fs::rename(link_path, path)
+}

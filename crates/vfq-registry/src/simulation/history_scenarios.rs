@@ -1,0 +1,144 @@
+//! Scenarios in which nodes lack blocks of the archive.
+
+use std::sync::Arc;
+
+use super::checker::Violation;
+use super::cluster::Cluster;
+use super::host::Host;
+use crate::NodeStatus;
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, BlockStore};
+use crate::node::STALL_TIMEOUT_MS;
+use crate::storage::memory_disk::Files;
+use crate::storage::wal::WAL_FILE_NAME;
+
+const STREAM_PREFIXES: [&str; 3] = ["entries", "offsets", "tiles"];
+
+fn get_status(cluster: &Cluster, index: usize) -> NodeStatus {
+    cluster.hosts[index].node.as_ref().unwrap().get_status()
+}
+
+/// Adds at least one block to each of the streams of [`STREAM_PREFIXES`].
+fn extend_history(cluster: &mut Cluster) -> Result<(), Violation> {
+    let expected_size = cluster.checker.get_latest_size() + 1_500;
+    while cluster.checker.get_latest_size() < expected_size {
+        cluster.wait_for_service()?;
+    }
+    Ok(())
+}
+
+fn edit_files(host: &Host, edit: impl FnOnce(&mut Files)) {
+    let mut files = host.disk.copy_files();
+    edit(&mut files);
+    host.disk.restore_files(files);
+}
+
+#[test]
+fn wiped_node_completes_a_majority_before_it_has_any_block() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(10, 3)?;
+    extend_history(&mut cluster)?;
+    cluster.network.drops_blocks = true;
+    cluster.restore_disk(0, Files::new());
+    cluster.wait_for_service()?;
+    cluster.kill_node(1);
+    cluster.wait_for_service()?;
+    let missing_count = get_status(&cluster, 0).missing_block_count;
+    assert!(missing_count > 100, "{missing_count}");
+
+    cluster.cut_power(0);
+    cluster.start_node(0);
+    assert_eq!(get_status(&cluster, 0).missing_block_count, missing_count);
+    cluster.check_after_faults()
+}
+
+/// Only node 0 has the newest Raft entries. The others have the blocks of these entries, but no
+/// longer know that.
+#[test]
+fn recovers_when_the_only_current_node_has_lost_block_files() -> Result<(), Violation> {
+    for stream_mask in 1..1 << STREAM_PREFIXES.len() {
+        let mut cluster = Cluster::start(11, 5)?;
+        extend_history(&mut cluster)?;
+        let backups: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_files()).collect();
+        extend_history(&mut cluster)?;
+        let workload = cluster.workload.take();
+        cluster.run_for(500)?;
+        for (index, backup) in backups.iter().enumerate() {
+            // A restart writes a snapshot, after which no replay recreates a block.
+            cluster.kill_node(index);
+            cluster.start_node(index);
+            cluster.kill_node(index);
+            let is_lost = |name: &str| {
+                (0..)
+                    .zip(STREAM_PREFIXES)
+                    .any(|(bit, prefix)| stream_mask >> bit & 1 == 1 && name.starts_with(prefix))
+            };
+            edit_files(&cluster.hosts[index], |files| match index {
+                0 => files.retain(|name, _| !is_lost(name)),
+                _ => drop(files.insert(WAL_FILE_NAME.into(), backup[WAL_FILE_NAME].clone())),
+            });
+        }
+        println!("stream_mask {stream_mask}");
+        cluster.workload = workload;
+        cluster.check_after_faults()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn single_node_rebuilds_its_tiles_and_offsets() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(12, 1)?;
+    extend_history(&mut cluster)?;
+    cluster.cut_power(0);
+    edit_files(&cluster.hosts[0], |files| {
+        files.retain(|name, _| name == WAL_FILE_NAME || name.starts_with("entries"))
+    });
+    cluster.check_after_faults()
+}
+
+#[test]
+fn never_serves_blocks_of_another_history_that_a_snapshot_has_skipped() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(13, 3)?;
+    extend_history(&mut cluster)?;
+    let head = cluster.hosts[1].latest_log.as_ref().unwrap().archive.head.clone();
+    cluster.cut_power(0);
+    cluster.hosts[0].disk = Arc::default();
+    let store = BlockStore::new(cluster.hosts[0].disk.clone());
+    for stream in head.list_streams() {
+        let blocks = vec![[7; BLOCK_SIZE_BYTES]; head.get_block_count(stream) as usize];
+        store.write_blocks(BlockId { stream, index: 0 }, &blocks).unwrap();
+    }
+    store.sync().unwrap();
+    cluster.network.drops_blocks = true;
+    for _ in 0..2 {
+        cluster.kill_node(0);
+        cluster.start_node(0);
+        cluster.wait_for_service()?;
+        cluster.run_for(10_000)?;
+        let archive = &cluster.hosts[0].latest_log.as_ref().unwrap().archive;
+        assert!(
+            archive.read_hashes(0, 256..512).is_err() && archive.read_bundle(256..512).is_err()
+        );
+    }
+    cluster.check_after_faults()
+}
+
+#[test]
+fn every_node_without_checkpoints_reports_a_problem() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(14, 5)?;
+    extend_history(&mut cluster)?;
+    cluster.cut_power(0);
+    extend_history(&mut cluster)?;
+    // No node can tell whether the log of node 0 is a prefix of its own.
+    for index in 1..5 {
+        cluster.kill_node(index);
+        edit_files(&cluster.hosts[index], |files| files.retain(|name, _| name == WAL_FILE_NAME));
+    }
+    cluster.end_faults();
+    cluster.run_for(2 * STALL_TIMEOUT_MS)?;
+    assert!(get_status(&cluster, 0).problem.unwrap().contains("waits for the log of node"));
+    assert_eq!(get_status(&cluster, 1).problem, None);
+
+    cluster.isolate_nodes(&[1, 2]);
+    cluster.run_for(2 * STALL_TIMEOUT_MS)?;
+    assert!(get_status(&cluster, 1).problem.unwrap().contains("no leader is elected"));
+    Ok(())
+}
