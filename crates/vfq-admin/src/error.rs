@@ -50,9 +50,17 @@ pub enum AdminError {
     #[error("the previous replacement is not logged yet; repeat its command without --offline")]
     KeySetNotLogged,
     #[error(
-        "the registry's checkpoint has size {size}, but the steward has seen size {known_size}"
+        "the registry's checkpoint has size {size}, but the steward has seen size {known_size}; \
+         if a disaster has cost it entries, run `vfq steward recover`"
     )]
     RolledBack { size: u64, known_size: u64 },
+    #[error(
+        "the log lacks the latest enrollment of {0:?}; if a disaster has cost it entries, run \
+         `vfq steward recover`"
+    )]
+    LostEnrollment(String),
+    #[error("the registry serves nobody else until the steward runs `vfq steward recover`")]
+    EpochClosed,
     #[error(transparent)]
     KeySet(#[from] KeySetError),
     #[error(transparent)]

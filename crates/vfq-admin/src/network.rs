@@ -13,7 +13,7 @@ use vfq_core::state::RegistryState;
 use vfq_files::{FileError, FileFormat};
 use vfq_verify::Trust;
 
-use crate::{AdminError, Change, Enrollment, Membership, RosterRow};
+use crate::{AdminError, Change, Membership, RosterRow};
 
 /// The name of the network file in the steward's directory, and of each party's copy.
 pub const NETWORK_FILE: &str = "network.vfq";
@@ -100,7 +100,16 @@ impl Network {
     pub fn build_trust(&self) -> Trust {
         let Genesis { origin, steward_key, .. } = &self.genesis.body;
         let key_set_end_indexes = self.key_set_end_indexes.clone();
-        Trust { key_set_end_indexes, ..Trust::new(origin, *steward_key) }
+        Trust {
+            key_set_end_indexes,
+            epoch: self.key_set.body.epoch.number,
+            ..Trust::new(origin, *steward_key)
+        }
+    }
+
+    /// Returns whether the registry waits for [`Steward::recover_network`](crate::Steward::recover_network).
+    pub fn is_epoch_closed(&self) -> bool {
+        self.key_set.body.epoch.is_closed
     }
 
     pub(crate) fn read_signed(path: &Path) -> Result<Signed<Self>, FileError> {
@@ -120,8 +129,8 @@ impl Network {
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
-        self.key_set_end_indexes
-            .resize(logged_set.body.sequence as usize, state.catalog().key_set_index());
+        let sequence = logged_set.body.sequence.max(self.get_logged_sequence());
+        self.key_set_end_indexes.resize(sequence as usize, state.catalog().key_set_index());
         if logged_set.body.sequence >= self.key_set.body.sequence {
             self.key_set = logged_set.clone();
         }
@@ -131,10 +140,21 @@ impl Network {
                 node.party.public_key = key.public_key;
                 node
             });
-        let members = state.members().map(|record| record.enrollment.body.clone().into());
-        let owners = state.owners().map(|record| record.enrollment.body.clone().into());
-        let enrollments: Vec<Enrollment> = nodes.chain(members).chain(owners).collect();
-        enrollments.into_iter().for_each(|enrollment| self.membership.insert(enrollment));
+        Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
+        self.membership.adopt_enrollments(state);
+    }
+
+    /// Extends the range of a replaced key set to `size`, so that answers at checkpoints that the
+    /// log has lost stay verifiable.
+    pub(crate) fn accept_abandoned_checkpoints(&mut self, sequence: u32, size: u64) {
+        if let Some(end_index) = self.key_set_end_indexes.get_mut(sequence as usize) {
+            *end_index = size.max(*end_index);
+        }
+    }
+
+    /// Returns the sequence of the key set at `checkpoint_size`.
+    pub(crate) fn get_logged_sequence(&self) -> u32 {
+        self.key_set_end_indexes.len() as u32
     }
 }
 

@@ -12,7 +12,7 @@ use vfq_core::state::RegistryState;
 use vfq_core::sync::SealedState;
 use vfq_net::RegistryClient;
 use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_verify::{Trust, verify_receipt, verify_sealed_state};
+use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
 use crate::{AdminError, Network};
 
@@ -31,6 +31,17 @@ impl RegistrySession {
     pub fn new(network: &Network, steward_key: &SecretKey) -> Self {
         let client = RegistryClient::new(&network.membership.list_registry_nodes(), steward_key);
         Self { client, trust: network.build_trust(), known_size: network.checkpoint_size }
+    }
+
+    /// Accepts a log that is shorter than the steward has seen it.
+    pub fn accept_rollback(&mut self) {
+        self.known_size = 0;
+    }
+
+    /// Returns whether the registry reports that the log of `tree_size` leaves has `checkpoint`.
+    pub async fn has_checkpoint(&self, checkpoint: &VerifiedCheckpoint, tree_size: u64) -> bool {
+        let proof = self.client.prove_consistency(checkpoint.size(), tree_size).await;
+        proof.is_ok_and(|proof| proof.root == checkpoint.root())
     }
 
     /// Returns the leader's verified state, which includes every write of this steward.

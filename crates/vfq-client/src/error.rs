@@ -38,6 +38,11 @@ pub enum QueryError {
         "no coordinator has a checkpoint that matches the trust file's origin and steward_key: {0}"
     )]
     UntrustedNetwork(String),
+    #[error(
+        "a disaster has cost the registry entries that this session had seen, and the steward has \
+         started epoch {0}; to accept that, run `vfq party join` with the current network file"
+    )]
+    NewEpoch(u32),
     #[error("the registry rejected the write: {0}")]
     Rejected(Rejection),
     #[error("the registry has forked, so the session has stopped: {evidence}{}", describe_path(.path))]
@@ -80,9 +85,10 @@ impl QueryError {
                 ErrorKind::Usage
             }
             Self::Refused { .. } => ErrorKind::Refused,
-            Self::InvalidAnswer(_) | Self::UntrustedNetwork(_) | Self::Fork { .. } => {
-                ErrorKind::Verification
-            }
+            Self::InvalidAnswer(_)
+            | Self::UntrustedNetwork(_)
+            | Self::NewEpoch(_)
+            | Self::Fork { .. } => ErrorKind::Verification,
             Self::Unavailable(_) | Self::Overloaded(_) => ErrorKind::Unavailable,
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
@@ -219,18 +220,27 @@ impl Synchronizer {
         ask_any_coordinator(&table, "no consistency proof", timeouts, attempt).await
     }
 
+    /// The analyst has accepted that the checkpoints of earlier epochs may be lost.
+    fn is_current_epoch(&self, checkpoint: &SignedCheckpoint) -> bool {
+        checkpoint.epoch_number() >= self.trust.epoch
+    }
+
     /// Returns `known`, or else the stored state. Fails if any process has stored fork evidence.
     async fn read_session_file(
         &self,
         mut known: Option<VerifiedState>,
     ) -> Result<Option<VerifiedState>, QueryError> {
         let Some(file) = &self.file else { return Ok(known) };
-        if let Some(evidence) = file.read_evidence()? {
+        if let Some(evidence) = file.read_evidence()?
+            && self.is_current_epoch(&evidence.shorter)
+            && self.is_current_epoch(&evidence.longer)
+        {
             self.fork.get_or_init(|| (Box::new(evidence), Some(file.get_evidence_path())));
             self.check_history()?;
         }
         if known.is_none()
             && let Some(stored) = file.read_state().await?
+            && self.is_current_epoch(&stored.checkpoint.signed)
         {
             known = VerifiedState::restore(&self.trust, &stored)
                 .inspect(|state| self.coordinators.update_table(state))
@@ -250,7 +260,9 @@ impl Synchronizer {
         let checkpoint = snapshot.state.checkpoint();
         let mut expected = known.map(|known| known.checkpoint().body().clone());
         while let Some(stored) = file.replace_checkpoint(expected, &snapshot.state).await {
-            if let Ok(other) = VerifiedCheckpoint::verify(&self.trust, &stored) {
+            if let Ok(other) = VerifiedCheckpoint::verify(&self.trust, &stored)
+                && self.is_current_epoch(&stored)
+            {
                 self.verify_consistency([checkpoint, &other]).await?;
                 if other.size() >= checkpoint.size() {
                     break;
@@ -316,7 +328,12 @@ impl Synchronizer {
         stats.bytes += size_bytes as u64;
         stats.cpu_time += cpu_time;
         match verified {
-            Ok(state) => Ok(state),
+            Ok(state) if self.is_current_epoch(state.checkpoint().signed()) => Ok(state),
+            Ok(_) => Err(QueryError::Unavailable(format!(
+                "the checkpoint precedes epoch {}",
+                self.trust.epoch
+            ))),
+            Err(SyncError::NewEpoch(number)) => Err(QueryError::NewEpoch(number)),
             Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
             Err(SyncError::Checkpoint(
                 error @ (CheckpointError::WrongOrigin { .. } | CheckpointError::InvalidSignature),

@@ -150,6 +150,12 @@ impl Coordinator {
         self.backend.mirror.wait_for_size(1).await;
     }
 
+    /// Waits until a new epoch has abandoned the history that the coordinator follows. It serves
+    /// nobody from then on, and the caller must start another in its place.
+    pub async fn wait_for_new_epoch(&self) {
+        self.backend.mirror.abandonment.cancelled().await;
+    }
+
     /// Returns the coordinator's current condition.
     pub fn get_status(&self) -> CoordinatorStatus {
         let Backend { mirror, fan_out, .. } = &*self.backend;

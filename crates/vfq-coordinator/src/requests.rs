@@ -209,7 +209,7 @@ impl RequestHandler {
         let checkpoint = async {
             match nonce {
                 Some(nonce) => self.backend.nonces.seal_nonce(nonce).await,
-                None => Some((self.backend.mirror.wait_for_size(known_size).await, None)),
+                None => Some((self.backend.mirror.wait_for_client_size(known_size).await, None)),
             }
         };
         let Ok(Some((sealed, nonce_proof))) = timeout(SYNC_TIMEOUT, checkpoint).await else {
@@ -241,6 +241,9 @@ impl RequestHandler {
         nonce_proof: Option<NonceProof>,
     ) -> Result<StateUpdate, RequestError> {
         let size = sealed.checkpoint.size();
+        // The checkpoint of a later epoch tells a client that its history is abandoned.
+        let is_first_epoch = sealed.checkpoint.signed.epoch_number() == 0;
+        let known_size = if is_first_epoch { known_size } else { known_size.min(size) };
         if known_size > size {
             let reason = format!("known_size {known_size} exceeds the registry's size {size}");
             return Err(RequestError::Invalid(reason));

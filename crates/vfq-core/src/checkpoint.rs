@@ -10,6 +10,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::epoch::Epoch;
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signature, Signed};
@@ -57,13 +58,17 @@ pub struct VerifierKey {
 ///
 /// A set signs the checkpoints from the entry that installs it to the entry that installs the next.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RegistryKeySet {
-    /// The number of earlier sets.
+    /// The number of earlier sets, including any that the log has lost.
     pub sequence: u32,
     /// The lowest log index at which the set can be installed: the size that the steward last saw.
     pub first_index: u64,
     /// One key for each node.
     pub keys: Vec<VerifierKey>,
+    /// The history that the set signs.
+    #[serde(default, skip_serializing_if = "Epoch::is_first")]
+    pub epoch: Epoch,
 }
 
 /// One node's signature of [`Checkpoint::to_text`].
@@ -225,8 +230,11 @@ mod tests {
         let key = SecretKey::from_seed([1; 32]);
         let keys = vec![VerifierKey { name: "node".into(), public_key: key.public_key() }];
         let network = compute_network_id("log", &key.public_key());
-        let key_set =
-            Signed::sign(RegistryKeySet { sequence: 0, first_index: 0, keys }, network, &key);
+        let key_set = Signed::sign(
+            RegistryKeySet { sequence: 0, first_index: 0, keys, epoch: Epoch::default() },
+            network,
+            &key,
+        );
         let body = Checkpoint { origin: "log".into(), size: 12, root: Hash([3; 32]) };
         let signatures = vec![NodeSignature { key_index: 0, signature: body.sign(&key) }];
         let checkpoint = SignedCheckpoint { body, key_set: key_set.clone(), signatures };

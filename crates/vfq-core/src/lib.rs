@@ -11,6 +11,7 @@ pub mod default_catalog;
 pub mod disclosure;
 pub mod encoding;
 pub mod entry;
+pub mod epoch;
 pub mod format_version;
 pub mod hash;
 pub mod ids;

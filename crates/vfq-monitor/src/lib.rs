@@ -63,8 +63,12 @@ impl Monitor {
         Self { trust, checkpoint: None, replay: Replay::default() }
     }
 
-    /// Creates a monitor that continues from the result of [`Self::get_progress`].
+    /// Creates a monitor that continues from the result of [`Self::get_progress`], or starts at the
+    /// genesis if `trust` accepts a later epoch.
     pub fn resume(trust: Trust, progress: Progress) -> Result<Self, CheckpointError> {
+        if progress.checkpoint.epoch_number() < trust.epoch {
+            return Ok(Self::new(trust));
+        }
         let checkpoint = Some(VerifiedCheckpoint::verify(&trust, &progress.checkpoint)?);
         Ok(Self { trust, checkpoint, replay: progress.replay })
     }

@@ -11,6 +11,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use vfq_core::entry::Write;
 use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
@@ -74,6 +75,8 @@ pub struct Coordinators {
     /// The index of the link that returned the last receipt.
     preferred_link: AtomicUsize,
     state: watch::Sender<Option<VerifiedOwnerState>>,
+    /// Cancelled when a new epoch has abandoned the history of `state`.
+    pub abandonment: CancellationToken,
 }
 
 struct LinkSettings {
@@ -100,6 +103,7 @@ impl Coordinators {
             links: watch::Sender::default(),
             preferred_link: AtomicUsize::new(0),
             state: watch::Sender::default(),
+            abandonment: CancellationToken::new(),
         }
     }
 
@@ -308,7 +312,19 @@ impl Coordinators {
             nonce,
         };
         let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
-        let state = VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)?;
+        // The owner also acts on receipts, so a new epoch can abandon more than `previous`.
+        let get_epoch = |state: &VerifiedOwnerState| state.checkpoint().signed().epoch_number();
+        let state = match VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)
+        {
+            Ok(state) if previous.iter().all(|known| get_epoch(known) == get_epoch(&state)) => {
+                state
+            }
+            Ok(_) | Err(SyncError::NewEpoch(_)) => {
+                self.abandonment.cancel();
+                return Err(SyncError::NewEpoch(update.checkpoint.signed.epoch_number()).into());
+            }
+            Err(error) => return Err(error.into()),
+        };
         if let Some(nonce) = &nonce {
             state.verify_nonce(nonce, update.nonce_proof.as_ref())?;
         }

@@ -63,6 +63,12 @@ impl OwnerHandle {
         wait_for_publication(&self.context, 0).await
     }
 
+    /// Waits until the steward has started a new epoch. The owner follows the registry no further,
+    /// and the caller must start another in its place.
+    pub async fn wait_for_new_epoch(&self) {
+        self.context.coordinators.abandonment.cancelled().await;
+    }
+
     /// Appends `batch` atomically, and returns once a checkpoint includes it.
     pub async fn append_rows(&self, batch: RowBatch) -> Result<Publication, OwnerError> {
         self.append_rows_once(LoadId::generate(), batch).await

@@ -44,7 +44,12 @@ pub fn sign_next_key_set(
             .public_key = public_key;
     }
     let first_index = first_index.max(current.body.first_index);
-    let next = RegistryKeySet { sequence: current.body.sequence + 1, first_index, keys };
+    let next = RegistryKeySet {
+        sequence: current.body.sequence + 1,
+        first_index,
+        keys,
+        epoch: current.body.epoch,
+    };
     let next = Signed::sign(next, genesis.network(), steward_key);
     check_key_set(&next, genesis)?;
     Ok(next)

@@ -42,6 +42,8 @@ pub struct VerifiedOwnerState {
 pub enum SyncError {
     #[error("the registry has forked: {0}")]
     Fork(Box<ForkEvidence>),
+    #[error("the steward has started epoch {0}, whose history lacks the known checkpoint")]
+    NewEpoch(u32),
     #[error("checkpoint size {size} is below the known size {known_size}")]
     Stale { size: u64, known_size: u64 },
     #[error(transparent)]
@@ -239,8 +241,11 @@ pub(crate) fn verify_extension(
     checkpoint: &VerifiedCheckpoint,
     prefix_proof: Option<&PrefixProof>,
 ) -> Result<(), SyncError> {
+    let epoch = checkpoint.signed().epoch_number();
+    let new_epoch = (epoch > known.signed().epoch_number()).then_some(SyncError::NewEpoch(epoch));
     if checkpoint.size() < known.size() {
-        return Err(SyncError::Stale { size: checkpoint.size(), known_size: known.size() });
+        let stale = SyncError::Stale { size: checkpoint.size(), known_size: known.size() };
+        return Err(new_epoch.unwrap_or(stale));
     }
     let missing_proof = ForkError::WrongPrefixSize { expected: known.size(), actual: 0 };
     let prefix_proof = prefix_proof.ok_or(missing_proof)?;
@@ -251,7 +256,7 @@ pub(crate) fn verify_extension(
         return Err(SyncError::ReplacedKeySet { sequence, known_sequence });
     }
     match ForkEvidence::detect(known, checkpoint, prefix_proof)? {
-        Some(evidence) => Err(SyncError::Fork(Box::new(evidence))),
+        Some(evidence) => Err(new_epoch.unwrap_or_else(|| SyncError::Fork(Box::new(evidence)))),
         None => Ok(()),
     }
 }

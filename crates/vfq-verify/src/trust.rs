@@ -23,6 +23,9 @@ pub struct Trust {
     /// without a session against replaced keys, and keeps earlier checkpoints valid.
     #[serde(default)]
     pub key_set_end_indexes: Vec<u64>,
+    /// The latest epoch that the holder accepts. Its sessions forget checkpoints of earlier ones.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub epoch: u32,
 }
 
 impl Trust {
@@ -33,6 +36,7 @@ impl Trust {
             steward_key,
             min_signatures: 0,
             key_set_end_indexes: Vec::new(),
+            epoch: 0,
         }
     }
 
@@ -45,4 +49,8 @@ impl Trust {
     pub fn network(&self) -> NetworkId {
         compute_network_id(&self.origin, &self.steward_key)
     }
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }

@@ -85,7 +85,9 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
     match error {
         AdminError::File(error) => classify_file_error(error),
         AdminError::Registry(_) => FailureKind::Other,
-        AdminError::WrongNetwork(_) | AdminError::RolledBack { .. } => FailureKind::Verification,
+        AdminError::WrongNetwork(_)
+        | AdminError::RolledBack { .. }
+        | AdminError::LostEnrollment(_) => FailureKind::Verification,
         AdminError::Unavailable(_) => FailureKind::Unavailable,
         _ => FailureKind::Usage,
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
+use vfq_core::state::RegistryState;
 use vfq_net::Endpoint;
 
 use crate::{DEFAULT_MAX_ROWS, Party, PartyRole};
@@ -104,6 +105,31 @@ impl Membership {
         {
             self.retired_keys.insert(previous.party.public_key, previous.party.name);
         }
+    }
+
+    /// Inserts the enrollments of `state`, except those of which it has a later one.
+    pub(crate) fn adopt_enrollments(&mut self, state: &RegistryState) {
+        let members = state.members().map(|record| record.enrollment.body.clone().into());
+        let owners = state.owners().map(|record| Enrollment::from(record.enrollment.body.clone()));
+        for enrollment in members.chain(owners) {
+            if self.get_next_sequence(&enrollment) <= enrollment.sequence + 1 {
+                self.insert(enrollment);
+            }
+        }
+    }
+
+    /// Returns each enrollment that `state` lacks, with the first sequence that it lacks.
+    pub(crate) fn list_unlogged(&self, state: &RegistryState) -> Vec<(&Enrollment, u32)> {
+        let mut logged = Self::default();
+        logged.adopt_enrollments(state);
+        let parties = self.iter().filter(|enrollment| !enrollment.is_registry_node());
+        let sequences =
+            parties.map(|enrollment| (enrollment, logged.get_next_sequence(enrollment)));
+        sequences.filter(|(enrollment, next)| *next <= enrollment.sequence).collect()
+    }
+
+    fn get_next_sequence(&self, Enrollment { party, id, .. }: &Enrollment) -> u32 {
+        self.enrollments.get(&((&party.role).into(), *id)).map_or(0, |known| known.sequence + 1)
     }
 
     fn get_next_id(&self, role: &PartyRole) -> u32 {

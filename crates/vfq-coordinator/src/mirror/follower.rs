@@ -21,7 +21,9 @@ use vfq_core::state::{RegistryState, ReplayError};
 use vfq_core::sync::{SealedCheckpoint, SealedState};
 use vfq_net::protocol::{Request, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
-use vfq_verify::{SyncError, Trust, verify_sealed_state};
+use vfq_verify::{
+    ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_sealed_state,
+};
 
 use super::{Mirror, RoundEntry};
 use crate::limits::FOLLOW_TIMEOUT;
@@ -30,6 +32,9 @@ use crate::limits::FOLLOW_TIMEOUT;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The shortest interval between two attempts that reports of lag cause.
 const LAG_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The delay before a node with another history is asked for its state again.
+const FORK_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 enum FollowError {
@@ -45,18 +50,25 @@ enum FollowError {
     Verification(#[from] SyncError),
     #[error("the log does not match the checkpoint of size {0}")]
     LogMismatch(u64),
+    #[error(transparent)]
+    Consistency(#[from] ForkError),
+    #[error(
+        "{0}; if a disaster recovery has lost entries, the steward must run `vfq steward recover`"
+    )]
+    Fork(Box<ForkEvidence>),
 }
 
 /// Publishes the registry's checkpoints to `mirror` until the future is dropped.
 pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trust: Trust) {
-    let mut idle_links: VecDeque<&Link> = registry.links().iter().collect();
+    // Each link, and whether its next feed may resume from the mirror's state.
+    let mut idle_links: VecDeque<_> = registry.links().iter().map(|link| (link, true)).collect();
     // A random first node spreads the coordinators over the registry.
     idle_links.rotate_left(rand::random_range(0..registry.links().len()));
     let mut feeds = FuturesUnordered::new();
-    let (mut is_outage_reported, mut may_resume) = (false, true);
+    let mut is_outage_reported = false;
     loop {
-        if let Some(link) = idle_links.pop_front() {
-            let feed = follow_node(&mirror, link, &trust, std::mem::replace(&mut may_resume, true));
+        if let Some((link, may_resume)) = idle_links.pop_front() {
+            let feed = follow_node(&mirror, link, &trust, may_resume);
             feeds.push(feed.map(move |Err(error)| (link, error)));
         }
         let start_time = Instant::now();
@@ -64,11 +76,10 @@ pub async fn follow_registry(mirror: Arc<Mirror>, registry: RegistryClient, trus
         while !feeds.is_empty() {
             tokio::select! {
                 Some((link, error)) = feeds.next() => {
-                    idle_links.push_back(link);
                     let is_outage = mirror.get_age() > 2 * FOLLOW_TIMEOUT;
                     let is_invalid = !matches!(error, FollowError::Link(_) | FollowError::Superseded);
-                    // The fault may be in a part of the mirror's state that no checkpoint seals.
-                    may_resume &= !is_invalid;
+                    // The mirror may be at fault: in its history, or in state that no checkpoint seals.
+                    idle_links.push_back((link, !is_invalid));
                     if is_invalid || (is_outage && !is_outage_reported) {
                         let address = &link.endpoint().address;
                         tracing::warn!(address, %error, "cannot follow the registry node");
@@ -122,12 +133,16 @@ async fn follow_node(
     loop {
         match (responses.receive_response().await?, &mut replica) {
             (Response::Snapshot { checkpoint, state, frontier }, replica) => {
+                check_history(mirror, link, trust, &checkpoint.signed).await?;
                 let replica = replica.insert(start_replica(*state, &frontier));
                 replica.publish_checkpoint(*checkpoint, &frontier, &[], Vec::new())?;
             }
             (Response::RoundContent(content), Some(replica)) => {
                 let manifest = content.to_manifest();
                 replica.rounds.insert(manifest.compute_digest(), (content, manifest));
+            }
+            (Response::Entries { leaves, checkpoint }, _) if leaves.is_empty() => {
+                check_history(mirror, link, trust, &checkpoint).await?;
             }
             (Response::Entries { leaves, checkpoint }, Some(replica)) => {
                 if !replica.apply_leaves(&leaves, *checkpoint)? {
@@ -137,6 +152,36 @@ async fn follow_node(
             _ => return Err(LinkError::UnexpectedResponse.into()),
         }
     }
+}
+
+/// Fails if `checkpoint` is ahead of the mirror, in size or in epoch, and does not extend it.
+async fn check_history(
+    mirror: &Mirror,
+    link: &Link,
+    trust: &Trust,
+    checkpoint: &SignedCheckpoint,
+) -> Result<(), FollowError> {
+    let Some(latest) = mirror.get_latest() else { return Ok(()) };
+    let verify = |signed| VerifiedCheckpoint::verify(trust, signed).map_err(SyncError::from);
+    let (known, next) = (verify(&latest.checkpoint.signed)?, verify(checkpoint)?);
+    let mut evidence = None;
+    if next.size() > known.size() {
+        let request = Request::ProveConsistency { old_size: known.size(), new_size: next.size() };
+        let Response::Consistency(proof) = link.call(request).await? else {
+            return Err(LinkError::UnexpectedResponse.into());
+        };
+        evidence = ForkEvidence::detect(&known, &next, &proof)?;
+        if evidence.is_none() {
+            return Ok(());
+        }
+    }
+    if checkpoint.epoch_number() > known.signed().epoch_number() {
+        mirror.abandonment.cancel();
+        return Err(SyncError::NewEpoch(checkpoint.epoch_number()).into());
+    }
+    let Some(evidence) = evidence else { return Ok(()) };
+    tokio::time::sleep(FORK_RETRY_DELAY).await;
+    Err(FollowError::Fork(Box::new(evidence)))
 }
 
 /// The state and the end of the log according to one node.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 pub use follower::{follow_key_set, follow_registry};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
+use tokio_util::sync::CancellationToken;
 use vfq_core::entry::ChallengeAnswer;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
@@ -17,7 +18,7 @@ use vfq_core::round::{EntryProof, Manifest, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{PrefixProof, SealedState};
 
-use crate::limits::{LOG_WINDOW_LEAVES, MAX_CHALLENGE_ANSWER_BYTES};
+use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MAX_CHALLENGE_ANSWER_BYTES};
 
 /// The number of checkpoints by which a subscriber may fall behind without missing one.
 const SUBSCRIPTION_CAPACITY: usize = 16;
@@ -31,6 +32,8 @@ pub struct Mirror {
     log: RwLock<MerkleWindow<LogHasher>>,
     challenge_answers: Mutex<ChallengeAnswers>,
     lag_reports: Notify,
+    /// Cancelled when a new epoch has abandoned the mirror's history.
+    pub abandonment: CancellationToken,
     round_events: mpsc::UnboundedSender<RoundEvents>,
 }
 
@@ -70,6 +73,7 @@ impl Mirror {
             log: RwLock::default(),
             challenge_answers: Mutex::default(),
             lag_reports: Notify::new(),
+            abandonment: CancellationToken::new(),
             round_events,
         };
         (Arc::new(mirror), receiver)
@@ -100,6 +104,16 @@ impl Mirror {
             }
             latest.changed().await.expect("self holds the sender");
         }
+    }
+
+    /// [`Self::wait_for_size`] for a size that a client has seen. After the first epoch that size may
+    /// belong to an abandoned history, so the result can be smaller.
+    pub async fn wait_for_client_size(&self, size: u64) -> Arc<SealedState> {
+        if self.wait_for_size(0).await.checkpoint.signed.epoch_number() == 0 {
+            return self.wait_for_size(size).await;
+        }
+        let _ = tokio::time::timeout(FOLLOW_TIMEOUT, self.wait_for_size(size)).await;
+        self.wait_for_size(0).await
     }
 
     /// Returns a receiver of every later checkpoint.

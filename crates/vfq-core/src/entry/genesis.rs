@@ -79,7 +79,12 @@ impl Genesis {
     /// Creates a genesis with the base schema, the default catalog and limits, and no members.
     pub fn new(origin: &str, steward_key: &SecretKey, registry_keys: Vec<VerifierKey>) -> Self {
         let network = compute_network_id(origin, &steward_key.public_key());
-        let key_set = RegistryKeySet { sequence: 0, first_index: 0, keys: registry_keys };
+        let key_set = RegistryKeySet {
+            sequence: 0,
+            first_index: 0,
+            keys: registry_keys,
+            epoch: Default::default(),
+        };
         Self {
             format_version: FormatVersion::CURRENT,
             origin: origin.to_owned(),

@@ -95,7 +95,13 @@ impl RegistryState {
             return Ok(Admission::Repeated(self.catalog.key_set_index()));
         }
         let (current, next) = (&self.catalog.key_set().body, &key_set.body);
-        self.check_key_set(next, u64::from(current.sequence) + 1)?;
+        if next.epoch < current.epoch {
+            return Err(Rejection::Malformed("a key set cannot return to an earlier epoch".into()));
+        }
+        // A disaster may have cost the log some key sets.
+        let may_skip = next.epoch > current.epoch || next.epoch.is_closed;
+        let claimed_sequence = if may_skip { next.sequence.into() } else { 0 };
+        self.check_key_set(next, (u64::from(current.sequence) + 1).max(claimed_sequence))?;
         // A key's index is its node's identifier in consensus, whose membership is fixed.
         check_sequence("key count", next.keys.len() as u64, current.keys.len() as u64)?;
         for (index, key) in (0..).zip(&next.keys) {

@@ -189,6 +189,7 @@ impl Node {
                 )
             });
         }
+        status.steward_action = self.find_steward_action();
         status
     }
 
@@ -338,6 +339,19 @@ impl Node {
 
     fn get_logged_key_set(&self) -> Option<&Signed<RegistryKeySet>> {
         Some(self.incarnation.as_ref().ok()?.store.machine.state.catalog().key_set())
+    }
+
+    fn find_steward_action(&self) -> Option<String> {
+        let state = &self.incarnation.as_ref().ok()?.store.machine.state;
+        let is_serving = self.checkpoint_tick > 0;
+        let reason = if state.catalog().key_set().body.epoch.is_closed {
+            "the registry serves no coordinator after the replacement of a majority"
+        } else if is_serving && self.key_set.body.first_index > state.tree_size() {
+            "the log is shorter than the steward has seen it, so its key set cannot be logged"
+        } else {
+            return None;
+        };
+        Some(format!("{reason}; the steward must run `vfq steward recover`"))
     }
 
     fn adopt_logged_key_set(&mut self, environment: &mut dyn Environment) {

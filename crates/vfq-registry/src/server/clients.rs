@@ -59,7 +59,11 @@ pub(super) fn accept_clients(
 }
 
 fn authorize_client(log: Option<&SealedLog>, client_key: &PublicKey) -> Result<(), Refusal> {
-    match log.ok_or(Refusal::NotReady)?.sealed.state.find_principal(client_key) {
+    let state = &log.ok_or(Refusal::NotReady)?.sealed.state;
+    match state.find_principal(client_key) {
+        Some(Principal::Coordinator(_)) if state.catalog().key_set().body.epoch.is_closed => {
+            Err(Refusal::NotReady)
+        }
         Some(Principal::Coordinator(_) | Principal::Steward) => Ok(()),
         _ => Err(Refusal::NotEnrolled),
     }
@@ -186,6 +190,10 @@ async fn send_feed(
                 checkpoint: Box::new(log.get_checkpoint().clone()),
             });
             sent_size = log.get_size();
+        } else if log.get_size() < sent_size && log.get_checkpoint().epoch_number() > 0 {
+            // The reader may follow a history that this epoch has abandoned.
+            let checkpoint = Box::new(log.get_checkpoint().clone());
+            responder.send(Response::Entries { leaves: Vec::new(), checkpoint });
         }
         let Ok(next_log) = checkpoints.recv().await else { break };
         log = next_log;

@@ -161,6 +161,11 @@ impl ServerEnvironment {
         {
             tracing::error!(role = ?status.role, "{problem}");
         }
+        if let Some(action) = &status.steward_action
+            && status.steward_action != self.status.borrow().steward_action
+        {
+            tracing::error!("{action}");
+        }
         replace_if_changed(&self.status, &status);
         replace_if_changed(&self.key_set, node.get_key_set());
     }

@@ -50,9 +50,9 @@ fn flip_bit_in_every_file(node: &TestNode) {
     for entry in node.config.data_directory.read_dir().unwrap() {
         let file =
             std::fs::File::options().read(true).write(true).open(entry.unwrap().path()).unwrap();
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, 100).unwrap();
-        file.write_all_at(&[byte[0] ^ 4], 100).unwrap();
+        let (mut byte, offset) = ([0], 100.min(file.metadata().unwrap().len() - 1));
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
     }
 }
 

@@ -28,14 +28,23 @@ impl CoordinatorCommand {
 
 async fn run_coordinator(config: CoordinatorConfig) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
+    while serve_epoch(config.clone(), &monitoring).await? {}
+    Ok(())
+}
+
+/// Returns whether a new epoch, and not a signal, has stopped the coordinator.
+async fn serve_epoch(config: CoordinatorConfig, monitoring: &Monitoring) -> CommandResult<bool> {
     let result = Coordinator::start(config, CoordinatorOptions::default()).await;
     let coordinator = result.map_err(|error| match error {
         CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");
-    monitoring.serve_until_signal(&coordinator).await?;
-    coordinator.drain_requests().await;
+    let has_new_epoch =
+        monitoring.serve_until_new_epoch(&coordinator, coordinator.wait_for_new_epoch()).await?;
+    if !has_new_epoch {
+        coordinator.drain_requests().await;
+    }
     coordinator.shutdown().await;
-    Ok(())
+    Ok(has_new_epoch)
 }

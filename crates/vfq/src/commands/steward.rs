@@ -56,6 +56,12 @@ pub enum StewardCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// After the registry has lost entries: restore membership, report the loss, and start a new epoch
+    Recover {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// List all parties, and the network ID. As CSV, the list is a roster
     List {
         /// The steward's configuration
@@ -115,12 +121,29 @@ impl StewardCommand {
             }
             Self::Rotate { change, rosters, reinstate, offline } => {
                 let rows = rosters.read_rows()?;
-                change.apply_plan(offline, |membership| membership.plan_rotations(&rows, reinstate))
+                let is_closed = || {
+                    Ok::<_, Failure>(
+                        !change.dry_run
+                            && Steward::open(&change.config)?.network().is_epoch_closed(),
+                    )
+                };
+                // Repeating an offline replacement online completes it.
+                if !offline && is_closed()? {
+                    block_on(recover_network(&mut Steward::open(&change.config)?))?;
+                }
+                change.apply_plan(offline, |membership| {
+                    membership.plan_rotations(&rows, reinstate)
+                })?;
+                if is_closed()? {
+                    print_notice("once the new nodes are ready, run `vfq steward recover`");
+                }
+                Ok(())
             }
             Self::Revoke { change, names } => {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
             Self::Upgrade { config } => block_on(upgrade_network(&config)),
+            Self::Recover { config } => block_on(recover_network(&mut Steward::open(&config)?)),
             Self::List { config, format } => block_on(async {
                 let mut steward = Steward::open(&config)?;
                 steward.connect().await?;
@@ -196,6 +219,10 @@ impl RosterArguments {
         notices.iter().for_each(|notice| print_notice(notice));
         Ok(rows)
     }
+}
+
+async fn recover_network(steward: &mut Steward) -> CommandResult {
+    Ok(write!(stdout(), "{}", steward.recover_network().await?)?)
 }
 
 async fn upgrade_network(config_file: &Path) -> CommandResult {

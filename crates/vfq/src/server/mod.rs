@@ -23,7 +23,7 @@ const BUCKET_BOUNDS_SECONDS: [f64; 11] =
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Serves `/metrics`, `/healthz` and `/readyz`, if the server's configuration has an address.
-pub struct Monitoring(Option<(TcpListener, PrometheusHandle)>);
+pub struct Monitoring(Option<(std::net::TcpListener, PrometheusHandle)>);
 
 impl Monitoring {
     /// Binds `address` and starts to record metrics. Call it once, before the server starts.
@@ -33,23 +33,41 @@ impl Monitoring {
             .with_context(|| format!("cannot listen on metrics_listen_address {address}"))?;
         tracing::info!(address = %listener.local_addr()?, "serving metrics");
         let builder = PrometheusBuilder::new().set_buckets(&BUCKET_BOUNDS_SECONDS)?;
-        Ok(Self(Some((listener, builder.install_recorder()?))))
+        Ok(Self(Some((listener.into_std()?, builder.install_recorder()?))))
     }
 
-    /// Reports on `server` until SIGINT or SIGTERM, and then closes the port.
-    pub async fn serve_until_signal(self, server: &impl Probe) -> CommandResult {
+    /// Reports on `server` until SIGINT or SIGTERM.
+    pub async fn serve_until_signal(&self, server: &impl Probe) -> CommandResult {
         tokio::select! {
             // The signal handler is installed before the first request is answered.
             biased;
             result = wait_for_shutdown_signal() => result?,
-            never = self.serve_endpoints(server) => match never {},
+            result = self.serve_endpoints(server) => match result? {},
         }
         tracing::info!("shutting down");
         Ok(())
     }
 
-    async fn serve_endpoints(self, server: &impl Probe) -> Infallible {
-        let Some((listener, metrics)) = self.0 else { return pending().await };
+    /// [`Self::serve_until_signal`] that returns `true` if `new_epoch` ends first. The caller then
+    /// restarts the server, so that nothing it has derived from the abandoned history remains.
+    pub async fn serve_until_new_epoch(
+        &self,
+        server: &impl Probe,
+        new_epoch: impl Future<Output = ()>,
+    ) -> CommandResult<bool> {
+        tokio::select! {
+            biased;
+            result = self.serve_until_signal(server) => result.map(|()| false),
+            () = new_epoch => {
+                tracing::warn!("restarting, because the steward has started a new epoch");
+                Ok(true)
+            }
+        }
+    }
+
+    async fn serve_endpoints(&self, server: &impl Probe) -> std::io::Result<Infallible> {
+        let Some((listener, metrics)) = &self.0 else { return pending().await };
+        let listener = TcpListener::from_std(listener.try_clone()?)?;
         server.describe_metrics();
         metrics_process::Collector::default().describe();
         describe_gauge!("vfq_build_info", "The version of the program.");
@@ -60,10 +78,10 @@ impl Monitoring {
                 metrics.run_upkeep();
             }
         };
-        let requests = serve_http(listener, |path| ready(answer_request(&path, server, &metrics)));
+        let requests = serve_http(listener, |path| ready(answer_request(&path, server, metrics)));
         tokio::select! {
-            never = requests => never,
-            never = upkeep => never,
+            never = requests => Ok(never),
+            never = upkeep => Ok(never),
         }
     }
 }

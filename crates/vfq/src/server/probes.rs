@@ -53,7 +53,9 @@ impl Probe for Registry {
             (
                 "vfq_registry_needs_operator",
                 "Whether the node cannot continue by itself.",
-                has_role(NodeRole::NeedsOperator),
+                f64::from(
+                    status.role == NodeRole::NeedsOperator || status.steward_action.is_some(),
+                ),
             ),
             (
                 "vfq_registry_damaged_blocks",

@@ -132,6 +132,12 @@ impl PublishArguments {
 
 async fn run_owner(config: OwnerConfig) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
+    while serve_epoch(config.clone(), &monitoring).await? {}
+    Ok(())
+}
+
+/// Returns whether a new epoch, and not a signal, has stopped the owner.
+async fn serve_epoch(config: OwnerConfig, monitoring: &Monitoring) -> CommandResult<bool> {
     let owner = start_owner(config, OwnerOptions::default()).await.map_err(classify_error)?;
     let starting_owner = owner.clone();
     tokio::spawn(async move {
@@ -139,9 +145,10 @@ async fn run_owner(config: OwnerConfig) -> CommandResult {
             tracing::info!("ready: {}", describe_publication(&publication));
         }
     });
-    monitoring.serve_until_signal(&owner).await?;
+    let has_new_epoch =
+        monitoring.serve_until_new_epoch(&owner, owner.wait_for_new_epoch()).await?;
     owner.shutdown().await;
-    Ok(())
+    Ok(has_new_epoch)
 }
 
 fn describe_publication(publication: &Publication) -> String {

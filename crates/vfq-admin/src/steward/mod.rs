@@ -1,12 +1,14 @@
 //! Applies the steward's changes to the log and to the network file.
 
+mod recovery;
+
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use vfq_client::ClientConfig;
 use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_core::keys::SecretKey;
+use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::state::RegistryState;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_registry::sign_next_key_set;
@@ -55,6 +57,12 @@ impl Steward {
     pub async fn connect(&mut self) -> Result<(), AdminError> {
         let session = RegistrySession::new(&self.network, &self.key);
         let state = session.fetch_state().await?;
+        if state.catalog().key_set().body.epoch.is_closed {
+            return Err(AdminError::EpochClosed);
+        }
+        if let Some((enrollment, _)) = self.network.membership.list_unlogged(&state).first() {
+            return Err(AdminError::LostEnrollment(enrollment.party.name.clone()));
+        }
         self.network.adopt_state(&state);
         self.registry = Some((session, state));
         Ok(())
@@ -122,6 +130,7 @@ impl Steward {
     }
 
     fn change_registry_nodes(&mut self, changes: &[Change]) -> Result<(), AdminError> {
+        let is_logged = self.network.key_set.body.sequence == self.network.get_logged_sequence();
         let Network { genesis, key_set, checkpoint_size, membership, .. } = &mut self.network;
         let mut new_keys = Vec::new();
         for Change { kind, enrollment } in changes {
@@ -144,6 +153,15 @@ impl Steward {
         }
         *key_set =
             sign_next_key_set(&genesis.body, key_set, &new_keys, *checkpoint_size, &self.key)?;
+        // If a majority is new, the survivors' log can be of any length and lack any enrollment.
+        if new_keys.len() >= key_set.body.quorum_size()
+            || !is_logged
+            || key_set.body.epoch.is_closed
+        {
+            let mut closed = key_set.body.clone();
+            (closed.first_index, closed.epoch.is_closed) = (0, true);
+            *key_set = Signed::sign(closed, genesis.body.network(), &self.key);
+        }
         Ok(())
     }
 
