@@ -109,6 +109,11 @@ pub trait Interceptor: Send + Sync {
         None
     }
 
+    /// Like [`Self::alter_view_rows`], for the row index, from which results are evaluated.
+    fn alter_index_rows(&self, _first_row: u64, _batch: &RowBatch) -> Option<RowBatch> {
+        None
+    }
+
     /// Returns the trees that a new version commits to and proves in place of the honest ones.
     fn alter_views(&self, _views: &ViewMap) -> Option<ViewMap> {
         None

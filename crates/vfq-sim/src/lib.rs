@@ -7,6 +7,7 @@ pub mod data;
 pub mod demo;
 pub mod dishonest_coordinator;
 pub mod dishonest_owner;
+pub mod false_rows;
 pub mod hooks;
 pub mod oracle;
 pub mod owner_host;

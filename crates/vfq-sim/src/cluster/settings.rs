@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
 use vfq_core::default_catalog::CatalogSize;
 use vfq_core::entry::Limits;
+use vfq_core::ids::OwnerId;
 
 use crate::data::DatasetConfig;
 
@@ -36,6 +37,9 @@ pub struct ClusterSettings {
     pub catalog: Option<CatalogSize>,
     /// The network's quotas.
     pub limits: Limits,
+    /// Each dishonest owner, with the number of rows that its views and results misreport.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub false_rows: Vec<(OwnerId, u64)>,
 }
 
 /// What the simulated owners do. Running owner hosts follow changes to all of it but `is_wan`.
@@ -94,6 +98,7 @@ impl Default for ClusterSettings {
             },
             catalog: None,
             limits: Limits::default(),
+            false_rows: Vec::new(),
         }
     }
 }
@@ -134,6 +139,16 @@ impl ClusterSettings {
             (1..=MAX_OWNERS_PER_PROCESS).contains(owners_per_process),
             "owners per process {owners_per_process} is not between 1 and {MAX_OWNERS_PER_PROCESS}"
         );
+        let (owner_count, max_rows) = (self.owner_count, self.dataset.max_rows);
+        for (index, &(owner, row_count)) in self.false_rows.iter().enumerate() {
+            ensure!(owner.0 < owner_count, "dishonest owner id {owner} is not below {owner_count}");
+            ensure!(
+                (1..=max_rows).contains(&row_count),
+                "the false row count {row_count} is not between 1 and {max_rows}"
+            );
+            let is_repeated = self.false_rows[..index].iter().any(|other| other.0 == owner);
+            ensure!(!is_repeated, "owner {owner} has more than one false row count");
+        }
         Ok(())
     }
 }

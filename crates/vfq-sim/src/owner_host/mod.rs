@@ -30,6 +30,7 @@ pub use self::outages::{Outage, schedule_outages};
 pub(crate) use self::report::HostReport;
 use self::simulated_owner::SimulatedOwner;
 use crate::cluster::{ClusterDirectory, ClusterSettings, LoadSettings};
+use crate::false_rows::FalseRows;
 use crate::hooks::Hooks;
 use crate::time::{read_unix_time_ms, sleep_until_unix_time};
 
@@ -85,6 +86,11 @@ impl OwnerHost {
                 control_socket: false,
                 ..defaults.clone()
             };
+            let mut false_rows = directory.settings().false_rows.iter();
+            if let Some(&(_, row_count)) = false_rows.find(|(owner, _)| *owner == id) {
+                let interceptor = FalseRows::new(&directory.dataset().owner(id), row_count)?;
+                options.interceptor = Some(Arc::new(interceptor));
+            }
             hooks.configure_owner(id, &mut options);
             let (dataset, hooks) = (directory.dataset().clone(), hooks.clone());
             starts.push(runtime.spawn(async move {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use vfq_core::default_catalog::CatalogSize;
+use vfq_core::ids::OwnerId;
 use vfq_sim::cluster::{ClusterDirectory, ClusterSettings, LoadSettings, Placement, RemoteHosts};
 
 const FIXED_HEADING: &str = "Fixed when the cluster is created";
@@ -49,6 +50,10 @@ pub struct NetworkArguments {
     /// Record the owners' writes in DIR/history, for `vfq chaos check`
     #[arg(long)]
     record_history: bool,
+    /// Make an owner dishonest: its views and results give COUNT of its rows the diagnosis_code
+    /// A00.0, but it commits its true rows; can be repeated
+    #[arg(long, value_name = "OWNER_ID:COUNT", value_parser = parse_false_rows)]
+    false_rows: Option<Vec<(OwnerId, u64)>>,
 
     /// Appends of 1 to 500 rows over all owners [default: 0]
     #[arg(long, value_name = "PER_SECOND", help_heading = LOAD_HEADING)]
@@ -135,6 +140,7 @@ impl NetworkArguments {
             is_instrumented: self.record_history || base.is_instrumented,
             catalog: self.catalog.or(base.catalog),
             limits: self.limits.as_deref().map_or(Ok(base.limits), vfq_files::read_toml)?,
+            false_rows: self.false_rows.clone().unwrap_or(base.false_rows),
             dataset,
         })
     }
@@ -169,6 +175,11 @@ fn matches_stored_file(given: Option<&Path>, stored: Option<&Path>) -> anyhow::R
         std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
     };
     Ok(given.is_none() || given.map(read_file).transpose()? == stored.map(read_file).transpose()?)
+}
+
+fn parse_false_rows(text: &str) -> anyhow::Result<(OwnerId, u64)> {
+    let (owner, row_count) = text.split_once(':').context("expected OWNER_ID:COUNT")?;
+    Ok((OwnerId(owner.parse()?), row_count.parse()?))
 }
 
 /// Parses `MIN..MAX`, or one number for both.
