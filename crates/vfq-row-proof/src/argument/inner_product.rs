@@ -13,7 +13,7 @@ use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint, PAGE_SIZE, PAGE_SLOT_COUN
 
 /// How often the vector is halved. Each round costs the prover one commitment to a full page.
 pub const HALVING_COUNT: usize = 5;
-/// The length of the masked vector that ends the argument.
+/// The length of the halved vector, which ends the argument in the clear.
 pub const RESPONSE_COUNT: usize = PAGE_SIZE >> HALVING_COUNT;
 
 /// A commitment to consecutive variables within one page.
@@ -67,8 +67,6 @@ impl Relation<'_> {
         let halving_challenges = (0..HALVING_COUNT)
             .map(|_| Ok(read_cross_terms(&mut transcript, &mut terms)?[0]))
             .collect::<Result<Vec<_>>>()?;
-        let mask_commitment = transcript.exchange_bytes(None)?;
-        let challenge = transcript.draw_challenge();
         // The private weight keeps the errors of several equations from cancelling.
         let batch_weight = sample_scalar();
         let mut responses = (0..=RESPONSE_COUNT)
@@ -106,12 +104,10 @@ impl Relation<'_> {
             terms.push((weight * scale, message.commitment));
         }
 
-        let factor = -batch_weight * challenge;
-        terms.iter_mut().for_each(|(weight, _)| *weight *= factor);
-        terms.push((-batch_weight, mask_commitment));
+        terms.iter_mut().for_each(|(weight, _)| *weight *= -batch_weight);
         let points =
             terms.iter().map(|&(_, point)| decode_point(point)).collect::<Result<Vec<_>>>()?;
-        responses.extend([blinding, product_scale * (product - factor * self.constant)]);
+        responses.extend([blinding, product_scale * (product + batch_weight * self.constant)]);
         let offset = sum_multiples(terms.iter().map(|&(weight, _)| weight).zip(&points));
         Ok(Equation { generator_weights: responses, offset })
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use vfq_core::hash::Hash;
 
-use super::inner_product::{Message, Opening, Relation};
+use super::inner_product::{Message, Opening, RESPONSE_COUNT, Relation};
 use super::transcript::Transcript;
 use crate::error::Result;
 use crate::field::{ONE, Scalar, ZERO, iterate_powers, sample_scalar};
@@ -139,6 +139,9 @@ impl<'a> Session<'a> {
     /// Sums all constraints, with random weights, into one linear relation.
     pub fn combine_constraints(mut self) -> Result<Relation<'a>> {
         self.linearize_products()?;
+        // Each of these is added to one entry of the halved vector, which makes that uniform.
+        let masks = self.is_prover().then(|| [(); RESPONSE_COUNT].map(|()| sample_scalar()));
+        self.allocate_variables(RESPONSE_COUNT, masks.as_ref().map(|masks| masks.as_slice()));
         let weights = iterate_powers(self.draw_challenge()?);
         let mut relation = Relation {
             transcript: self.transcript,

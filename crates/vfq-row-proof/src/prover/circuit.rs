@@ -7,7 +7,8 @@ use ark_ff::Field;
 use super::fractions::create_round_weights;
 use super::lookup::IndexedColumn;
 use super::packed::{
-    CHUNK_PACKED_COUNT, Lanes, Packed, ProductSum, SplitEqTable, split_lanes, split_limbs,
+    CHUNK_PACKED_COUNT, Lanes, Multiplier, Packed, ProductSum, SplitEqTable, split_lanes,
+    split_limbs,
 };
 use super::vector::{LANE_COUNT, Vector, Words, dispatch};
 use crate::argument::circuit::{Formula, Leaf, MAX_FACTOR_COUNT, Products, find_degree};
@@ -183,14 +184,14 @@ impl SumcheckProver for ProductProver {
 
     fn bind_variable(&mut self, challenge: Scalar) {
         #[inline(always)]
-        fn fold_values<V: Vector>(values: &mut Values, challenge: &Packed) {
+        fn fold_values<V: Vector>(values: &mut Values, challenge: &Multiplier) {
             for index in 0..values.len() / 2 {
                 let (low, high) = (values[2 * index].load::<V>(), values[2 * index + 1].load());
-                values[index] = low.interpolate(high, challenge.load()).store();
+                values[index] = low.interpolate(high, challenge).store();
             }
             values.truncate(values.len() / 2);
         }
-        let challenge = Packed::splat(challenge);
+        let challenge = Multiplier::new(challenge);
         for values in self.products.iter_mut().flat_map(|(_, factors)| factors) {
             dispatch!(fold_values(values, &challenge));
         }

@@ -3,14 +3,14 @@
 use std::array::from_fn;
 use std::sync::LazyLock;
 
-use ark_ff::PrimeField;
+use ark_ff::{BigInt, BigInteger, PrimeField};
+use curve25519_dalek::RistrettoPoint;
 
 use super::curve::{AffinePoint, Points};
 use super::vector::{LANE_COUNT, Vector, Words, dispatch, has_simd};
 use crate::field::{Scalar, ZERO, encode_scalar};
 use crate::generators::{
-    BLINDING_INDEX, CHUNK_ROW_COUNT, EncodedPoint, GENERATOR_COUNT, GENERATORS, PAGE_SIZE,
-    sum_multiples,
+    BLINDING_INDEX, CHUNK_ROW_COUNT, EncodedPoint, GENERATORS, PAGE_SIZE, sum_multiples,
 };
 
 /// The width of a signed digit.
@@ -22,16 +22,35 @@ const WINDOW_COUNT: usize = 64 / WINDOW_BITS + 1;
 /// The bucket method has a fixed cost that fewer scalars do not repay.
 const MIN_BUCKET_TERM_COUNT: usize = 20;
 
-/// Each generator, then the blinding generator times 256^index for each byte of a scalar, with
-/// the negation of each.
-static BASES: LazyLock<Vec<[AffinePoint; 2]>> = LazyLock::new(|| {
+/// The values of a page whose bases are the prefix sums of one run of generators.
+const RUN_LENGTH: usize = PAGE_SIZE / LANE_COUNT;
+
+/// Points, each followed by its negation.
+type Bases = Vec<[AffinePoint; 2]>;
+
+static SCALAR_BASES: LazyLock<Bases> = LazyLock::new(|| convert_points(GENERATORS.iter().copied()));
+
+/// The prefix sums of each run of generators, then the blinding generator times 256^index for each
+/// byte of a scalar. Their factors are differences, which have few digits in sorted rows.
+static PAGE_BASES: LazyLock<Bases> = LazyLock::new(|| {
+    #[inline(always)]
+    fn add_bases<V: Vector>(
+        sums: &Points<Words>,
+        bases: [&AffinePoint; LANE_COUNT],
+    ) -> Points<Words> {
+        sums.convert::<V>().add_affine(bases).convert()
+    }
+    let mut sums = vec![Points::identity()];
+    for index in 0..RUN_LENGTH {
+        let bases = from_fn(|run| &SCALAR_BASES[run * RUN_LENGTH + index][0]);
+        sums.push(dispatch!(add_bases(&sums[index], bases)));
+    }
+    let sums = Points::convert_to_affine(&sums[1..]);
     let shift = |&point: &_| Some((0..8).fold(point, |point, _| point + point));
     let multiples = std::iter::successors(Some(GENERATORS[BLINDING_INDEX]), shift).take(32);
-    let points = GENERATORS.iter().copied().chain(multiples);
-    let encodings: Vec<_> = points.map(|point| point.compress().0).collect();
-    let decode =
-        |encodings: &[_]| Points::decode(from_fn(|lane| encodings[lane % encodings.len()]));
-    encodings.chunks(LANE_COUNT).flat_map(|encodings| decode(encodings).to_affine()).collect()
+    let sums =
+        (0..PAGE_SIZE).map(|index| sums[index % RUN_LENGTH * LANE_COUNT + index / RUN_LENGTH]);
+    sums.chain(convert_points(multiples)).collect()
 });
 
 /// A committed vector of [`PAGE_SIZE`] integers.
@@ -79,14 +98,21 @@ pub fn commit_pages(pages: &mut [Page]) {
     for pages in pages.chunks_mut(LANE_COUNT) {
         // A single page is spread over all lanes.
         let lanes_per_page = if pages.len() == 1 { LANE_COUNT } else { 1 };
-        let sums = sum_digits(&from_fn(|lane| {
-            pages.get(lane / lanes_per_page).map_or_else(Vec::new, |page| {
-                let bytes = encode_scalar(page.blinding).map(u64::from);
-                let terms =
-                    page.values.iter().copied().enumerate().chain((GENERATOR_COUNT..).zip(bytes));
-                sort_digits(terms.filter(|(index, _)| (index ^ lane) & (lanes_per_page - 1) == 0))
-            })
-        }));
+        let sums = sum_digits(&PAGE_BASES, |lane, digits| {
+            let Some(page) = pages.get(lane / lanes_per_page) else { return };
+            let runs = page.values.chunks(RUN_LENGTH).enumerate();
+            for (run, values) in runs.skip(lane % lanes_per_page).step_by(lanes_per_page) {
+                let mut next = 0;
+                for (index, &value) in values.iter().enumerate().rev() {
+                    append_digits(digits, run * RUN_LENGTH + index, value, next);
+                    next = value;
+                }
+            }
+            let bytes = (PAGE_SIZE..).zip(encode_scalar(page.blinding));
+            for (index, byte) in bytes.skip(lane % lanes_per_page).step_by(lanes_per_page) {
+                append_digits(digits, index, byte.into(), 0);
+            }
+        });
         let encodings = if pages.len() == 1 { sum_lanes(sums, 0) } else { sums }.encode();
         pages.iter_mut().zip(encodings).for_each(|(page, encoding)| page.commitment = encoding);
     }
@@ -99,13 +125,20 @@ pub fn commit_scalars(terms: impl IntoIterator<Item = (usize, Scalar)>) -> Encod
         let terms = terms.into_iter().map(|(index, scalar)| (scalar, &GENERATORS[index]));
         return sum_multiples(terms).compress().0;
     }
-    // Each lane takes 32 bits of every scalar.
+    // Each lane takes 32 bits of every scalar, as a signed number that has four digits.
+    const OFFSET: u64 = 0x8080_8080;
+    let add_offsets = |scalar: Scalar| {
+        let mut integer = scalar.into_bigint();
+        integer.add_with_carry(&BigInt([OFFSET << 32 | OFFSET; 4]));
+        integer.0
+    };
     let terms: Vec<_> =
-        terms.into_iter().map(|(index, scalar)| (index, scalar.into_bigint().0)).collect();
-    let sums = sum_digits(&from_fn(|lane| {
-        let get_bits = |words: &[u64; 4]| u64::from((words[lane / 2] >> (lane % 2 * 32)) as u32);
-        sort_digits(terms.iter().map(|(index, words)| (*index, get_bits(words))))
-    }));
+        terms.into_iter().map(|(index, scalar)| (index, add_offsets(scalar))).collect();
+    let sums = sum_digits(&SCALAR_BASES, |lane, digits| {
+        for (index, words) in &terms {
+            append_digits(digits, *index, (words[lane / 2] >> (lane % 2 * 32)) % (1 << 32), OFFSET);
+        }
+    });
     sum_lanes(sums, 32).encode()[0]
 }
 
@@ -119,34 +152,54 @@ fn sum_lanes(mut points: Points<Words>, lane_bits: usize) -> Points<Words> {
     points
 }
 
-/// Returns the digits of (base index, integer) `terms` in bucket order.
-fn sort_digits(terms: impl Iterator<Item = (usize, u64)>) -> Vec<Digit> {
-    let mut digits = Vec::with_capacity(5 * PAGE_SIZE);
-    let mut offsets = [0_u16; WINDOW_COUNT * BUCKET_COUNT + 1];
-    terms.for_each(|(index, mut value)| {
-        let mut last_bucket = BUCKET_COUNT;
-        while value != 0 {
-            let digit = value as i8;
-            if digit != 0 {
-                let bucket = last_bucket - usize::from(digit.unsigned_abs());
-                offsets[bucket + 1] += 1;
-                digits.push(Digit((bucket << 16 | index << 1) as u32 | u32::from(digit < 0)));
-            }
-            value = (value >> WINDOW_BITS) + u64::from(digit < 0);
-            last_bucket += BUCKET_COUNT;
+fn convert_points(points: impl Iterator<Item = RistrettoPoint>) -> Bases {
+    let encodings: Vec<_> = points.map(|point| point.compress().0).collect();
+    let decode =
+        |encodings: &[_]| Points::decode(from_fn(|lane| encodings[lane % encodings.len()]));
+    Points::convert_to_affine(&encodings.chunks(LANE_COUNT).map(decode).collect::<Vec<_>>())
+}
+
+/// Appends the digits of `minuend - subtrahend`, the factor of the base at `index`.
+#[inline]
+fn append_digits(digits: &mut Vec<Digit>, index: usize, minuend: u64, subtrahend: u64) {
+    let (mut value, mut last_bucket) = (minuend.abs_diff(subtrahend), BUCKET_COUNT);
+    while value != 0 {
+        let digit = value as i8;
+        if digit != 0 {
+            let bucket = last_bucket - usize::from(digit.unsigned_abs());
+            let is_negative = (digit < 0) != (minuend < subtrahend);
+            digits.push(Digit((bucket << 16 | index << 1) as u32 | u32::from(is_negative)));
         }
-    });
+        value = (value >> WINDOW_BITS) + u64::from(digit < 0);
+        last_bucket += BUCKET_COUNT;
+    }
+}
+
+/// Sorts `digits` by bucket.
+fn sort_digits(digits: &[Digit]) -> Vec<Digit> {
+    let mut offsets = [0_u16; WINDOW_COUNT * BUCKET_COUNT + 1];
+    digits.iter().for_each(|digit| offsets[digit.bucket() + 1] += 1);
     (1..offsets.len()).for_each(|bucket| offsets[bucket] += offsets[bucket - 1]);
     let mut sorted = vec![Digit::default(); digits.len()];
-    for digit in digits {
+    for &digit in digits {
         sorted[usize::from(offsets[digit.bucket()])] = digit;
         offsets[digit.bucket()] += 1;
     }
     sorted
 }
 
-/// Returns the sum of each lane's digits times their bases.
-fn sum_digits(digits: &[Vec<Digit>; LANE_COUNT]) -> Points<Words> {
+/// Returns, in each lane, the sum of the digits that `list_digits` appends for it times `bases`.
+fn sum_digits(bases: &Bases, list_digits: impl Fn(usize, &mut Vec<Digit>)) -> Points<Words> {
+    let mut unsorted = Vec::new();
+    let digits: [_; LANE_COUNT] = from_fn(|lane| {
+        unsorted.clear();
+        list_digits(lane, &mut unsorted);
+        sort_digits(&unsorted)
+    });
+    sum_windows(bases, &digits)
+}
+
+fn sum_windows(bases: &Bases, digits: &[Vec<Digit>; LANE_COUNT]) -> Points<Words> {
     let mut remaining = digits.each_ref().map(Vec::as_slice);
     let (mut total, mut partial_sums) = (None::<Points<Words>>, Vec::new());
     for window in (0..WINDOW_COUNT).rev() {
@@ -155,7 +208,7 @@ fn sum_digits(digits: &[Vec<Digit>; LANE_COUNT]) -> Points<Words> {
             digits.split_off(start..).expect("a partition point is in range")
         });
         if total.is_some() || digits.iter().any(|digits| !digits.is_empty()) {
-            let sum = dispatch!(sum_window(digits, BASES.as_flattened(), &mut partial_sums));
+            let sum = dispatch!(sum_window(digits, bases.as_flattened(), &mut partial_sums));
             total = Some(total.map_or(sum, |total| total.shift_and_add(WINDOW_BITS, &sum)));
         }
     }

@@ -70,7 +70,7 @@ impl<V: Vector> Coordinate<V> {
     /// Returns an equal value whose limbs are just above 2^51 at most.
     #[inline(always)]
     fn carry(self) -> Self {
-        let (mut limbs, mut carry) = (self.0, multiply_by_19(self.0[4].shift_right(51)));
+        let (mut limbs, mut carry) = (self.0, self.0[4].shift_right(51).mul(19));
         for limb in &mut limbs {
             (*limb, carry) = (limb.and(LIMB_MASK).add(carry), limb.shift_right(51));
         }
@@ -80,23 +80,13 @@ impl<V: Vector> Coordinate<V> {
     /// Both operands must be carried.
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        let mut sums = [V::splat(0); 10];
-        for (index, [low, high]) in
-            V::convolve([[V::splat(0); 2]; 9], &self.0, &other.0).iter().enumerate()
-        {
-            (sums[index], sums[index + 1]) = (sums[index].add(*low), high.add(*high));
-        }
-        let [a, b, c, d, e, mut high @ ..] = sums;
+        let [a, b, c, d, e, mut high @ ..] =
+            V::convolve::<true>([V::splat(0); 10], &self.0, &other.0);
         for limb in &mut high {
-            *limb = multiply_by_19(*limb);
+            *limb = limb.mul(19);
         }
         Self([a, b, c, d, e]).add(Self(high))
     }
-}
-
-#[inline(always)]
-fn multiply_by_19<V: Vector>(value: V) -> V {
-    value.shift_left(4).add(value.add(value).add(value))
 }
 
 impl<V: Vector> Points<V> {
@@ -173,10 +163,26 @@ impl Points<Words> {
         (factor * (z - y)).abs().to_bytes()
     }
 
-    /// Returns each point and its negation. Z must be 1.
-    pub fn to_affine(self) -> [[AffinePoint; 2]; LANE_COUNT] {
-        let [x, y, _, t] = self.0.map(Element);
-        let product = (t + t) * Element::splat(CURVE_CONSTANT);
+    /// Returns each point of `batches` and its negation, with a single inversion.
+    pub fn convert_to_affine(batches: &[Self]) -> Vec<[AffinePoint; 2]> {
+        let mut products = vec![Element::one()];
+        for (index, Self([_, _, z, _])) in batches.iter().enumerate() {
+            products.push(products[index] * Element(*z));
+        }
+        let product = products[batches.len()];
+        let root = (product * product).invert_square_root();
+        let (mut inverse, mut points) = (root * root * product, Vec::new());
+        for (batch, &product) in batches.iter().zip(&products).rev() {
+            let ([x, y, z, _], inverse_z) = (batch.0.map(Element), inverse * product);
+            points.push(Self::prepare_affine(x * inverse_z, y * inverse_z));
+            inverse = inverse * z;
+        }
+        points.reverse();
+        points.into_flattened()
+    }
+
+    fn prepare_affine(x: Element, y: Element) -> [[AffinePoint; 2]; LANE_COUNT] {
+        let product = (x + x) * y * Element::splat(CURVE_CONSTANT);
         let signs = [[y - x, y + x, product], [y + x, y - x, -product]];
         let signs = signs.map(|operands| operands.map(|operand| operand.0.carry().0));
         from_fn(|lane| {

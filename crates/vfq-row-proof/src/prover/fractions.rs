@@ -7,7 +7,8 @@ use std::array::from_fn;
 use ark_ff::{Field, batch_inversion};
 
 use super::packed::{
-    CHUNK_PACKED_COUNT, Lanes, MAX_PRODUCT_COUNT, Packed, ProductSum, SplitEqTable, split_lanes,
+    CHUNK_PACKED_COUNT, Lanes, MAX_PRODUCT_COUNT, Multiplier, Packed, ProductSum, SplitEqTable,
+    split_lanes,
 };
 use super::vector::{LANE_COUNT, Vector, dispatch};
 use crate::argument::fractions::{Numerator, Series};
@@ -69,15 +70,14 @@ impl FractionTree {
     /// Removes the top layer, and starts its sumcheck at `point`.
     pub fn pop_layer(&mut self, weight: Scalar, point: &[Scalar]) -> LayerProver {
         #[inline(always)]
-        fn add_denominators<V: Vector>(nodes: &mut [Node], weight: &Packed) {
+        fn add_denominators<V: Vector>(nodes: &mut [Node], weight: &Multiplier) {
             for [numerator, denominator, ..] in nodes {
-                *numerator =
-                    (denominator.load::<V>() * weight.load()).add_reduced(numerator.load()).store();
+                *numerator = weight.multiply_add(denominator.load::<V>(), numerator.load()).store();
             }
         }
         let mut layer = self.0.pop().expect("there is a layer for each sumcheck");
         let omitted_node = [weight, ONE, ZERO, ONE].map(Packed::splat);
-        dispatch!(add_denominators(&mut layer.nodes, &omitted_node[0]));
+        dispatch!(add_denominators(&mut layer.nodes, &Multiplier::new(weight)));
         let mut inverse_point = point.to_vec();
         batch_inversion(&mut inverse_point);
         let lane_weights = split_lanes(point).1;
@@ -152,7 +152,7 @@ impl SumcheckProver for LayerProver {
     }
 
     fn bind_variable(&mut self, challenge: Scalar) {
-        dispatch!(fold_layer(&mut self.layer, &self.omitted_node, &Packed::splat(challenge)));
+        dispatch!(fold_layer(&mut self.layer, &self.omitted_node, &Multiplier::new(challenge)));
     }
 }
 
@@ -219,15 +219,14 @@ fn sum_round<V: Vector>(layer: &Layer, omitted_node: &Node, weights: &SplitEqTab
 }
 
 #[inline(always)]
-fn fold_layer<V: Vector>(layer: &mut Layer, omitted_node: &Node, challenge: &Packed) {
+fn fold_layer<V: Vector>(layer: &mut Layer, omitted_node: &Node, challenge: &Multiplier) {
     let (mut index, mut count) = (0, 0);
     while index < layer.nodes.len() {
         let has_sibling = layer.has_sibling(index);
         for column in 0..4 {
             let high = if has_sibling { &layer.nodes[index + 1] } else { omitted_node };
             let low = layer.nodes[index][column].load::<V>();
-            layer.nodes[count][column] =
-                low.interpolate(high[column].load(), challenge.load()).store();
+            layer.nodes[count][column] = low.interpolate(high[column].load(), challenge).store();
         }
         layer.positions[count] = layer.positions[index] / 2;
         (index, count) = (index + 1 + usize::from(has_sibling), count + 1);

@@ -1,7 +1,7 @@
 //! Writes the zero-knowledge inner-product argument that `argument::inner_product` reads.
 
 use super::commit::commit_scalars;
-use crate::argument::inner_product::{HALVING_COUNT, RESPONSE_COUNT, Relation};
+use crate::argument::inner_product::{HALVING_COUNT, Relation};
 use crate::argument::transcript::Transcript;
 use crate::error::Result;
 use crate::field::{
@@ -62,13 +62,8 @@ impl Relation<'_> {
             block_weights =
                 block_weights.iter().flat_map(|&weight| [weight, weight * challenge]).collect();
         }
-        let masks: Vec<_> = (0..=RESPONSE_COUNT).map(|_| sample_scalar()).collect();
-        let mut terms = list_terms(&block_weights, 0, &masks[..RESPONSE_COUNT], &coefficients);
-        terms.push((BLINDING_INDEX, masks[RESPONSE_COUNT]));
-        transcript.exchange_bytes(Some(commit_scalars(terms)))?;
-        let challenge = transcript.draw_challenge();
-        for (mask, value) in masks.into_iter().zip(values.into_iter().chain([blinding])) {
-            transcript.exchange_scalar(Some(mask + challenge * value))?;
+        for value in values.into_iter().chain([blinding]) {
+            transcript.exchange_scalar(Some(value))?;
         }
         Ok(self.transcript.output)
     }

@@ -26,7 +26,8 @@ const MONTGOMERY_FACTOR: u64 = 0x51da312547e1b;
 /// The ratio of this radix to the library's.
 const SIXTEEN: Scalar = MontFp!("16");
 static SIXTEENTH: LazyLock<Scalar> = LazyLock::new(|| HALF.pow([4]));
-static RADIX: LazyLock<Scalar> = LazyLock::new(|| SIXTEEN.pow([65]));
+/// 2^52, the radix of a limb.
+const LIMB_RADIX: Scalar = MontFp!("4503599627370496");
 
 /// Eight scalars in memory, by limb and then by lane.
 #[derive(Debug, Clone, Copy, Default)]
@@ -40,11 +41,19 @@ pub struct Lanes<V>([V; 5]);
 #[derive(Clone, Copy)]
 pub struct ProductSum<V>([V; 10]);
 
+/// A factor that is prepared for operands of `LIMB_COUNT` limbs. It has a reduced multiple for each
+/// limb, so that a product needs one step of Montgomery reduction instead of five.
+pub struct Multiplier<const LIMB_COUNT: usize = 5>([[u64; 5]; LIMB_COUNT]);
+
 /// Returns the limbs of `value`, followed by zeros.
 pub fn split_limbs(value: Scalar) -> Words {
-    let [a, b, c, d] = (value * SIXTEEN).0.0;
-    Words([a, a >> 52 | b << 12, b >> 40 | c << 24, c >> 28 | d << 36, d >> 16, 0, 0, 0])
-        .and(LOW_52_BITS)
+    let [a, b, c, d, e] = split_integer((value * SIXTEEN).0);
+    Words([a, b, c, d, e, 0, 0, 0])
+}
+
+fn split_integer(BigInt([a, b, c, d]): BigInt<4>) -> [u64; 5] {
+    [a, a >> 52 | b << 12, b >> 40 | c << 24, c >> 28 | d << 36, d >> 16]
+        .map(|limb| limb & LOW_52_BITS)
 }
 
 /// Returns the scalar of a sum of fewer than 2^31 results of [`Lanes::split_halfwords`].
@@ -66,6 +75,29 @@ fn reduce_words(words: [u64; 4]) -> Scalar {
         }
     }
     Scalar::new_unchecked(integer)
+}
+
+impl<const LIMB_COUNT: usize> Multiplier<LIMB_COUNT> {
+    pub fn new(factor: Scalar) -> Self {
+        // The library's Montgomery form of `multiple` is the integer that is needed.
+        let mut multiple = Scalar::new_unchecked(factor.into_bigint());
+        Self(from_fn(|_| {
+            multiple *= LIMB_RADIX;
+            split_integer(multiple.0)
+        }))
+    }
+}
+
+impl Multiplier {
+    /// Returns a value below 3 moduli that is congruent to `self * operand + addend`.
+    #[inline(always)]
+    pub fn multiply_add<V: Vector>(&self, operand: Lanes<V>, addend: Lanes<V>) -> Lanes<V> {
+        let mut sum = ProductSum::zero();
+        for (&limb, multiple) in operand.0.iter().zip(&self.0) {
+            sum.add_multiple(limb, multiple);
+        }
+        sum.reduce_multiples(addend)
+    }
 }
 
 impl Packed {
@@ -152,8 +184,8 @@ impl<V: Vector> Lanes<V> {
 
     /// Returns the value at `argument` of the line through `self` at 0 and `high` at 1.
     #[inline(always)]
-    pub fn interpolate(self, high: Self, argument: Self) -> Self {
-        self.add_reduced((high - self) * argument)
+    pub fn interpolate(self, high: Self, argument: &Multiplier) -> Self {
+        argument.multiply_add(high - self, self)
     }
 
     #[inline(always)]
@@ -211,26 +243,36 @@ impl<V: Vector> ProductSum<V> {
     }
 
     #[inline(always)]
-    pub fn add_product(mut self, left: Lanes<V>, right: Lanes<V>) -> Self {
-        let mut sums = [[V::splat(0); 2]; 9];
-        for (sum, &limb) in sums.iter_mut().zip(&self.0) {
-            sum[0] = limb;
-        }
-        sums[8][1] = self.0[9];
-        let mut carry = V::splat(0);
-        for (limb, [low, high]) in self.0.iter_mut().zip(&V::convolve(sums, &left.0, &right.0)) {
-            (*limb, carry) = (low.add(carry), *high);
-        }
-        self.0[9] = carry;
-        self
+    pub fn add_product(self, left: Lanes<V>, right: Lanes<V>) -> Self {
+        Self(V::convolve::<false>(self.0, &left.0, &right.0))
     }
 
-    /// Adds the low 52 bits of `factor` times `other`, shifted by `offset` limbs.
+    /// Adds the low 52 bits of `factor` times one `multiple` of a [`Multiplier`].
     #[inline(always)]
-    fn add_multiple(&mut self, offset: usize, factor: V, other: &Lanes<V>) {
-        for (index, &limb) in other.0.iter().enumerate() {
-            self.add_limb_product(offset + index, factor, limb);
+    fn add_multiple(&mut self, factor: V, multiple: &[u64; 5]) {
+        for (index, &limb) in multiple.iter().enumerate() {
+            self.add_limb_product(index, factor, V::splat(limb));
         }
+    }
+
+    /// Returns the sum of the multiples, plus `addend`, below 3 moduli.
+    #[inline(always)]
+    fn reduce_multiples(mut self, addend: Lanes<V>) -> Lanes<V> {
+        self.eliminate_limb(0);
+        let [_, a, b, c, d, e, ..] = self.0;
+        Lanes([a, b, c, d, e]).add_reduced(addend)
+    }
+
+    /// Adds the multiple of the modulus that clears the limb at `index`.
+    #[inline(always)]
+    fn eliminate_limb(&mut self, index: usize) {
+        let [factor, _] =
+            V::multiply_add([V::splat(0); 2], self.0[index], V::splat(MONTGOMERY_FACTOR));
+        self.add_limb_product(index, factor, V::splat(MODULUS[0]));
+        self.add_limb_product(index + 1, factor, V::splat(MODULUS[1]));
+        self.add_limb_product(index + 2, factor, V::splat(MODULUS[2]));
+        self.add_limb_product(index + 4, factor, V::splat(MODULUS[4]));
+        self.0[index + 1] = self.0[index + 1].add(self.0[index].shift_right(52));
     }
 
     #[inline(always)]
@@ -242,13 +284,7 @@ impl<V: Vector> ProductSum<V> {
     #[inline(always)]
     pub fn reduce(mut self) -> Lanes<V> {
         for index in 0..5 {
-            let [factor, _] =
-                V::multiply_add([V::splat(0); 2], self.0[index], V::splat(MONTGOMERY_FACTOR));
-            self.add_limb_product(index, factor, V::splat(MODULUS[0]));
-            self.add_limb_product(index + 1, factor, V::splat(MODULUS[1]));
-            self.add_limb_product(index + 2, factor, V::splat(MODULUS[2]));
-            self.add_limb_product(index + 4, factor, V::splat(MODULUS[4]));
-            self.0[index + 1] = self.0[index + 1].add(self.0[index].shift_right(52));
+            self.eliminate_limb(index);
         }
         let [.., a, b, c, d, e] = self.0;
         Lanes([a, b, c, d, e]).propagate_carries()
@@ -353,20 +389,25 @@ fn add_integer_multiples<'a>(
     output: &mut [Packed],
 ) {
     #[inline(always)]
-    fn add_terms<V: Vector>(terms: &[(Packed, &[[u64; LANE_COUNT]])], output: &mut [Packed]) {
+    fn add_terms<V: Vector>(
+        terms: &[(Multiplier<2>, &[[u64; LANE_COUNT]])],
+        output: &mut [Packed],
+    ) {
         for (index, output) in output.iter_mut().enumerate() {
             let mut sum = ProductSum::<V>::zero();
             for (weight, integers) in terms {
-                let (weight, integers) = (weight.load(), V::load(&Words(integers[index])));
-                sum.add_multiple(0, integers, &weight);
-                sum.add_multiple(1, integers.shift_right(52).and(0xfff), &weight);
+                let integers = V::load(&Words(integers[index]));
+                sum.add_multiple(integers, &weight.0[0]);
+                sum.add_multiple(integers.shift_right(52).and(0xfff), &weight.0[1]);
             }
-            *output = sum.reduce().add_reduced(output.load()).store();
+            *output = sum.reduce_multiples(output.load()).store();
         }
     }
-    let terms = terms.into_iter();
+    // The Montgomery form of a weight, as a plain factor, turns integers into that form.
+    let prepare = |weight: Scalar| Multiplier::new(Scalar::new((weight * SIXTEEN).0));
     let terms: Vec<_> = terms
-        .map(|(weight, integers)| (Packed::splat(weight * *RADIX), integers.as_chunks().0))
+        .into_iter()
+        .map(|(weight, integers)| (prepare(weight), integers.as_chunks().0))
         .collect();
     // The processor prefetches only so many streams.
     for terms in terms.chunks(16) {

@@ -18,9 +18,6 @@ use crate::field::{Scalar, truncate_to_scalar};
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SLOT_COUNT};
 use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT};
 
-/// The low bits of a sort key, which hold the row's index.
-const INDEX_BITS: u32 = MAX_SEGMENT_ROW_COUNT.ilog2();
-
 /// The words of one row in one column group.
 type Row = [u64; PAGE_SLOT_COUNT];
 
@@ -179,29 +176,30 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     if (rows.len() as u64) < MIN_SORTED_ROW_COUNT {
         return ((0..rows.len() as u32).collect(), vec![Bounds::ALL; chunk_count]);
     }
-    let get_prefixes =
-        |row: &Row| [0, 1].map(|code| row[BOUNDED_ATTRIBUTES[code].index()] >> SUFFIX_BITS[code]);
-    let prefixes: Vec<_> = rows.iter().map(get_prefixes).collect();
-    let create_key = |(index, &[diagnosis, drug]): (u64, &[u64; 2])| match (diagnosis, drug) {
-        (0, _) => drug << INDEX_BITS | index,
-        (_, 0) => 1 << 62 | diagnosis << INDEX_BITS | index,
-        _ => 2 << 62 | diagnosis << INDEX_BITS | index,
+    let codes: Vec<_> =
+        rows.iter().map(|row| BOUNDED_ATTRIBUTES.map(|id| row[id.index()])).collect();
+    let create_key = |(index, &[diagnosis, drug]): (u32, &[u64; 2])| match (diagnosis, drug) {
+        (0, _) => (drug, index),
+        (_, 0) => (1 << 62 | diagnosis, index),
+        _ => (2 << 62 | diagnosis, index),
     };
-    let mut keys: Vec<u64> = (0..).zip(&prefixes).map(create_key).collect();
-    keys.sort_unstable();
-    let get_index = |key: u64| key % (1 << INDEX_BITS);
-    let first_tile = keys.partition_point(|key| key >> 62 < 2).div_ceil(CHUNK_ROW_COUNT);
+    let sort_keys = |keys: &mut [(u64, u32)]| {
+        keys.sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
+    };
+    let mut keys: Vec<_> = (0..).zip(&codes).map(create_key).collect();
+    sort_keys(&mut keys);
+    let first_tile = keys.partition_point(|(code, _)| code >> 62 < 2).div_ceil(CHUNK_ROW_COUNT);
     // A drug costs a Merkle path in each stripe, so a stripe is longer than their number.
     let stripe_length = (2 * (chunk_count - first_tile)).isqrt().max(1);
     let tiled_keys = keys.get_mut(first_tile * CHUNK_ROW_COUNT..).unwrap_or_default();
     for stripe in tiled_keys.chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
-        for key in &mut *stripe {
-            *key = prefixes[get_index(*key) as usize][1] << INDEX_BITS | get_index(*key);
-        }
-        stripe.sort_unstable();
+        stripe.iter_mut().for_each(|(code, index)| *code = codes[*index as usize][1]);
+        sort_keys(stripe);
     }
-    let order: Vec<_> = keys.into_iter().map(|key| get_index(key) as u32).collect();
-    let get_bounds = |&index: &u32| Bounds(prefixes[index as usize].map(|prefix| [prefix; 2]));
+    let order: Vec<_> = keys.iter().map(|&(_, index)| index).collect();
+    let get_bounds = |&index: &u32| {
+        Bounds([0, 1].map(|code| [codes[index as usize][code] >> SUFFIX_BITS[code]; 2]))
+    };
     let mut bounds: Vec<_> = order
         .chunks(CHUNK_ROW_COUNT)
         .filter_map(|indexes| indexes.iter().map(get_bounds).reduce(Bounds::join))

@@ -23,6 +23,7 @@ pub trait Vector: Copy {
     fn splat(word: u64) -> Self;
     fn add(self, other: Self) -> Self;
     fn sub(self, other: Self) -> Self;
+    fn mul(self, factor: u64) -> Self;
     fn and(self, mask: u64) -> Self;
     fn shift_left(self, bit_count: u32) -> Self;
     /// Extends the sign.
@@ -31,12 +32,28 @@ pub trait Vector: Copy {
     fn multiply_add(sums: [Self; 2], left: Self, right: Self) -> [Self; 2];
     fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT];
 
-    /// Applies [`Self::multiply_add`] to `sums[i + j]`, `left[i]` and `right[j]` for all indexes.
+    /// Multiplies two numbers of five limbs below 2^52, in radix 2^52, and adds them to `sums`.
+    ///
+    /// With `IS_RADIX_51`, the radix is 2^51 and `sums` must be zero.
     #[inline(always)]
-    fn convolve(mut sums: [[Self; 2]; 9], left: &[Self; 5], right: &[Self; 5]) -> [[Self; 2]; 9] {
+    fn convolve<const IS_RADIX_51: bool>(
+        mut sums: [Self; 10],
+        left: &[Self; 5],
+        right: &[Self; 5],
+    ) -> [Self; 10] {
         for (i, &left) in left.iter().enumerate() {
             for (j, &right) in right.iter().enumerate() {
-                sums[i + j] = Self::multiply_add(sums[i + j], left, right);
+                sums[i + j + 1] = Self::multiply_add([sums[i + j + 1]; 2], left, right)[1];
+            }
+        }
+        if IS_RADIX_51 {
+            for sum in &mut sums {
+                *sum = sum.add(*sum);
+            }
+        }
+        for (i, &left) in left.iter().enumerate() {
+            for (j, &right) in right.iter().enumerate() {
+                sums[i + j] = Self::multiply_add([sums[i + j]; 2], left, right)[0];
             }
         }
         sums
@@ -76,7 +93,7 @@ pub fn run_without_simd<T>(function: impl FnOnce() -> T) -> T {
 #[inline]
 pub fn has_simd() -> bool {
     #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx512ifma") {
+    if is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma") {
         return IS_SIMD_ENABLED.get();
     }
     false
@@ -109,6 +126,11 @@ impl Vector for Words {
     }
 
     #[inline]
+    fn mul(self, factor: u64) -> Self {
+        Self(self.0.map(|word| word.wrapping_mul(factor)))
+    }
+
+    #[inline]
     fn and(self, mask: u64) -> Self {
         Self(self.0.map(|word| word & mask))
     }
@@ -138,9 +160,13 @@ impl Vector for Words {
         from_fn(|column| Self(from_fn(|row| rows[row].0[column])))
     }
 
-    /// Splits each sum of products only once. The operands must be below 2^52.
+    /// Splits each sum of products only once.
     #[inline(never)]
-    fn convolve(mut sums: [[Self; 2]; 9], left: &[Self; 5], right: &[Self; 5]) -> [[Self; 2]; 9] {
+    fn convolve<const IS_RADIX_51: bool>(
+        mut sums: [Self; 10],
+        left: &[Self; 5],
+        right: &[Self; 5],
+    ) -> [Self; 10] {
         for lane in 0..LANE_COUNT {
             let mut products = [0_u128; 9];
             for (i, left) in left.iter().enumerate() {
@@ -148,9 +174,9 @@ impl Vector for Words {
                     products[i + j] += u128::from(left.0[lane]) * u128::from(right.0[lane]);
                 }
             }
-            for ([low, high], product) in sums.iter_mut().zip(products) {
-                low.0[lane] += product as u64 & LOW_52_BITS;
-                high.0[lane] += (product >> 52) as u64;
+            for (index, product) in products.into_iter().enumerate() {
+                sums[index].0[lane] += product as u64 & LOW_52_BITS;
+                sums[index + 1].0[lane] += ((product >> 52) as u64) << u32::from(IS_RADIX_51);
             }
         }
         sums
@@ -171,11 +197,11 @@ pub mod avx512 {
 
     /// Runs `kernel`, and whatever is inlined into it, with AVX-512 IFMA instructions.
     pub fn run_kernel<T>(kernel: impl FnOnce() -> T) -> T {
-        #[target_feature(enable = "avx512f,avx512ifma")]
+        #[target_feature(enable = "avx512dq,avx512ifma")]
         fn run_with_features<T>(kernel: impl FnOnce() -> T) -> T {
             kernel()
         }
-        assert!(is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma"));
+        assert!(super::has_simd());
         // SAFETY: The processor has both features.
         unsafe { run_with_features(kernel) }
     }
@@ -206,6 +232,11 @@ pub mod avx512 {
         #[inline(always)]
         fn sub(self, other: Self) -> Self {
             Self(unsafe { _mm512_sub_epi64(self.0, other.0) })
+        }
+
+        #[inline(always)]
+        fn mul(self, factor: u64) -> Self {
+            Self(unsafe { _mm512_mullo_epi64(self.0, Self::splat(factor).0) })
         }
 
         #[inline(always)]
