@@ -1,4 +1,7 @@
-//! The Merkle tree over a segment's chunks, whose code bounds let a proof omit subtrees.
+//! The Merkle trees over a segment's chunks, whose code bounds let a proof omit subtrees.
+//!
+//! Each column group has its own tree, so a proof has nothing but the root of a group that it does
+//! not read. All trees of a segment have the same shape and bounds.
 
 use std::ops::Range;
 
@@ -22,20 +25,25 @@ const MAX_CODE_KEY: u64 = (1 << 56) - 1;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 pub struct Bounds(pub [[u64; 2]; 2]);
 
-/// A chunk's commitment for each column group of its segment.
+/// A chunk's commitment for each of some column groups.
 pub type Commitments = SmallVec<[EncodedPoint; 1]>;
 
-#[derive(Debug, Clone, Copy, Serialize)]
+/// A node's digest in the tree of each of some column groups.
+pub type Digests = SmallVec<[Hash; 1]>;
+
+#[derive(Debug, Clone, Serialize)]
 pub struct TreeNode {
-    pub digest: Hash,
+    pub digests: Digests,
     pub bounds: Bounds,
 }
 
-/// A segment's chunk tree, with some subtrees replaced by their digests.
+/// The trees of a segment's opened column groups, with some subtrees replaced by their digests.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PrunedTree {
     pub row_count: u64,
     pub column_groups: Vec<u32>,
+    /// The root digest of each column group that is not opened.
+    pub other_roots: Vec<Hash>,
     /// The chunks and omitted subtrees, from left to right.
     pub items: Vec<TreeItem>,
 }
@@ -51,7 +59,7 @@ pub struct TreeItem {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ItemContent {
     Chunk(Commitments),
-    Omitted { chunk_count: u32, digest: Hash },
+    Omitted { chunk_count: u32, digests: Digests },
 }
 
 /// A chunk that a proof opens.
@@ -103,17 +111,25 @@ impl Bounds {
 
 impl TreeNode {
     pub fn from_chunk(commitments: &[EncodedPoint], bounds: Bounds) -> Self {
-        Self { digest: hash_value("vfq/row-proof/chunk/v1", commitments), bounds }
+        let hash_chunk = |commitment| hash_value("vfq/row-proof/chunk/v1", commitment);
+        Self { digests: commitments.iter().map(hash_chunk).collect(), bounds }
     }
 
-    pub fn from_children(children: [Self; 2]) -> Self {
-        let bounds = children[0].bounds.join(children[1].bounds);
-        Self { digest: hash_value("vfq/row-proof/node/v1", &children), bounds }
+    pub fn from_children([left, right]: [Self; 2]) -> Self {
+        let hash_pair =
+            |digests| hash_value("vfq/row-proof/node/v1", &(digests, left.bounds, right.bounds));
+        let digests = left.digests.iter().zip(&right.digests).map(hash_pair).collect();
+        Self { digests, bounds: left.bounds.join(right.bounds) }
     }
 
     pub fn compute_segment_digest(&self) -> Hash {
         hash_value("vfq/row-proof/segment/v1", self)
     }
+}
+
+/// Returns whether a proof opens the tree of `group`. That of group 0 authenticates the bounds.
+pub fn is_opened(group: u32, requested_groups: &[u32]) -> bool {
+    group == 0 || requested_groups.binary_search(&group).is_ok()
 }
 
 /// Returns the chunks of the two children of the node that covers at least two `chunks`.
@@ -132,8 +148,15 @@ impl PrunedTree {
         is_selected: &dyn Fn(&Bounds) -> bool,
         headers: &mut Vec<ChunkHeader>,
     ) -> Result<SegmentSummary> {
-        let Self { row_count, ref column_groups, ref items } = *self;
+        let Self { row_count, ref column_groups, ref other_roots, ref items } = *self;
         validate_segment(row_count, column_groups)?;
+        let groups = column_groups.iter().copied();
+        let opened_groups: Vec<_> =
+            groups.filter(|&group| is_opened(group, requested_groups)).collect();
+        require(
+            opened_groups.len() + other_roots.len() == column_groups.len(),
+            "a segment does not have one root for each column group",
+        )?;
         let (mut nodes, mut bounds, mut remaining_count) =
             (Vec::new(), Bounds::ALL, row_count as usize);
         for item in items {
@@ -147,27 +170,25 @@ impl PrunedTree {
                 ItemContent::Omitted { .. } if is_selected(&bounds) => {
                     return Err(VerifyError::OmittedChunk);
                 }
-                &ItemContent::Omitted { chunk_count, digest } => {
-                    (chunk_count as usize, TreeNode { digest, bounds })
+                ItemContent::Omitted { chunk_count, digests } => {
+                    (*chunk_count as usize, TreeNode { digests: digests.clone(), bounds })
                 }
-                ItemContent::Chunk(commitments) => {
-                    require(
-                        commitments.len() == column_groups.len(),
-                        "a chunk does not have one commitment for each column group",
-                    )?;
-                    let find_commitment = |group| {
-                        column_groups
-                            .binary_search(group)
-                            .map_or([0; 32], |index| commitments[index])
-                    };
-                    headers.push(ChunkHeader {
-                        row_count: remaining_count.min(CHUNK_ROW_COUNT),
-                        bounds,
-                        commitments: requested_groups.iter().map(find_commitment).collect(),
-                    });
-                    (1, TreeNode::from_chunk(commitments, bounds))
-                }
+                ItemContent::Chunk(commitments) => (1, TreeNode::from_chunk(commitments, bounds)),
             };
+            require(
+                node.digests.len() == opened_groups.len(),
+                "a tree item does not have one element for each opened column group",
+            )?;
+            if let ItemContent::Chunk(commitments) = &item.content {
+                let find_commitment = |group| {
+                    opened_groups.binary_search(group).map_or([0; 32], |index| commitments[index])
+                };
+                headers.push(ChunkHeader {
+                    row_count: remaining_count.min(CHUNK_ROW_COUNT),
+                    bounds,
+                    commitments: requested_groups.iter().map(find_commitment).collect(),
+                });
+            }
             remaining_count =
                 remaining_count.saturating_sub(chunk_count.saturating_mul(CHUNK_ROW_COUNT));
             nodes.push((chunk_count, node));
@@ -176,17 +197,21 @@ impl PrunedTree {
         let root = (assemble_subtree(0..count_chunks(row_count), &mut nodes))
             .filter(|_| nodes.is_empty())
             .ok_or(VerifyError::Malformed("the tree items do not cover the segment"))?;
-        let digest = root.compute_segment_digest();
+        let mut roots = [other_roots.iter(), root.digests.iter()];
+        let take_root =
+            |&group: &u32| roots[usize::from(is_opened(group, requested_groups))].next().copied();
+        let digests = column_groups.iter().filter_map(take_root).collect();
+        let digest = TreeNode { digests, bounds: root.bounds }.compute_segment_digest();
         Ok(SegmentSummary { row_count, column_groups: column_groups.clone(), digest })
     }
 }
 
 /// Consumes the leading (chunk count, node) pairs of `nodes` that cover `chunks`.
 fn assemble_subtree(chunks: Range<usize>, nodes: &mut &[(usize, TreeNode)]) -> Option<TreeNode> {
-    let (&(chunk_count, node), rest) = nodes.split_first()?;
+    let (&(chunk_count, ref node), rest) = nodes.split_first()?;
     if chunk_count == chunks.len() {
         *nodes = rest;
-        return Some(node);
+        return Some(node.clone());
     }
     let [left, right] = (chunks.len() > 1).then(|| split_chunks(&chunks))?;
     Some(TreeNode::from_children([assemble_subtree(left, nodes)?, assemble_subtree(right, nodes)?]))

@@ -163,5 +163,9 @@ pub(crate) fn list_column_groups(segments: &[SegmentSummary]) -> Vec<u32> {
 /// Returns whether a merge of `segments` is within the size limit.
 pub(crate) fn can_merge(segments: &[SegmentSummary]) -> bool {
     let chunk_count: usize = segments.iter().map(|segment| count_chunks(segment.row_count)).sum();
-    chunk_count <= MAX_MERGED_PAGE_COUNT / list_column_groups(segments).len().max(1)
+    is_merge_size_valid(chunk_count, list_column_groups(segments).len())
+}
+
+pub(crate) fn is_merge_size_valid(chunk_count: usize, group_count: usize) -> bool {
+    chunk_count.saturating_mul(group_count) <= MAX_MERGED_PAGE_COUNT
 }

@@ -7,9 +7,18 @@
 //! that the verifier leaves empty. Only secrets reach the `prover` module, so verification uses
 //! library arithmetic alone and no `unsafe` code of this crate.
 
+/// Lets a test change a secret of the prover. It expands to nothing in other builds.
+macro_rules! expose_to_tests {
+    ($secret:ident $fields:tt) => {
+        #[cfg(test)]
+        $crate::tests::tamper_with($crate::tests::Secret::$secret $fields);
+    };
+}
+
 mod argument;
 mod chunk_tree;
 mod column;
+mod cost;
 mod error;
 mod field;
 mod generators;
@@ -21,6 +30,7 @@ mod scan_proof;
 mod tests;
 mod transition;
 
+pub use self::cost::{bound_proof_bytes, estimate_proving_cost_us};
 pub use self::error::{ProveError, VerifyError};
 pub use self::generators::prepare_generators;
 pub use self::layout::{
@@ -30,5 +40,5 @@ pub use self::prover::{
     BlindingKey, CommittedRows, ProvedCells, ProvedMerge, SealedSegment, SegmentSource,
     encode_transition, prove_merge, prove_scans, run_without_simd, seal_segment,
 };
-pub use self::scan_proof::{ScanClaim, estimate_proving_cost_us, verify_scan_batch, verify_scans};
+pub use self::scan_proof::{ScanClaim, verify_scan_batch, verify_scans};
 pub use self::transition::{MAX_TRANSITION_PROOF_BYTES, verify_transition};

@@ -28,7 +28,7 @@ const MAX_PART_CHUNK_COUNT: usize = 1 << 12;
 /// The most memory, in 8-byte words, that the rows of one part may take in the prover.
 const MAX_PART_WORD_COUNT: usize = 1 << 26;
 /// The most intervals, beyond its number of pieces, that a column may have in one part.
-const MAX_EXCESS_INTERVAL_COUNT: usize = 1 << 18;
+pub(crate) const MAX_EXCESS_INTERVAL_COUNT: usize = 1 << 18;
 /// The most claims that share a group equation. Each keeps 74 kB until it is decided.
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -89,24 +89,6 @@ pub fn verify_scan_batch(
     claims.chunks(MAX_BATCH_SIZE).flat_map(verify_batch).collect()
 }
 
-/// Estimates the time to prove `scans` on one core with AVX-512, if no chunk can be omitted.
-///
-/// The result is the same on every machine. Without AVX-512, proving takes about 10 times as long.
-pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
-    const FIXED_COST_US: u64 = 30_000;
-    const COLUMN_COST_NS: u64 = 120;
-    const FACTOR_COST_NS: u64 = 40;
-    let attributes: std::collections::BTreeSet<_> =
-        scans.iter().flat_map(RowScan::attributes).collect();
-    let mut factor_count = 0;
-    for scan in scans {
-        factor_count += 1 + scan.groups.len() as u64;
-        scan.filter.visit_sets(&mut |_, _| factor_count += 1);
-    }
-    let row_cost_ns = COLUMN_COST_NS * attributes.len() as u64 + FACTOR_COST_NS * factor_count;
-    FIXED_COST_US + row_count.saturating_mul(row_cost_ns) / 1_000
-}
-
 fn read_proof(schema: &[Attribute], claim: &ScanClaim) -> Result<Equation> {
     let plan = ScanPlan::new(schema, claim.scans)?;
     let ScanProof { trees, arguments, .. } = decode(claim.proof)?;
@@ -140,6 +122,16 @@ pub(crate) fn open_trees(
     Ok((layout, headers))
 }
 
+/// Returns the most chunks in a part, which is a power of two.
+pub(crate) fn find_part_size(circuit: &Circuit, group_count: usize) -> usize {
+    let key_tables = circuit.columns.iter().filter_map(Column::get_key_table_format);
+    let key_word_count: usize = key_tables.map(|format| format.slot_count() + 16).sum();
+    let row_word_count = 1 + 5 * circuit.count_leaves() + 9 * group_count + key_word_count;
+    1 << (MAX_PART_WORD_COUNT / CHUNK_ROW_COUNT / row_word_count)
+        .clamp(1, MAX_PART_CHUNK_COUNT)
+        .ilog2()
+}
+
 impl Statement {
     /// `headers` must be the opened chunks of `trees`.
     pub fn new(
@@ -157,13 +149,7 @@ impl Statement {
         let group_count = plan.column_groups.len();
         let (circuit, total) = plan.build_circuit(cells, &mut Transcript::new(digest, None))?;
 
-        let leaf_count: usize =
-            circuit.outputs.iter().map(|(_, output)| output.count_leaves()).sum();
-        let key_tables = circuit.columns.iter().filter_map(Column::get_key_table_format);
-        let key_word_count: usize = key_tables.map(|format| format.slot_count() + 16).sum();
-        let row_word_count = 1 + 5 * leaf_count + 9 * group_count + key_word_count;
-        let max_chunk_count =
-            (MAX_PART_WORD_COUNT / CHUNK_ROW_COUNT / row_word_count).clamp(1, MAX_PART_CHUNK_COUNT);
+        let max_chunk_count = find_part_size(&circuit, group_count);
         let (chunk_count, part_count) = (headers.len(), headers.len().div_ceil(max_chunk_count));
         let mut statement = Self { total, parts: Vec::new(), circuit, headers, digest };
         for index in 0..part_count {

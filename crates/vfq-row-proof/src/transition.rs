@@ -20,8 +20,8 @@ use crate::error::{Result, VerifyError, require};
 use crate::field::{ONE, iterate_powers};
 use crate::generators::{CHUNK_ROW_BITS, PAGE_SLOT_COUNT};
 use crate::layout::{
-    Layout, RootContext, SegmentSummary, can_merge, count_chunks, count_rows, extend_commitment,
-    list_column_groups, validate_segment,
+    Layout, RootContext, SegmentSummary, count_chunks, count_rows, extend_commitment,
+    is_merge_size_valid, list_column_groups, validate_segment,
 };
 use crate::prover::CircuitWitness;
 use crate::scan_proof::FormatVersion;
@@ -108,19 +108,19 @@ pub fn verify_transition(
 
 impl MergeTrees {
     pub fn open_chunks(&self) -> Result<OpenedMerge> {
-        let open_all = |trees: &[PrunedTree], groups: &[u32], headers: &mut Vec<_>| {
-            let summaries = trees.iter().map(|tree| tree.open_chunks(groups, &|_| true, headers));
-            summaries.collect::<Result<Vec<_>>>()
-        };
-        // The size is checked before any chunk is expanded to all column groups.
-        let replaced = open_all(&self.replaced, &[], &mut Vec::new())?;
-        require(can_merge(&replaced), "a merge exceeds MAX_MERGED_PAGE_COUNT")?;
-        let groups = list_column_groups(&replaced);
-        require(self.merged.column_groups == groups, "a merge changes the column groups")?;
-        require(self.merged.row_count == count_rows(&replaced), "a merge changes row_count")?;
+        let groups = &self.merged.column_groups;
+        // The size is checked first, because opening expands each chunk to all of `groups`.
+        let chunk_count = self.replaced.iter().map(|tree| tree.items.len()).sum();
+        require(
+            is_merge_size_valid(chunk_count, groups.len()),
+            "a merge exceeds MAX_MERGED_PAGE_COUNT",
+        )?;
         let mut headers = Vec::new();
-        open_all(&self.replaced, &groups, &mut headers)?;
-        let merged = self.merged.open_chunks(&groups, &|_| true, &mut headers)?;
+        let mut open_tree = |tree: &PrunedTree| tree.open_chunks(groups, &|_| true, &mut headers);
+        let replaced = self.replaced.iter().map(&mut open_tree).collect::<Result<Vec<_>>>()?;
+        require(*groups == list_column_groups(&replaced), "a merge changes the column groups")?;
+        require(self.merged.row_count == count_rows(&replaced), "a merge changes row_count")?;
+        let merged = open_tree(&self.merged)?;
         Ok(OpenedMerge { replaced, merged, headers })
     }
 }

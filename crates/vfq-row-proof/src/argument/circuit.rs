@@ -74,7 +74,17 @@ impl Formula {
         }
     }
 
-    pub fn count_leaves(&self) -> usize {
+    /// Returns the nesting depth of products.
+    pub fn find_depth(&self) -> usize {
+        match self {
+            Self::Product { factors, .. } => {
+                1 + factors.iter().map(Self::find_depth).max().unwrap_or(0)
+            }
+            _ => 0,
+        }
+    }
+
+    fn count_leaves(&self) -> usize {
         match self {
             Self::Product { factors, .. } => factors.iter().map(Self::count_leaves).sum(),
             _ => 1,
@@ -83,6 +93,10 @@ impl Formula {
 }
 
 impl Circuit {
+    pub fn count_leaves(&self) -> usize {
+        self.outputs.iter().map(|(_, output)| output.count_leaves()).sum()
+    }
+
     /// Constrains variable 0 to the weighted sum of the outputs over the rows of `headers`.
     ///
     /// `secrets` are the pages of `headers`, and the blinding factor of that variable.

@@ -11,7 +11,7 @@ use crate::generators::CHUNK_ROW_BITS;
 use crate::prover::FractionTree;
 
 /// Series share a tree up to this many chunks, which bounds the prover's memory.
-const MAX_TREE_CHUNK_COUNT: usize = 1 << 12;
+pub const MAX_TREE_CHUNK_COUNT: usize = 1 << 12;
 
 /// One fraction for each position in the chunks of `table`, padding included.
 pub struct Series<'a> {

@@ -80,6 +80,7 @@ impl<'a> Session<'a> {
         assert_eq!(self.variable_count, 0, "a variable is already allocated");
         let (value, blinding) = secret.unzip();
         let variable = self.allocate_variable(value);
+        expose_to_tests!(Total(&mut self.values[..]));
         self.exchange_message(0..1, blinding)?;
         Ok(variable)
     }
@@ -124,6 +125,12 @@ impl<'a> Session<'a> {
     /// Commits to every variable allocated so far, and only then derives a challenge.
     pub fn draw_challenge(&mut self) -> Result<Scalar> {
         let mut start = self.messages.last().map_or(0, |message| message.variables.end);
+        expose_to_tests!(Variables(crate::tests::Variables {
+            values: &mut self.values,
+            committed_count: start,
+            linear_constraints: &self.linear_constraints,
+            quadratic_constraints: &mut self.quadratic_constraints,
+        }));
         while start < self.variable_count {
             let end = self.variable_count.min((start / PAGE_SIZE + 1) * PAGE_SIZE);
             self.exchange_message(start..end, self.is_prover().then(sample_scalar))?;

@@ -120,7 +120,9 @@ pub fn commit_pages(pages: &mut [Page]) {
 
 /// Returns the sum of each scalar times the generator at its index.
 pub fn commit_scalars(terms: impl IntoIterator<Item = (usize, Scalar)>) -> EncodedPoint {
-    let terms: Vec<_> = terms.into_iter().filter(|&(_, scalar)| scalar != ZERO).collect();
+    let mut terms = Vec::from_iter(terms);
+    terms.retain(|&(_, scalar)| scalar != ZERO);
+    expose_to_tests!(CommittedTerms(&mut terms));
     if terms.len() < MIN_BUCKET_TERM_COUNT || !has_simd() {
         let terms = terms.into_iter().map(|(index, scalar)| (scalar, &GENERATORS[index]));
         return sum_multiples(terms).compress().0;

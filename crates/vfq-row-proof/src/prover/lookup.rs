@@ -78,6 +78,7 @@ impl IndexedColumn {
                 }
             }
         }
+        expose_to_tests!(Positions(&mut position_entries, &mut entries));
         let intervals: Vec<_> = entries.iter().map(|entry| entry.interval).collect();
         let position_intervals =
             position_entries.iter().map(|&id| intervals[id as usize]).collect();
@@ -149,6 +150,7 @@ impl ColumnWitness {
         mut key_weights: Vec<Scalar>,
         limb_counts: &mut [u64],
     ) -> Self {
+        expose_to_tests!(KeyWeights(&mut entries, &mut key_weights));
         let mut running_totals = vec![ZERO; lookup.intervals.len()];
         for (entry, weight) in entries.iter().zip(&key_weights) {
             running_totals[entry.interval as usize] += weight;
@@ -182,6 +184,7 @@ impl ColumnWitness {
                     max_word,
                     &mut slots,
                 );
+                expose_to_tests!(KeySlots(row, &mut slots));
                 for &limb in &slots[format.list_limb_slots()] {
                     limb_counts[limb as usize % limb_counts.len()] += 1;
                 }

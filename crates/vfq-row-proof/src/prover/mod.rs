@@ -28,3 +28,5 @@ pub use self::proofs::{
 pub use self::seal::{BlindingKey, seal_segment};
 pub use self::segment::{SealedSegment, SegmentSource};
 pub use self::vector::run_without_simd;
+#[cfg(test)]
+pub use self::{commit::commit_pages, lookup::Entry};

@@ -58,7 +58,7 @@ pub fn prove_scans(
     let groups = plan.column_groups.clone();
     let mut builders: Vec<_> =
         (0..scans.len()).map(|index| CellBuilder::new(&plan, index)).collect();
-    let (mut trees, mut chunks) = (Vec::new(), Vec::new());
+    let (mut trees, mut chunks, mut cells) = (Vec::new(), Vec::new(), Vec::new());
     for reader in rows.list_readers()? {
         let is_selected = |bounds: &_| plan.can_select(&reader.summary.column_groups, bounds);
         trees.push(reader.read_tree(&is_selected, &groups, &mut |chunk, pages, row_count| {
@@ -67,7 +67,8 @@ pub fn prove_scans(
             chunks.push((reader, chunk, is_cached.then_some(pages)));
         })?);
     }
-    let cells: Vec<_> = builders.into_iter().map(CellBuilder::finish).collect();
+    cells.extend(builders.into_iter().map(CellBuilder::finish));
+    expose_to_tests!(Cells(&mut cells[..]));
     let (_, headers) = open_trees(&plan, &trees)?;
     let statement = Statement::new(context, plan, &cells, &trees, headers)?;
 

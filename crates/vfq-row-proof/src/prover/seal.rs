@@ -80,6 +80,7 @@ pub fn seal_segment(
                         .zip(&rows)
                         .for_each(|(value, row)| *value = row[slot]);
                 }
+                expose_to_tests!(SealedPage(page));
                 let position = [range.start, range.end, chunk as u64, group.into()];
                 page.blinding = key.derive_blinding(position, &page.values);
             }
@@ -179,20 +180,19 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     let codes: Vec<_> =
         rows.iter().map(|row| BOUNDED_ATTRIBUTES.map(|id| row[id.index()])).collect();
     let create_key = |(index, &[diagnosis, drug]): (u32, &[u64; 2])| match (diagnosis, drug) {
-        (0, _) => (drug, index),
+        (0, _) => (2 << 62 | drug, index),
         (_, 0) => (1 << 62 | diagnosis, index),
-        _ => (2 << 62 | diagnosis, index),
+        _ => (diagnosis, index),
     };
     let sort_keys = |keys: &mut [(u64, u32)]| {
         keys.sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
     };
     let mut keys: Vec<_> = (0..).zip(&codes).map(create_key).collect();
     sort_keys(&mut keys);
-    let first_tile = keys.partition_point(|(code, _)| code >> 62 < 2).div_ceil(CHUNK_ROW_COUNT);
-    // A drug costs a Merkle path in each stripe, so a stripe is longer than their number.
-    let stripe_length = (2 * (chunk_count - first_tile)).isqrt().max(1);
-    let tiled_keys = keys.get_mut(first_tile * CHUNK_ROW_COUNT..).unwrap_or_default();
-    for stripe in tiled_keys.chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
+    let tile_count = keys.partition_point(|(code, _)| code >> 62 == 0) / CHUNK_ROW_COUNT;
+    // Each stripe is a subtree. A drug costs a Merkle path in each, so they are few and long.
+    let stripe_length = (2 * tile_count).isqrt().next_power_of_two();
+    for stripe in keys[..tile_count * CHUNK_ROW_COUNT].chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
         stripe.iter_mut().for_each(|(code, index)| *code = codes[*index as usize][1]);
         sort_keys(stripe);
     }
@@ -205,9 +205,10 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
         .filter_map(|indexes| indexes.iter().map(get_bounds).reduce(Bounds::join))
         .collect();
     // A stripe shares its diagnosis bounds, so that no bound relates a diagnosis to a drug.
-    for stripe in bounds[first_tile..].chunks_mut(stripe_length) {
+    for stripe in bounds[..tile_count].chunks_mut(stripe_length) {
         let Bounds([diagnoses, _]) = stripe.iter().fold(stripe[0], |left, &right| left.join(right));
         stripe.iter_mut().for_each(|bounds| bounds.0[0] = diagnoses);
     }
+    expose_to_tests!(Bounds(&mut bounds));
     (order, bounds)
 }

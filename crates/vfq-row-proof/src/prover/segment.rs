@@ -3,7 +3,7 @@
 //! | Section | Content |
 //! | --- | --- |
 //! | Version | One byte |
-//! | Tree | Each node in symmetric order: its digest, and its four bounds in 5 bytes each |
+//! | Tree | Each node in symmetric order: a digest for each column group, and four bounds in 5 bytes each |
 //! | Offsets | The start of each chunk and the end of the last, in 8 bytes each |
 //! | Chunks | For each: a checksum, the encoded [`StoredPage`]s and the packed slots |
 
@@ -17,7 +17,7 @@ use vfq_core::hash::Hash;
 use super::commit::Page;
 use super::packing::{SlotEncoding, pack_slot};
 use crate::chunk_tree::{
-    Bounds, Commitments, ItemContent, PrunedTree, TreeItem, TreeNode, split_chunks,
+    Bounds, Commitments, ItemContent, PrunedTree, TreeItem, TreeNode, is_opened, split_chunks,
 };
 use crate::error::ProveError;
 use crate::field::{decode_scalar, encode_scalar};
@@ -26,7 +26,6 @@ use crate::layout::{SegmentSummary, count_chunks};
 use crate::scan_proof::FormatVersion;
 
 const BOUND_BYTES: usize = 5;
-const NODE_BYTES: usize = 32 + 4 * BOUND_BYTES;
 const CHECKSUM_BYTES: usize = 16;
 /// More than the stored size of any page.
 const MAX_PAGE_BYTES: u64 = 32_768;
@@ -87,7 +86,21 @@ impl SegmentSummary {
 
     /// Returns the byte position of the offset of `chunk`.
     fn locate_offset(&self, chunk: usize) -> usize {
-        1 + (2 * count_chunks(self.row_count) - 1) * NODE_BYTES + 8 * chunk
+        1 + (2 * count_chunks(self.row_count) - 1) * self.count_node_bytes() + 8 * chunk
+    }
+
+    /// Returns the bytes of the node that covers `chunks`.
+    fn locate_node(&self, chunks: &Range<usize>) -> Range<usize> {
+        let index = if chunks.len() == 1 {
+            2 * chunks.start
+        } else {
+            2 * split_chunks(chunks)[1].start - 1
+        };
+        1 + index * self.count_node_bytes()..1 + (index + 1) * self.count_node_bytes()
+    }
+
+    fn count_node_bytes(&self) -> usize {
+        32 * self.column_groups.len() + 4 * BOUND_BYTES
     }
 
     fn compute_checksum(&self, chunk: usize, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -95,13 +108,6 @@ impl SegmentSummary {
         key[..8].copy_from_slice(&(chunk as u64).to_le_bytes());
         *blake3::keyed_hash(&key, bytes).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
-}
-
-/// Returns the byte position of the node that covers `chunks`.
-fn locate_node(chunks: &Range<usize>) -> usize {
-    let index =
-        if chunks.len() == 1 { 2 * chunks.start } else { 2 * split_chunks(chunks)[1].start - 1 };
-    1 + index * NODE_BYTES
 }
 
 impl SegmentWriter {
@@ -152,13 +158,13 @@ impl SegmentWriter {
 
     fn write_subtree(&mut self, chunks: Range<usize>) -> TreeNode {
         let node = match chunks.len() {
-            1 => self.leaves[chunks.start],
+            1 => self.leaves[chunks.start].clone(),
             _ => {
                 TreeNode::from_children(split_chunks(&chunks).map(|half| self.write_subtree(half)))
             }
         };
-        let (digest, bounds) = self.bytes[locate_node(&chunks)..][..NODE_BYTES].split_at_mut(32);
-        digest.copy_from_slice(&node.digest.0);
+        let (digests, bounds) = self.bytes[self.summary.locate_node(&chunks)].as_chunks_mut();
+        digests.iter_mut().zip(&node.digests).for_each(|(bytes, digest)| *bytes = digest.0);
         for (bytes, bound) in bounds.chunks_mut(BOUND_BYTES).zip(node.bounds.0.as_flattened()) {
             bytes.copy_from_slice(&bound.to_le_bytes()[..BOUND_BYTES]);
         }
@@ -178,14 +184,18 @@ impl SegmentReader<'_> {
         decode::<FormatVersion>(&self.read_bytes(0, 1)?).map_err(|_| self.report_corruption())?;
         let (mut items, mut previous_bounds) = (Vec::new(), Bounds::ALL);
         let mut pending = Vec::from_iter(Some(0..count_chunks(self.summary.row_count)));
+        let roots = self.read_node(&pending[0])?.digests;
         while let Some(chunks) = pending.pop() {
-            let TreeNode { digest, bounds } = self.read_node(&chunks)?;
+            let TreeNode { digests, bounds } = self.read_node(&chunks)?;
             let content = if !is_selected(&bounds) {
-                ItemContent::Omitted { chunk_count: chunks.len() as u32, digest }
+                ItemContent::Omitted {
+                    chunk_count: chunks.len() as u32,
+                    digests: self.filter_groups(digests, column_groups, true).collect(),
+                }
             } else if chunks.len() == 1 {
                 let (commitments, pages) = self.read_chunk(chunks.start, column_groups)?;
                 visit(chunks.start, pages, self.summary.count_chunk_rows(chunks.start));
-                ItemContent::Chunk(commitments)
+                ItemContent::Chunk(self.filter_groups(commitments, column_groups, true).collect())
             } else {
                 pending.extend(split_chunks(&chunks).into_iter().rev());
                 continue;
@@ -193,10 +203,14 @@ impl SegmentReader<'_> {
             items.push(TreeItem { bounds_changes: bounds.list_changes(previous_bounds), content });
             previous_bounds = bounds;
         }
-        let SegmentSummary { row_count, column_groups, .. } = self.summary.clone();
-        let tree = PrunedTree { row_count, column_groups, items };
-        let is_intact =
-            tree.open_chunks(&[], is_selected, &mut Vec::new()).as_ref() == Ok(self.summary);
+        let tree = PrunedTree {
+            row_count: self.summary.row_count,
+            column_groups: self.summary.column_groups.clone(),
+            other_roots: self.filter_groups(roots, column_groups, false).collect(),
+            items,
+        };
+        let is_intact = tree.open_chunks(column_groups, is_selected, &mut Vec::new()).as_ref()
+            == Ok(self.summary);
         is_intact.then_some(tree).ok_or_else(|| self.report_corruption())
     }
 
@@ -214,6 +228,19 @@ impl SegmentReader<'_> {
         }
         let bytes = self.read_bytes(start, (end - start) as usize)?;
         self.decode_chunk(chunk, &bytes, column_groups).ok_or_else(|| self.report_corruption())
+    }
+
+    /// Keeps the `values` of either the opened or the other column groups of the segment.
+    fn filter_groups<T>(
+        &self,
+        values: impl IntoIterator<Item = T>,
+        requested_groups: &[u32],
+        keeps_opened: bool,
+    ) -> impl Iterator<Item = T> {
+        let pairs = self.summary.column_groups.iter().zip(values);
+        pairs.filter_map(move |(&group, value)| {
+            (is_opened(group, requested_groups) == keeps_opened).then_some(value)
+        })
     }
 
     fn decode_chunk(
@@ -237,6 +264,7 @@ impl SegmentReader<'_> {
                     encoding.unpack_slot(&mut packed_slots, values)?;
                 }
             }
+            expose_to_tests!(ReadPage(self.summary, &mut page));
             Some(page)
         };
         let pages = column_groups.iter().map(decode_page).collect::<Option<_>>()?;
@@ -244,14 +272,15 @@ impl SegmentReader<'_> {
     }
 
     fn read_node(&self, chunks: &Range<usize>) -> Result<TreeNode, ProveError> {
-        let bytes = self.read_bytes(locate_node(chunks) as u64, NODE_BYTES)?;
-        let (digest, bounds) = bytes.split_first_chunk().expect("a node starts with its digest");
+        let range = self.summary.locate_node(chunks);
+        let bytes = self.read_bytes(range.start as u64, range.len())?;
+        let (digests, bounds) = bytes.as_chunks();
         let get_bound = |index: usize| {
             let bytes = bounds[index * BOUND_BYTES..][..BOUND_BYTES].iter();
             bytes.rfold(0, |bound, &byte| bound << 8 | u64::from(byte))
         };
         Ok(TreeNode {
-            digest: Hash(*digest),
+            digests: digests.iter().copied().map(Hash).collect(),
             bounds: Bounds([[0, 1], [2, 3]].map(|pair| pair.map(get_bound))),
         })
     }

@@ -1,11 +1,17 @@
 //! Honest owners prove the cells that `RowScan::add_rows` defines, and every transition.
 
 use rand::Rng;
-use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE, build_base_schema};
-use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::RowScan;
+use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, build_base_schema};
+use vfq_core::encoding::decode;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
-use super::owner::Owner;
+use super::owner::{Owner, build_rows, count_value, load_base_rows};
 use super::random::{Sampler, build_wide_schema};
 use crate::*;
 
@@ -73,4 +79,104 @@ fn portable_backend_seals_the_same_bytes_and_proves() {
         assert!(owner.segments == expected.segments);
         owner.assert_proves(&rows, &[(); 4].map(|()| sampler.sample_scan()));
     });
+}
+
+#[test]
+fn proves_20_000_literals_and_a_cell_for_each_row() {
+    let rows = build_rows(DISPENSE_AMOUNT, (0..30_000).map(|index| 3 * index));
+    let scan = RowScan {
+        filter: Predicate::In(
+            DISPENSE_AMOUNT,
+            (0..20_000).map(|index| (6 * index).into()).collect(),
+        ),
+        groups: vec![RowGrouping {
+            attribute: DISPENSE_AMOUNT,
+            partition: Partition::Level(Level::Exact),
+        }],
+        measures: vec![DISPENSE_AMOUNT],
+    };
+    assert_eq!(load_base_rows(&rows).assert_proves(&rows, &[scan]).cells[0].len(), 15_000);
+}
+
+#[test]
+fn proves_the_deepest_filter() {
+    let mut sampler = Sampler::new(3, build_base_schema());
+    let (rows, mut filter) = (sampler.sample_rows(300), Predicate::TRUE);
+    for depth in 1..MAX_PREDICATE_DEPTH {
+        let attribute = AttributeId(depth as u16 % 9);
+        let operands = vec![filter, Predicate::In(attribute, sampler.sample_set(attribute))];
+        filter = if depth % 2 == 0 { Predicate::And(operands) } else { Predicate::Or(operands) };
+    }
+    Owner::load(&sampler.schema, &rows)
+        .assert_proves(&rows, &[RowScan { filter, ..sampler.sample_scan() }]);
+}
+
+#[test]
+fn proves_a_wide_disjunction_in_several_parts() {
+    let rows = build_rows(DISPENSE_AMOUNT, (0..14_000).map(|index| index % 2_000));
+    let [scan] = count_value(DISPENSE_AMOUNT, 0);
+    let create_operand =
+        |amount: i64| Predicate::In(DISPENSE_AMOUNT, ValueSet::single(amount.into()));
+    let filter = Predicate::Or((0..1_000).map(create_operand).collect());
+    let proved = load_base_rows(&rows).assert_proves(&rows, &[RowScan { filter, ..scan }]);
+    assert_eq!(decode::<scan_proof::ScanProof>(&proved.proof).unwrap().arguments.len(), 2);
+}
+
+#[test]
+fn proves_distinct_texts_of_the_greatest_length() {
+    let schema = build_wide_schema();
+    let (attribute, last) = (AttributeId(10), char::MAX.to_string());
+    let texts =
+        (0..8_200).map(|index| format!("{}{index:04}", last.repeat(15))).chain([last.repeat(16)]);
+    let column =
+        Column::from_values(&schema[10].value_type, texts.map(|text| text.as_str().into()));
+    let rows = RowBatch { row_count: 8_201, columns: [(attribute, column)].into() };
+    let groups = vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }];
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    Owner::load(&schema, &rows).assert_proves(&rows, &[scan]);
+}
+
+#[test]
+fn divides_a_part_whose_bounds_multiply_the_intervals() {
+    let build_codes = |attribute, modulus| {
+        let get_code = move |index| Value::from(format!("A.{:05}", index % modulus).as_str());
+        build_rows(attribute, (0..200_000).map(get_code))
+    };
+    let mut rows = build_codes(DRUG_CODE, 19_997);
+    rows.columns.extend(build_codes(DIAGNOSIS_CODE, 1_000).columns);
+    let groups =
+        vec![RowGrouping { attribute: DRUG_CODE, partition: Partition::Level(Level::Exact) }];
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    let proved = load_base_rows(&rows).assert_proves(&rows, &[scan]);
+    assert!(decode::<scan_proof::ScanProof>(&proved.proof).unwrap().arguments.len() > 1);
+}
+
+#[test]
+fn omits_chunks_by_either_code() {
+    let build_codes = |attribute, modulus| {
+        let get_code = move |index| Value::from(format!("{:03}", index % modulus).as_str());
+        build_rows(attribute, (0..128 * 256).map(get_code))
+    };
+    let mut rows = build_codes(DIAGNOSIS_CODE, 999);
+    rows.columns.extend(build_codes(DRUG_CODE, 503).columns);
+    let owner = load_base_rows(&rows);
+    for (attribute, max_opened_count) in [(DIAGNOSIS_CODE, 16), (DRUG_CODE, 10)] {
+        let proved = owner.assert_proves(&rows, &count_value(attribute, "300"));
+        let items = decode::<scan_proof::ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
+        let opened =
+            items.iter().filter(|item| matches!(item.content, chunk_tree::ItemContent::Chunk(_)));
+        assert!(opened.count() <= max_opened_count);
+    }
+}
+
+/// Only the first message, which commits to the public total, and the size of a key table repeat.
+#[test]
+fn two_arguments_for_one_claim_share_no_element() {
+    let owner = load_base_rows(&build_rows(DISPENSE_AMOUNT, [1]));
+    let [left, right] = [(); 2].map(|()| {
+        let proof = owner.prove_scans(&count_value(DISPENSE_AMOUNT, 1)).unwrap().proof;
+        decode::<scan_proof::ScanProof>(&proof).unwrap().arguments[0][32..].to_vec()
+    });
+    let windows: std::collections::BTreeSet<_> = left.windows(16).collect();
+    assert!(!right.windows(16).any(|window| windows.contains(window)));
 }

@@ -1,5 +1,69 @@
-//! Tests of whole proofs.
+//! Tests of whole proofs, and the means by which they turn the prover into a cheating one.
 
+mod cheating_arguments;
+mod cheating_rows;
 mod honest;
+mod malformed;
 mod owner;
 mod random;
+mod segments;
+mod transitions;
+mod vectors;
+
+use std::cell::RefCell;
+
+use vfq_core::row_scan::Cells;
+
+use crate::SegmentSummary;
+use crate::argument::inner_product::Opening;
+use crate::argument::session::Linear;
+use crate::chunk_tree::Bounds;
+use crate::field::Scalar;
+use crate::prover::{Entry, Page};
+
+/// A value of the prover, before it is used.
+pub enum Secret<'a> {
+    /// The bounds of each chunk of a sorted segment.
+    Bounds(&'a mut [Bounds]),
+    /// A page before its commitment.
+    SealedPage(&'a mut Page),
+    /// A page that was read for a proof.
+    ReadPage(&'a SegmentSummary, &'a mut Page),
+    Cells(&'a mut [Cells]),
+    /// The total of a part, as the only element.
+    Total(&'a mut [Scalar]),
+    Variables(Variables<'a>),
+    /// The (generator index, scalar) terms of a message.
+    CommittedTerms(&'a mut Vec<(usize, Scalar)>),
+    /// The entry of each position of a column, and the entries.
+    Positions(&'a mut [u32], &'a mut [Entry]),
+    KeyWeights(&'a mut Vec<Entry>, &'a mut Vec<Scalar>),
+    /// A row of a key table's chunk, and its slots.
+    KeySlots(usize, &'a mut [u64]),
+}
+
+/// A session just before a challenge.
+pub struct Variables<'a> {
+    pub values: &'a mut [Scalar],
+    pub committed_count: usize,
+    pub linear_constraints: &'a [(Linear, Vec<Opening>)],
+    pub quadratic_constraints: &'a mut [(Vec<[Linear; 2]>, Linear)],
+}
+
+type Strategy = Box<dyn FnMut(Secret)>;
+
+thread_local! {
+    static STRATEGY: RefCell<Option<Strategy>> = const { RefCell::new(None) };
+}
+
+pub fn tamper_with(secret: Secret) {
+    STRATEGY.with_borrow_mut(|strategy| strategy.as_mut().map(|strategy| strategy(secret)));
+}
+
+/// Runs `function` while `strategy` can change each secret.
+fn run_cheating<T>(strategy: impl FnMut(Secret) + 'static, function: impl FnOnce() -> T) -> T {
+    STRATEGY.set(Some(Box::new(strategy)));
+    let result = function();
+    STRATEGY.set(None);
+    result
+}

@@ -4,12 +4,17 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
+use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
+use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, RowScan};
-use vfq_core::rows::{RowBatch, RowSource};
+use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::schema::Attribute;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
 
+use super::{Secret, run_cheating};
 use crate::*;
 
 /// Rows that are read in batches of the given size.
@@ -121,6 +126,13 @@ impl Owner {
         verify_transition(next, Some((commitment, row_count)), proof)
     }
 
+    /// Asserts that the owner, following `strategy`, creates a well-formed but invalid proof.
+    #[track_caller]
+    pub fn assert_rejected(&self, scans: &[RowScan], strategy: impl FnMut(Secret) + 'static) {
+        let proved = run_cheating(strategy, || self.prove_scans(scans)).unwrap();
+        assert_eq!(self.verify_scans(scans, &proved), Err(VerifyError::InvalidArgument));
+    }
+
     /// Asserts that the owner proves the cells that `scans` have on `rows`.
     pub fn assert_proves(&self, rows: &RowBatch, scans: &[RowScan]) -> ProvedCells {
         let proved = self.prove_scans(scans).unwrap();
@@ -130,6 +142,40 @@ impl Owner {
             assert!(*cells == expected, "wrong cells for {scan:?}");
         }
         assert_eq!(self.verify_scans(scans, &proved), Ok(()));
+        let row_counts: Vec<_> =
+            self.segments.iter().map(|segment| segment.summary.row_count).collect();
+        let cell_count = proved.cells.iter().map(|cells| cells.len() as u32).max().unwrap_or(0);
+        let max_size = bound_proof_bytes(&self.schema, scans, &row_counts, cell_count).unwrap();
+        assert!(proved.proof.len() as u64 <= max_size);
         proved
     }
+}
+
+/// Returns rows of the base schema in which only `attribute` has `values`.
+pub fn build_rows(
+    attribute: AttributeId,
+    values: impl IntoIterator<Item = impl Into<Value>>,
+) -> RowBatch {
+    let value_type = &build_base_schema()[attribute.index()].value_type;
+    let column = Column::from_values(value_type, values.into_iter().map(Into::into));
+    RowBatch { row_count: column.row_count(), columns: [(attribute, column)].into() }
+}
+
+/// Returns the fewest rows that are sorted: 256 with each diagnosis from `A00` to `A63`.
+pub fn build_sorted_rows() -> RowBatch {
+    let codes: Vec<_> = (0..64).map(|index| format!("A{index:02}")).collect();
+    build_rows(
+        DIAGNOSIS_CODE,
+        codes.iter().map(String::as_str).cycle().take(MIN_SORTED_ROW_COUNT as usize),
+    )
+}
+
+pub fn load_base_rows(rows: &RowBatch) -> Owner {
+    Owner::load(&build_base_schema(), rows)
+}
+
+/// Returns the scan that counts the rows whose `attribute` is `value`.
+pub fn count_value(attribute: AttributeId, value: impl Into<Value>) -> [RowScan; 1] {
+    let filter = Predicate::In(attribute, ValueSet::single(value.into()));
+    [RowScan { filter, groups: Vec::new(), measures: Vec::new() }]
 }

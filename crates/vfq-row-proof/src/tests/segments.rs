@@ -1,0 +1,152 @@
+//! Sealing, stored segments, the key encoding and the merge policy.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, build_base_schema};
+use vfq_core::hash::Hash;
+use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::RowScan;
+use vfq_core::schema::{Attribute, CodeSystem, ValueType};
+use vfq_core::value::Value;
+
+use super::owner::{BatchedRows, Owner, build_rows, count_value, load_base_rows};
+use super::random::{CHARACTERS, Sampler, build_wide_schema};
+use super::{Secret, run_cheating};
+use crate::column::list_formats;
+use crate::*;
+
+#[test]
+fn sealing_depends_neither_on_batches_nor_on_later_attributes() {
+    let mut rows = Sampler::new(0, build_wide_schema()).sample_rows(1_000);
+    let seal = |schema: &[_], rows: BatchedRows| {
+        seal_segment(&Owner::derive_key(), schema, &rows, 3..400).unwrap()
+    };
+    let expected = seal(&build_wide_schema(), BatchedRows(&rows, 7));
+    rows.columns.retain(|attribute, _| attribute.0 < 9);
+    assert!(seal(&build_base_schema(), BatchedRows(&rows, 1_000)) == expected);
+}
+
+#[test]
+fn no_two_different_chunks_share_a_blinding_factor() {
+    let (sender, blindings) = std::sync::mpsc::channel();
+    let other_key = BlindingKey::derive(&[4; 32], NetworkId(Hash([1; 32])), OwnerId(2));
+    let cases = [
+        (Owner::derive_key(), 1, 0),
+        (Owner::derive_key(), 2, 0),
+        (Owner::derive_key(), 1, 1),
+        (other_key, 1, 0),
+    ];
+    for (key, age, start) in cases {
+        let (schema, rows, sender) =
+            (build_base_schema(), build_rows(AGE, [age; 513]), sender.clone());
+        let segment =
+            seal_segment(&key, &schema, &BatchedRows(&rows, 99), start..start + 512).unwrap();
+        let record_blinding = move |secret: Secret| {
+            if let Secret::ReadPage(_, page) = secret {
+                sender.send(page.blinding).unwrap();
+            }
+        };
+        let owner = Owner { schema, segments: vec![segment] };
+        run_cheating(record_blinding, || owner.prove_scans(&count_value(AGE, 1))).unwrap();
+    }
+    assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 8);
+}
+
+#[test]
+fn refuses_rows_that_do_not_match_the_schema_or_the_range() {
+    for (age, range) in [(111, 0..1), (-1, 0..1), (1, 1..1), (1, 0..MAX_SEGMENT_ROW_COUNT + 1)] {
+        let rows = build_rows(AGE, [age]);
+        let result =
+            seal_segment(&Owner::derive_key(), &build_base_schema(), &BatchedRows(&rows, 1), range);
+        assert!(matches!(result, Err(ProveError::InvalidInput(_))));
+    }
+}
+
+#[test]
+fn reports_a_change_to_any_stored_byte() {
+    let original = load_base_rows(&build_rows(DIAGNOSIS_CODE, ["A00", "B11.2", "A00"]));
+    let expected = original.segments[0].summary.digest;
+    for index in 0..original.segments[0].bytes.len() {
+        // Only a proof that omits the chunk uses its stored digest.
+        let filter = if (1..33).contains(&index) { Predicate::FALSE } else { Predicate::TRUE };
+        let scans = count_value(AGE, 1).map(|scan| RowScan { filter: filter.clone(), ..scan });
+        let (mut changed, mut truncated) = (original.clone(), original.clone());
+        changed.segments[0].bytes[index] ^= 1 << (index % 8);
+        truncated.segments[0].bytes.truncate(index);
+        for result in [changed, truncated].map(|owner| owner.prove_scans(&scans)) {
+            assert!(
+                matches!(result, Err(ProveError::CorruptSegment { digest }) if digest == expected),
+                "byte {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn text_thresholds_are_the_least_admitted_texts_at_or_above_them() {
+    let list_texts = |characters: &[char], length: usize| {
+        let extend = |texts: &Vec<String>| {
+            Some(
+                texts
+                    .iter()
+                    .flat_map(|text| characters.iter().map(move |next| format!("{text}{next}")))
+                    .collect(),
+            )
+        };
+        let texts =
+            std::iter::successors(Some(vec![String::new()]), extend).take(length + 1).flatten();
+        texts.map(|text| Value::from(text.as_str())).collect::<std::collections::BTreeSet<_>>()
+    };
+    let code_characters = ['\0', '-', '.', '`', 'a', '~', '\u{a0}'];
+    for (value_type, characters, length) in [
+        (ValueType::Code { system: CodeSystem::Icd10, max_length: 4 }, &code_characters[..], 5),
+        (ValueType::Code { system: CodeSystem::Icd10, max_length: 5 }, &code_characters[1..6], 5),
+        (ValueType::Code { system: CodeSystem::Atc, max_length: 2 }, &CHARACTERS[..], 3),
+        (ValueType::Code { system: CodeSystem::Plain, max_length: 2 }, &CHARACTERS[..], 3),
+        (ValueType::Category { values: None }, &CHARACTERS[..], 3),
+    ] {
+        // The result for a text of `characters` consists of those, their successors and these.
+        let successors = characters.iter().flat_map(|&character| (character..=char::MAX).take(2));
+        let alphabet: std::collections::BTreeSet<_> =
+            successors.chain([' ', '{']).filter(|next| !next.is_control()).collect();
+        let mut admitted = list_texts(&Vec::from_iter(alphabet), length);
+        admitted.retain(|text| value_type.admits(text));
+        let format = list_formats(&[Attribute::new("text", value_type)], |_| true).remove(0);
+        for boundary in list_texts(characters, length) {
+            let threshold = format.encode_threshold(&boundary).map(|key| format.decode_key(&key));
+            assert_eq!(threshold.as_ref(), admitted.range(&boundary..).next(), "{boundary:?}");
+        }
+    }
+}
+
+#[test]
+fn merge_policy_keeps_layouts_short_and_rewrites_rows_rarely() {
+    // The greatest append, the number of column groups, and the expected limits on the number of
+    // segments and on the merged chunks for each append.
+    for (max_added_count, group_count, max_segment_count, max_merged_count) in
+        [(1, 1, 48, 2), (500, 1, 75, 6), (500, 20, 190, 6), (40_000, 1, 400, 250)]
+    {
+        let (mut rng, mut layout, mut merged_count) =
+            (ChaCha8Rng::seed_from_u64(0), Layout::default(), 0);
+        let create_segment = |row_count| SegmentSummary {
+            row_count,
+            column_groups: (0..group_count).collect(),
+            digest: Hash::ZERO,
+        };
+        for _ in 0..5_000 {
+            if let Some(replaced) = layout.find_due_merge() {
+                assert!(layout::can_merge(&layout.segments[replaced.clone()]));
+                let row_count = layout::count_rows(&layout.segments[replaced.clone()]);
+                layout.segments.splice(replaced, [create_segment(row_count)]);
+                merged_count += layout::count_chunks(row_count);
+            }
+            layout.segments.push(create_segment(rng.random_range(1..=max_added_count)));
+            assert!(
+                layout.segments.len() <= max_segment_count,
+                "appends up to {max_added_count}, {group_count} groups"
+            );
+        }
+        assert!(merged_count <= 5_000 * max_merged_count, "{merged_count} merged chunks");
+    }
+}

@@ -1,0 +1,126 @@
+//! Test vectors, and the prover's own curve arithmetic against the library's.
+
+use std::fs;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::Hash;
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::rows::RowBatch;
+use vfq_core::schema::Attribute;
+use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+
+use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
+use super::random::{Sampler, build_wide_schema};
+use crate::field::{HALF, ONE, Scalar, ZERO, truncate_to_scalar};
+use crate::generators::{GENERATORS, PAGE_SIZE, sum_multiples};
+use crate::prover::{Page, commit_pages, commit_scalars};
+use crate::*;
+
+/// The content of `fixtures/row-proofs-v1.bin`.
+#[derive(Serialize, Deserialize)]
+struct TestVector {
+    schema: Vec<Attribute>,
+    context: RootContext,
+    scans: Vec<RowScan>,
+    cells: Vec<Cells>,
+    scan_proof: Vec<u8>,
+    /// The arguments of [`verify_transition`] for a merge into a sorted segment.
+    transition: (RootContext, Option<(Hash, u64)>, Vec<u8>),
+    /// The rows of `context`, and the bytes of their only segment.
+    rows: RowBatch,
+    segment: Vec<u8>,
+}
+
+fn create_test_vector() -> TestVector {
+    let mut sampler = Sampler::new(7, build_wide_schema());
+    let rows = sampler.sample_rows(20);
+    let (owner, scans) =
+        (Owner::load(&sampler.schema, &rows), [(); 4].map(|()| sampler.sample_scan()));
+    let ProvedCells { cells, proof: scan_proof } = owner.assert_proves(&rows, &scans);
+    let sorted_rows = build_sorted_rows();
+    let old = load_base_rows(&sorted_rows.slice(0..300))
+        .append_rows(&sorted_rows, MIN_SORTED_ROW_COUNT)
+        .0;
+    let (new, proof) = old.append_rows(&sorted_rows, MIN_SORTED_ROW_COUNT);
+    TestVector {
+        schema: sampler.schema,
+        context: owner.get_context(),
+        scans: scans.into(),
+        cells,
+        scan_proof,
+        transition: (
+            new.get_context(),
+            Some((old.get_context().commitment, MIN_SORTED_ROW_COUNT)),
+            proof,
+        ),
+        rows,
+        segment: owner.segments[0].bytes.clone(),
+    }
+}
+
+#[test]
+fn row_proof_fixture_verifies() {
+    let path = get_fixture_path("row-proofs-v1.bin");
+    if should_regenerate_fixtures() {
+        fs::write(&path, encode(&create_test_vector())).unwrap();
+    }
+    let TestVector { schema, context, scans, cells, scan_proof, transition, rows, segment } =
+        decode(&fs::read(path).unwrap()).unwrap();
+    let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };
+    assert_eq!(verify_scans(&schema, &claim), Ok(()));
+    assert_eq!(verify_transition(&transition.0, transition.1, &transition.2), Ok(()));
+    let owner = Owner::load(&schema, &rows);
+    assert_eq!(owner.get_context(), context);
+    assert!(owner.segments[0].bytes == segment);
+}
+
+/// An owner rebuilds its segments from the rows, so their order is part of the format.
+#[test]
+fn sorted_segment_matches_the_test_vector() {
+    use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE};
+    use vfq_core::value::Value;
+
+    let mut rows = build_rows(AGE, (0..20_000).map(|index| index % 111));
+    for (attribute, modulus) in [(DIAGNOSIS_CODE, 997), (DRUG_CODE, 503)] {
+        let get_code = |index| match index % modulus {
+            ..100 => Value::Null,
+            code => format!("{code}.{}", index % 3).as_str().into(),
+        };
+        rows.columns.extend(build_rows(attribute, (0..20_000).map(get_code)).columns);
+    }
+    assert_eq!(
+        load_base_rows(&rows).get_context().commitment.to_string(),
+        "1f02530990b816f4aa3e90dba0246298161960a0a822ee275a77e5ce817a94ef"
+    );
+}
+
+#[test]
+fn commitments_match_the_curve_library() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let commit = |scalars: &[Scalar]| {
+        sum_multiples(scalars.iter().copied().zip(GENERATORS.iter())).compress().0
+    };
+    for page_count in [1, 2, 9] {
+        let mut pages = vec![Page::default(); page_count];
+        for page in &mut pages[page_count / 2..] {
+            page.blinding = truncate_to_scalar(rng.random());
+            page.values.fill_with(|| {
+                [0, u64::MAX, 0x8080_8080, 1 << 63, rng.random()][rng.random_range(0..5)]
+            });
+        }
+        commit_pages(&mut pages);
+        for page in pages {
+            let scalars = page.values.into_iter().map(Scalar::from).chain([page.blinding]);
+            assert_eq!(page.commitment, commit(&Vec::from_iter(scalars)));
+        }
+    }
+    for count in (0..40).chain([PAGE_SIZE + 2]) {
+        let sample =
+            |_| [ZERO, ONE, -ONE, HALF, truncate_to_scalar(rng.random())][rng.random_range(0..5)];
+        let scalars: Vec<_> = (0..count).map(sample).collect();
+        assert_eq!(commit_scalars(scalars.iter().copied().enumerate()), commit(&scalars));
+    }
+}

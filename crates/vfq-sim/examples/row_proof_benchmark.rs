@@ -1,0 +1,239 @@
+//! Measures sealing, row proofs and merges for one synthetic owner, on one thread.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::slice;
+use std::time::Duration;
+
+use clap::Parser;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rustix::time::{ClockId, clock_gettime};
+use vfq_core::base_schema::*;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::value_set::ValueSet;
+use vfq_row_proof::*;
+use vfq_sim::data::{CodeList, Dataset, DatasetConfig, OwnerData};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const NETWORK: NetworkId = NetworkId(Hash::ZERO);
+const OWNER: OwnerId = OwnerId(0);
+const BATCH_SIZE: usize = 32;
+
+#[derive(Parser)]
+struct Options {
+    #[arg(long, default_value_t = 3_000_000)]
+    rows: u64,
+    /// Measure a pharmacy instead of a clinic.
+    #[arg(long)]
+    pharmacy: bool,
+    /// The number of sampled scans of each kind.
+    #[arg(long, default_value_t = 15)]
+    samples: usize,
+    /// Measure only the kinds of scan whose name contains this text.
+    #[arg(long, default_value = "")]
+    scans: String,
+    /// The number of appends of 250 rows before the scans.
+    #[arg(long, default_value_t = 0)]
+    appends: u64,
+    /// Prove without this project's AVX-512 kernels.
+    #[arg(long)]
+    portable: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long)]
+    diagnosis_codes: Option<PathBuf>,
+    #[arg(long)]
+    drug_codes: Option<PathBuf>,
+}
+
+#[derive(Default)]
+struct Version {
+    layout: Layout,
+    segments: Vec<SealedSegment>,
+}
+
+fn main() -> anyhow::Result<()> {
+    let options = Options::parse();
+    if options.portable {
+        run_without_simd(|| run_benchmark(&options))
+    } else {
+        run_benchmark(&options)
+    }
+}
+
+fn run_benchmark(options: &Options) -> anyhow::Result<()> {
+    let row_count = options.rows + 250 * options.appends;
+    let dataset = Dataset::new(DatasetConfig {
+        seed: options.seed,
+        min_rows: row_count,
+        max_rows: row_count,
+        diagnosis_codes: options.diagnosis_codes.clone(),
+        drug_codes: options.drug_codes.clone(),
+    })?;
+    let mut owners = (0..).map(|id| dataset.owner(OwnerId(id)));
+    let owner = owners.find(|owner| owner.is_pharmacy() == options.pharmacy).expect("both occur");
+    println!("generators: {:.1} ms", measure_cpu_ms(prepare_generators).1);
+    println!("prover tables: {:.1} ms", measure_cpu_ms(|| seal_range(&owner, 0..1)).1);
+
+    let mut version = Version::default().measure_appends("load", &owner, &[options.rows])?;
+    if options.appends > 0 {
+        version =
+            version.measure_appends("appends", &owner, &vec![250; options.appends as usize])?;
+    }
+    let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    let mut sample_lists = |attribute, codes| -> Vec<_> {
+        (0..options.samples).map(|_| sample_code_list(attribute, codes, &mut rng)).collect()
+    };
+    let filters = [
+        ("25 diagnoses", sample_lists(DIAGNOSIS_CODE, dataset.diagnoses())),
+        ("25 drugs", sample_lists(DRUG_CODE, dataset.drugs())),
+        ("no code", vec![Predicate::TRUE; options.samples.min(3)]),
+    ];
+    let window = Predicate::In(SERVICE_DATE, ValueSet::range(18_300.into(), Some(19_400.into())));
+    let group = |attribute, level| RowGrouping { attribute, partition: Partition::Level(level) };
+    let shapes = [
+        ("count", vec![], vec![]),
+        ("by age and sex", vec![group(AGE, Level::Bucket(10)), group(SEX, Level::Exact)], vec![]),
+        ("sum by month", vec![group(SERVICE_DATE, Level::Month)], vec![DISPENSE_AMOUNT]),
+    ];
+    println!("| Scan in a date window, median | Prove, ms | kB | Verify, ms | In a batch, ms |");
+    for (filter_name, filters) in &filters {
+        for (shape_name, groups, measures) in &shapes {
+            let create_scan = |filter: &Predicate<_>| RowScan {
+                filter: Predicate::and([filter.clone(), window.clone()]),
+                groups: groups.clone(),
+                measures: measures.clone(),
+            };
+            let name = format!("{filter_name}, {shape_name}");
+            if name.contains(&options.scans) {
+                version.measure_scans(&name, filters.iter().map(create_scan))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns 25 consecutive codes around one that is sampled by frequency.
+fn sample_code_list(
+    attribute: AttributeId,
+    codes: &CodeList,
+    rng: &mut ChaCha8Rng,
+) -> Predicate<AttributeId> {
+    let start = codes.sample_index(rng).saturating_sub(12).min(codes.code_count() - 25);
+    Predicate::In(
+        attribute,
+        (start..start + 25).map(|index| codes.get_code(index).into()).collect(),
+    )
+}
+
+fn measure_cpu_ms<T>(function: impl FnOnce() -> T) -> (T, f64) {
+    let read_clock =
+        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let start = read_clock();
+    (function(), (read_clock() - start).as_secs_f64() * 1e3)
+}
+
+fn add_cpu_ms<T>(total_ms: &mut f64, function: impl FnOnce() -> T) -> T {
+    let (result, time_ms) = measure_cpu_ms(function);
+    *total_ms += time_ms;
+    result
+}
+
+fn seal_range(owner: &OwnerData, range: Range<u64>) -> Result<SealedSegment, ProveError> {
+    seal_segment(&BlindingKey::derive(&[1; 32], NETWORK, OWNER), &build_base_schema(), owner, range)
+}
+
+impl Version {
+    fn get_context(&self) -> RootContext {
+        let (row_count, commitment) = (self.layout.row_count(), self.layout.compute_commitment());
+        RootContext { network: NETWORK, owner: OWNER, version: 1, row_count, commitment }
+    }
+
+    fn with_rows<T>(&self, function: impl FnOnce(CommittedRows) -> T) -> T {
+        let sources: Vec<_> = self.segments.iter().map(|segment| segment as _).collect();
+        function(CommittedRows { layout: &self.layout, sources: &sources })
+    }
+
+    fn measure_appends(
+        mut self,
+        name: &str,
+        owner: &OwnerData,
+        row_counts: &[u64],
+    ) -> anyhow::Result<Self> {
+        let ([mut seal_ms, mut prove_ms, mut verify_ms], mut log_bytes) = ([0.0; 3], Vec::new());
+        for row_count in row_counts {
+            let (old, mut merge) = (self.get_context(), None);
+            let ranges = self.layout.plan_append(old.row_count + row_count);
+            if let Some(replaced) = self.layout.find_due_merge() {
+                let range = ranges[replaced.start].start..ranges[replaced.end - 1].end;
+                let merged = add_cpu_ms(&mut seal_ms, || seal_range(owner, range))?;
+                let prove = |rows: CommittedRows| {
+                    prove_merge(NETWORK, OWNER, rows, replaced.clone(), &merged)
+                };
+                merge = Some(add_cpu_ms(&mut prove_ms, || self.with_rows(prove))?);
+                self.segments.splice(replaced, [merged]);
+            }
+            let kept_count = self.segments.len();
+            for range in &ranges[self.layout.segments.len()..] {
+                self.segments.push(add_cpu_ms(&mut seal_ms, || seal_range(owner, range.clone()))?);
+            }
+            let segments: Vec<_> =
+                self.segments.iter().map(|segment| segment.summary.clone()).collect();
+            let proof = encode_transition(&self.layout, merge.as_ref(), &segments[kept_count..]);
+            self.layout = Layout { segments };
+            let (context, old) = (self.get_context(), Some((old.commitment, old.row_count)));
+            add_cpu_ms(&mut verify_ms, || verify_transition(&context, old, &proof))?;
+            log_bytes.push(proof.len());
+        }
+        let stored_bytes: usize = self.segments.iter().map(|segment| segment.bytes.len()).sum();
+        println!(
+            "{name}: seal {seal_ms:.0} ms, prove {prove_ms:.0} ms, admit {verify_ms:.0} ms, {} log \
+             bytes (largest {}), {} segments, {:.1} stored bytes a row",
+            log_bytes.iter().sum::<usize>(),
+            log_bytes.iter().max().unwrap_or(&0),
+            self.segments.len(),
+            stored_bytes as f64 / self.layout.row_count() as f64,
+        );
+        Ok(self)
+    }
+
+    fn measure_scans(
+        &self,
+        name: &str,
+        scans: impl Iterator<Item = RowScan>,
+    ) -> anyhow::Result<()> {
+        let (context, schema, mut samples) = (self.get_context(), build_base_schema(), Vec::new());
+        for scan in scans {
+            let scans = slice::from_ref(&scan);
+            let (proved, prove_ms) = measure_cpu_ms(|| {
+                self.with_rows(|rows| prove_scans(&context, &schema, rows, scans))
+            });
+            let ProvedCells { cells, proof } = &proved?;
+            let claim = ScanClaim { context, scans, cells, proof };
+            let (result, verify_ms) = measure_cpu_ms(|| verify_scans(&schema, &claim));
+            let (results, batch_ms) =
+                measure_cpu_ms(|| verify_scan_batch(&schema, &[claim; BATCH_SIZE]));
+            results.into_iter().chain([result]).collect::<Result<(), _>>()?;
+            samples.push([
+                prove_ms,
+                proof.len() as f64 / 1e3,
+                verify_ms,
+                batch_ms / BATCH_SIZE as f64,
+            ]);
+        }
+        print!("| {name} |");
+        for column in 0..4 {
+            samples.sort_by(|left, right| left[column].total_cmp(&right[column]));
+            print!(" {:.1} |", samples[samples.len() / 2][column]);
+        }
+        println!();
+        Ok(())
+    }
+}
