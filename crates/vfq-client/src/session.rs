@@ -30,6 +30,8 @@ const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const MAX_AWAITED_RESULT_BYTES: u32 = 16 << 20;
 /// A query counts as at least this, which keeps a batch within the analyst's share of a round.
 const MIN_AWAITED_RESULT_BYTES: u32 = MAX_AWAITED_RESULT_BYTES / 32;
+/// That share is a cost at each owner, so a smaller network counts as one of this size.
+const REFERENCE_OWNER_COUNT: usize = 4_096;
 
 /// The settings of a [`Session`].
 #[derive(Clone)]
@@ -177,6 +179,8 @@ impl Session {
 
     /// Waits until the session's link has room for results of `size_bytes`.
     pub(crate) async fn reserve_results(&self, size_bytes: u64) -> SemaphorePermit<'_> {
+        let owner_count = self.state().owners().len().clamp(1, REFERENCE_OWNER_COUNT);
+        let size_bytes = size_bytes * REFERENCE_OWNER_COUNT as u64 / owner_count as u64;
         let range = [MIN_AWAITED_RESULT_BYTES, MAX_AWAITED_RESULT_BYTES * 3 / 4].map(u64::from);
         let permit =
             self.0.free_result_bytes.acquire_many(size_bytes.clamp(range[0], range[1]) as u32);

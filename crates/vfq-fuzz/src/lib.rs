@@ -7,6 +7,7 @@ mod data_files;
 mod fixture;
 mod messages;
 mod registry;
+mod rounds;
 mod stored_files;
 mod text;
 mod trees;
@@ -35,6 +36,7 @@ pub const TARGETS: &[Target] = &[
     trees::PROOF,
     trees::TREE_SNAPSHOT,
     trees::FRAUD_PROOF,
+    rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
     text::SQL,
     data_files::CSV,

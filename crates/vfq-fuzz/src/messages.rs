@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::MemberId;
+use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_net::proofs::{
@@ -13,6 +14,7 @@ use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
 };
+use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_registry::fuzzing::{check_peer_message, record_cluster};
 
@@ -90,9 +92,14 @@ fn build_server_messages() -> Vec<Vec<u8>> {
         },
     ];
     let request = ProofRequest { analyst: MemberId(0), version: 1, scan: b"scan" };
+    let scans =
+        vec![AssignedScan { position: 1, scan: b"scan", analysts: [MemberId(0)][..].into() }];
+    let task =
+        LaneTask { lane: LaneId { round: RoundId(7), lane: Lane::Fast }, scan_count: 2, scans };
     let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
     let others = [
         ServerMessage::ProofRequests(encode(&request).into()),
+        ServerMessage::LaneRequests(Lane::Fast, encode(&LaneRequest { version: 1, task }).into()),
         ServerMessage::Final(RequestId(1), Err(rejection)),
     ];
     let partials = responses.map(|response| ServerMessage::Partial(RequestId(1), response));
@@ -106,6 +113,9 @@ fn check_server_message(input: &[u8]) -> Option<()> {
         }
         ServerMessage::ProofRequests(batch) => {
             decode_items::<ProofRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
+        }
+        ServerMessage::LaneRequests(_, batch) => {
+            decode_items::<LaneRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
         }
         // A coordinator hashes a snapshot before it has verified it.
         ServerMessage::Partial(_, Response::Snapshot { state, .. }) => {

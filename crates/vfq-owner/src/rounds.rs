@@ -68,7 +68,7 @@ pub(crate) fn evaluate_lane(
         })?;
 
     prover.upload_limit.charge_reply(Opening::SIGNATURE_BYTES + scans.len() * LEAF_OVERHEAD_BYTES);
-    let limited_analysts = prover.analyst_limit.charge_lane(scans);
+    let limited_analysts = prover.analyst_limit.charge_lane(&request.task);
     append_item(reply, &limited_analysts);
     let signature_offset = reply.len();
     reply.resize(signature_offset + Opening::SIGNATURE_BYTES, 0);

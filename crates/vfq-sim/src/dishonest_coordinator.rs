@@ -14,6 +14,7 @@ use vfq_core::state::{RecordsDelta, Rejection};
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::rounds::RoundUpdate;
 
 /// One way in which a coordinator departs from the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]
@@ -51,6 +52,12 @@ pub enum CoordinatorBehavior {
     DenyRequests,
     /// Answers pings and no request.
     StaySilent,
+    /// Sends results, but never the proofs that they are logged.
+    WithholdLogProofs,
+    /// Answers every request for a round with an earlier round.
+    ReplayRound,
+    /// Refuses every request for a round as overload.
+    RefuseRounds,
 }
 
 /// The fault hook of a coordinator whose behavior can change while it runs. It starts honest.
@@ -60,6 +67,7 @@ pub struct DishonestCoordinator {
     /// The latest honest update with the full scope, and the latest with an owner's scope.
     recorded_updates: Mutex<[Option<StateUpdate>; 2]>,
     recorded_receipt: Mutex<Option<Box<Receipt>>>,
+    recorded_round: Mutex<Option<Box<RoundUpdate>>>,
     fault_count: AtomicUsize,
 }
 
@@ -132,6 +140,14 @@ impl FaultHook for DishonestCoordinator {
                 Some(receipt) => Interception::Answer(Ok(Response::Receipt(receipt))),
                 None => return Interception::Forward,
             },
+            (Some(ReplayRound), Request::JoinRound { .. })
+                if let Some(round) = self.recorded_round.lock().clone() =>
+            {
+                Interception::Answer(Ok(Response::Round(round)))
+            }
+            (Some(RefuseRounds), Request::JoinRound { .. }) => {
+                Interception::Answer(Err(RequestError::Overloaded("no capacity".into())))
+            }
             (Some(DenyRequests), _) => Interception::Answer(Err(RequestError::Forbidden)),
             (Some(StaySilent), _) => Interception::Ignore,
             _ => return Interception::Forward,
@@ -142,9 +158,24 @@ impl FaultHook for DishonestCoordinator {
 
     fn alter_response(&self, response: &mut Response) {
         let behavior = *self.behavior.lock();
-        match (response, behavior) {
+        match (&mut *response, behavior) {
             (Response::Proofs(chunk), Some(behavior)) => {
                 self.alter_value(chunk, |chunk| *chunk = alter_chunk(behavior, chunk));
+            }
+            (Response::Results(chunks), Some(behavior)) => {
+                for chunk in chunks {
+                    self.alter_value(&mut chunk.outcomes, |chunk| {
+                        *chunk = alter_chunk(behavior, chunk)
+                    });
+                }
+            }
+            (Response::LogProof(_), Some(CoordinatorBehavior::WithholdLogProofs)) => {
+                self.fault_count.fetch_add(1, Ordering::Relaxed);
+                *response = Response::Results(Vec::new());
+            }
+            (Response::Round(round), _) => {
+                *self.recorded_round.lock() = Some(round.clone());
+                self.alter_value(&mut round.update, |update| self.alter_update(behavior, update));
             }
             (Response::State(update), _) => {
                 self.alter_value(update, |update| self.alter_update(behavior, update));

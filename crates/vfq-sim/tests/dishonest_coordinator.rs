@@ -9,6 +9,7 @@ use strum::VariantArray;
 use vfq_client::{QueryOptions, Session};
 use vfq_coordinator::CoordinatorOptions;
 use vfq_core::ids::OwnerId;
+use vfq_owner::Publication;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::dishonest_coordinator::{CoordinatorBehavior, DishonestCoordinator};
 use vfq_sim::hooks::Hooks;
@@ -19,7 +20,11 @@ const OWNER_COUNT: u32 = 12;
 const MAX_ROUND_COUNT: usize = 40;
 /// Long enough that a loaded machine does not exclude a late owner.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
-const SQL: &str = "SELECT sex, COUNT(*) FROM records GROUP BY sex";
+/// One statement for tree proofs, and one for a round.
+const STATEMENTS: [&str; 2] = [
+    "SELECT sex, COUNT(*) FROM records GROUP BY sex",
+    "SELECT sex, COUNT(*) FROM records WHERE dispense_amount >= 12.34 GROUP BY sex",
+];
 
 struct FirstCoordinatorHook(Arc<DishonestCoordinator>);
 
@@ -36,10 +41,20 @@ async fn check_round(cluster: &InProcessCluster, session: &Session) -> anyhow::R
     let appends = (0..OWNER_COUNT).map(|owner| cluster.owners.append_rows(OwnerId(owner)));
     let publications = try_join_all(appends).await?;
     session.sync().await?;
+    try_join_all(STATEMENTS.map(|sql| check_query(cluster, session, sql, &publications))).await?;
+    Ok(())
+}
+
+async fn check_query(
+    cluster: &InProcessCluster,
+    session: &Session,
+    sql: &str,
+    publications: &[Publication],
+) -> anyhow::Result<()> {
     // With no threshold, only the retry through the other coordinator makes the answer complete.
     let answer = session
         .query(
-            SQL,
+            sql,
             &QueryOptions {
                 min_coverage: 0.0,
                 grace_period: GRACE_PERIOD,
@@ -61,7 +76,7 @@ async fn check_round(cluster: &InProcessCluster, session: &Session) -> anyhow::R
     let owners = state.owners().map(|record| cluster.directory.read_owner_rows(record));
     let mut report = serde_json::to_value(&answer.build_reports(None)[0])?;
     let rows: Vec<_> = serde_json::from_value(report["rows"].take())?;
-    check_answer(SQL, state.catalog().attributes(), &owners.collect::<Result<Vec<_>, _>>()?, &rows)
+    check_answer(sql, state.catalog().attributes(), &owners.collect::<Result<Vec<_>, _>>()?, &rows)
 }
 
 /// Uses a new network, because parties avoid a coordinator that has failed them before.

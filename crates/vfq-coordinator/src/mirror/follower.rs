@@ -16,7 +16,7 @@ use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
-use vfq_core::round::{EntryProof, Manifest, Round, RoundId};
+use vfq_core::round::{Manifest, Round, RoundId};
 use vfq_core::state::{RegistryState, ReplayError};
 use vfq_core::sync::{SealedCheckpoint, SealedState};
 use vfq_net::protocol::{Request, Response};
@@ -215,9 +215,7 @@ impl Replica<'_> {
                     round_entries.push(RoundEntry::Round { id, content, manifest, state });
                 }
                 Entry::ResultRoots(entry) => {
-                    let proof =
-                        EntryProof::build(&self.log, checkpoint.clone(), index, entry.clone())?;
-                    round_entries.push(RoundEntry::ResultRoots(Arc::new(proof)));
+                    round_entries.push(RoundEntry::ResultRoots { index, entry: entry.clone() });
                 }
                 _ => {}
             }

@@ -14,7 +14,7 @@ use vfq_core::entry::ChallengeAnswer;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
-use vfq_core::round::{EntryProof, Manifest, Round, RoundId};
+use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{PrefixProof, SealedState};
 
@@ -51,7 +51,10 @@ pub enum RoundEntry {
         manifest: Manifest,
         state: Box<RegistryState>,
     },
-    ResultRoots(Arc<EntryProof>),
+    ResultRoots {
+        index: u64,
+        entry: ResultRoots,
+    },
 }
 
 /// Recent answers with their sizes in bytes, oldest first.
@@ -131,6 +134,16 @@ impl Mirror {
         self.log.read().prove_inclusion(index, size).ok()
     }
 
+    /// Proves the `entry` at `index` against `sealed`, if the mirror holds the log since its round.
+    pub fn prove_entry(
+        &self,
+        sealed: &SealedState,
+        index: u64,
+        entry: ResultRoots,
+    ) -> Option<EntryProof> {
+        EntryProof::build(&*self.log.read(), sealed.checkpoint.signed.clone(), index, entry).ok()
+    }
+
     pub fn get_challenge_answer(&self, owner: OwnerId) -> Option<ChallengeAnswer> {
         let recent = self.challenge_answers.lock();
         recent
@@ -166,7 +179,7 @@ impl Mirror {
         }
         entries.retain(|entry| match entry {
             RoundEntry::Round { id, .. } => id.0 >= log.size(),
-            RoundEntry::ResultRoots(proof) => proof.index >= log.size(),
+            RoundEntry::ResultRoots { index, .. } => *index >= log.size(),
         });
         if log.size() < frontier.size() {
             *log = MerkleWindow::new(frontier);

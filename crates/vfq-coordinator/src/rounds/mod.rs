@@ -202,12 +202,13 @@ pub async fn follow_rounds(
                     }
                     open_rounds.send_modify(|rounds| drop(rounds.insert(id, round)));
                 }
-                RoundEntry::ResultRoots(proof) => {
-                    let LaneId { round, lane } = proof.entry.lane;
+                RoundEntry::ResultRoots { index, entry } => {
+                    let LaneId { round, lane } = entry.lane;
                     if let Some(round) = open_rounds.borrow().get(&round)
-                        && let Some(indexes) = round.order.index_leaves(&proof.entry.owners)
+                        && let Some(indexes) = round.order.index_leaves(&entry.owners)
+                        && let Some(proof) = backend.mirror.prove_entry(&sealed, index, entry)
                     {
-                        let entry = Arc::new(LoggedEntry { proof, indexes });
+                        let entry = Arc::new(LoggedEntry { proof: Arc::new(proof), indexes });
                         round.lanes[lane.index()].entries.send_modify(|all| all.push(entry));
                     }
                 }

@@ -1,27 +1,31 @@
 //! Keeps the scans that an owner answers for each analyst within `limits.analyst_scans_per_minute`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::MemberId;
 use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_net::proofs::MissingReason;
-use vfq_net::rounds::AssignedScan;
+use vfq_net::rounds::LaneTask;
 
 /// The period of the limit. An idle analyst saves the allowance of one period.
 const PERIOD: Duration = Duration::from_secs(60);
+const MAX_RECENT_CHARGES: usize = 1_024;
 
 /// The generic cell rate algorithm, for each analyst.
 pub struct AnalystLimit {
     scans_per_minute: Option<u32>,
     /// When each analyst's scans would end at the sustained rate.
     charged_until: Mutex<BTreeMap<MemberId, Instant>>,
+    /// The second coordinator can repeat a lane, which must not count again.
+    recent_charges: Mutex<VecDeque<Hash>>,
 }
 
 impl AnalystLimit {
     pub fn new(scans_per_minute: Option<u32>) -> Self {
-        Self { scans_per_minute, charged_until: Mutex::default() }
+        Self { scans_per_minute, charged_until: Mutex::default(), recent_charges: Mutex::default() }
     }
 
     /// Charges all of `scan_count` scans to `analyst`, or none.
@@ -33,14 +37,27 @@ impl AnalystLimit {
         .ok_or(MissingReason::RateLimit)
     }
 
-    /// Charges each analyst its `scans`, and returns the analysts that exceed the limit.
-    pub fn charge_lane(&self, scans: &[AssignedScan<'_>]) -> Vec<MemberId> {
-        let mut scan_counts = BTreeMap::new();
-        for scan in scans.iter().filter(|_| self.scans_per_minute.is_some()) {
-            scan.analysts.iter().for_each(|&analyst| *scan_counts.entry(analyst).or_default() += 1);
+    /// Charges each analyst its scans of `task`, and returns the analysts that exceed the limit.
+    pub fn charge_lane(&self, task: &LaneTask<'_>) -> Vec<MemberId> {
+        let mut positions = BTreeMap::<_, Vec<_>>::new();
+        for scan in task.scans.iter().filter(|_| self.scans_per_minute.is_some()) {
+            for &analyst in &scan.analysts {
+                positions.entry(analyst).or_default().push(scan.position);
+            }
         }
-        scan_counts.retain(|&analyst, &mut count| self.charge_scans(analyst, count).is_err());
-        scan_counts.into_keys().collect()
+        let limited = positions.into_iter().filter_map(|(analyst, positions)| {
+            let charge = hash_value("vfq/lane-charge/v1", &(task.lane, analyst, &positions));
+            let mut recent = self.recent_charges.lock();
+            if !recent.contains(&charge) {
+                if self.charge_scans(analyst, positions.len() as u32).is_err() {
+                    return Some(analyst);
+                }
+                recent.push_front(charge);
+                recent.truncate(MAX_RECENT_CHARGES);
+            }
+            None
+        });
+        limited.collect()
     }
 
     fn charge_at(&self, now: Instant, rate: u32, analyst: MemberId, scan_count: u32) -> Option<()> {

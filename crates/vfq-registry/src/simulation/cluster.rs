@@ -13,6 +13,7 @@ use vfq_core::testing::{build_genesis, derive_key};
 use super::checker::{Checker, Violation};
 use super::host::{Effects, Host, MARK_NAME};
 use super::network::{Event, Network};
+use super::rounds::RoundWorkload;
 use super::workload::Workload;
 use crate::NodeRole;
 use crate::node::message::PeerMessage;
@@ -39,6 +40,7 @@ pub(super) struct Cluster {
     pub checker: Checker,
     /// `None` stops the writes.
     pub workload: Option<Workload>,
+    pub round_workload: Option<RoundWorkload>,
     /// If false, every node starts with a mark that matches its disk.
     pub is_recovery_enabled: bool,
     pub event_counts: BTreeMap<&'static str, u64>,
@@ -62,6 +64,7 @@ impl Cluster {
             checker: Checker::new(&genesis),
             workload: Some(Workload::new(genesis.clone())),
             genesis: Arc::new(genesis.sign(&steward_key)),
+            round_workload: None,
             is_recovery_enabled: true,
             event_counts: BTreeMap::new(),
             latest_receipt_index: 0,
@@ -113,6 +116,7 @@ impl Cluster {
                 self.handle_event(index, event)?;
             }
             self.run_workload()?;
+            self.run_round_workload()?;
         }
         Ok(())
     }

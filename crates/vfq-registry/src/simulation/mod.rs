@@ -9,6 +9,7 @@ mod faults;
 mod history_scenarios;
 mod host;
 mod network;
+mod rounds;
 mod scenarios;
 mod workload;
 

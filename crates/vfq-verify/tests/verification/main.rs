@@ -4,6 +4,7 @@
 mod answers;
 mod checkpoints;
 mod fraud;
+mod rounds;
 mod updates;
 
 use vfq_core::entry::Genesis;

@@ -4,29 +4,20 @@ use std::collections::BTreeMap;
 
 use vfq_core::ids::MemberId;
 
-/// An analyst is refused once its queued cost, times this factor, reaches the free capacity. So
-/// one analyst can fill a fifth of the queue, and one with nothing queued is refused last.
-const FAIR_SHARE_FACTOR: u64 = 4;
-
 pub(super) struct FairQueue<T> {
-    /// By virtual start time, then by arrival.
+    /// By virtual start time, then by arrival: the analyst, the cost and the item.
     items: BTreeMap<(u64, u64), (MemberId, u64, T)>,
-    accounts: BTreeMap<MemberId, Account>,
+    /// The virtual finish time of the last item of each analyst that has any.
+    finish_times: BTreeMap<MemberId, u64>,
+    /// The cost that an analyst would have been served so far if it always had an item.
     virtual_time: u64,
     arrival_count: u64,
-    queued_cost: u64,
-}
-
-#[derive(Default)]
-struct Account {
-    queued_cost: u64,
-    virtual_finish_time: u64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let (items, accounts) = Default::default();
-        Self { items, accounts, virtual_time: 0, arrival_count: 0, queued_cost: 0 }
+        let (items, finish_times) = Default::default();
+        Self { items, finish_times, virtual_time: 0, arrival_count: 0 }
     }
 }
 
@@ -35,30 +26,31 @@ impl<T> FairQueue<T> {
         self.items.is_empty()
     }
 
-    /// Returns whether `analyst` holds less than its share of `capacity`.
-    pub fn has_share(&self, analyst: MemberId, capacity: u64) -> bool {
-        let own_cost = self.accounts.get(&analyst).map_or(0, |account| account.queued_cost);
-        own_cost * FAIR_SHARE_FACTOR + self.queued_cost < capacity
+    /// Returns the cost that a new item of `analyst` would wait for: its own earlier items, and as
+    /// much of each other analyst.
+    pub fn compute_wait(&self, analyst: MemberId) -> u64 {
+        let earlier_items = self.items.range(..=(self.get_start_time(analyst), u64::MAX));
+        earlier_items.map(|(_, (_, cost, _))| cost).sum()
     }
 
     pub fn push(&mut self, analyst: MemberId, cost: u64, item: T) {
-        let account = self.accounts.entry(analyst).or_default();
-        let start_time = self.virtual_time.max(account.virtual_finish_time);
-        account.virtual_finish_time = start_time + cost;
-        account.queued_cost += cost;
-        self.queued_cost += cost;
+        let start_time = self.get_start_time(analyst);
+        self.finish_times.insert(analyst, start_time + cost);
         self.arrival_count += 1;
         self.items.insert((start_time, self.arrival_count), (analyst, cost, item));
     }
 
     pub fn pop(&mut self) -> Option<T> {
         let ((start_time, _), (analyst, cost, item)) = self.items.pop_first()?;
-        self.virtual_time = start_time;
-        self.queued_cost -= cost;
-        self.accounts.entry(analyst).or_default().queued_cost -= cost;
-        if self.items.is_empty() {
-            self.accounts.clear();
+        let share = cost.div_ceil(self.finish_times.len().max(1) as u64);
+        self.virtual_time = start_time.max(self.virtual_time + share);
+        if self.finish_times.get(&analyst) == Some(&(start_time + cost)) {
+            self.finish_times.remove(&analyst);
         }
         Some(item)
+    }
+
+    fn get_start_time(&self, analyst: MemberId) -> u64 {
+        self.virtual_time.max(self.finish_times.get(&analyst).copied().unwrap_or(0))
     }
 }

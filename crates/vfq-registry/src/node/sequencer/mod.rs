@@ -3,6 +3,8 @@
 mod fair_queue;
 mod root_queue;
 mod round_queue;
+#[cfg(test)]
+mod round_tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -2,7 +2,7 @@
 //!
 //! This is the network's admission control. Each lane has a budget for each tick, and a window of
 //! cost that owners have not answered yet. When owners or coordinators fall behind, the window
-//! fills, requests queue, and those beyond an analyst's share of the queue are refused at once.
+//! fills, requests queue, and those that would wait for too much cost are refused at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -39,9 +39,9 @@ const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(1_000);
 
 struct LaneLimits {
     window_us: u64,
-    /// The queue's capacity. It holds the requests that accumulate during an election.
+    /// The most that a request waits for. It exceeds what accumulates during an election.
     burst_capacity_us: u64,
-    /// Its capacity after [`STANDING_QUEUE_TICKS`], which bounds the wait under overload.
+    /// The same after [`STANDING_QUEUE_TICKS`], which bounds the wait under overload.
     standing_capacity_us: u64,
 }
 
@@ -102,7 +102,7 @@ impl RoundQueue {
         } else {
             limits.standing_capacity_us
         };
-        if !lane.requests.has_share(request.analyst, capacity_us) {
+        if lane.requests.compute_wait(request.analyst) >= capacity_us {
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }

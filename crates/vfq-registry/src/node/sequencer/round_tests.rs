@@ -1,0 +1,148 @@
+//! The admission of requests, the budgets of rounds, and the merging of result roots.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use vfq_core::encoding::encode;
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, Round};
+use vfq_core::state::RegistryState;
+use vfq_core::testing::TestRegistry;
+
+use super::round_queue::RoundQueue;
+use crate::node::count_ticks;
+use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
+
+const OWNER_COUNT: u32 = 20;
+/// The cost of a typical statement.
+const COST_US: u64 = 250;
+
+fn build_state() -> RegistryState {
+    let mut registry = TestRegistry::new(OWNER_COUNT);
+    for owner in (0..OWNER_COUNT).map(OwnerId) {
+        registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();
+    }
+    registry.state().clone()
+}
+
+fn build_request(analyst: u32, scan: u64, lane: Lane, cost_us: u64) -> AuthenticatedRequest {
+    let digest = hash_value("request", &(analyst, scan));
+    let scan =
+        ClassifiedScan { scan: encode(&scan).into(), owners: OwnerSet::all(), lane, cost_us };
+    AuthenticatedRequest { digest, analyst: MemberId(analyst), scans: vec![scan] }
+}
+
+/// The admitted and refused requests, and the longest wait, of the second half of a run.
+#[derive(Debug, Default)]
+struct Totals {
+    admitted: BTreeMap<u32, usize>,
+    refused: BTreeMap<u32, usize>,
+    max_latency_ticks: u64,
+}
+
+/// Offers the requests of `list_analysts(tick)` for 20 s, to owners that answer after two ticks and
+/// serve `capacity` statements a second.
+fn run_load(capacity: u64, list_analysts: impl Fn(u64) -> Vec<u32>) -> Totals {
+    let (state, mut queue, mut totals) = (build_state(), RoundQueue::default(), Totals::default());
+    let (mut arrival_ticks, mut unanswered) = (BTreeMap::new(), VecDeque::<(f64, Round)>::new());
+    let (ticks_per_second, mut busy_until) = (count_ticks(1_000), 0.0f64);
+    for tick in 0..20 * ticks_per_second {
+        if tick == 10 * ticks_per_second {
+            totals = Totals::default();
+        }
+        queue.tick();
+        while let Some((_, round)) = unanswered.pop_front_if(|(end, _)| *end <= tick as f64) {
+            queue.record_answers(&round, Lane::Fast, OWNER_COUNT as usize);
+            let latencies = round.requests.iter().map(|digest| tick - arrival_ticks[digest]);
+            totals.max_latency_ticks = latencies.fold(totals.max_latency_ticks, u64::max);
+        }
+        for (index, analyst) in (0..).zip(list_analysts(tick)) {
+            let request = build_request(analyst, tick << 16 | index, Lane::Fast, COST_US);
+            arrival_ticks.insert(request.digest, tick);
+            let is_admitted = queue.add_request(request).is_ok();
+            let counts = if is_admitted { &mut totals.admitted } else { &mut totals.refused };
+            *counts.entry(analyst).or_default() += 1;
+        }
+        if let Some(round) = queue.take_round(&state) {
+            let service_ticks =
+                (round.requests.len() as u64 * ticks_per_second) as f64 / capacity as f64;
+            busy_until = busy_until.max(tick as f64 + 1.0) + service_ticks;
+            unanswered.push_back((busy_until, round));
+        }
+    }
+    totals
+}
+
+fn spread_over_analysts(rate: u64) -> impl Fn(u64) -> Vec<u32> {
+    let count = rate / count_ticks(1_000);
+    move |tick| (tick * count..(tick + 1) * count).map(|index| 1 + index as u32 % 800).collect()
+}
+
+#[test]
+fn closes_a_round_at_once_when_idle_and_then_once_a_tick() {
+    let (state, mut queue) = (build_state(), RoundQueue::default());
+    assert_eq!(queue.take_round(&state), None);
+    queue.add_request(build_request(0, 0, Lane::Fast, COST_US)).unwrap();
+    assert!(queue.take_round(&state).is_some());
+    // The first request is a repeat, and the next two share a scan.
+    for (analyst, scan) in [(0, 0), (0, 1), (1, 1), (1, 2)] {
+        queue.add_request(build_request(analyst, scan, Lane::Fast, COST_US)).unwrap();
+    }
+    assert_eq!(queue.take_round(&state), None);
+    queue.tick();
+    let round = queue.take_round(&state).unwrap();
+    assert!(round.lanes[0].iter().map(|scan| scan.askers.len()).eq([2, 1]));
+}
+
+#[test]
+fn refuses_nothing_below_capacity_or_after_an_election() {
+    let totals = run_load(1_500, spread_over_analysts(1_000));
+    assert!(
+        totals.refused.is_empty() && totals.max_latency_ticks <= count_ticks(150),
+        "{totals:?}"
+    );
+
+    let (peak, election) = (spread_over_analysts(300), count_ticks(12_000)..count_ticks(13_500));
+    let totals = run_load(1_000, |tick| match tick {
+        _ if election.contains(&tick) => Vec::new(),
+        _ if tick == election.end => election.clone().flat_map(&peak).collect(),
+        _ => peak(tick),
+    });
+    assert!(totals.refused.is_empty(), "{totals:?}");
+}
+
+#[test]
+fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
+    for capacity in [400, 1_000] {
+        let totals = run_load(capacity, spread_over_analysts(2 * capacity));
+        let admitted_count = totals.admitted.values().sum::<usize>() as u64;
+        assert!(admitted_count >= 9 * capacity, "{admitted_count} admitted at {capacity}");
+        assert!(
+            totals.max_latency_ticks <= count_ticks(400_000 / capacity),
+            "{}",
+            totals.max_latency_ticks
+        );
+    }
+}
+
+#[test]
+fn refuses_only_the_analyst_that_floods() {
+    let others = spread_over_analysts(300);
+    let totals = run_load(1_000, |tick| [vec![0; 500], others(tick)].concat());
+    assert!(totals.refused.keys().eq(&[0]), "{:?}", totals.refused);
+}
+
+#[test]
+fn an_unanswered_slow_lane_or_an_offline_owner_blocks_no_fast_scan() {
+    let (state, mut queue) = (build_state(), RoundQueue::default());
+    for tick in 0..10 {
+        let mut narrow = build_request(1, 100 + tick, Lane::Fast, 20 * COST_US);
+        narrow.scans[0].owners = [OwnerId(0)].into_iter().collect();
+        queue.add_request(narrow).unwrap();
+        queue.add_request(build_request(tick as u32, tick, Lane::Slow, 10_000_000)).unwrap();
+        let scan_counts = queue.take_round(&state).unwrap().lanes.map(|scans| scans.len());
+        assert_eq!(scan_counts, [1, usize::from(tick == 0)]);
+        queue.tick();
+    }
+}

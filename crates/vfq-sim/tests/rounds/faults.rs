@@ -1,0 +1,84 @@
+//! Failures within a round, and statements that compete.
+
+use futures::future::try_join_all;
+use vfq_core::encoding::count_encoded_bytes;
+use vfq_core::ids::OwnerId;
+use vfq_core::round::Lane;
+use vfq_owner::Availability;
+use vfq_registry::NodeRole;
+use vfq_sim::cluster::ClusterSettings;
+
+use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
+
+/// Returns a statement whose size alone puts it in the slow lane.
+fn build_slow_statement() -> String {
+    let amounts = Vec::from_iter((1..8_000).map(|amount| amount.to_string()));
+    format!("SELECT COUNT(*) FROM records WHERE dispense_amount IN ({})", amounts.join(", "))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_survives_a_leader_that_fails_while_owners_evaluate_its_round() {
+    let settings =
+        ClusterSettings { registry_node_count: 3, ..ClusterSettings::for_tests(OWNER_COUNT) };
+    let Network { mut cluster, session, probe } = Network::start(settings).await;
+    probe.set_pause(Some(|_| true));
+    let failure = async {
+        probe.wait_for_evaluation().await;
+        let nodes = &mut cluster.registry_nodes;
+        let leader = nodes.iter().position(|node| node.get_status().role == NodeRole::Leader);
+        nodes.remove(leader.unwrap()).shutdown().await;
+        probe.set_pause(None);
+    };
+    let options = require_coverage(1.0);
+    let (answer, ()) = tokio::join!(session.query(SQL, &options), failure);
+    assert_eq!(answer.unwrap().table(), session.query(SQL, &options).await.unwrap().table());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_statement_delays_no_fast_one_even_on_one_connection() {
+    let settings = ClusterSettings { coordinator_count: 1, ..ClusterSettings::for_tests(2) };
+    let Network { cluster: _cluster, session, probe } = Network::start(settings).await;
+    probe.set_pause(Some(|scan| count_encoded_bytes(scan) > 1_000));
+    let (slow_sql, options) = (build_slow_statement(), require_coverage(1.0));
+    let fast_query = async {
+        probe.wait_for_evaluation().await;
+        let answer = session.query(SQL, &options).await;
+        probe.set_pause(None);
+        answer
+    };
+    let (slow, fast) = tokio::join!(session.query(&slow_sql, &options), fast_query);
+    assert_eq!([slow, fast].map(|answer| answer.unwrap().included().count()), [2, 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_has_one_checkpoint_and_one_owner_set_across_trees_and_lanes() {
+    let network = Network::start(ClusterSettings::for_tests(3)).await;
+    network.cluster.owners.set_availability(OwnerId(1), Availability::Offline);
+    let appended = network.cluster.owners.append_rows(OwnerId(0)).await.unwrap();
+    let statements = ["SELECT COUNT(*) FROM records", SQL, &build_slow_statement()];
+    let answer = network.session.query_group(&statements, &require_coverage(0.0)).await.unwrap();
+
+    let lanes = answer.round_contributions().iter().map(|contributions| {
+        let round = contributions.results()[0].round();
+        assert_eq!(round.state().checkpoint(), answer.checkpoint());
+        round.find_scan(&contributions.scan().compute_digest()).unwrap().0
+    });
+    assert_eq!((answer.contributions().len(), Vec::from_iter(lanes)), (1, Lane::ALL.into()));
+    assert_eq!(list_exclusions(&answer), ["1 offline"]);
+    assert!(answer.summary().statements.iter().all(|other| other.owners.included.len() == 2));
+    assert_eq!(answer.included().next(), Some(&appended.update.root.body));
+    let row_count: u64 = answer.included().map(|root| root.row_count).sum();
+    assert_eq!(answer.table().rows[0].cells[0].to_string(), row_count.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_batch_is_answered_and_the_session_passes_every_round() {
+    let network = Network::start(ClusterSettings::for_tests(2)).await;
+    let run_query = async |index| {
+        let sql = format!("{SQL} AND days_supply < {index} AND diagnosis_code = 'A00.0'");
+        let answer = network.session.query(&sql, &require_coverage(1.0)).await?;
+        assert!(network.session.state().tree_size() >= answer.checkpoint().size());
+        anyhow::Ok(())
+    };
+    try_join_all((1..300).map(run_query)).await.unwrap();
+}

@@ -1,0 +1,87 @@
+//! Rounds on a whole network in one process.
+
+mod faults;
+mod owners;
+mod positions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::watch;
+use vfq_client::{Answer, QueryOptions, Session};
+use vfq_core::ids::OwnerId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
+use vfq_core::schema::Attribute;
+use vfq_owner::{Interceptor, OwnerOptions};
+use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
+use vfq_sim::hooks::Hooks;
+
+const OWNER_COUNT: u32 = 8;
+/// No standing view has exact amounts.
+const SQL: &str = "SELECT COUNT(*) FROM records WHERE dispense_amount >= 12.34 AND age >= 18";
+
+type ScanFilter = fn(&RowScan) -> bool;
+
+/// Observes and pauses every owner's evaluations.
+#[derive(Default)]
+struct Probe {
+    evaluations: watch::Sender<Vec<(OwnerId, RowScan)>>,
+    /// An evaluation waits while this selects its scan.
+    is_paused: Mutex<Option<ScanFilter>>,
+    resumption: Condvar,
+}
+
+struct ProbeHooks(Arc<Probe>);
+
+struct Network {
+    cluster: InProcessCluster,
+    session: Session,
+    probe: Arc<Probe>,
+}
+
+impl Probe {
+    fn set_pause(&self, is_paused: Option<ScanFilter>) {
+        *self.is_paused.lock() = is_paused;
+        self.resumption.notify_all();
+    }
+
+    async fn wait_for_evaluation(&self) {
+        self.evaluations.subscribe().wait_for(|all| !all.is_empty()).await.unwrap();
+    }
+}
+
+impl Interceptor for Probe {
+    fn alter_cells(&self, scan: &RowScan, _: &[Attribute], root: &OwnerRoot, _: &mut Vec<u8>) {
+        self.evaluations.send_modify(|all| all.push((root.owner, scan.clone())));
+        let is_paused = &mut self.is_paused.lock();
+        self.resumption.wait_while(is_paused, |is_paused| is_paused.is_some_and(|test| test(scan)));
+    }
+}
+
+impl Hooks for ProbeHooks {
+    fn configure_owner(&self, _: OwnerId, options: &mut OwnerOptions) {
+        options.interceptor = Some(self.0.clone());
+    }
+}
+
+impl Network {
+    async fn start(settings: ClusterSettings) -> Self {
+        let probe = Arc::<Probe>::default();
+        let hooks = Arc::new(ProbeHooks(probe.clone()));
+        let cluster = InProcessCluster::start_with(settings, LoadSettings::default(), hooks);
+        let cluster = cluster.await.unwrap();
+        Self { session: cluster.connect_analyst(0).await.unwrap(), cluster, probe }
+    }
+}
+
+/// The grace period is long enough that a loaded machine excludes no late owner.
+fn require_coverage(min_coverage: f64) -> QueryOptions {
+    QueryOptions { min_coverage, grace_period: Duration::from_secs(3), ..Default::default() }
+}
+
+/// Returns each exclusion of the first statement as `"OWNER REASON"`.
+fn list_exclusions(answer: &Answer) -> Vec<String> {
+    answer.excluded().iter().map(|other| format!("{} {}", other.owner, other.reason)).collect()
+}

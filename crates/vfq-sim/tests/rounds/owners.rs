@@ -1,0 +1,170 @@
+//! What owners see of a round, and what they refuse.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use vfq_client::Answer;
+use vfq_core::aggregate::Aggregate;
+use vfq_core::ids::OwnerId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_core::schema::Attribute;
+use vfq_net::proofs::MissingReason;
+use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
+use vfq_sim::cluster::ClusterSettings;
+
+use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
+
+/// A network of one simulated owner and one that the test configures.
+struct Site {
+    network: Network,
+    config: OwnerConfig,
+    options: OwnerOptions,
+    handle: OwnerHandle,
+}
+
+const SITE: OwnerId = OwnerId(1);
+
+impl Site {
+    async fn start(edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions)) -> Self {
+        let mut network = Network::start(ClusterSettings::for_tests(1)).await;
+        let directory = &mut network.cluster.directory;
+        directory.add_owner("site", "clinic", "west").await.unwrap();
+        let mut config = OwnerConfig::read(&directory.get_config_file("site")).unwrap();
+        let history = Arc::new(directory.dataset().owner(SITE));
+        let mut options =
+            OwnerOptions { history: Some(history), control_socket: false, ..Default::default() };
+        edit(&mut config, &mut options);
+        let handle = start_owner(config.clone(), options.clone()).await.unwrap();
+        let site = Self { network, config, options, handle };
+        site.handle.wait_until_ready().await.unwrap();
+        site.wait_for_serving_owners(2).await;
+        site.network.session.sync().await.unwrap();
+        site
+    }
+
+    async fn restart(&mut self) {
+        self.handle.shutdown().await;
+        self.wait_for_serving_owners(1).await;
+        self.handle = start_owner(self.config.clone(), self.options.clone()).await.unwrap();
+        self.wait_for_serving_owners(2).await;
+    }
+
+    async fn wait_for_serving_owners(&self, expected: usize) {
+        let coordinators = &self.network.cluster.coordinators;
+        while coordinators.iter().any(|other| other.get_status().serving_owner_count != expected) {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+    }
+
+    async fn query_as(&self, analyst: usize, sql: &str) -> Answer {
+        let session = self.network.cluster.connect_analyst(analyst).await.unwrap();
+        session.query(sql, &require_coverage(0.0)).await.unwrap()
+    }
+
+    /// Stops the owner, and returns the row scans in its query log.
+    async fn read_query_log(&self) -> Vec<LoggedQuery> {
+        self.handle.shutdown().await;
+        let mut queries = Vec::new();
+        vfq_owner::read_query_log(&self.config.data_directory, |query| {
+            queries.push(query);
+            Ok(())
+        })
+        .unwrap();
+        queries.retain(|query| query.row_scan.is_some());
+        queries
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_statement_on_a_few_owners_reaches_only_those() {
+    let network = Network::start(ClusterSettings::for_tests(OWNER_COUNT)).await;
+    let narrow_sql = format!("{SQL} AND sex = 'F' AND owner_id IN (2, 5)");
+    let options = require_coverage(1.0);
+    let answer = network.session.query_group(&[&narrow_sql, SQL], &options).await.unwrap();
+    let evaluations = network.probe.evaluations.borrow();
+    let owner_sets = answer.round_contributions().iter().map(|contributions| {
+        let owners = evaluations.iter().filter(|(_, scan)| scan == contributions.scan());
+        BTreeSet::from_iter(owners.map(|(owner, _)| owner.0))
+    });
+    assert_eq!(Vec::from_iter(owner_sets), [[2, 5].into(), (0..OWNER_COUNT).collect()]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both_readers() {
+    let mut site = Site::start(|_, _| ()).await;
+    let auditor = site.network.cluster.connect_analyst(1).await.unwrap();
+    let answer = site.query_as(0, SQL).await;
+    site.restart().await;
+
+    let contributions = &answer.round_contributions()[0];
+    let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
+    let (scan, _) = &audited.scans[0];
+    let results = auditor.fetch_round_results(&audited.round, scan, &[SITE]).await.unwrap();
+    let evidence = contributions.get_evidence(SITE).unwrap();
+    assert_eq!(results[0].to_evidence(scan).unwrap(), evidence);
+
+    let later = site.query_as(0, SQL).await.round_contributions()[0].get_evidence(SITE).unwrap();
+    assert!(later.cells == evidence.cells && later.salt != evidence.salt);
+    let queries = site.read_query_log().await;
+    assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 2);
+    assert!(queries.iter().all(|query| query.build_definition().is_some()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_applies_its_disclosure_limits_to_each_statement() {
+    let site = Site::start(|config, _| config.disclosure.allow_single_age = false).await;
+    let narrow_sql = format!("{SQL} AND age = 40");
+    let (narrow, wide) = tokio::join!(site.query_as(0, &narrow_sql), site.query_as(0, SQL));
+    assert_eq!([&narrow, &wide].map(list_exclusions), [vec!["1 declined"], vec![]]);
+    let queries = site.read_query_log().await;
+    assert!(queries.iter().any(|query| query.refusal == Some(MissingReason::Declined)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares() {
+    let site = Site::start(|config, _| config.limits.analyst_scans_per_minute = Some(1)).await;
+    let options = require_coverage(0.0);
+    let sessions =
+        [site.network.session.clone(), site.network.cluster.connect_analyst(1).await.unwrap()];
+    // The requests that follow this answer wait for the same round.
+    sessions[0].query(&format!("{SQL} AND owner_id = 0"), &options).await.unwrap();
+    let statements = [SQL, &format!("{SQL} AND sex = 'F'")];
+    let (limited, admitted) = tokio::join!(
+        sessions[0].query_group(&statements, &options),
+        sessions[1].query(SQL, &options)
+    );
+    assert_eq!(list_exclusions(&limited.unwrap()), ["1 rate_limit"]);
+    assert_eq!(admitted.unwrap().included().count(), 2);
+    let queries = site.read_query_log().await;
+    let outcomes =
+        BTreeSet::from_iter(queries.iter().map(|query| (query.refusal.is_none(), query.analyst)));
+    assert!(outcomes.iter().map(|outcome| outcome.0).eq([false, true]), "{outcomes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_withholds_cells_above_its_bandwidth_limit() {
+    let site = Site::start(|config, _| config.limits.upload_bytes_per_second = Some(1)).await;
+    assert_eq!(list_exclusions(&site.query_as(0, SQL).await), ["1 bandwidth_limit"]);
+}
+
+struct InflatedCount;
+
+impl Interceptor for InflatedCount {
+    fn alter_cells(
+        &self,
+        scan: &RowScan,
+        schema: &[Attribute],
+        root: &OwnerRoot,
+        cells: &mut Vec<u8>,
+    ) {
+        let cell = Aggregate { count: root.row_count + 1, ..Aggregate::zero(0) };
+        *cells = CellCodec::new(scan, schema).unwrap().encode_cells(&[(Vec::new(), cell)].into());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_logged_count_above_the_row_count_is_rejected() {
+    let site = Site::start(|_, options| options.interceptor = Some(Arc::new(InflatedCount))).await;
+    assert_eq!(list_exclusions(&site.query_as(0, SQL).await), ["1 invalid_proof"]);
+}

@@ -1,0 +1,189 @@
+//! A coordinator, alone or with an owner, tries to log a result root other than the honest one.
+
+use std::net::TcpListener;
+
+use vfq_client::AuditedRound;
+use vfq_coordinator::CoordinatorConfig;
+use vfq_core::base_schema::AGE;
+use vfq_core::encoding::encode;
+use vfq_core::hash::Hash;
+use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::merkle::PrunedTree;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::predicate::Predicate;
+use vfq_core::round::{
+    Assignment, Lane, LaneId, LogOrder, Opening, ResultRoot, RoundId, RoundRequest,
+    hash_encoded_scan,
+};
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::{Principal, Rejection};
+use vfq_core::sync::Nonce;
+use vfq_core::value_set::ValueSet;
+use vfq_files::read_secret_key;
+use vfq_net::proofs::{Outcome, decode_items};
+use vfq_net::protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage,
+};
+use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot};
+use vfq_net::{Listener, RegistryClient};
+use vfq_sim::cluster::ClusterSettings;
+
+use crate::{Network, OWNER_COUNT};
+
+/// Takes the place of the primary coordinator of [`VICTIM`], so nobody else asks that owner first.
+struct RogueCoordinator {
+    network: Network,
+    listener: Listener<()>,
+    registry: RegistryClient,
+}
+
+const VICTIM: OwnerId = OwnerId(0);
+
+fn build_scan(age: i64) -> RowScan {
+    let filter = Predicate::In(AGE, ValueSet::range(age.into(), None));
+    RowScan { filter, groups: Vec::new(), measures: Vec::new() }
+}
+
+impl RogueCoordinator {
+    async fn start() -> Self {
+        let mut network = Network::start(ClusterSettings::for_tests(OWNER_COUNT)).await;
+        network.cluster.owners.append_rows(VICTIM).await.unwrap();
+        let state = network.session.sync().await.unwrap();
+        let is_primary = |key: &PublicKey| {
+            LogOrder::default().update(&state).list_assigned_owners(key, 0).contains(&VICTIM)
+        };
+        let index = state.catalog().coordinators().position(|other| is_primary(&other.public_key));
+        let file =
+            network.cluster.directory.get_config_file(&format!("coordinator-{}", index.unwrap()));
+        network.cluster.coordinators.remove(index.unwrap()).shutdown().await;
+        let config = CoordinatorConfig::load(&file).unwrap();
+        let key = read_secret_key(&config.secret_key_file).unwrap();
+        let socket = TcpListener::bind(&config.listen_address).unwrap();
+        let victim_key = state.get_owner(VICTIM).unwrap().enrollment.body.public_key;
+        let admit = move |peer: &PublicKey| {
+            (*peer == victim_key).then_some(()).ok_or(vfq_net::Refusal::NotReady)
+        };
+        let listener = Listener::new(socket, &key, admit).unwrap();
+        Self { network, listener, registry: RegistryClient::new(&config.registry_nodes, &key) }
+    }
+
+    /// Returns analyst 0's request for the scans of ages 10 and 20.
+    fn sign_request(&self) -> Signed<RoundRequest> {
+        let key = read_secret_key(&self.network.cluster.directory.get_analyst_config(0).key_file)
+            .unwrap();
+        let state = self.network.session.state();
+        let Some(Principal::Analyst(analyst)) = state.find_principal(&key.public_key()) else {
+            panic!("the key belongs to no analyst")
+        };
+        let scans = [10, 20].map(|age| (encode(&build_scan(age)).into(), OwnerSet::all())).into();
+        let (nonce, issued_at_ms) = (Nonce([0; 32]), state.catalog().clock_ms());
+        Signed::sign(RoundRequest { analyst, nonce, issued_at_ms, scans }, state.network(), &key)
+    }
+
+    async fn open_round(&self) -> AuditedRound {
+        let first = RoundId(self.network.session.state().tree_size());
+        self.registry.call(Request::QueueScans(self.sign_request())).await.unwrap();
+        self.network.session.get_round(Some(first)).await.unwrap()
+    }
+
+    /// Returns whether the leader accepts the signature of `root`.
+    async fn submit_root(&self, lane: LaneId, root: SubmittedRoot) -> bool {
+        match self.registry.call(Request::SubmitResultRoots(lane, vec![root])).await {
+            Ok(Response::InvalidOwners(owners)) => owners.is_empty(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Returns the owners that have a logged result, through the honest coordinator.
+    async fn list_logged_owners(&self, audited: &AuditedRound) -> Vec<u32> {
+        let (owners, scan) = (Vec::from_iter((0..OWNER_COUNT).map(OwnerId)), build_scan(10));
+        let results =
+            self.network.session.fetch_round_results(&audited.round, &scan, &owners).await;
+        results.unwrap().iter().map(|result| result.owner().0).collect()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_another_request() {
+    let mut rogue = RogueCoordinator::start().await;
+    let (mut reader, mut writer) = rogue.listener.accept().await.0.into_split();
+    let audited = rogue.open_round().await;
+    let (state, lane) =
+        (audited.round.state(), LaneId { round: audited.round.id(), lane: Lane::Fast });
+    let root = state.get_owner(VICTIM).unwrap().active_root().unwrap();
+    let current = (root.version, state.get_root_digest(VICTIM).unwrap());
+    let mut ask_owner = async |(version, owner_root): (u64, Hash), ages: &[i64]| {
+        let encoded = Vec::from_iter(ages.iter().map(|&age| encode(&build_scan(age))));
+        let scans = (0..).zip(&encoded).map(|(position, scan)| AssignedScan {
+            position,
+            scan,
+            analysts: [MemberId(0)][..].into(),
+        });
+        let request =
+            LaneRequest { version, task: LaneTask { lane, scan_count: 2, scans: scans.collect() } };
+        writer.queue_message(&ServerMessage::LaneRequests(Lane::Fast, encode(&request).into()));
+        writer.flush().await.unwrap();
+        let outcomes = loop {
+            let message = reader.read_message(1 << 20).await.unwrap();
+            if let ClientMessage::Owner(OwnerMessage::LaneOutcomes(_, outcomes)) = message {
+                break outcomes;
+            }
+        };
+        let Some(Ok(Outcome::Proof([0, opening @ ..]))) = decode_items(&outcomes).next() else {
+            panic!("the owner has refused the request")
+        };
+        let Opening { signature, leaves, .. } = Opening::decode(opening, 2).unwrap();
+        let hashes = leaves.iter().zip(encoded.iter().cycle());
+        let hashes =
+            hashes.map(|(leaf, scan)| leaf.compute_hash(&hash_encoded_scan(scan), &owner_root));
+        let tree_root = PrunedTree::from_leaves(hashes.collect()).unwrap().root();
+        SubmittedRoot { owner: VICTIM, tree_root, signature }
+    };
+    let honest = ask_owner(current, &[10, 20]).await;
+    let attempts = [
+        SubmittedRoot { tree_root: Hash::ZERO, ..honest },
+        ask_owner(current, &[10]).await,
+        ask_owner(current, &[10, 21]).await,
+        ask_owner(current, &[20, 10]).await,
+        ask_owner((root.version - 1, root.previous_root), &[10, 20]).await,
+    ];
+    for (index, attempt) in attempts.into_iter().enumerate() {
+        assert!(!rogue.submit_root(lane, attempt).await, "attempt {index}");
+    }
+    // The rogue logs the honest root and tells nobody its path.
+    assert!(rogue.submit_root(lane, honest).await);
+    assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(0..OWNER_COUNT));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_that_signs_two_roots_for_one_round_excludes_only_itself() {
+    let rogue = RogueCoordinator::start().await;
+    let audited = rogue.open_round().await;
+    let (state, lane) =
+        (audited.round.state(), LaneId { round: audited.round.id(), lane: Lane::Fast });
+    let assignment =
+        Assignment { scan_count: 2, scans: (0..).zip(audited.round.list_scans()).collect() };
+    let (owner_root, tree_root) = (state.get_root_digest(VICTIM).unwrap(), Hash([1; 32]));
+    let root = ResultRoot {
+        owner: VICTIM,
+        lane,
+        owner_root,
+        assignment: assignment.compute_digest(),
+        tree_root,
+    };
+    let key_file = rogue.network.cluster.directory.get_owner_config(VICTIM).unwrap().key_file;
+    let signature =
+        Signed::sign(root, state.network(), &read_secret_key(&key_file).unwrap()).signature;
+    assert!(rogue.submit_root(lane, SubmittedRoot { owner: VICTIM, tree_root, signature }).await);
+    assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(1..OWNER_COUNT));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
+    let rogue = RogueCoordinator::start().await;
+    let mut request = rogue.sign_request();
+    request.body.scans.pop();
+    let error = rogue.registry.call(Request::QueueScans(request)).await.unwrap_err();
+    assert_eq!(error, RequestError::Rejected(Rejection::InvalidSignature));
+}
