@@ -15,6 +15,7 @@ use vfq_core::testing::derive_key;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_row_proof::{Layout, encode_transition};
 use vfq_tree::ViewBuilder;
 use vfq_verify::{
     SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState, verify_evidence,
@@ -47,7 +48,11 @@ pub fn build_writes() -> Vec<Write> {
     let role = Role::Coordinator { address: "127.0.0.1:0".into() };
     let new_member = MemberEnrollment::new(MemberId(4), new_key, "name", role);
     let new_owner = OwnerEnrollment::new(OwnerId(2), new_key, "clinic", "west", 1000);
-    let (next_root, row_log_proof) = registry.build_root(OWNER, 500, root.view_slots);
+    let (next_root, row_log_proof) = registry.build_root(OWNER, root.row_count, root.view_slots);
+    let mut root_update = registry.sign_usable_root(next_root, row_log_proof, &owner);
+    if let Write::UpdateRoot(update) = &mut root_update {
+        update.row_transition.proof = encode_transition(&Layout::default(), None, &[]).into();
+    }
     let codes = ValueSet::range(Value::Text("E10".into()), Some(Value::Text("K".into())));
     let definition = ViewDefinition {
         dimensions: vec![
@@ -61,7 +66,7 @@ pub fn build_writes() -> Vec<Write> {
         StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 10 };
     let keys = vec![vec![Value::Null; catalog.views()[0].view.definition.dimensions.len()]];
     let mut writes = vec![
-        registry.sign_usable_root(next_root, row_log_proof, &owner),
+        root_update,
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
         Write::sign_request(

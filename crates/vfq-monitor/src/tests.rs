@@ -159,6 +159,12 @@ fn reports_invalid_leaves_that_quorum_signed() {
         Err(MonitorError::Violation(Violation::InvalidLeaf { index: 2, error })) => error,
         result => panic!("expected an invalid leaf, got {result:?}"),
     };
+    let (root, proof) = registry.build_root(OwnerId(0), 1, Default::default());
+    let unproved = registry.sign_usable_root(root, proof, &derive_key("owner", 0));
+    assert!(matches!(
+        get_replay_error(unproved.to_leaves()),
+        ReplayError::Rejected(Rejection::InvalidEvidence(_))
+    ));
     assert_eq!(get_replay_error(forged.to_leaves()), Rejection::InvalidSignature.into());
     assert!(matches!(
         get_replay_error(accusation.to_leaves()),

@@ -18,6 +18,8 @@ use crate::proofs::MissingReason;
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The size of every part of a proof but the first and the last.
 pub const PART_BYTES: usize = 32 << 10;
+/// The most scans in one request.
+pub const MAX_PROVED_SCANS: usize = 1_024;
 /// The largest encoded [`ProvedCells`].
 pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
 

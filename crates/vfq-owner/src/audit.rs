@@ -4,6 +4,7 @@
 //! process, which may run meanwhile. The journal and the snapshots only supply the shapes of the
 //! trees: every cell that the logged root commits to is compared with one computed from the rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::rows::RowSource;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
+use vfq_row_proof::{Layout, seal_segment};
 
 use crate::aggregation::{Aggregator, ViewBudget};
 use crate::config::{Availability, OwnerConfig};
@@ -25,6 +27,7 @@ use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::replay::Replay;
 use crate::row_log::RowLogRange;
+use crate::segments::seal_concurrently;
 use crate::storage::journal::read_journal;
 use crate::storage::stored_rows::StoredRows;
 use crate::workers::{Queue, WorkerPool};
@@ -59,6 +62,8 @@ pub enum Finding {
     ViewsNotReproducible,
     #[error("view {0} of the logged root has cells that differ from the stored rows")]
     FalseView(ViewId),
+    #[error("the logged row commitment holds other rows than the stored ones")]
+    RowCommitmentMismatch,
 }
 
 /// Audits the owner with `config` at a fresh checkpoint.
@@ -118,6 +123,24 @@ impl AuditReport {
         let restored = replay.restore_versions(&aggregator, 1);
         if compute_row_log_root(rows, identity, root.row_count)? != root.row_log_root {
             self.findings.push(Finding::RowLogMismatch);
+        }
+        if let Some(commitment) = &root.row_commitment {
+            let seal = |range: &_| {
+                seal_segment(
+                    &identity.blinding_key,
+                    catalog.attributes(),
+                    rows,
+                    Range::clone(range),
+                )
+            };
+            let layout = Layout {
+                segments: seal_concurrently(&commitment.list_ranges(), |range| {
+                    Ok(seal(range)?.summary)
+                })?,
+            };
+            if layout.compute_commitment() != commitment.hash {
+                self.findings.push(Finding::RowCommitmentMismatch);
+            }
         }
         let version =
             restored?.pop().filter(|version| replay.records()[version.record_index].root() == root);

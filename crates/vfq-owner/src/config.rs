@@ -70,6 +70,8 @@ pub struct OwnerOptions {
     /// The owner writes a snapshot once a restart would aggregate this many rows, counting each row
     /// once for each view.
     pub max_replay_cost: u64,
+    /// Without this, the owner saves 7 bytes of disk a row, and seals its rows for each row proof.
+    pub stores_segments: bool,
 }
 
 /// Simulates outages of an owner's connections.
@@ -165,6 +167,7 @@ impl Default for OwnerOptions {
             interceptor: None,
             disk: Arc::new(LocalDisk),
             max_replay_cost: 2_000_000_000,
+            stores_segments: true,
         }
     }
 }

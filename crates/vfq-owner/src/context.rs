@@ -20,6 +20,7 @@ use crate::limits::{AnalystLimit, UploadLimit, limit_disk};
 use crate::link_prover::LinkProver;
 use crate::prover::RequestHandler;
 use crate::query_log::QueryBuffer;
+use crate::segments::SmallSegments;
 use crate::status::Publication;
 use crate::storage::directory_lock::DirectoryLock;
 use crate::storage::journal::Journal;
@@ -45,7 +46,9 @@ pub struct Context {
     pub identity: Arc<Identity>,
     pub coordinators: Coordinators,
     pub handler: Arc<RequestHandler>,
+    pub link_prover: Arc<LinkProver>,
     pub journal: Mutex<Journal>,
+    pub small_segments: SmallSegments,
     /// Held for the duration of a load.
     pub load_lock: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the publisher after a load.
@@ -88,12 +91,15 @@ impl Context {
             upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
             analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
         });
-        let link_options = LinkOptions { shape: options.link_shape.clone(), prover: Some(prover) };
+        let link_options =
+            LinkOptions { shape: options.link_shape.clone(), prover: Some(prover.clone()) };
         let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
         Ok(Self {
             coordinators: Coordinators::new(identity.clone(), link_options, options.availability)
                 .with_state(state),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
+            link_prover: prover,
+            small_segments: Mutex::default(),
             load_lock: Arc::default(),
             rows_changed: Notify::new(),
             progress: watch::Sender::new(progress),

@@ -56,6 +56,8 @@ pub enum OwnerError {
     NoRoot,
     #[error("the owner has stopped or does not respond")]
     Stopped,
+    #[error("the stored rows and the row secret do not reproduce the signed row commitment")]
+    RowCommitmentMismatch,
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query

@@ -22,6 +22,7 @@ use crate::error::OwnerError;
 use crate::load::{Load, LoadId, LoadStart, wait_until_published};
 use crate::publisher::Publisher;
 use crate::query_log::write_query_log;
+use crate::row_proofs::serve_row_proofs;
 use crate::status::{Publication, Status};
 use crate::workers::{Queue, WorkerPool};
 
@@ -51,6 +52,7 @@ pub async fn start_owner(
     }
     context.spawn_task(follow_coordinators(context.clone()));
     context.spawn_task(Publisher::run(context.clone()));
+    context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     context.spawn_to_completion(write_query_log(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })

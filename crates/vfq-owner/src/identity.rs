@@ -3,6 +3,7 @@
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{FileError, read_secret_key, read_toml};
+use vfq_row_proof::BlindingKey;
 use vfq_verify::Trust;
 
 use crate::config::OwnerConfig;
@@ -14,6 +15,7 @@ pub struct Identity {
     pub key: SecretKey,
     pub trust: Trust,
     pub row_hasher: RowHasher,
+    pub blinding_key: BlindingKey,
 }
 
 impl Identity {
@@ -26,6 +28,11 @@ impl Identity {
             owner_id: config.owner_id,
             key: read_secret_key(&config.key_file)?,
             row_hasher: RowHasher::new(&row_secret, trust.network(), config.owner_id),
+            blinding_key: BlindingKey::derive(
+                &row_secret.to_seed(),
+                trust.network(),
+                config.owner_id,
+            ),
             trust,
         })
     }

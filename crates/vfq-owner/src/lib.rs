@@ -38,6 +38,8 @@ mod replay;
 mod rounds;
 mod row_index;
 mod row_log;
+mod row_proofs;
+mod segments;
 mod status;
 mod storage;
 mod version;

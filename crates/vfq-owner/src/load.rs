@@ -184,7 +184,7 @@ impl Load {
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let result = rules.check_batch(&batch, first_row);
             (result.and_then(|()| write_batch(context, &batch, &fingerprints, first_row)))
-                .and_then(|()| check_space_for_rows(&context.config))
+                .and_then(|()| check_space_for_rows(&context.config, 0))
                 .inspect_err(|_| context.access_rows(RowStore::abort_load))
         });
         job.await.map(|()| self)

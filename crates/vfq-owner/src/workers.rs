@@ -11,8 +11,11 @@ const DISK_THREAD_COUNT: usize = 16;
 
 /// Niceness of the background threads. It halves their share of a saturated CPU; a higher value
 /// would starve builds that queries wait for, and every thread that needs a lock which they hold.
-#[cfg(target_os = "linux")]
 const BACKGROUND_NICENESS: i32 = 3;
+/// Niceness of the threads for row proofs that no live answer waits for.
+const BULK_PROOF_NICENESS: i32 = 10;
+/// One analyst occupies at most one thread of a proof queue, so a second one serves the others.
+const MIN_PROOF_THREAD_COUNT: usize = 2;
 
 thread_local! {
     static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -23,6 +26,8 @@ pub struct WorkerPool {
     foreground: JobQueue,
     background: JobQueue,
     disk: JobQueue,
+    urgent_proof: JobQueue,
+    bulk_proof: JobQueue,
 }
 
 /// Selects the threads that run a job.
@@ -34,14 +39,26 @@ pub(crate) enum Queue {
     Background,
     /// Writes and `fsync` calls.
     Disk,
+    /// Row proofs for the default rule.
+    UrgentProof,
+    /// Other row proofs, at the lowest scheduling priority.
+    BulkProof,
 }
 
 impl WorkerPool {
     /// Creates a pool with `thread_count` threads at each priority, or one per core if it is 0.
     pub fn new(thread_count: usize) -> Arc<Self> {
+        let foreground = JobQueue::new("owner-work", thread_count, || {});
+        let proof_thread_count =
+            foreground.threads.current_num_threads().max(MIN_PROOF_THREAD_COUNT);
+        let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
         Arc::new(Self {
-            foreground: JobQueue::new("owner-work", thread_count, || {}),
-            background: JobQueue::new("owner-backfill", thread_count, lower_thread_priority),
+            foreground,
+            background: JobQueue::new("owner-backfill", thread_count, enter_background),
+            urgent_proof: JobQueue::new("owner-proof", proof_thread_count, enter_background),
+            bulk_proof: JobQueue::new("owner-bulk", proof_thread_count, || {
+                lower_thread_priority(BULK_PROOF_NICENESS)
+            }),
             disk: JobQueue::new("owner-disk", DISK_THREAD_COUNT, || {}),
         })
     }
@@ -57,6 +74,8 @@ impl WorkerPool {
             Queue::Foreground => &self.foreground,
             Queue::Background => &self.background,
             Queue::Disk => &self.disk,
+            Queue::UrgentProof => &self.urgent_proof,
+            Queue::BulkProof => &self.bulk_proof,
         };
         let permit = permits.clone().acquire_owned().await.expect("the semaphore stays open");
         let (sender, receiver) = oneshot::channel();
@@ -99,10 +118,11 @@ impl JobQueue {
 }
 
 /// Only Linux has a niceness per thread. Elsewhere the call would slow the whole process.
-fn lower_thread_priority() {
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn lower_thread_priority(niceness: i32) {
     IS_BACKGROUND_THREAD.set(true);
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(BACKGROUND_NICENESS) {
+    if let Err(error) = rustix::process::nice(niceness) {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }

@@ -46,7 +46,7 @@ pub mod round;
 mod state;
 mod trust;
 
-pub use admission::{authenticate_write, verify_evidence};
+pub use admission::{authenticate_write, build_root_context, verify_evidence};
 pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };

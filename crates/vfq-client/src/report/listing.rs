@@ -139,6 +139,7 @@ impl Report {
 fn get_status_name(status: OwnerStatus) -> &'static str {
     match status {
         OwnerStatus::Active => "active",
+        OwnerStatus::NoRowCommitment => "no_row_commitment",
         OwnerStatus::NoRoot => "no_root",
         OwnerStatus::ChallengeOverdue => "challenge_overdue",
         OwnerStatus::Suspended => "suspended",

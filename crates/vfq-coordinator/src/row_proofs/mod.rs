@@ -119,10 +119,6 @@ impl RowProofRelay {
                 TaskReport::Part { bytes, remaining_bytes } => (bytes, remaining_bytes as usize),
                 TaskReport::Missing(reason) => return Err(reason),
                 TaskReport::Busy => return Ok(RowProofOutcome::Busy),
-                // An owner that holds a share of the window must not keep it without progress.
-                TaskReport::Accepted if window_share.is_some() => {
-                    return Err(MissingReason::Stalled);
-                }
                 TaskReport::Accepted => {
                     delivery.send_outcome(owner, RowProofOutcome::Accepted);
                     continue;

@@ -57,7 +57,10 @@ impl Subscriptions {
         for subscription in self.by_owner.read().get(&owner).into_iter().flatten() {
             let tasks = subscription.tasks.lock();
             for (id, report) in &reports {
-                if let Some(sender) = tasks.get(id) {
+                // A heartbeat can arrive after the first part.
+                if let Some(sender) = tasks.get(id)
+                    && (*report != TaskReport::Accepted || *sender.borrow() == TaskReport::Accepted)
+                {
                     sender.send_replace(report.clone());
                 }
             }

@@ -139,6 +139,8 @@ pub enum OwnerStatus {
     Suspended,
     /// The steward has revoked the enrollment.
     Revoked,
+    /// The owner has not committed to its rows since the network's upgrade.
+    NoRowCommitment,
 }
 
 /// What an owner's next root must continue from.
@@ -209,6 +211,8 @@ impl OwnerRecord {
             OwnerStatus::ChallengeOverdue
         } else if self.current_root().is_none() {
             OwnerStatus::NoRoot
+        } else if self.root_state == RootState::LacksRowCommitment {
+            OwnerStatus::NoRowCommitment
         } else {
             OwnerStatus::Active
         }

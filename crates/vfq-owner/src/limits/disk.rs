@@ -1,7 +1,7 @@
 //! Keeps the data directory within `limits.disk_bytes`.
 //!
-//! One eighth belongs to the query log, which limits itself. Loads and snapshots may fill six
-//! eighths. The last eighth is for the version journal and for confirmations, so that an owner which
+//! One eighth belongs to the query log, which limits itself. Loads, segments and snapshots may fill
+//! six eighths. The last eighth is for the version journal and for confirmations, so that an owner which
 //! refuses new rows can still publish the rows that it has accepted, and new views.
 
 use std::fs;
@@ -26,11 +26,11 @@ pub fn limit_disk(disk: Arc<dyn Disk>, config: &OwnerConfig) -> Arc<dyn Disk> {
     }
 }
 
-/// Fails if the rows that a load has written so far use the journal's reserve.
-pub fn check_space_for_rows(config: &OwnerConfig) -> Result<(), OwnerError> {
+/// Fails if the files, with `growth_bytes` more, use the journal's reserve.
+pub fn check_space_for_rows(config: &OwnerConfig, growth_bytes: u64) -> Result<(), OwnerError> {
     let Some(budget) = DiskBudget::new(config) else { return Ok(()) };
     Ok(budget
-        .check_growth(0, budget.get_data_bytes())
+        .check_growth(growth_bytes, budget.get_data_bytes())
         .map_err(FileError::with_path(&budget.directory))?)
 }
 
@@ -96,7 +96,7 @@ impl DiskBudget {
             return Ok(());
         }
         let message = format!(
-            "the disk limit is reached: rows, snapshots and versions would take {size_bytes} bytes \
+            "the disk limit is reached: rows, their segments and views would take {size_bytes} bytes \
              or more, and limits.disk_bytes {} leaves them {max_bytes}",
             self.disk_bytes
         );

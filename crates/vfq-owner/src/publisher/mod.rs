@@ -7,6 +7,7 @@
 
 mod next_version;
 mod restart;
+mod row_commitment;
 mod snapshots;
 mod throttle;
 
@@ -17,12 +18,14 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::time::{Instant, sleep, sleep_until};
 use vfq_core::entry::{RootUpdate, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
 use vfq_verify::VerifiedOwnerState;
 
 use self::next_version::create_version;
 use self::restart::Restart;
+use self::row_commitment::{MergeSchedule, record_commitment};
 use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
 use crate::backfill::{Backfill, find_pending_age, run_backfill, schedule_backfill};
@@ -57,6 +60,7 @@ pub struct Publisher {
     last_backfill_time: Option<Instant>,
     last_challenge_index: Option<u64>,
     snapshots: SnapshotSchedule,
+    merges: MergeSchedule,
     throttle: VersionThrottle,
 }
 
@@ -88,6 +92,7 @@ impl Publisher {
             last_backfill_time: None,
             last_challenge_index: None,
             snapshots: SnapshotSchedule::default(),
+            merges: MergeSchedule::default(),
         };
         loop {
             let state = states.borrow_and_update().clone().expect("a state is never withdrawn");
@@ -130,10 +135,14 @@ impl Publisher {
             self.delay_next_version(CHALLENGE_DELAY);
         }
 
+        self.merges.start_merge(&self.context, state.catalog(), &self.next_root);
         let backfill_start_time = self.start_backfill_if_due(state);
         let needs_version = self.head.as_ref().is_none_or(|head| {
+            let root = head.version.root();
+            let lacks_commitment = root.row_commitment.is_none()
+                && state.catalog().format_version() > FormatVersion::V1;
             head.publication.is_some()
-                && (head.version.root().row_count < row_count || head.backfill.is_some())
+                && (root.row_count < row_count || head.backfill.is_some() || lacks_commitment)
         });
         if !needs_version {
             let is_idle =
@@ -279,6 +288,7 @@ impl Publisher {
         if previous.is_none() {
             self.snapshots.restart().await;
         }
+        let merge = self.merges.take_merge().await?;
         let (state, next_root) = (state.clone(), self.next_root.clone());
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let (record, version) = create_version(
@@ -287,6 +297,7 @@ impl Publisher {
                 next_root,
                 previous.as_deref(),
                 backfill,
+                merge,
                 row_count,
             )?;
             let replaced_bytes =
@@ -298,7 +309,9 @@ impl Publisher {
         let has_predecessor = self.head.is_some();
         let job = self.context.run_job(Queue::Disk, move |context| {
             let mut journal = context.journal.lock();
-            Ok(if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?)
+            if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?;
+            record_commitment(context, &record).unwrap_or_else(|error| context.report_error(error));
+            Ok(())
         });
         job.await?;
         let delay = self.throttle.add_version(Instant::now(), replaced_bytes);

@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use vfq_core::entry::RootUpdate;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, OwnerState};
 use vfq_tree::{BuildTask, ViewMap};
 
+use super::row_commitment::{PreparedMerge, commit_rows};
 use crate::backfill::Backfill;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::row_index::extend_index;
+use crate::segments::SegmentStore;
 use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::StoredView;
 use crate::version::Version;
@@ -26,6 +29,7 @@ pub fn create_version(
     next_root: NextRoot,
     previous: Option<&Version>,
     backfill: Option<Backfill>,
+    merge: Option<PreparedMerge>,
     row_count: u64,
 ) -> Result<(VersionRecord, Arc<Version>), OwnerError> {
     let Backfill { trees, row_count: built_row_count, declined_views, view_count, attribute_count } =
@@ -59,6 +63,11 @@ pub fn create_version(
     let row_log_proof = row_log.prove_extension(&appended_row_log);
     row_log.append(&appended_row_log);
 
+    let store = SegmentStore::new(context, state.catalog().attributes());
+    let (row_commitment, row_transition) = (state.catalog().format_version() > FormatVersion::V1)
+        .then(|| commit_rows(store, &next_root, merge, row_count))
+        .transpose()?
+        .unzip();
     let root = OwnerRoot {
         owner: context.identity.owner_id,
         version: next_root.version,
@@ -68,7 +77,7 @@ pub fn create_version(
         view_count,
         attribute_count,
         view_slots: context.alter_views(&views).as_ref().unwrap_or(&views).slot_hashes(),
-        row_commitment: None,
+        row_commitment,
     };
     let key = &context.identity.key;
     let root = Signed::sign(root, state.catalog().network(), key);
@@ -77,7 +86,7 @@ pub fn create_version(
             root,
             public_key: key.public_key(),
             row_log_proof,
-            row_transition: Default::default(),
+            row_transition: row_transition.unwrap_or_default(),
         },
         reset_count: state.record().reset_count,
         created_at_ms: read_wall_clock_ms(),

@@ -6,10 +6,12 @@
 
 mod bit_packing;
 mod column_codec;
+pub mod commitment_history;
 pub mod directory_lock;
 pub mod disk;
 pub mod journal;
 pub mod record_file;
 pub mod row_store;
+pub mod segment_file;
 pub mod snapshot;
 pub mod stored_rows;

@@ -175,6 +175,20 @@ impl<'a> RecordReader<'a> {
         Ok(Self { path, file: File::open(path).map_err(FileError::with_path(path))? })
     }
 
+    /// Returns the position that the start of the file states for its first record.
+    pub fn locate_first_record(&self) -> Option<Extent> {
+        let mut length = [0; 4];
+        self.file.read_exact_at(&mut length, MARKER.len() as u64 + 1).ok()?;
+        let payload_length = u32::from_le_bytes(length);
+        (payload_length as usize <= MAX_PAYLOAD_BYTES)
+            .then_some(Extent { offset: 0, payload_length })
+    }
+
+    /// Returns the open file.
+    pub fn into_file(self) -> File {
+        self.file
+    }
+
     /// Reads the record at `extent` and passes its payload to `decode_payload`.
     ///
     /// Returns [`FileError::Invalid`] if the record is damaged or `decode_payload` returns `None`.

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use vfq_core::encoding::encode;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
 use vfq_core::state::Rejection;
@@ -18,6 +18,7 @@ use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage, SyncRequest,
 };
+use vfq_net::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
 use vfq_net::{Connection, Listener};
 use vfq_verify::authenticate_write;
 
@@ -47,6 +48,9 @@ pub struct Coordinators {
     registry: Mutex<TestRegistry>,
     notices: watch::Sender<u64>,
     connections: Mutex<Vec<Arc<OwnerConnection>>>,
+    row_proof_subscribers: watch::Sender<Vec<mpsc::UnboundedSender<(TaskId, TaskCommand)>>>,
+    /// By task identifier.
+    report_senders: Mutex<Vec<mpsc::UnboundedSender<TaskReport>>>,
 }
 
 struct OwnerConnection {
@@ -62,6 +66,8 @@ impl Coordinators {
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
             connections: Mutex::default(),
+            row_proof_subscribers: watch::Sender::default(),
+            report_senders: Mutex::default(),
         })
     }
 
@@ -89,6 +95,45 @@ impl Coordinators {
         receiver.await.unwrap_or(Err(MissingReason::Offline))
     }
 
+    /// Runs `task` on an open subscription, and returns its proof or the report that ends it.
+    pub async fn run_row_proof_task(&self, task: RowProofTask) -> Result<ProvedCells, TaskReport> {
+        let mut subscribers = self.row_proof_subscribers.subscribe();
+        loop {
+            let open = subscribers
+                .borrow_and_update()
+                .iter()
+                .rfind(|commands| !commands.is_closed())
+                .cloned();
+            let Some(commands) = open else {
+                subscribers.changed().await.unwrap();
+                continue;
+            };
+            let (sender, mut reports) = mpsc::unbounded_channel();
+            let id = {
+                let mut senders = self.report_senders.lock();
+                senders.push(sender);
+                TaskId(senders.len() as u64 - 1)
+            };
+            commands.send((id, TaskCommand::Start(task.clone()))).ok();
+            let mut reply = Vec::new();
+            while let Some(report) =
+                tokio::select! { report = reports.recv() => report, () = commands.closed() => None }
+            {
+                match report {
+                    TaskReport::Accepted => {}
+                    TaskReport::Part { bytes, remaining_bytes } => {
+                        reply.extend(bytes);
+                        if remaining_bytes == 0 {
+                            return Ok(decode(&reply).unwrap());
+                        }
+                        commands.send((id, TaskCommand::SendPart)).ok();
+                    }
+                    report => return Err(report),
+                }
+            }
+        }
+    }
+
     pub async fn accept_owners(self: Arc<Self>, index: usize, mut listener: Listener<()>) {
         let mut tasks = JoinSet::new();
         loop {
@@ -108,8 +153,13 @@ impl Coordinators {
         self.connections.lock().push(connection.clone());
         let mut notices = self.notices.subscribe();
         let mut reply_senders = VecDeque::new();
+        let (command_sender, mut commands) = mpsc::unbounded_channel();
+        let mut subscription = None;
         loop {
             let message = tokio::select! {
+                Some((id, command)) = commands.recv() => {
+                    ServerMessage::Partial(subscription.unwrap(), Response::RowProofCommand(id, command))
+                }
                 _ = notices.changed() => ServerMessage::StateChanged(*notices.borrow()),
                 Some((request, reply_sender)) = requests.recv() => {
                     reply_senders.push_back(reply_sender);
@@ -117,6 +167,11 @@ impl Coordinators {
                 }
                 message = reader.read_message(MAX_CLIENT_FRAME_BYTES) => match message? {
                     ClientMessage::Ping => ServerMessage::Pong,
+                    ClientMessage::Request(id, Request::SubscribeRowProofs) => {
+                        subscription = Some(id);
+                        self.row_proof_subscribers.send_modify(|all| all.push(command_sender.clone()));
+                        continue;
+                    }
                     ClientMessage::Request(id, request) => match self.handle_request(index, request) {
                         Some(result) => ServerMessage::Final(id, result),
                         None => continue,
@@ -157,6 +212,12 @@ impl Coordinators {
                     .then(|| self.handle_write(handling, &write));
                 self.submission_count.fetch_add(1, Ordering::Relaxed);
                 result
+            }
+            Request::ReportRowProofs(reports) => {
+                for (id, report) in reports {
+                    self.report_senders.lock()[id.0 as usize].send(report).ok();
+                }
+                Some(Ok(Response::Done))
             }
             _ => Some(Err(RequestError::Forbidden)),
         }

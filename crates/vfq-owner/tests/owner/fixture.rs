@@ -1,9 +1,10 @@
-//! The committed data directory of an owner.
+//! The committed data directory of an owner of release 0.1.0.
 
-use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{RootUpdate, Write};
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
-use vfq_owner::{LoadId, OwnerOptions, audit_owner};
+use vfq_core::encoding::decode;
+use vfq_core::entry::{Action, RootUpdate, Write};
+use vfq_core::format_version::FormatVersion;
+use vfq_files::fixtures::get_fixture_path;
+use vfq_owner::{LoadId, audit_owner};
 
 use crate::harness::*;
 use crate::oversight::list_queries;
@@ -12,28 +13,10 @@ use crate::oversight::list_queries;
 const ROOTS_FILE_NAME: &str = "owner-roots.bin";
 const LOAD_LABEL: &str = "second load";
 
-async fn write_fixture() {
-    let (network, [first, second]) = (Network::start(), generate_batches());
-    let owner =
-        network.start_owner_with(OwnerOptions { max_replay_cost: 0, ..build_options() }).await;
-    let publications = [
-        owner.wait_until_ready().await,
-        load_batch(&owner, &first).await,
-        owner.append_rows_once(LoadId::from_label(LOAD_LABEL), second).await,
-    ];
-    network.request_cells(&network.get_view(SEX_VIEW), 2).await.unwrap();
-    owner.shutdown().await;
-    let updates = publications.map(|publication| publication.unwrap().update);
-    std::fs::write(get_fixture_path(ROOTS_FILE_NAME), encode(&updates)).unwrap();
-    copy_directory(&network.config.data_directory, &get_fixture_path("owner"));
-}
-
 #[tokio::test]
 async fn owner_resumes_from_the_fixture() {
-    if should_regenerate_fixtures() {
-        write_fixture().await;
-    }
-    let (network, batches) = (Network::start(), generate_batches::<3>());
+    let (network, batches) =
+        (Network::with_format_version(FormatVersion::V1), generate_batches::<3>());
     copy_directory(&get_fixture_path("owner"), &network.config.data_directory);
     let updates: [RootUpdate; 3] =
         decode(&std::fs::read(get_fixture_path(ROOTS_FILE_NAME)).unwrap()).unwrap();
@@ -52,4 +35,8 @@ async fn owner_resumes_from_the_fixture() {
     assert_eq!(audit_owner(network.config.clone(), None).await.unwrap().findings, []);
     load_batch(&owner, &batches[2]).await.unwrap();
     network.assert_committed_rows(&batches).await;
+
+    network.submit_action(Action::Upgrade(FormatVersion::V2));
+    wait_until(|| network.get_root().row_commitment.is_some()).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
 }

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX, SEXES, build_base_schema};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, Role};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
@@ -58,7 +59,12 @@ pub struct Network {
 
 impl Network {
     pub fn start() -> Self {
+        Self::with_format_version(FormatVersion::CURRENT)
+    }
+
+    pub fn with_format_version(format_version: FormatVersion) -> Self {
         let mut genesis = build_genesis(1);
+        genesis.format_version = format_version;
         let network_id = genesis.network();
         let dimension_lists = [&[SEX][..], &[DIAGNOSIS_CODE], &[AGE, SEX]];
         genesis.views = Vec::from_iter((0..).zip(dimension_lists).map(|(slot, attributes)| {

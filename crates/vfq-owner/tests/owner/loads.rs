@@ -186,7 +186,11 @@ async fn history_is_committed_and_readable_without_being_stored() {
     let (network, batches) = (Network::start(), [generate_batch(50_000), generate_batch(10)]);
     let history: Arc<dyn RowSource> = Arc::new(History(batches[0].clone()));
     let owner = network
-        .start_owner_with(OwnerOptions { history: Some(history.clone()), ..build_options() })
+        .start_owner_with(OwnerOptions {
+            stores_segments: false,
+            history: Some(history.clone()),
+            ..build_options()
+        })
         .await;
     load_batch(&owner, &batches[1]).await.unwrap();
     network.assert_committed_rows(&batches).await;

@@ -10,3 +10,4 @@ mod loads;
 mod network_faults;
 mod oversight;
 mod recovery;
+mod row_proofs;

@@ -81,7 +81,7 @@ async fn audit_passes_an_honest_owner_and_reports_other_rows() {
     network.config.data_directory = other_network.config.data_directory.clone();
     assert_eq!(
         list_findings(&network).await,
-        [Finding::RowLogMismatch, Finding::ViewsNotReproducible]
+        [Finding::RowLogMismatch, Finding::RowCommitmentMismatch, Finding::ViewsNotReproducible]
     );
 }
 

@@ -1,15 +1,20 @@
 //! Checks the signatures of writes in batches, off the consensus thread and in order of arrival.
+//!
+//! The proof of a merge takes up to a second to verify, so a root update with one leaves that order.
+//! This is safe because an owner has only one unconfirmed root.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::SignatureBatch;
-use vfq_core::state::{RegistryState, Rejection};
+use vfq_core::state::{Principal, RegistryState, Rejection};
 use vfq_net::protocol::RequestError;
 use vfq_verify::{authenticate_write, verify_evidence};
 
@@ -28,6 +33,18 @@ const MAX_CONCURRENT_BATCHES: usize = 3;
 
 /// The wait for more writes after the first. A batch costs less than half as much per signature.
 const BATCH_DELAY: Duration = Duration::from_millis(4);
+
+/// A longer row transition is verified by itself. Every merge is longer.
+const MAX_BATCHED_TRANSITION_BYTES: usize = 1024;
+const MAX_CONCURRENT_MERGE_CHECKS: usize = 2;
+
+/// Verifies the root updates that hold a merge. No owner can take more than its turn.
+struct MergeChecker {
+    driver: DriverHandle,
+    threads: Arc<Semaphore>,
+    /// Held from before a check waits for `threads` until it ends.
+    owner_locks: HashMap<OwnerId, Arc<Mutex<()>>>,
+}
 
 /// The sending side of the queue. Clones share one quota.
 #[derive(Clone)]
@@ -53,7 +70,12 @@ impl Authenticator {
     pub fn new(driver: DriverHandle) -> (Self, impl Future<Output = ()>) {
         let (queue, writes) = mpsc::unbounded_channel();
         let task = async move {
+            let threads = Arc::new(Semaphore::new(MAX_CONCURRENT_MERGE_CHECKS));
+            let mut merges =
+                MergeChecker { driver: driver.clone(), threads, owner_locks: HashMap::new() };
             let checks = futures::stream::unfold(writes, receive_batch).map(|writes| {
+                let writes =
+                    writes.into_iter().filter_map(|queued| merges.divert_merge(queued)).collect();
                 let log = driver.get_latest_log();
                 tokio::task::spawn_blocking(|| Some(authenticate_batch(&log?.sealed.state, writes)))
             });
@@ -93,6 +115,39 @@ impl Authenticator {
         // A failure drops `reply`, which its receiver reports.
         let _ = self.queue.send(QueuedWrite { write, submission });
         Ok(())
+    }
+}
+
+impl MergeChecker {
+    /// Starts to check `queued` if it holds a merge, and returns any other write.
+    fn divert_merge(&mut self, queued: QueuedWrite) -> Option<QueuedWrite> {
+        let (owner, public_key) = match &queued.write {
+            Write::UpdateRoot(update)
+                if update.row_transition.proof.len() > MAX_BATCHED_TRANSITION_BYTES =>
+            {
+                (update.root.body.owner, update.public_key)
+            }
+            _ => return Some(queued),
+        };
+        if self.driver.get_latest_log()?.sealed.state.find_principal(&public_key)
+            != Some(Principal::Owner(owner))
+        {
+            let _ = queued
+                .submission
+                .reply
+                .send(Err(RequestError::Rejected(Rejection::Unauthorized(public_key))));
+            return None;
+        }
+        let (driver, threads) = (self.driver.clone(), self.threads.clone());
+        let owner_lock = self.owner_locks.entry(owner).or_default().clone();
+        tokio::spawn(async move {
+            let _turn = (owner_lock.lock().await, threads.acquire().await);
+            let log = driver.get_latest_log()?;
+            let check = move || authenticate_batch(&log.sealed.state, vec![queued]);
+            driver.send_input(Input::Writes(tokio::task::spawn_blocking(check).await.ok()?)).await;
+            Some(())
+        });
+        None
     }
 }
 

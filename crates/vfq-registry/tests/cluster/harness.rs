@@ -34,7 +34,7 @@ pub struct Cluster {
     pub nodes: Vec<TestNode>,
     pub genesis: Genesis,
     /// Tracks each owner's latest root, so that the next one can be built.
-    model: TestRegistry,
+    pub model: TestRegistry,
     pub directory: TempDir,
 }
 

@@ -3,6 +3,7 @@
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::Rejection;
@@ -54,6 +55,23 @@ async fn repeats_the_receipt_of_a_retry_and_rejects_invalid_writes() {
         third,
         Err(RequestError::Rejected(Rejection::RootConflict { current_version: 1, .. }))
     ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejects_invalid_row_transitions_and_verifies_long_ones_only_for_owners() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect_client("coordinator");
+    for (role, proof_bytes) in [("owner", 10), ("owner", 10_000), ("analyst", 10_000)] {
+        let (root, proof) = cluster.model.build_root(OwnerId(0), 1, [Hash::ZERO; _]);
+        let mut write = cluster.model.sign_usable_root(root, proof, &derive_key(role, 0));
+        let Write::UpdateRoot(update) = &mut write else { unreachable!() };
+        update.row_transition.proof = vec![0; proof_bytes].into();
+        match (role, submit_write(&client, &write).await) {
+            ("owner", Err(RequestError::Rejected(Rejection::InvalidEvidence(_))))
+            | ("analyst", Err(RequestError::Rejected(Rejection::Unauthorized(_)))) => {}
+            (_, result) => panic!("unexpected result for {role}: {result:?}"),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

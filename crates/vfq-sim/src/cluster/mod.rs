@@ -18,6 +18,7 @@ mod status;
 pub(crate) use create::MARK_EXTENSION;
 pub use directory::{ClusterDirectory, ProcessKind, ProcessSpec};
 pub use in_process::InProcessCluster;
+pub use ports::PortAllocator;
 pub(crate) use process::open_for_append;
 pub use settings::{ClusterSettings, LoadSettings, OWNER_REGIONS, Placement, RemoteHosts};
 pub use status::{ClusterStatus, ProcessStatus};

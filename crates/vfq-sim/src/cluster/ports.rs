@@ -13,12 +13,13 @@ const BLOCK_SIZE: u16 = 25;
 /// Hands out ports from randomly chosen blocks. It keeps the first port of each block bound, which
 /// stops allocators in other processes from taking the ports that are not bound yet.
 #[derive(Debug, Default)]
-pub(super) struct PortAllocator {
+pub struct PortAllocator {
     reservations: Vec<TcpListener>,
     unused_ports: Range<u16>,
 }
 
 impl PortAllocator {
+    /// Returns a port that stays reserved until the allocator is dropped.
     pub fn allocate_port(&mut self) -> anyhow::Result<u16> {
         loop {
             if let Some(port) = self.unused_ports.next() {

@@ -1,24 +1,27 @@
-//! Decides whether a machine has the disk space for its simulated owners' snapshots.
+//! Decides which recomputable files of its simulated owners a machine has the disk space for.
 //!
-//! Snapshots make a cluster resume faster, but those of 4,000 owners take tens of gigabytes.
+//! Segments make row proofs fast, and snapshots a restart. For 4,000 owners, each take tens of
+//! gigabytes.
 
 use std::ops::Range;
 
 use vfq_core::ids::OwnerId;
 use vfq_core::rows::RowSource;
+use vfq_owner::OwnerOptions;
 use walkdir::WalkDir;
 
 use crate::cluster::ClusterDirectory;
 
+const SEGMENT_BYTES_PER_ROW: u64 = 9;
 /// A snapshot takes up to 10 bytes a row, and an owner briefly holds two.
-const REQUIRED_BYTES_PER_ROW: u64 = 20;
+const SNAPSHOT_BYTES_PER_ROW: u64 = 20;
 
-/// Returns whether the snapshots of `owner_ids` fit the disk share of one of `host_count` hosts.
-pub(super) fn has_snapshot_space(
+/// Returns options under which `owner_ids` fit the disk share of one of `host_count` hosts.
+pub(super) fn select_storage_options(
     directory: &ClusterDirectory,
     owner_ids: Range<u32>,
     host_count: usize,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<OwnerOptions> {
     let disk = rustix::fs::statvfs(directory.path())?;
     let (mut usable_bytes, mut row_count) = (disk.f_bavail * disk.f_frsize / host_count as u64, 0);
     for id in owner_ids.map(OwnerId) {
@@ -27,5 +30,16 @@ pub(super) fn has_snapshot_space(
             files.flatten().flat_map(|file| file.metadata()).map(|file| file.len()).sum::<u64>();
         row_count += directory.dataset().owner(id).row_count();
     }
-    Ok(row_count * REQUIRED_BYTES_PER_ROW <= usable_bytes)
+    let mut options = OwnerOptions::default();
+    if row_count * (SEGMENT_BYTES_PER_ROW + SNAPSHOT_BYTES_PER_ROW) > usable_bytes {
+        tracing::warn!("the disk has no space for snapshots, so a restart will rebuild the views");
+        options.max_replay_cost = u64::MAX;
+    }
+    if row_count * SEGMENT_BYTES_PER_ROW > usable_bytes {
+        tracing::warn!(
+            "the disk has no space for segments, so each row proof will seal them again"
+        );
+        options.stores_segments = false;
+    }
+    Ok(options)
 }

@@ -25,7 +25,7 @@ use vfq_owner::{
     Availability, OwnerError, OwnerOptions, Publication, Status, WorkerPool, start_owner,
 };
 
-use self::disk_space::has_snapshot_space;
+use self::disk_space::select_storage_options;
 pub use self::outages::{Outage, schedule_outages};
 pub(crate) use self::report::HostReport;
 use self::simulated_owner::SimulatedOwner;
@@ -66,13 +66,7 @@ impl OwnerHost {
         let runtimes = (0..owner_ids.len().div_ceil(MIN_OWNERS_PER_RUNTIME).min(core_count))
             .map(|_| spawn_runtime(stop_runtimes.clone()))
             .collect::<Result<Vec<_>, _>>()?;
-        let mut defaults = OwnerOptions::default();
-        if !has_snapshot_space(directory, owner_ids.clone(), host_count)? {
-            tracing::warn!(
-                "the disk has no space for snapshots, so a restart will rebuild the views"
-            );
-            defaults.max_replay_cost = u64::MAX;
-        }
+        let defaults = select_storage_options(directory, owner_ids.clone(), host_count)?;
         let mut starts = Vec::new();
         for (id, runtime) in owner_ids.map(OwnerId).zip(runtimes.iter().cycle()) {
             let config = directory.get_owner_config(id)?;

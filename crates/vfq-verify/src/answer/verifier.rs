@@ -332,6 +332,7 @@ fn assess_owners(
 fn assess_status(record: &OwnerRecord) -> Option<Participant> {
     let exclusion = match record.get_status() {
         OwnerStatus::Active => None,
+        OwnerStatus::NoRowCommitment => Some(ExclusionReason::NoRowCommitment),
         OwnerStatus::NoRoot => Some(ExclusionReason::NoRoot),
         OwnerStatus::ChallengeOverdue => Some(ExclusionReason::ChallengeOverdue),
         OwnerStatus::Suspended => Some(ExclusionReason::Suspended),

@@ -139,7 +139,8 @@ impl Probe for OwnerHandle {
             Some(OwnerStatus::Suspended) => bail!("the registry has suspended the owner"),
             Some(OwnerStatus::ChallengeOverdue) => bail!("an audit challenge is overdue"),
             Some(OwnerStatus::Revoked) => bail!("the steward has revoked the owner"),
-            Some(OwnerStatus::Active | OwnerStatus::NoRoot) | None => Ok(()),
+            Some(OwnerStatus::Active | OwnerStatus::NoRoot | OwnerStatus::NoRowCommitment)
+            | None => Ok(()),
         }
     }
 

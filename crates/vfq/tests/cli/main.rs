@@ -12,6 +12,8 @@ mod owner_files;
 mod owner_limits;
 mod query;
 mod registry;
+mod row_commitment;
 mod servers;
 mod steward;
+mod upgrade;
 mod views;

@@ -55,13 +55,13 @@ fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
         Rejection::Malformed(_)
     );
     registry.submit(&sign_uncommitted_root(&registry)).unwrap();
-    assert_eq!(registry.get_record().root_state, RootState::Usable);
+    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
     for write in [registry.sign_action("steward", UPGRADE), sign_uncommitted_root(&registry)] {
         registry.submit(&write).unwrap();
-        assert_eq!(registry.get_record().root_state, RootState::LacksRowCommitment);
+        assert_eq!(registry.get_record().get_status(), OwnerStatus::NoRowCommitment);
     }
     registry.publish_root(OWNER, 5, SLOTS).unwrap();
-    assert_eq!(registry.get_record().root_state, RootState::Usable);
+    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
 
     assert_rejected!(registry, sign_uncommitted_root(&registry), Rejection::Malformed(_));
     let Write::UpdateRoot(update) = registry.sign_root(9, &key, |_| ()) else { unreachable!() };

@@ -1,0 +1,158 @@
+//! Shares the time of some slots equally among the analysts that want it (start-time fair queuing).
+//!
+//! A job cannot be preempted. So an analyst holds at most one of the slots, and whatever one
+//! analyst asks for, another finds a slot free.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use vfq_core::ids::MemberId;
+
+/// The most waiting requests of one analyst in one queue.
+pub const MAX_WAITING_REQUESTS: usize = 32;
+
+/// A queue for a fixed number of slots. Clones share it.
+#[derive(Clone)]
+pub struct FairQueue(Arc<Mutex<QueueState>>);
+
+/// The permission to run one job. Dropping it charges the analyst the time for which it was held.
+pub struct Slot {
+    queue: FairQueue,
+    analyst: MemberId,
+    start_time: Instant,
+}
+
+struct QueueState {
+    free_slot_count: usize,
+    /// The `used_time` of the analyst that last got a slot. An idle analyst saves no time below it.
+    virtual_time: Duration,
+    accounts: BTreeMap<MemberId, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    used_time: Duration,
+    holds_slot: bool,
+    waiters: VecDeque<oneshot::Sender<Slot>>,
+}
+
+impl FairQueue {
+    pub fn new(slot_count: usize) -> Self {
+        let state = QueueState {
+            free_slot_count: slot_count,
+            virtual_time: Duration::ZERO,
+            accounts: BTreeMap::new(),
+        };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Queues a request of `analyst`, unless it has [`MAX_WAITING_REQUESTS`]. Dropping the receiver
+    /// cancels the request.
+    pub fn request_slot(&self, analyst: MemberId) -> Option<oneshot::Receiver<Slot>> {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let QueueState { accounts, virtual_time, .. } = &mut *self.0.lock();
+            let account = accounts.entry(analyst).or_default();
+            account.waiters.retain(|waiter| !waiter.is_closed());
+            if account.waiters.len() >= MAX_WAITING_REQUESTS {
+                return None;
+            }
+            account.used_time = account.used_time.max(*virtual_time);
+            account.waiters.push_back(sender);
+        }
+        self.grant_slots();
+        Some(receiver)
+    }
+
+    fn grant_slots(&self) {
+        // The lock is released first, because a failed send drops the slot.
+        let select_waiter = || self.0.lock().select_waiter();
+        while let Some((analyst, waiter)) = select_waiter() {
+            waiter.send(Slot { queue: self.clone(), analyst, start_time: Instant::now() }).ok();
+        }
+    }
+}
+
+impl QueueState {
+    fn select_waiter(&mut self) -> Option<(MemberId, oneshot::Sender<Slot>)> {
+        self.accounts.retain(|_, account| {
+            account.waiters.retain(|waiter| !waiter.is_closed());
+            account.holds_slot
+                || !account.waiters.is_empty()
+                || account.used_time > self.virtual_time
+        });
+        if self.accounts.values().all(|account| !account.holds_slot && account.waiters.is_empty()) {
+            self.accounts.clear();
+        }
+        let free_slot_count = self.free_slot_count.checked_sub(1)?;
+        let candidates = self
+            .accounts
+            .iter_mut()
+            .filter(|(_, account)| !account.holds_slot && !account.waiters.is_empty());
+        let (&analyst, account) = candidates.min_by_key(|(_, account)| account.used_time)?;
+        account.holds_slot = true;
+        (self.free_slot_count, self.virtual_time) =
+            (free_slot_count, self.virtual_time.max(account.used_time));
+        Some((analyst, account.waiters.pop_front()?))
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        {
+            let mut state = self.queue.0.lock();
+            state.free_slot_count += 1;
+            let account = state.accounts.get_mut(&self.analyst).expect("a slot keeps its account");
+            account.holds_slot = false;
+            account.used_time += self.start_time.elapsed();
+        }
+        self.queue.grant_slots();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn flood_of_one_analyst_is_bounded_and_leaves_a_slot_free() {
+        let queue = FairQueue::new(2);
+        let mut flood: Vec<_> = std::iter::from_fn(|| queue.request_slot(MemberId(0))).collect();
+        assert_eq!(flood.len(), 1 + MAX_WAITING_REQUESTS);
+        assert!(queue.request_slot(MemberId(1)).unwrap().try_recv().is_ok());
+
+        let mut last = flood.pop().unwrap();
+        assert!(last.try_recv().is_err());
+        drop(flood);
+        assert!(last.try_recv().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn analysts_get_equal_time_whatever_the_size_of_their_jobs() {
+        let (queue, end_time) = (&FairQueue::new(2), Instant::now() + Duration::from_secs(200));
+        let run_jobs = |analyst, duration_ms| async move {
+            let mut used_ms = 0;
+            let mut request = queue.request_slot(MemberId(analyst)).unwrap();
+            while Instant::now() < end_time {
+                let _slot = request.await.unwrap();
+                request = queue.request_slot(MemberId(analyst)).unwrap();
+                sleep(Duration::from_millis(duration_ms)).await;
+                used_ms += duration_ms;
+            }
+            used_ms
+        };
+        for used_ms in
+            join_all([run_jobs(0, 3_000), run_jobs(1, 3_000), run_jobs(2, 500), run_jobs(3, 20)])
+                .await
+        {
+            assert!((94_000..=106_000).contains(&used_ms), "{used_ms}");
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The row-proof service: proves scans against the committed rows of any recent version.
+//!
+//! Each priority has its own [`FairQueue`], and the default rule also its own threads. So nothing
+//! that analysts ask for delays rounds or tree proofs, and one analyst's requests are refused or
+//! slowed only on its own account.
+
+mod fair_queue;
+mod jobs;
+mod transport;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, pending};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::hash::hash_value;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::root::RowCommitment;
+use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
+use vfq_core::schema::Attribute;
+use vfq_core::state::Catalog;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::ViewDefinition;
+use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_net::row_proofs::{
+    MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask,
+};
+use vfq_row_proof::{RootContext, prove_scans};
+use vfq_verify::VerifiedOwnerState;
+
+use self::fair_queue::FairQueue;
+use self::jobs::{JobResult, JobTable};
+use crate::context::Context;
+use crate::error::OwnerError;
+use crate::segments::SegmentStore;
+use crate::storage::commitment_history::find_commitment;
+use crate::workers::Queue;
+
+/// The most proofs of each [`Priority`] that one owner computes at once. It bounds their memory.
+const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
+
+struct RowProofService {
+    context: Arc<Context>,
+    /// One for each [`Priority`].
+    queues: [FairQueue; 3],
+    jobs: Arc<Mutex<JobTable>>,
+}
+
+/// Serves the row-proof tasks of the owner's coordinators until the owner stops.
+pub async fn serve_row_proofs(context: Arc<Context>) {
+    let service =
+        &RowProofService { context, queues: SLOT_COUNTS.map(FairQueue::new), jobs: Arc::default() };
+    let serve_links = |links: Vec<_>| async move {
+        join_all(links.iter().map(|link| transport::serve_link(service, link))).await;
+        pending().await
+    };
+    service.context.coordinators.run_on_current_links(serve_links).await
+}
+
+impl RowProofService {
+    /// Returns the encoded [`ProvedCells`] for `task`, or `None` if its analyst's queue is full.
+    async fn answer_task(&self, task: &RowProofTask) -> Result<Option<Bytes>, MissingReason> {
+        let scans = decode::<Arc<[RowScan]>>(&task.scans).ok();
+        let scans = scans.filter(|scans| (1..=MAX_PROVED_SCANS).contains(&scans.len()));
+        let scans = scans.ok_or(MissingReason::InvalidScan)?;
+        let result = self.prove_within_limits(task, &scans).await;
+        if let Some(query_buffer) =
+            self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
+        {
+            for scan in scans.iter() {
+                let request = ProofRequest {
+                    analyst: task.analyst,
+                    version: task.version,
+                    scan: &encode(scan),
+                };
+                query_buffer.record_row_scan(request, Some(scan), result.as_ref().err().copied());
+            }
+        }
+        result
+    }
+
+    async fn prove_within_limits(
+        &self,
+        task: &RowProofTask,
+        scans: &Arc<[RowScan]>,
+    ) -> Result<Option<Bytes>, MissingReason> {
+        let (context, limits) = (&self.context, &self.context.link_prover);
+        let state = context.coordinators.wait_for_state(|_| true).await;
+        if context.handler.served.read().has_lost_rows {
+            return Err(MissingReason::DataLost);
+        }
+        scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
+        let Some(slot) = self.queues[task.priority as usize].request_slot(task.analyst) else {
+            return Ok(None);
+        };
+        limits.analyst_limit.charge_scans(task.analyst, scans.len() as u32)?;
+
+        let request = (task.version, state.record().reset_count, &task.scans);
+        let job = self
+            .jobs
+            .lock()
+            .get_or_create_job(hash_value("vfq/row-proof-job/v1", &request), &context.cancellation);
+        // Each request queues on its own account, and the first to get a slot starts the job.
+        let slot = tokio::select! {
+            biased;
+            _ = job.result.wait() => None,
+            slot = slot => slot.ok().filter(|_| job.claim_start()),
+        };
+        if let Some(slot) = slot {
+            let queue = if task.priority == Priority::DefaultRule {
+                Queue::UrgentProof
+            } else {
+                Queue::BulkProof
+            };
+            let (version, scans, cancellation) =
+                (task.version, scans.clone(), job.cancellation.clone());
+            let proof = context.run_job(queue, move |context| {
+                prove_version(context, &state, version, &scans, &cancellation)
+            });
+            let (jobs, job) = (self.jobs.clone(), Arc::downgrade(&job));
+            context.spawn_task(async move {
+                let result = proof.await.unwrap_or_else(|error| Err(report_failure(&error)));
+                if let Some(job) = job.upgrade() {
+                    jobs.lock().finish_job(job, result);
+                }
+                drop(slot);
+            });
+        }
+        let reply = job.result.wait().await.clone()?;
+        limits.upload_limit.charge_reply(0);
+        limits.upload_limit.take_bytes(reply.len()).map(|()| Some(reply))
+    }
+
+    /// Applies the disclosure limits, which do not withhold what a committed view discloses.
+    fn check_scan(&self, scan: &RowScan, catalog: &Catalog) -> Result<(), MissingReason> {
+        let (schema, policy) = (catalog.attributes(), &self.context.config.disclosure);
+        scan.validate(schema).or(Err(MissingReason::InvalidScan))?;
+        let mut views = catalog.views().iter().map(|record| &record.view.definition);
+        let is_allowed = policy.allows_scan(scan, schema, &catalog.limits().disclosure)
+            || views.any(|view| {
+                determines_scan(view, scan, schema) && policy.allows_view(view, schema)
+            });
+        is_allowed.then_some(()).ok_or(MissingReason::Declined)
+    }
+}
+
+/// Returns whether the cells of `view` determine those of `scan`.
+fn determines_scan(view: &ViewDefinition, scan: &RowScan, schema: &[Attribute]) -> bool {
+    let list_levels = |attribute| {
+        let dimensions =
+            view.dimensions.iter().filter(move |dimension| dimension.attribute == attribute);
+        dimensions.map(|dimension| dimension.level)
+    };
+    let is_aligned = |attribute: AttributeId, set: &ValueSet| {
+        let domain = schema[attribute.index()].value_type.domain();
+        list_levels(attribute).any(|level| set.to_level(&domain, level).is_some())
+    };
+    let determines_group = |&RowGrouping { attribute, ref partition }: &RowGrouping| match partition
+    {
+        Partition::Level(coarser) => list_levels(attribute).any(|level| level.refines(*coarser)),
+        Partition::Week => list_levels(attribute).any(|level| level == Level::Exact),
+        Partition::Classes(classes) => (classes.boundaries.iter())
+            .all(|boundary| is_aligned(attribute, &ValueSet::range(boundary.clone(), None))),
+    };
+    let mut is_determined = view.filter.is_true()
+        && scan.measures.iter().all(|measure| view.measures.contains(measure))
+        && scan.groups.iter().all(determines_group);
+    scan.filter.visit_sets(&mut |attribute, set| {
+        is_determined = is_determined && is_aligned(attribute, set)
+    });
+    is_determined
+}
+
+fn prove_version(
+    context: &Context,
+    state: &VerifiedOwnerState,
+    version: u64,
+    scans: &[RowScan],
+    cancellation: &CancellationToken,
+) -> Result<JobResult, OwnerError> {
+    let Some(commitment) = get_commitment(context, version, state.record().reset_count)? else {
+        return Ok(Err(MissingReason::UnknownVersion));
+    };
+    let (network, owner, schema) =
+        (state.catalog().network(), state.record().id(), state.catalog().attributes());
+    let store = SegmentStore { context, schema, cancellation };
+    let proved = store.read_segments(&commitment, 0..usize::MAX, |rows| {
+        let row_count = rows.layout.row_count();
+        let root = RootContext { network, owner, version, row_count, commitment: commitment.hash };
+        prove_scans(&root, schema, rows, scans)
+    })?;
+    let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
+        CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
+    });
+    let reply = encode(&ProvedCells { cells: cells.collect(), proof: proved.proof.into() });
+    let is_deliverable = reply.len() <= MAX_PROVED_CELLS_BYTES;
+    Ok(is_deliverable.then(|| reply.into_boxed_slice().into()).ok_or(MissingReason::TooLarge))
+}
+
+fn get_commitment(
+    context: &Context,
+    version: u64,
+    reset_count: u32,
+) -> Result<Option<RowCommitment>, OwnerError> {
+    let served = context.handler.served.read().get_version(version).cloned();
+    match served.filter(|served| served.reset_count == reset_count) {
+        Some(served) => Ok(served.root().row_commitment.clone()),
+        None => Ok(find_commitment(&context.config.data_directory, version, reset_count)?),
+    }
+}
+
+fn report_failure(error: &OwnerError) -> MissingReason {
+    match error {
+        OwnerError::Stopped => MissingReason::Offline,
+        OwnerError::InvalidInput(_) => MissingReason::InvalidScan,
+        _ => {
+            tracing::warn!(%error, "cannot create a row proof");
+            MissingReason::DataLost
+        }
+    }
+}

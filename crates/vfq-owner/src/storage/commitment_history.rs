@@ -1,0 +1,119 @@
+//! The `commitments` files: the row commitment of each recent version, for row proofs at versions
+//! that the journal no longer holds.
+//!
+//! Records are not synced, since the journal keeps each version for at least a minute.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::root::RowCommitment;
+use vfq_files::FileError;
+
+use super::disk::Disk;
+use super::journal::{VersionRecord, read_journal};
+use super::record_file::{RecordReader, read_file_length, scan_records, write_record_at};
+
+/// The least time for which a superseded version stays in the history.
+const RETENTION: Duration = Duration::from_hours(24);
+
+/// The row commitment of one version.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct HistoryRecord {
+    version: u64,
+    reset_count: u32,
+    created_at_ms: u64,
+    commitment: RowCommitment,
+}
+
+impl HistoryRecord {
+    /// Returns `None` if the root of `record` has no row commitment.
+    pub fn new(record: &VersionRecord) -> Option<Self> {
+        let (root, &VersionRecord { reset_count, created_at_ms, .. }) = (record.root(), record);
+        let commitment = root.row_commitment.clone()?;
+        Some(Self { version: root.version, reset_count, created_at_ms, commitment })
+    }
+}
+
+/// Adds `record`, and drops the older file once its last version has been superseded for
+/// [`RETENTION`].
+pub fn append_commitment(
+    disk: &dyn Disk,
+    directory: &Path,
+    record: &HistoryRecord,
+) -> Result<(), FileError> {
+    let [old_path, path] = list_paths(directory);
+    let first_record = RecordReader::open(&path).ok().and_then(|reader| {
+        reader.read_record(reader.locate_first_record()?, |payload| decode(payload).ok()).ok()
+    });
+    let mut length = read_file_length(&path)?;
+    let is_expired = |first: HistoryRecord| {
+        Duration::from_millis(first.created_at_ms.abs_diff(record.created_at_ms)) > RETENTION
+    };
+    if length > 0 && first_record.is_none_or(is_expired) {
+        disk.rename(&path, &old_path).map_err(FileError::with_path(&old_path))?;
+        length = 0;
+    }
+    write_record_at(disk, &path, length, &encode(record))
+        .map(drop)
+        .map_err(FileError::with_path(&path))
+}
+
+/// Returns the commitment of `version`, if it was created after `reset_count` resets.
+pub fn find_commitment(
+    directory: &Path,
+    version: u64,
+    reset_count: u32,
+) -> Result<Option<RowCommitment>, FileError> {
+    let journal = read_journal(directory)?.0;
+    let mut found = journal
+        .iter()
+        .rfind(|record| record.root().version == version)
+        .and_then(HistoryRecord::new);
+    // A version that was never logged is replaced by a later record with its number.
+    for path in list_paths(directory).iter().rev() {
+        if found.is_none() {
+            scan_records(path, |_, payload| {
+                let record: HistoryRecord =
+                    decode(payload).map_err(|error| FileError::invalid(path, error))?;
+                if record.version == version {
+                    found = Some(record);
+                }
+                Ok(())
+            })?;
+        }
+    }
+    Ok(found.filter(|record| record.reset_count == reset_count).map(|record| record.commitment))
+}
+
+fn list_paths(directory: &Path) -> [PathBuf; 2] {
+    ["commitments.old", "commitments"].map(|name| directory.join(name))
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::hash::hash_value;
+
+    use super::*;
+    use crate::LocalDisk;
+
+    #[test]
+    fn keeps_each_version_for_a_day_after_it_is_superseded() {
+        let directory = tempfile::tempdir().unwrap();
+        let build_commitment = |version: u64| RowCommitment {
+            hash: hash_value("test", &version),
+            segment_row_counts: [1].into(),
+        };
+        let find =
+            |version, reset_count| find_commitment(directory.path(), version, reset_count).unwrap();
+        for version in 0..100 {
+            let (created_at_ms, commitment) = (version * 3_600_000, build_commitment(version));
+            let record = HistoryRecord { version, reset_count: 0, created_at_ms, commitment };
+            append_commitment(&LocalDisk, directory.path(), &record).unwrap();
+            let oldest = version.saturating_sub(25);
+            assert_eq!(find(oldest, 0), Some(build_commitment(oldest)), "at version {version}");
+        }
+        assert_eq!([find(48, 0), find(99, 1)], [None, None]);
+    }
+}

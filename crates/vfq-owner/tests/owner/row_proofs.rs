@@ -1,0 +1,227 @@
+//! Row commitments through appends, merges, damage and resets, and the proofs against them.
+
+use std::fs;
+
+use futures::future::join_all;
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SEX};
+use vfq_core::encoding::encode;
+use vfq_core::entry::Action;
+use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::{AttributeId, MemberId};
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
+use vfq_core::rows::RowBatch;
+use vfq_core::state::{OwnerStatus, StandingView};
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_net::proofs::MissingReason;
+use vfq_net::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport};
+use vfq_owner::{OwnerHandle, audit_owner};
+use vfq_row_proof::{ScanClaim, verify_scans};
+use vfq_verify::build_root_context;
+
+use crate::coordinator::ANALYST;
+use crate::harness::*;
+use crate::oversight::list_queries;
+
+/// Enough for a segment file.
+const LARGE_ROW_COUNT: usize = 20_000;
+const SEGMENT_FILE_NAME: &str = "segment-0-20000";
+
+fn build_scan(attribute: AttributeId, filter: Predicate<AttributeId>) -> RowScan {
+    let groups = vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }];
+    RowScan { filter, groups, measures: vec![DISPENSE_AMOUNT] }
+}
+
+fn select_ages_from(min_age: i64) -> Predicate<AttributeId> {
+    Predicate::In(AGE, ValueSet::range(min_age.into(), None))
+}
+
+impl Network {
+    async fn request_row_proof(
+        &self,
+        analyst: MemberId,
+        version: u64,
+        scans: &[RowScan],
+    ) -> Result<ProvedCells, TaskReport> {
+        let (priority, scans) = (Priority::DefaultRule, encode(scans).into());
+        let task = RowProofTask { analyst, version, priority, scans, first_part_bytes: 1_000 };
+        await_with_timeout(self.coordinators.run_row_proof_task(task)).await
+    }
+
+    /// Asserts that the owner proves `scan` at `root` to have the cells of `batches`.
+    async fn assert_proved_scan(&self, root: &OwnerRoot, scan: RowScan, batches: &[RowBatch]) {
+        let (catalog, mut expected) = (self.get_catalog(), Cells::new());
+        batches.iter().for_each(|batch| scan.add_rows(batch, &mut expected));
+        let codec = CellCodec::new(&scan, catalog.attributes()).unwrap();
+        let scans = &[scan];
+        let reply = self.request_row_proof(ANALYST, root.version, scans).await.unwrap();
+        assert_eq!(codec.decode_cells(&reply.cells[0], root.row_count).unwrap(), expected);
+        let context = build_root_context(catalog.network(), root).unwrap();
+        let claim = ScanClaim { context, scans, cells: &[expected], proof: &reply.proof };
+        assert_eq!(verify_scans(catalog.attributes(), &claim), Ok(()));
+    }
+
+    pub async fn assert_proved_rows(&self, root: &OwnerRoot, batches: &[RowBatch]) {
+        self.assert_proved_scan(root, build_scan(SEX, Predicate::TRUE), batches).await;
+    }
+
+    /// Stops `owner`, deletes all of its files but `kept_names`, and starts it again.
+    async fn restore_owner(&self, owner: OwnerHandle, kept_names: &[&str]) -> OwnerHandle {
+        owner.shutdown().await;
+        for entry in fs::read_dir(&self.config.data_directory).unwrap().map(Result::unwrap) {
+            if !kept_names.iter().any(|&name| entry.file_name() == name) {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        self.start_loaded_owner(&[]).await
+    }
+
+    fn count_segments(&self) -> usize {
+        self.get_root().row_commitment.unwrap().segment_row_counts.len()
+    }
+}
+
+#[tokio::test]
+async fn merged_commitment_proves_old_versions_and_is_reproduced_from_the_rows_alone() {
+    let (network, mut batches) = (Network::start(), vec![generate_batch(5_000)]);
+    let owner = network.start_loaded_owner(&batches).await;
+    let first_root = network.get_root();
+    while network.count_segments() == batches.len() {
+        assert!(batches.len() < 64, "no version holds a merge");
+        let row_count = if batches.len() < 4 { 5_000 } else { 10 } + batches.len();
+        load_batch(&owner, batches.push_mut(generate_batch(row_count))).await.unwrap();
+    }
+    let merged_root = network.get_root();
+    network.assert_proved_rows(&merged_root, &batches).await;
+
+    let owner = network.restore_owner(owner, &["rows", "commitments"]).await;
+    network.assert_proved_rows(&first_root, &batches[..1]).await;
+    let owner = network.restore_owner(owner, &["rows"]).await;
+    assert_eq!(network.get_root().row_commitment, merged_root.row_commitment);
+    load_batch(&owner, batches.push_mut(generate_batch(7))).await.unwrap();
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+    assert_eq!(audit_owner(network.config.clone(), None).await.unwrap().findings, []);
+}
+
+#[tokio::test]
+async fn owner_that_runs_only_for_each_load_merges_and_deletes_replaced_files() {
+    let network = Network::start();
+    let batches: Vec<_> = (0..6).map(|index| generate_batch(LARGE_ROW_COUNT + index)).collect();
+    for batch in &batches {
+        network.start_loaded_owner(std::slice::from_ref(batch)).await.shutdown().await;
+    }
+    assert_eq!(network.count_segments(), 2);
+    assert!(!network.get_path(SEGMENT_FILE_NAME).exists());
+    let _owner = network.start_loaded_owner(&[]).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+}
+
+#[tokio::test]
+async fn damaged_missing_or_foreign_segment_file_is_rebuilt() {
+    let (network, batches) = (Network::start(), [generate_batch(LARGE_ROW_COUNT)]);
+    let _owner = network.start_loaded_owner(&batches).await;
+    let other_network = Network::start();
+    other_network.start_loaded_owner(&[generate_batch(30_000).slice(0..LARGE_ROW_COUNT)]).await;
+    let path = &network.get_path(SEGMENT_FILE_NAME);
+    let expected = fs::read(path).unwrap();
+    let faults: [&dyn Fn(); 5] = [
+        &|| flip_bit(path, 20),
+        &|| flip_bit(path, expected.len() as u64 / 2),
+        &|| fs::write(path, &expected[..1_000]).unwrap(),
+        &|| fs::remove_file(path).unwrap(),
+        &|| _ = fs::copy(other_network.get_path(SEGMENT_FILE_NAME), path).unwrap(),
+    ];
+    for (min_age, inject_fault) in (1..).zip(faults) {
+        inject_fault();
+        let scan = build_scan(SEX, select_ages_from(min_age));
+        network.assert_proved_scan(&network.get_root(), scan, &batches).await;
+        assert!(fs::read(path).unwrap() == expected, "fault {min_age} was not repaired");
+    }
+}
+
+#[tokio::test]
+async fn owner_without_space_for_a_segment_still_commits_and_proves() {
+    let (mut network, batches) = (Network::start(), [generate_batch(140_000)]);
+    network.config.limits.disk_bytes = Some(1 << 20);
+    let _owner = network.start_loaded_owner(&batches).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+    assert!((1..100).contains(&read_file_length(&network.get_path("segment-0-140000"))));
+}
+
+#[tokio::test]
+async fn reset_owner_commits_to_other_rows_at_the_same_indexes() {
+    let network = Network::start();
+    network.start_loaded_owner(&[generate_batch(LARGE_ROW_COUNT)]).await.shutdown().await;
+    let old_version = network.get_root().version;
+    fs::remove_file(network.get_path("rows")).unwrap();
+    network.submit_action(Action::ResetOwner(OWNER));
+    let batches = [generate_batch(30_000).slice(0..LARGE_ROW_COUNT)];
+    let _owner = network.start_loaded_owner(&batches).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+    let result =
+        network.request_row_proof(ANALYST, old_version, &[build_scan(SEX, Predicate::TRUE)]).await;
+    assert_eq!(result, Err(TaskReport::Missing(MissingReason::UnknownVersion)));
+}
+
+#[tokio::test]
+async fn owner_commits_by_itself_after_an_upgrade() {
+    let (network, batches) =
+        (Network::with_format_version(FormatVersion::V1), generate_batches::<2>());
+    let _owner = network.start_loaded_owner(&batches).await;
+    assert_eq!(network.get_root().row_commitment, None);
+    network.submit_action(Action::Upgrade(FormatVersion::V2));
+    wait_until(|| network.get_record().get_status() == OwnerStatus::Active).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+}
+
+#[tokio::test]
+async fn applies_disclosure_limits_except_to_what_a_view_discloses_and_logs_requests() {
+    let (mut network, batches) = (Network::start(), generate_batches::<2>());
+    network.config.disclosure.allow_single_age = false;
+    let owner = network.start_loaded_owner(&batches).await;
+    let (root, oldest_age) = (network.get_root(), build_scan(SEX, select_ages_from(110)));
+    for (scans, expected) in [
+        (vec![oldest_age.clone()], MissingReason::Declined),
+        (vec![build_scan(AttributeId(99), Predicate::TRUE)], MissingReason::InvalidScan),
+        (Vec::new(), MissingReason::InvalidScan),
+    ] {
+        let result = network.request_row_proof(ANALYST, root.version, &scans).await;
+        assert_eq!(result, Err(TaskReport::Missing(expected)));
+    }
+
+    let dimensions =
+        vec![Dimension::new(SEX, Level::Exact), Dimension::new(AGE, Level::Bucket(10))];
+    let definition = ViewDefinition { dimensions, ..define_view(&[]) };
+    let view = StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 100 };
+    network.submit_action(Action::DeclareStandingView(view));
+    network.wait_for_view(&network.get_catalog().find_view(&definition).unwrap().view).await;
+    network.assert_proved_scan(&root, oldest_age, &batches).await;
+    let result =
+        network.request_row_proof(ANALYST, root.version, &[build_scan(AGE, Predicate::TRUE)]).await;
+    assert_eq!(result, Err(TaskReport::Missing(MissingReason::Declined)));
+
+    owner.shutdown().await;
+    let refusals: Vec<_> = list_queries(&network).iter().map(|query| query.refusal).collect();
+    let [declined, invalid] = [MissingReason::Declined, MissingReason::InvalidScan].map(Some);
+    assert_eq!(refusals, [declined, invalid, None, declined]);
+}
+
+#[tokio::test]
+async fn flood_is_refused_only_to_its_analyst_and_equal_requests_share_a_proof() {
+    let (network, batches) = (&Network::start(), [generate_batch(LARGE_ROW_COUNT)]);
+    let _owner = network.start_loaded_owner(&batches).await;
+    let request_ages = |analyst, min_age| async move {
+        let scans = [build_scan(SEX, select_ages_from(min_age))];
+        network.request_row_proof(MemberId(analyst), network.get_root().version, &scans).await
+    };
+    let flood = join_all((1..100).map(|min_age| request_ages(0, min_age)));
+    let (flood, first, second) =
+        tokio::join!(biased; flood, request_ages(1, 99), request_ages(2, 99));
+    assert!(flood[0].is_ok() && flood.contains(&Err(TaskReport::Busy)));
+    // Proofs are randomized, so equal ones come from one job.
+    assert_eq!(first.unwrap(), second.unwrap());
+    assert_eq!(request_ages(1, 100).await.unwrap(), request_ages(2, 100).await.unwrap());
+}
