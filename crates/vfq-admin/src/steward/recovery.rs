@@ -203,7 +203,7 @@ impl RecoveryPlan {
         for announced in lost.attributes.iter().skip(kept.map_or(0, |kept| kept.attributes.len())) {
             let attribute = &abandoned.catalog().attributes()[announced.attribute.index()].name;
             self.add_line(format_args!(
-                "Lost: the announcement of attribute {attribute} by owner {name:?}."
+                "Lost: the announcement of attribute {attribute} by owner {name:?}, which repeats it."
             ));
         }
         if lost.find_suspension(lost.reset_count).is_some()

@@ -5,6 +5,7 @@
 //! A start, a crash, a lost acknowledgment, a restored backup and a reset all take this one path.
 //! At most one version is unconfirmed at a time, and loads that arrive meanwhile share the next.
 
+mod held_attributes;
 mod next_version;
 mod restart;
 mod row_commitment;
@@ -23,6 +24,7 @@ use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
 use vfq_verify::VerifiedOwnerState;
 
+use self::held_attributes::HeldAttribute;
 use self::next_version::create_version;
 use self::restart::Restart;
 use self::row_commitment::{MergeSchedule, record_commitment};
@@ -53,6 +55,8 @@ pub struct Publisher {
     /// What a new root must continue from, by the latest verified state or receipt.
     next_root: NextRoot,
     head: Option<Head>,
+    /// `None` until their file has been read.
+    held_attributes: Option<Vec<HeldAttribute>>,
     restart: Restart,
     /// No version is created before this time.
     earliest_version_time: Instant,
@@ -87,6 +91,7 @@ impl Publisher {
             throttle: VersionThrottle::new(context.config.limits.superseded_version_bytes),
             context,
             head: None,
+            held_attributes: None,
             restart: Restart::Pending,
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
@@ -120,6 +125,7 @@ impl Publisher {
             self.discard_head();
             return Ok(None);
         };
+        self.reconcile_attributes(state, row_count).await?;
         if let Restart::Pending = self.restart {
             self.restart = self.restore_head(state).await?;
         }

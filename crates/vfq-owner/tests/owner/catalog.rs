@@ -5,10 +5,12 @@ use std::sync::{Arc, mpsc};
 use parking_lot::Mutex;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::entry::Action;
+use vfq_core::entry::Write;
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::testing::derive_key;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
@@ -198,4 +200,42 @@ async fn announcement_builds_only_the_new_views() {
     assert_eq!(owner.announce_attribute(define_weight(500)).await.unwrap().0, id);
     let message = owner.announce_attribute(define_weight(300)).await.unwrap_err().to_string();
     assert!(message.contains("from 0 to 300") && message.contains("from 0 to 500"), "{message}");
+}
+
+#[tokio::test]
+async fn publishes_rows_of_a_lost_announcement_only_under_its_original_identifier() {
+    for is_identifier_taken in [false, true] {
+        let (network, mut batches) = (Network::start(), generate_batches::<2>());
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        let survivor = network.coordinators.read_registry(Clone::clone);
+        let (id, _) =
+            await_with_timeout(owner.announce_attribute(define_weight(500))).await.unwrap();
+        batches[1].columns.insert(id, Column::Integers((0..200).collect()));
+        load_batch(&owner, &batches[1]).await.unwrap();
+        owner.shutdown().await;
+
+        network.coordinators.update_registry(|registry| {
+            *registry = survivor;
+            if is_identifier_taken {
+                let (network_id, key) = (registry.state().network(), derive_key("owner", OWNER.0));
+                let write = Write::sign_announcement(OWNER, define_weight(300), network_id, &key);
+                registry.apply_write(&write).unwrap();
+            }
+        });
+        let owner = network.start_owner().await;
+        if is_identifier_taken {
+            wait_until(|| {
+                owner
+                    .get_status()
+                    .publication_error
+                    .is_some_and(|error| error.contains("has been taken"))
+            })
+            .await;
+            assert_eq!(network.get_root().row_count, 100);
+        } else {
+            await_with_timeout(owner.wait_until_ready()).await.unwrap();
+            assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+            network.assert_committed_rows(&batches).await;
+        }
+    }
 }

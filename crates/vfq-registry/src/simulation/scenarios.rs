@@ -59,6 +59,31 @@ fn nodes_with_abandoned_entries_halt_after_disaster_recovery() -> Result<(), Vio
 }
 
 #[test]
+fn logs_a_closed_key_set_although_the_only_survivor_has_missed_another() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(15, 3)?;
+    cluster.kill_node(0);
+    cluster.run_for(3_000)?;
+    cluster.workload = None;
+    let mut key_set = cluster.genesis.body.key_set.body.clone();
+    (key_set.sequence, key_set.epoch.is_closed) = (2, true);
+    let keys = [1, 2].map(|index| (index, derive_key("replacement", index as u32)));
+    keys.iter().for_each(|(index, key)| key_set.keys[*index].public_key = key.public_key());
+    let key_set = Signed::sign(key_set, cluster.genesis.body.network(), &derive_key("steward", 0));
+    for (index, key) in keys {
+        cluster.hosts[index] = Host::new(key, key_set.clone());
+    }
+    cluster.run_for(100)?;
+    cluster.checker = Checker::new(&cluster.genesis.body);
+    cluster.end_faults();
+    cluster.wait_until("checkpoints that ask for the steward", |cluster| {
+        cluster.hosts.iter().all(|host| {
+            host.latest_log.as_ref().is_some_and(|log| log.get_checkpoint().key_set == key_set)
+                && host.node.as_ref().unwrap().get_status().steward_action.is_some()
+        })
+    })
+}
+
+#[test]
 fn minority_neither_serves_nor_accepts_disaster_recovery() -> Result<(), Violation> {
     let mut cluster = Cluster::start(3, 5)?;
     cluster.restart_after_power_loss(&[2, 3, 4].into());

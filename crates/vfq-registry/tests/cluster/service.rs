@@ -2,6 +2,7 @@
 
 use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::{Entry, Write};
+use vfq_core::epoch::Epoch;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
@@ -133,6 +134,22 @@ async fn rejects_the_enrollment_of_a_small_order_key() {
     let result =
         submit_write(&cluster.connect_client("steward"), &Write::EnrollMember(signed)).await;
     assert!(result.unwrap_err().to_string().contains("not a point of prime order"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn serves_no_coordinator_while_the_epoch_is_closed() {
+    let cluster = Cluster::start(1).await;
+    let mut key_set = cluster.genesis.key_set.body.clone();
+    for (number, is_closed) in [(0, true), (1, false)] {
+        (key_set.sequence, key_set.epoch) = (number + 1, Epoch { number, is_closed });
+        let signed =
+            Signed::sign(key_set.clone(), cluster.genesis.network(), &derive_key("steward", 0));
+        submit_write(&cluster.connect_client("steward"), &Write::InstallKeySet(signed))
+            .await
+            .unwrap();
+        let result = connect(&cluster.nodes[0].get_endpoint(), &derive_key("coordinator", 0)).await;
+        assert_eq!(result.is_err(), is_closed);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 use vfq_files::write_toml;
 use vfq_registry::{RegistryConfig, read_genesis_file};
 
+use crate::examples::run_page;
 use crate::harness::{TestCluster, wait_until};
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
@@ -64,4 +65,9 @@ fn recovers_on_command_without_a_node_that_is_missing_after_power_loss() {
     wait_until("the node accepts the command", || run_recover().exit_code == Some(0));
     wait_until("a query succeeds", || cluster.run_query(&[], SQL).exit_code == Some(0));
     assert_eq!(cluster.query_rows(SQL), expected);
+}
+
+#[test]
+fn keeps_a_revocation_and_all_rows_when_a_forced_recovery_loses_writes() {
+    run_page(include_str!("forced_recovery.md")).unwrap();
 }

@@ -82,7 +82,8 @@ fn list_pages() -> Vec<String> {
     paths.filter(|path| path.ends_with(".md")).chain(["README.md".to_owned()]).collect()
 }
 
-fn run_page(text: &str) -> anyhow::Result<()> {
+/// Runs the examples in the Markdown `text`.
+pub fn run_page(text: &str) -> anyhow::Result<()> {
     let steps = parse_page(text)?;
     let (working_directory, output_directory) =
         (TempDir::with_prefix("vfq-example-")?, TempDir::new()?);
