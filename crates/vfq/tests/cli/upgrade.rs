@@ -91,7 +91,7 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     let initial_row_count = count_rows();
     assert!(initial_row_count >= 37_227, "{initial_row_count}");
     let root = audit_clinic(&cluster);
-    assert_eq!((&root["version"], &root["row_commitment"]), (&json!(4), &Value::Null));
+    assert_eq!((&root["version"], &root["row_commitment"]), (&json!(5), &Value::Null));
 
     for expected in ["from format version 1 to 2", "already has format version 2"] {
         let output = cluster.run_command("steward upgrade --config DIR/steward.toml");
@@ -111,7 +111,7 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
             .assert_success();
     }
     let output = cluster.run_query(&["--save", &cluster.get_path("new.vfq")], CLINIC_SQL);
-    let expected = json!([["25000", 1, null], ["E11.9", 1, null], [null, 2, "133.5"]]);
+    let expected = json!([["250.00", 1, null], ["E11.9", 1, null], [null, 2, "133.5"]]);
     assert_eq!(output.assert_success().parse_json()["rows"], expected);
 
     for (name, expected) in
