@@ -1,7 +1,7 @@
 //! Keyed hashes of source rows and of their declared keys.
 //!
-//! A fingerprint is a pseudorandom function of a row's unmapped fields and its values. So it
-//! reveals nothing without the owner's secret, and does not link different records of one patient.
+//! They are pseudorandom functions, so they reveal nothing without the owner's secret. Each covers a
+//! record's key or its date, so none links a patient's records of different days.
 //! Owners store these hashes, so the functions must never change.
 
 use std::collections::BTreeSet;
@@ -10,6 +10,7 @@ use std::hash::Hasher;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
+use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 
@@ -33,8 +34,11 @@ pub struct SourceBatch {
     pub rows: RowBatch,
     /// The position of each row in the file.
     pub positions: Vec<Position>,
-    /// The fingerprint of each row, or 0 if it has neither an unmapped field nor a time of day.
+    /// A hash of each row's values and unmapped fields, or 0 if it has neither an unmapped field nor
+    /// a time of day.
     pub fingerprints: Vec<u64>,
+    /// Like `fingerprints`, but of the row's values these cover only its `service_date`.
+    pub field_hashes: Vec<u64>,
     /// The hash of each row's key. Empty unless a key is declared.
     pub key_hashes: Vec<u64>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
@@ -45,7 +49,7 @@ pub struct SourceBatch {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FieldSums {
     /// The fields that the row's values do not determine.
-    unmapped: u64,
+    pub unmapped: u64,
     /// Those among them that belong to the key.
     key: u64,
     /// All fields of the key, as release 0.1.0 hashed them.
@@ -84,16 +88,20 @@ impl FingerprintKey {
         sums: &[FieldSums],
         key_attributes: Option<&BTreeSet<AttributeId>>,
     ) -> SourceBatch {
-        let fingerprints = vec![0; rows.row_count];
-        let mut batch = SourceBatch { rows, positions, fingerprints, ..SourceBatch::default() };
+        let (fingerprints, field_hashes) = (vec![0; rows.row_count], vec![0; rows.row_count]);
+        let mut batch =
+            SourceBatch { rows, positions, fingerprints, field_hashes, ..SourceBatch::default() };
         if sums.iter().any(|sums| sums.unmapped != 0) {
-            let hashes = hash_rows(&batch.rows, &batch.rows.columns.keys().copied().collect());
-            batch.fingerprints = (sums.par_iter().zip(hashes))
-                .map(|(sums, value_hash)| match sums.unmapped {
+            let hash_with_values = |attributes| {
+                let hashes = sums.par_iter().zip(hash_rows(&batch.rows, &attributes));
+                let hashes = hashes.map(|(sums, value_hash)| match sums.unmapped {
                     0 => 0,
                     sum => self.hash_words([value_hash, sum]),
-                })
-                .collect();
+                });
+                hashes.collect()
+            };
+            batch.fingerprints = hash_with_values(batch.rows.columns.keys().copied().collect());
+            batch.field_hashes = hash_with_values([SERVICE_DATE].into());
         }
         if let Some(attributes) = key_attributes {
             (batch.key_hashes, batch.identifier_hashes) =

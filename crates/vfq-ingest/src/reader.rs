@@ -41,6 +41,8 @@ pub struct RowReader<'a> {
     /// The mapped part of the key, if one is declared.
     key_attributes: Option<BTreeSet<AttributeId>>,
     filled_attributes: BTreeSet<AttributeId>,
+    /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
+    unmapped_sums: (u64, u64, usize),
     shapes: ShapeChecker,
     totals: TotalsChecker,
     notices: Notices,
@@ -55,6 +57,8 @@ pub struct FileColumns {
     /// The attributes whose column has a value, valid or not.
     pub(crate) filled_attributes: BTreeSet<AttributeId>,
     pub(crate) unmapped_names_hash: u64,
+    /// Whether there are unmapped columns that are not known to be equal in all rows.
+    pub(crate) has_varying_fields: bool,
     pub(crate) key: Option<KeyColumns>,
 }
 
@@ -100,15 +104,16 @@ impl<'a> RowReader<'a> {
                 legacy_names_hash,
             }
         });
+        let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
+        let (min_sum, max_sum, row_count) = self.unmapped_sums;
         FileColumns {
             mapped_attributes: self
                 .list_present_columns()
                 .map(|column| column.attribute_id)
                 .collect(),
             filled_attributes: self.filled_attributes.clone(),
-            unmapped_names_hash: hash_names(
-                self.mapping.list_unmapped_names(self.source.column_names()),
-            ),
+            has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
+            unmapped_names_hash: hash_names(unmapped_names),
             key,
         }
     }
@@ -174,6 +179,7 @@ impl<'a> RowReader<'a> {
             key_attributes: (!options.id_columns.is_empty())
                 .then(|| key_columns.map(|column| column.attribute_id).collect()),
             filled_attributes: BTreeSet::new(),
+            unmapped_sums: (u64::MAX, 0, 0),
             shapes: ShapeChecker::new(
                 columns.iter().map(FieldRole::of_column),
                 options.footer_lines == Some(0),
@@ -225,6 +231,9 @@ impl<'a> RowReader<'a> {
             return Ok(None);
         }
         self.totals.add_batch(&self.columns, &batch);
+        self.unmapped_sums = sums.iter().fold(self.unmapped_sums, |(min, max, row_count), sums| {
+            (min.min(sums.unmapped), max.max(sums.unmapped), row_count + 1)
+        });
         self.check_keys(&sums, &positions)?;
         Ok(Some(self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref())))
     }

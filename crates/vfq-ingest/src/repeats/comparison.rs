@@ -10,7 +10,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 
-use super::index::{HistoryIndex, Scope, get_segment, list_date_tokens};
+use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens};
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, take_first_row};
 use super::{FileLoad, History, LoadError};
@@ -36,6 +36,8 @@ pub enum MatchKind {
     UnknownFields,
     /// The row has the stored values, and others that the stored row lacks.
     AdditionalValues,
+    /// They have different values, but the same date and unmapped fields, unlike any other stored row.
+    SameFields,
 }
 
 /// The two passes over a file. All exact matches are made before any other.
@@ -75,8 +77,10 @@ enum Method {
     Keys,
     /// The same, where release 0.1.0 has hashed the key together with the values.
     LegacyKeys,
-    /// By the values of the shared attributes. The detail is the fingerprint.
+    /// By the values of the shared attributes. The detail is the whole row.
     Values,
+    /// By the date and the unmapped fields, for rows that no other method has matched.
+    Fields,
 }
 
 impl<'a> Comparison<'a> {
@@ -99,12 +103,37 @@ impl<'a> Comparison<'a> {
         for comparison in comparisons.iter_mut().rev() {
             let is_by_key = comparison.method == Method::Keys;
             let skipped_row_count = if is_by_key { first_row } else { file.prefix_row_count };
-            comparison.fetch_stored_rows(load, index, skipped_row_count).await?;
+            comparison
+                .fetch_stored_rows(load, index, |row_index| row_index >= skipped_row_count)
+                .await?;
             if !comparison.stored_rows.is_empty() {
                 first_row = 0;
             }
         }
         comparisons.retain(|comparison| !comparison.stored_rows.is_empty());
+        Ok(comparisons)
+    }
+
+    /// Returns the comparisons that find what the rows for which `is_unmatched` holds may correct.
+    pub async fn prepare_corrections<L: FileLoad>(
+        load: &mut L,
+        index: &'a HistoryIndex,
+        source: &str,
+        file: &'a NewFile,
+        is_unmatched: impl Fn(usize) -> bool,
+    ) -> Result<Vec<Self>, LoadError<L::Error>> {
+        let mut comparisons = Vec::new();
+        for layout in index.list_layouts(source) {
+            let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
+            // Without dates, every row number or name that recurs would match.
+            if matches!(layout.stored_hash, StoredHash::Fields { .. })
+                && comparison.compares_dates()
+            {
+                comparison.fetch_stored_rows(load, index, &is_unmatched).await?;
+                comparison.stored_rows.retain_unique_rows();
+                comparisons.extend((!comparison.stored_rows.is_empty()).then_some(comparison));
+            }
+        }
         Ok(comparisons)
     }
 
@@ -117,9 +146,11 @@ impl<'a> Comparison<'a> {
         self.method != Method::Keys && !self.stored_rows.is_empty()
     }
 
-    /// Whether an unmatched stored row is known to have none of the file's keys.
-    pub fn has_checked_keys(&self) -> bool {
-        self.method != Method::Values && self.legacy_pair_count <= MAX_LEGACY_PAIR_COUNT
+    /// Whether either side has a key, and an unmatched stored row may still be a record of the file.
+    pub fn has_unchecked_keys(&self) -> bool {
+        let has_key = self.file.columns.key.is_some()
+            || matches!(self.layout.stored_hash, StoredHash::Key { .. });
+        has_key && self.method == Method::Values || self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT
     }
 
     /// Whether only rows of the same date are compared.
@@ -139,9 +170,22 @@ impl<'a> Comparison<'a> {
             return self.match_changed_legacy_rows(batch, indexes);
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
-        let detail_hashes = self.compute_detail_hashes(&batch.rows, &batch.fingerprints);
+        let hashes =
+            if self.layout.is_legacy() { &batch.fingerprints } else { &batch.field_hashes };
+        let detail_hashes = self.compute_detail_hashes(&batch.rows, hashes);
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
+        if (pass, self.method) == (Pass::Exact, Method::Fields) {
+            // A stored row that the file also has unchanged is not corrected by it.
+            for (index, &start_index) in start_indexes.iter().enumerate() {
+                self.stored_rows.take_row(
+                    start_index,
+                    lookup_hashes[index],
+                    Some(detail_hashes[index]),
+                );
+            }
+            return Vec::new();
+        }
         let requires_detail = (pass, self.method) == (Pass::Exact, Method::Values);
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
         let implies_key =
@@ -154,6 +198,7 @@ impl<'a> Comparison<'a> {
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
                 Method::Keys | Method::LegacyKeys => compare_record(&row, detail_hash),
+                Method::Fields => MatchKind::SameFields,
                 _ if requires_detail && implies_key => MatchKind::SameRecord,
                 _ if requires_detail => MatchKind::Identical,
                 _ if value_hashes[index] != lookup_hash => MatchKind::AdditionalValues,
@@ -184,19 +229,18 @@ impl<'a> Comparison<'a> {
             method,
             shared_attributes: filled_attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
-                && layout.stored_hash
-                    == StoredHash::Fingerprint { names_hash: *unmapped_names_hash },
+                && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
             legacy_pair_count: 0,
             stored_rows: StoredRows::new(Vec::new()),
         }
     }
 
-    /// Reads the stored rows that a row of the file after the first `skipped_row_count` can match.
+    /// Reads the stored rows that the rows of the file for which `is_selected` holds can match.
     async fn fetch_stored_rows<L: FileLoad>(
         &mut self,
         load: &mut L,
         index: &HistoryIndex,
-        skipped_row_count: usize,
+        is_selected: impl Fn(usize) -> bool,
     ) -> Result<(), LoadError<L::Error>> {
         let (file, layout) = (self.file, self.layout);
         let date_tokens = self.compares_dates().then(|| list_date_tokens(layout, &file.dates));
@@ -206,14 +250,14 @@ impl<'a> Comparison<'a> {
             return Ok(());
         }
         let row_tokens = match self.has_row_tokens() {
-            true => Some(self.list_row_tokens(load, skipped_row_count).await?),
+            true => Some(self.list_row_tokens(load, is_selected).await?),
             false => None,
         };
         let layout_tokens = vec![Scope::Layout(layout).to_token()];
         let tokens = row_tokens.as_ref().or(date_tokens.as_ref()).unwrap_or(&layout_tokens);
         let ranges = self.list_ranges(load, &index.find_segments(tokens)?).await?;
 
-        let tokenizer = Scope::of_rows(layout).create_tokenizer();
+        let tokenizer = self.create_tokenizer();
         let can_match = |row: &StoredRow| match &row_tokens {
             Some(tokens) => tokens.binary_search(&tokenizer.hash_word(row.lookup_hash)).is_ok(),
             None => date_tokens.is_none() || file.dates.contains(&row.date),
@@ -235,24 +279,29 @@ impl<'a> Comparison<'a> {
 
     /// Whether the index has a token for each lookup hash, and only matching rows are needed.
     fn has_row_tokens(&self) -> bool {
-        self.method == Method::Keys
+        matches!(self.method, Method::Keys | Method::Fields)
             || self.file.columns.key.is_none()
                 && self.shared_attributes == self.layout.attributes
                 && !matches!(self.layout.stored_hash, StoredHash::Key { .. })
     }
 
+    fn create_tokenizer(&self) -> Tokenizer {
+        match self.method {
+            Method::Fields => Scope::Fields(self.layout).create_tokenizer(),
+            _ => Scope::of_rows(self.layout).create_tokenizer(),
+        }
+    }
+
     async fn list_row_tokens<L: FileLoad>(
         &self,
         load: &mut L,
-        mut skipped_row_count: usize,
+        is_selected: impl Fn(usize) -> bool,
     ) -> Result<Vec<u64>, L::Error> {
-        let (tokenizer, mut tokens) = (Scope::of_rows(self.layout).create_tokenizer(), Vec::new());
+        let (tokenizer, mut tokens, mut row_indexes) = (self.create_tokenizer(), Vec::new(), 0..);
         let scanning = load.scan_file(|batch| {
-            if skipped_row_count < batch.rows.row_count {
-                let hashes = self.compute_lookup_hashes(batch).into_iter().skip(skipped_row_count);
-                tokens.extend(hashes.map(|hash| tokenizer.hash_word(hash)));
-            }
-            skipped_row_count = skipped_row_count.saturating_sub(batch.rows.row_count);
+            let rows = self.compute_lookup_hashes(batch).into_iter().zip(&mut row_indexes);
+            let rows = rows.filter(|&(_, row_index)| is_selected(row_index));
+            tokens.extend(rows.map(|(hash, _)| tokenizer.hash_word(hash)));
         });
         scanning.await?;
         tokens.par_sort_unstable();
@@ -294,7 +343,7 @@ impl<'a> Comparison<'a> {
         };
         self.layout.normalize_rows(&mut batch, schema);
         let lookup_hashes = match self.method {
-            Method::Keys => stored_hashes.into(),
+            Method::Keys | Method::Fields => stored_hashes.into(),
             Method::LegacyKeys => (stored_values_hashes.iter().zip(stored_hashes))
                 .map(|(values_hash, stored_hash)| values_hash ^ stored_hash & IDENTIFIER_MASK)
                 .collect(),
@@ -316,6 +365,7 @@ impl<'a> Comparison<'a> {
     fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
         match self.method {
             Method::Keys => batch.key_hashes.clone(),
+            Method::Fields => batch.field_hashes.clone(),
             Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
                 .zip(&batch.identifier_hashes)
                 .map(|(values_hash, &hash)| hash_legacy_key(self.file.key, values_hash, hash))
@@ -324,16 +374,19 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn compute_detail_hashes(&self, rows: &RowBatch, fingerprints: &[u64]) -> Vec<u64> {
-        if self.method != Method::Values {
-            return hash_rows(rows, &self.file.columns.mapped_attributes);
+    /// `row_hashes` are of the kind that the layout stores.
+    fn compute_detail_hashes(&self, rows: &RowBatch, row_hashes: &[u64]) -> Vec<u64> {
+        match self.method {
+            Method::Keys | Method::LegacyKeys => {
+                hash_rows(rows, &self.file.columns.mapped_attributes)
+            }
+            Method::Fields => hash_rows(rows, &self.shared_attributes),
+            Method::Values => {
+                let mask = self.get_fingerprint_mask();
+                let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();
+                hashes.zip(row_hashes).map(|(hash, row_hash)| hash ^ row_hash & mask).collect()
+            }
         }
-        // A row without a fingerprint consists of its values.
-        let mask = self.get_fingerprint_mask();
-        let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();
-        (hashes.zip(fingerprints))
-            .map(|(hash, &fingerprint)| if fingerprint == 0 { hash } else { fingerprint & mask })
-            .collect()
     }
 
     fn get_fingerprint_mask(&self) -> u64 {

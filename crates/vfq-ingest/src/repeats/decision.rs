@@ -78,10 +78,19 @@ pub async fn select_rows<L: FileLoad>(
     if prefix_row_count < row_count {
         let source = declarations.options.get_source();
         let mut comparisons = Comparison::prepare_all(load, index, source, &file).await?;
-        matches.run_pass(load, Pass::Exact, &mut comparisons).await?;
-        comparisons.retain_mut(Comparison::prepare_remaining_pass);
-        matches.run_pass(load, Pass::Remaining, &mut comparisons).await?;
-        unchecked_keys = matches.find_unchecked_keys(&comparisons);
+        matches.run_passes(load, &mut comparisons).await?;
+        unchecked_keys = matches.find_unchecked_keys(comparisons);
+        let is_unmatched =
+            |index: usize| index >= prefix_row_count && matches.kinds[index].is_none();
+        if file.columns.key.is_none()
+            && file.columns.has_varying_fields
+            && (0..row_count).any(is_unmatched)
+        {
+            let comparisons =
+                Comparison::prepare_corrections(load, index, source, &file, is_unmatched);
+            let mut comparisons = comparisons.await?;
+            matches.run_passes(load, &mut comparisons).await?;
+        }
     }
     let selection = matches.apply_declarations(load, declarations).await?;
     if let Some(tally) = unchecked_keys
@@ -127,6 +136,17 @@ impl Matches<'_> {
         let (row_count, latest_stored_row) = (self.file.prefix_row_count, prefix.load.rows.start);
         self.tallies.insert(kind, Tally { row_count, first_position, latest_stored_row });
         Ok(())
+    }
+
+    /// Runs both passes, and leaves the `comparisons` that took part in the second.
+    async fn run_passes<L: FileLoad>(
+        &mut self,
+        load: &mut L,
+        comparisons: &mut Vec<Comparison<'_>>,
+    ) -> Result<(), L::Error> {
+        self.run_pass(load, Pass::Exact, comparisons).await?;
+        comparisons.retain_mut(Comparison::prepare_remaining_pass);
+        self.run_pass(load, Pass::Remaining, comparisons).await
     }
 
     async fn run_pass<L: FileLoad>(
@@ -177,10 +197,9 @@ impl Matches<'_> {
         }
     }
 
-    /// Finds new rows with a key whose dates have unmatched stored rows without that key.
-    fn find_unchecked_keys(&self, comparisons: &[Comparison<'_>]) -> Option<Tally> {
-        self.file.columns.key?;
-        let mut comparisons = comparisons.iter().filter(|entry| !entry.has_checked_keys());
+    /// Finds new rows whose dates have unmatched stored rows that no key could be compared with.
+    fn find_unchecked_keys(&self, comparisons: Vec<Comparison<'_>>) -> Option<Tally> {
+        let mut comparisons = comparisons.into_iter().filter(Comparison::has_unchecked_keys);
         comparisons.find_map(|comparison| {
             let stored_dates = comparison.stored_rows.list_unmatched_dates();
             let tallies =
@@ -212,7 +231,11 @@ impl Matches<'_> {
                     // Without an action, the rows of all later kinds are undecided too.
                     let is_undecided = kind >= MatchKind::Identical
                         && declarations.options.repeated_rows.is_none();
-                    let others = self.tallies.range(kind..).skip(1).filter(|_| is_undecided);
+                    let others = self
+                        .tallies
+                        .range(kind..MatchKind::SameFields)
+                        .skip(1)
+                        .filter(|_| is_undecided);
                     let tally = others.map(|(_, &other)| other).fold(tally, Tally::merge);
                     let (evidence, new_names) = tally.describe(history, &self.file.columns).await?;
                     return Err(LoadError::Refused(create_refusal(evidence, new_names).into()));
@@ -274,6 +297,10 @@ fn decide_omission(
     use RepeatedRows::*;
     let is_omitted = match (kind, declarations.options.repeated_rows) {
         (SameRecord | ChangedRecord, _) => true,
+        (SameFields, None | Some(Skip)) => {
+            return Err(|evidence, _| Refusal::PossibleCorrections(evidence));
+        }
+        (SameFields, _) => false,
         (_, None) => return Err(|evidence, _| Refusal::PossibleRepeats(evidence)),
         (_, Some(Keep)) | (DifferentFields, Some(SkipIdentical)) => false,
         (Identical, _) | (_, Some(SkipEqual)) => true,
@@ -294,6 +321,7 @@ fn decide_omission(
 
 fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> {
     match kind {
+        MatchKind::SameFields => Some("rows added although they may correct stored rows"),
         _ if !is_omitted => Some("rows added although stored rows have their values"),
         MatchKind::SameRecord | MatchKind::Identical => None,
         MatchKind::ChangedRecord | MatchKind::AdditionalValues => {

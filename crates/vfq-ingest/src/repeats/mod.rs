@@ -228,8 +228,8 @@ async fn run_with_index<H: History, T>(
 
 /// Returns the other rows of `batch`, and the hash to store with each.
 fn remove_rows(batch: SourceBatch, is_omitted: &[bool]) -> (RowBatch, Vec<u64>) {
-    let SourceBatch { mut rows, fingerprints, key_hashes, .. } = batch;
-    let mut hashes = if key_hashes.is_empty() { fingerprints } else { key_hashes };
+    let SourceBatch { mut rows, field_hashes, key_hashes, .. } = batch;
+    let mut hashes = if key_hashes.is_empty() { field_hashes } else { key_hashes };
     if is_omitted.contains(&true) {
         remove_items(&mut hashes, is_omitted);
         rows.row_count = hashes.len();

@@ -38,7 +38,7 @@ pub(super) struct Layout {
 /// The meaning of the hash that is stored with each row. `names_hash` covers the hashed columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum StoredHash {
-    Fingerprint {
+    Fields {
         names_hash: u64,
     },
     Key {
@@ -85,7 +85,7 @@ impl FileProfile {
     ) -> Self {
         let stored_hash = match columns.key {
             Some(key) => StoredHash::Key { names_hash: key.names_hash },
-            None => StoredHash::Fingerprint { names_hash: columns.unmapped_names_hash },
+            None => StoredHash::Fields { names_hash: columns.unmapped_names_hash },
         };
         let attributes = columns.filled_attributes.clone();
         let layout = Layout { source: source.into(), attributes, stored_hash };

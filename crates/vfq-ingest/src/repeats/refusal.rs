@@ -45,9 +45,15 @@ pub enum Refusal {
     )]
     UnknownFields(Evidence),
     #[error(
-        "{0} may correct rows of their dates that were stored without this --id-column. Pass \
-         --repeated-rows keep if they are new records, or --source NAME for a file from another \
-         system or table"
+        "{0} have the date and the unmapped columns of a stored row but other values, so they may \
+         be corrections, which would count twice. {RESET_ADVICE}. If they are new records, pass \
+         --repeated-rows keep, or skip-identical to omit the file's repeats"
+    )]
+    PossibleCorrections(Evidence),
+    #[error(
+        "{0} may correct stored rows of their dates, which were not loaded with the same \
+         --id-column. Pass the same one, or --repeated-rows keep if they are new records, or \
+         --source NAME for a file from another system or table"
     )]
     UncheckedKeys(Evidence),
     #[error(

@@ -58,6 +58,13 @@ impl StoredRows {
         rows.get_mut(index).filter(|row| compare(row).is_eq()).map(mark_matched)
     }
 
+    /// Removes the rows that share their lookup hash with another one.
+    pub fn retain_unique_rows(&mut self) {
+        let groups = self.0.chunk_by_mut(|left, right| left.lookup_hash == right.lookup_hash);
+        groups.filter(|group| group.len() > 1).flatten().for_each(|row| _ = mark_matched(row));
+        self.remove_matched_rows();
+    }
+
     pub fn remove_matched_rows(&mut self) {
         self.0.retain(|row| row.row_index != MATCHED);
     }

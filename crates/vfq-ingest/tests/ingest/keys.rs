@@ -113,6 +113,7 @@ fn renamed_or_omitted_key_is_refused_and_another_source_is_not_compared() {
     let mut owner = MemoryOwner::with_file(format_claims("1,02,10 2,02,20"), KEY);
     let input = format_claims("2,02,20 3,03,5");
     owner.assert_refusal(&input, "", &["may be repeats"]);
+    owner.assert_refusal(format_claims("2,02,25"), "", &["may correct"]);
     owner.assert_refusal(
         input.replace("claim_id", "number"),
         "--id-column number",
@@ -151,14 +152,14 @@ fn random_exports_agree_with_a_table_of_records() {
 
 #[test]
 fn stored_hashes_depend_on_the_secret_and_do_not_link_a_patients_records() {
-    let input = "patient,age,sex\nAda,40,F\nAda,41,F\n".as_bytes();
+    let input = "patient,age,service_date\nAda,40,2026-03-02\nAda,41,2026-03-03\n".as_bytes();
     let (attributes, options) =
         (list_attributes(), parse_options("--id-column patient --id-column age"));
     let hashes = [1, 2].into_iter().flat_map(|byte| {
         let reader =
             RowReader::from_stream(input, &attributes, &options, FingerprintKey([byte; _]));
         let batch = reader.unwrap().next().unwrap().unwrap();
-        [batch.fingerprints, batch.key_hashes].concat()
+        [batch.field_hashes, batch.key_hashes].concat()
     });
     let words = hashes.flat_map(|bits| [0, 16, 32, 48].map(|shift| (bits >> shift) as u16));
     assert_eq!(BTreeSet::from_iter(words).len(), 32);
@@ -176,7 +177,7 @@ fn stored_profiles_and_hashes_match_the_test_vector() {
         actual,
         [
             "010762696c6c696e6702000300ceb3e1898daacec37801d5d3b5c280d5ffb0c101c896efb1d6f093\
-             e52d0001c896efb1d6f093e52d",
+             e52d0001cfd9e5a7dc86e8b7de01",
             "010762696c6c696e6702000301d88cf7c0d8a5d8d2870102b2aaf79fe3dacaeff301b4bac7d3bcc8\
              c8fa91010101d5d3b5c280d5ffb0c101c896efb1d6f093e52d01b2deb2ead687caa135"
         ]

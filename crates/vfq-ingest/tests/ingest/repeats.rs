@@ -26,6 +26,23 @@ fn refuses_any_row_with_stored_values_whatever_its_other_columns_are_called() {
 }
 
 #[test]
+fn refuses_a_row_that_differs_from_one_stored_row_only_in_mapped_values() {
+    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "");
+    for (rows, flags) in [("K3,03,1 K2,02,25", ""), ("K1,02,10 K2,02,25", "--repeated-rows skip")] {
+        owner.assert_refusal(format_claims(rows), flags, &["line 3", "may be corrections"]);
+    }
+    // A second line of a claim that the file also repeats, and an identifier that recurs on another date.
+    assert_eq!(owner.load_file(format_claims("K1,02,10 K2,02,20 K2,02,5 K1,09,10"), ""), Ok(2));
+    assert_eq!(owner.load_file(format_claims("K1,02,-10"), "--repeated-rows keep"), Ok(1));
+    // These fields tell no records apart.
+    for (earlier, input) in [("A,02,1 A,03,2", "A,02,3 A,04,4"), ("A,02,1 A,02,2", "A,02,3 B,02,4")]
+    {
+        let mut owner = MemoryOwner::with_file(format_claims(earlier), "");
+        assert_eq!(owner.load_file(format_claims(input), ""), Ok(2));
+    }
+}
+
+#[test]
 fn compares_the_attributes_that_both_files_have() {
     let mut owner = MemoryOwner::with_file("service_date,age,sex\n2026-03-02,40,F\n", "");
     for input in [

@@ -18,7 +18,7 @@ use rustc_hash::FxHashSet;
 use vfq_core::base_schema::SERVICE_DATE;
 
 use self::run::{FILE_NAME_PREFIX, OFFSET_MASK, Run, RunBuilder};
-pub use self::token::Scope;
+pub use self::token::{Scope, Tokenizer};
 use super::profile::{FileProfile, Layout, StoredHash};
 use super::{EarlierLoad, History, LoadError};
 use crate::row_hash::{hash_rows, list_dates};
@@ -168,9 +168,14 @@ async fn add_segment<H: History>(
     let has_keys = matches!(layout.stored_hash, StoredHash::Key { .. });
     let attributes = if has_keys { &[SERVICE_DATE].into() } else { &layout.attributes };
     let (tokenizer, mut dates) = (Scope::of_rows(layout).create_tokenizer(), FxHashSet::default());
+    let field_tokenizer = Scope::Fields(layout).create_tokenizer();
     let scanning = history.scan_rows(rows, attributes, |mut batch, stored_hashes| {
         layout.normalize_rows(&mut batch, &schema);
         dates.extend(list_dates(&batch, attributes));
+        if let StoredHash::Fields { .. } = layout.stored_hash {
+            let hashes = stored_hashes.iter().filter(|&&hash| hash != 0);
+            builder.add_tokens(first_row, hashes.map(|&hash| field_tokenizer.hash_word(hash)));
+        }
         let hashes = if has_keys { stored_hashes } else { hash_rows(&batch, attributes) };
         builder.add_tokens(first_row, hashes.into_iter().map(|hash| tokenizer.hash_word(hash)));
     });

@@ -18,6 +18,8 @@ pub enum Scope<'a> {
     Values(&'a Layout),
     /// A segment has a row with a hash of the key whose columns have this hash.
     Key(&'a str, u64),
+    /// A segment has a row with a hash of its date and its unmapped fields.
+    Fields(&'a Layout),
     /// A file has the given digests.
     File(&'a str),
     /// A file of release 0.1.0 has a digest of its values.
