@@ -75,51 +75,60 @@ impl<'a> BitWriter<'a> {
     }
 }
 
-/// Reads codes from untrusted bytes.
+/// Reads codes from untrusted bytes, which it extends with zeros.
 pub struct BitReader<'a> {
     bytes: &'a [u8],
-    /// The last 16 bytes, or all of fewer bytes, which start at the bit `tail_position`.
-    tail: u128,
-    tail_position: usize,
+    /// The last 8 bytes, or all of fewer bytes.
+    tail: u64,
     position: usize,
 }
 
 impl<'a> BitReader<'a> {
+    /// The number of valid bits in the result of [`Self::peek_bits`].
+    const PEEKED_BITS: u32 = 57;
+
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
-        let (mut tail, start) = ([0; 16], bytes.len().saturating_sub(16));
-        tail[..bytes.len() - start].copy_from_slice(&bytes[start..]);
-        Self { bytes, tail: u128::from_le_bytes(tail), tail_position: 8 * start, position: 0 }
+        let tail = bytes.iter().rev().take(8).fold(0, |tail, &byte| tail << 8 | u64::from(byte));
+        Self { bytes, tail, position: 0 }
     }
 
-    /// Returns whether only the zero bits that complete the last byte remain.
+    /// Returns whether only the zero bits that complete the last byte remain. After a truncated
+    /// code that is never true, and the next read fails.
     #[inline(always)]
     pub fn is_finished(&self) -> bool {
-        self.position.div_ceil(8) == self.bytes.len() && self.peek_bits() == 0
+        self.position.div_ceil(8) == self.bytes.len() && self.peek_bits(0) == 0
     }
 
-    /// Returns `None` if the code is truncated or its integer exceeds 64 bits.
+    /// Returns `None` if no code follows or its integer exceeds 64 bits.
     #[inline(always)]
     pub fn read_integer(&mut self, model: &mut FieldModel) -> Option<u64> {
-        let (order, zero_count) = (model.get_order(), self.peek_bits().trailing_zeros());
-        let low_count = order + zero_count.saturating_sub(1);
-        self.position += zero_count as usize;
-        let suffix = self.peek_bits();
-        self.position += low_count as usize + 1;
-        if suffix & 1 == 0 || low_count > 63 || self.position > 8 * self.bytes.len() {
-            return None;
+        let (order, bits) = (model.get_order(), self.peek_bits(0));
+        let mut zero_count = bits.trailing_zeros();
+        let mut suffix = bits.wrapping_shr(zero_count);
+        if order + 2 * zero_count >= Self::PEEKED_BITS {
+            std::hint::cold_path();
+            let peek_word = |offset| self.peek_bits(offset) | self.peek_bits(offset + 32) << 32;
+            zero_count = peek_word(0).trailing_zeros();
+            suffix = peek_word(zero_count as usize);
+            if suffix & 1 == 0 || order + zero_count > 64 {
+                return None;
+            }
         }
+        let low_count = order + zero_count.saturating_sub(1);
+        self.position += (zero_count + 1 + low_count) as usize;
         let value = u64::from(zero_count > 0) << low_count | suffix >> 1 & ((1 << low_count) - 1);
         model.update(value);
         Some(value)
     }
 
-    /// Returns the next 64 bits. Those after the end are zero.
+    /// Returns the bits from `offset` after the position on. Those that it omits are zero.
     #[inline(always)]
-    fn peek_bits(&self) -> u64 {
-        match self.bytes.get(self.position / 8..).and_then(<[u8]>::first_chunk) {
-            Some(&chunk) => (u128::from_le_bytes(chunk) >> (self.position % 8)) as u64,
-            None => self.tail.unbounded_shr((self.position - self.tail_position) as u32) as u64,
+    fn peek_bits(&self, offset: usize) -> u64 {
+        let (position, tail_index) = (self.position + offset, self.bytes.len().saturating_sub(8));
+        match self.bytes.get(position / 8..position / 8 + 8).and_then(<[u8]>::as_array) {
+            Some(&chunk) => u64::from_le_bytes(chunk) >> (position % 8),
+            None => self.tail.unbounded_shr((position - 8 * tail_index) as u32),
         }
     }
 }

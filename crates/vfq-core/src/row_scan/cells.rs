@@ -112,6 +112,7 @@ impl CellCodec {
 }
 
 /// What the encoder and the decoder remember of one word of the key.
+#[derive(Clone, Copy)]
 struct WordState {
     model: FieldModel,
     /// The least value of the word if the words before it are those of the previous key.
@@ -121,11 +122,18 @@ struct WordState {
     limit: u64,
 }
 
+/// What the encoder and the decoder remember of one measure.
+struct MeasureState {
+    null_model: FieldModel,
+    sum_model: FieldModel,
+    bounds: [i64; 2],
+}
+
 /// What the encoder and the decoder remember of the previous cells.
 struct StreamState {
     words: SmallVec<[WordState; 2]>,
     count: FieldModel,
-    measures: SmallVec<[[FieldModel; 2]; 4]>,
+    measures: SmallVec<[MeasureState; 2]>,
 }
 
 impl StreamState {
@@ -136,7 +144,12 @@ impl StreamState {
             let min_step = u64::from(index + 1 == limits.len());
             WordState { model: FieldModel::new(limit - 1), min_value: 0, min_step, limit }
         });
-        let measures = codec.measure_bounds.iter().map(|_| FIRST_MEASURE.map(FieldModel::new));
+        let [null_model, sum_model] = FIRST_MEASURE.map(FieldModel::new);
+        let measures = codec.measure_bounds.iter().map(|&bounds| MeasureState {
+            null_model,
+            sum_model,
+            bounds,
+        });
         let count = FieldModel::new(FIRST_COUNT);
         Self { words: words.collect(), count, measures: measures.collect() }
     }
@@ -156,7 +169,7 @@ impl WordState {
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn encode_records(codec: &CellCodec, records: &[u64], output: &mut Vec<u8>) {
     let (mut writer, mut state) = (BitWriter::new(output), StreamState::new(codec));
-    let (word_states, measure_models) = (&mut state.words[..], &mut state.measures[..]);
+    let (word_states, measure_states) = (&mut state.words[..], &mut state.measures[..]);
     for (index, record) in records.chunks_exact(codec.record_length()).enumerate() {
         let (words, count, measures) = codec.split_record(record);
         let mut has_same_prefix = true;
@@ -167,7 +180,8 @@ fn encode_records(codec: &CellCodec, records: &[u64], output: &mut Vec<u8>) {
             state.advance_to(word, index == 0);
         }
         writer.write_integer(&mut state.count, count.wrapping_sub(1));
-        for ([null_model, sum_model], &[null_count, sum]) in measure_models.iter_mut().zip(measures)
+        for (MeasureState { null_model, sum_model, .. }, &[null_count, sum]) in
+            measure_states.iter_mut().zip(measures)
         {
             writer.write_integer(null_model, null_count);
             writer.write_integer(sum_model, sum << 1 ^ (sum >> 63).wrapping_neg());
@@ -185,9 +199,24 @@ pub(super) fn decode_records(
     row_count: u64,
     records: &mut Vec<u64>,
 ) -> Result<u64, CellError> {
-    let (mut reader, mut state) = (BitReader::new(bytes), StreamState::new(codec));
-    let (word_states, measure_models) = (&mut state.words[..], &mut state.measures[..]);
-    let mut total_count = 0;
+    let StreamState { mut words, count, mut measures } = StreamState::new(codec);
+    // The usual shape gets a copy of the loop that keeps its state in registers.
+    match (&mut words[..], &mut measures[..]) {
+        (&mut [word], []) => read_records(bytes, row_count, &mut [word], count, &mut [], records),
+        (words, measures) => read_records(bytes, row_count, words, count, measures, records),
+    }
+}
+
+#[inline(always)]
+fn read_records(
+    bytes: &[u8],
+    row_count: u64,
+    word_states: &mut [WordState],
+    mut count_model: FieldModel,
+    measure_states: &mut [MeasureState],
+    records: &mut Vec<u64>,
+) -> Result<u64, CellError> {
+    let (mut reader, mut total_count) = (BitReader::new(bytes), 0);
     records.clear();
     while !reader.is_finished() {
         let mut has_same_prefix = true;
@@ -201,15 +230,13 @@ pub(super) fn decode_records(
             state.advance_to(word, total_count == 0);
             records.push(word);
         }
-        let count = match reader.read_integer(&mut state.count).ok_or(CellError::Malformed)? {
+        let count = match reader.read_integer(&mut count_model).ok_or(CellError::Malformed)? {
             excess if excess < row_count - total_count => excess + 1,
             _ => return Err(CellError::InvalidCount(row_count)),
         };
         total_count += count;
         records.push(count);
-        for ([null_model, sum_model], bounds) in
-            measure_models.iter_mut().zip(&codec.measure_bounds)
-        {
+        for MeasureState { null_model, sum_model, bounds } in measure_states.iter_mut() {
             let null_count = reader.read_integer(null_model).ok_or(CellError::Malformed)?;
             let zigzag = reader.read_integer(sum_model).ok_or(CellError::Malformed)?;
             let sum = zigzag >> 1 ^ (zigzag & 1).wrapping_neg();

@@ -28,6 +28,13 @@ pub struct ScanCost {
 }
 
 impl RowScan {
+    /// Returns whether the scan only counts by date, age, sex, care setting and payer. Owners keep
+    /// such counts in a cube.
+    pub fn counts_population(&self) -> bool {
+        let is_population = |id| [SERVICE_DATE, AGE, SEX, CARE_SETTING, PAYER].contains(id);
+        self.measures.is_empty() && self.attributes().iter().all(is_population)
+    }
+
     /// Estimates the cost at an owner with `row_count` rows. The scan must be valid for `schema`.
     pub fn estimate_cost(&self, schema: &[Attribute], row_count: u64) -> ScanCost {
         let scale = |count: u64, share: u64| count.saturating_mul(share) / WHOLE;

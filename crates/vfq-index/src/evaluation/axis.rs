@@ -67,6 +67,7 @@ impl<'a> Axis<'a> {
     /// Creates the axis for the nonempty `intervals` of ranks, with a stride of 0. `find_digit` is
     /// [`KeyLayout::find_digit`] for this group.
     pub fn new(
+        simd: Simd,
         column: Option<usize>,
         dictionary: &'a Dictionary,
         intervals: &[Range<u32>],
@@ -83,7 +84,7 @@ impl<'a> Axis<'a> {
         };
         let is_open_text = find_digit(&Value::Null).is_none();
         let (positions, position_count, keys) = match (partition, dictionary) {
-            (Partition::Classes(classes), _) => list_classes(classes, dictionary, bounds),
+            (Partition::Classes(classes), _) => list_classes(simd, classes, dictionary, bounds),
             (_, Dictionary::ShortTexts(texts)) if is_open_text => {
                 let mask = !u64::MAX.unbounded_shr(8 * prefix_length.min(8) as u32);
                 list_steps(ranks, |rank| texts.get_key(rank) & mask, Keys::ShortTexts)
@@ -225,11 +226,14 @@ impl Quotient {
     #[inline(always)]
     pub fn find_position(self, rank: u32) -> u32 {
         let value = rank.wrapping_add(self.rank_offset);
-        let unit = match self.first_month {
-            Some(first_month) => find_month(value).wrapping_sub(first_month),
-            None => value,
+        let quotient = match self.first_month {
+            Some(first_month) => {
+                self.divisor.divide_months(find_month(value).wrapping_sub(first_month))
+            }
+            None if self.divisor.value == 1 => value,
+            None => self.divisor.divide(value),
         };
-        if rank == 0 { 0 } else { self.divisor.divide(unit).wrapping_add(1) }
+        if rank == 0 { 0 } else { quotient.wrapping_add(1) }
     }
 }
 
@@ -243,6 +247,12 @@ impl Divisor {
     #[inline(always)]
     pub fn divide(self, dividend: u32) -> u32 {
         ((u64::from(dividend) * u64::from(self.multiplier)) >> self.shift) as u32
+    }
+
+    /// [`Self::divide`] in 32-bit arithmetic, for `dividend < 2^14` and a divisor of at most 12.
+    #[inline(always)]
+    fn divide_months(self, dividend: u32) -> u32 {
+        dividend.wrapping_mul((self.multiplier >> 15) + 1) >> (self.shift - 15)
     }
 }
 
@@ -282,12 +292,13 @@ fn list_changes(bounds: Range<u32>, get_digit: impl Fn(u32) -> u64) -> impl Iter
 
 /// Gives a position to each class that a rank in `bounds` has.
 fn list_classes<'a>(
+    simd: Simd,
     Classes { boundaries, classes }: &Classes,
     dictionary: &Dictionary,
     bounds: Range<u32>,
 ) -> (Positions, u32, Keys<'a>) {
     let (mut steps, mut start) = (Vec::new(), bounds.start);
-    let ends = boundaries.iter().map(|boundary| dictionary.find_rank(boundary).min(bounds.end));
+    let ends = dictionary.find_ranks(simd, boundaries).into_iter().map(|rank| rank.min(bounds.end));
     for (end, &value) in ends.chain([bounds.end]).zip(classes) {
         if start < end {
             steps.push(Step { start, value });

@@ -87,27 +87,29 @@ impl Batch {
         }
         self.block_count = lane_count.div_ceil(BLOCK_ROWS);
     }
-}
 
-impl Selection {
-    /// Calls `visit` with the cell offset and the number of selected lanes of each of the batch's
-    /// `runs`.
+    /// Calls `visit` with the cell offset of each run and the number of its lanes in `selection`.
     #[inline(always)]
-    pub fn count_runs(&self, runs: &[Piece], mut visit: impl FnMut(u32, u32)) {
+    pub fn count_runs(&self, selection: &Selection, mut visit: impl FnMut(u32, u32)) {
+        if let [run] = &self.runs[..] {
+            return visit(run.cell_offset, selection.0.iter().map(|mask| mask.count_ones()).sum());
+        }
         let (mut counts_before, mut count) = ([0; BATCH_BLOCKS], 0);
-        for (count_before, mask) in counts_before.iter_mut().zip(&self.0) {
+        for (count_before, mask) in counts_before.iter_mut().zip(&selection.0[..self.block_count]) {
             (*count_before, count) = (count, count + mask.count_ones());
         }
         let mut previous_count = 0;
-        for run in runs {
+        for run in &self.runs {
             let last_lane = run.range.end as usize - 1;
             let (block, shift) = (last_lane / BLOCK_ROWS, BLOCK_ROWS - 1 - last_lane % BLOCK_ROWS);
-            let count = counts_before[block] + (self.0[block] << shift).count_ones();
+            let count = counts_before[block] + (selection.0[block] << shift).count_ones();
             visit(run.cell_offset, count - previous_count);
             previous_count = count;
         }
     }
+}
 
+impl Selection {
     /// Copies the selected `words` to the start of `output`, and returns their number.
     pub fn compress(&self, simd: Simd, words: &[Block<u32>], output: &mut Lanes<u32>) -> usize {
         simd.vectorize(

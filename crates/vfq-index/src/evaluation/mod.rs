@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use vfq_core::row_scan::{CellCodec, RowScan};
 
-use self::disjunction::split_filter;
+use self::disjunction::list_disjoint_filters;
 use self::plan::Plan;
 use self::program::Buffers;
 use self::totals::Totals;
@@ -62,7 +62,7 @@ impl Scratch {
         }
         let Self { simd, buffers, runs, totals, records: [records, added, merged] } = self;
         records.clear();
-        for filter in split_filter(&scan.filter).iter() {
+        for filter in list_disjoint_filters(scan).iter() {
             for segment in segments {
                 let Some(plan) = Plan::new(*simd, segment, filter, scan, codec) else { continue };
                 totals.start(&plan, max_cell_count);

@@ -73,6 +73,7 @@ impl<'a> Plan<'a> {
             let find_digit = |key: &_| codec.key_layout().find_digit(index, key);
             let dictionary = plan.get_dictionary(column);
             plan.axes.push(Axis::new(
+                simd,
                 column,
                 dictionary,
                 intervals,
@@ -93,6 +94,7 @@ impl<'a> Plan<'a> {
         totals: &mut Totals,
     ) -> Result<(), EvaluationError> {
         runs.list_runs(self, totals);
+        runs.skip_null_rows(self);
         match runs.count_rows() {
             0 => Ok(()),
             row_count => Program::new(self, row_count).add_runs(runs, buffers, totals),
@@ -159,10 +161,8 @@ impl<'a> Plan<'a> {
         }
         let has_every_match = |projection: &Projection| {
             let Some(omitted_nulls) = &projection.omitted_nulls else { return true };
-            self.conjuncts.iter().any(|conjunct| {
-                matches!(conjunct, Condition::In(column, intervals)
-                    if intervals[0].start > 0 && omitted_nulls[*column])
-            })
+            let mut columns = self.conjuncts.iter().filter_map(Condition::get_non_null_column);
+            columns.any(|column| omitted_nulls[column])
         };
         match self.segment.code_projections.each_ref() {
             [first, second] if !has_every_match(second) => first,

@@ -18,14 +18,11 @@ use crate::simd::{Block, ByteTable, Simd};
 
 /// A set with more intervals is evaluated as a step function.
 const MAX_COMPARED_INTERVALS: usize = 6;
-/// The number of batches whose columns are requested from memory before the first is processed.
-const PIPELINE_BATCHES: usize = 3;
 
 /// The buffers of a [`Program`].
 #[derive(Default)]
 pub struct Buffers {
-    /// Each batch, and whether its dates must be read.
-    batches: [(Batch, bool); PIPELINE_BATCHES],
+    batch: Batch,
     columns: ColumnBuffers,
     cells: CellBuffers,
     keys: Vec<[u32; MAX_DIMENSIONS]>,
@@ -123,25 +120,17 @@ impl<'a> Program<'a> {
                 totals.add_count(cell_offset, range.len() as u32);
             }
         }
-        let mut pending_runs = [&mut runs.dated[..], &mut runs.undated[..]];
-        let (mut started_count, mut finished_count) = (0, 0);
-        loop {
-            while started_count < finished_count + PIPELINE_BATCHES
-                && let Some(index) = pending_runs.iter().rposition(|runs| !runs.is_empty())
-            {
-                let (batch, reads_dates) = &mut buffers.batches[started_count % PIPELINE_BATCHES];
-                batch.take_runs(&mut pending_runs[index]);
-                for &column in &self.columns[..self.lengths[index].column_count] {
-                    plan.projection.prefetch_spans(column, &batch.spans);
+        let run_lists = [&mut runs.dated[..], &mut runs.undated[..]];
+        for (mut runs, lengths) in run_lists.into_iter().zip(self.lengths) {
+            while !runs.is_empty() {
+                buffers.batch.take_runs(&mut runs);
+                for &column in &self.columns[..lengths.column_count] {
+                    plan.projection.prefetch_spans(column, &buffers.batch.spans);
                 }
-                (*reads_dates, started_count) = (index == 1, started_count + 1);
+                self.add_batch(lengths, buffers, totals)?;
             }
-            if finished_count == started_count {
-                return Ok(());
-            }
-            self.add_batch(finished_count % PIPELINE_BATCHES, buffers, totals)?;
-            finished_count += 1;
         }
+        Ok(())
     }
 
     fn add_column(&mut self, column: usize) {
@@ -152,13 +141,12 @@ impl<'a> Program<'a> {
 
     fn add_batch(
         &self,
-        batch_index: usize,
+        Lengths { test_count, axis_count, .. }: Lengths,
         buffers: &mut Buffers,
         totals: &mut Totals,
     ) -> Result<(), EvaluationError> {
-        let (Buffers { batches, columns, cells, keys }, plan) = (buffers, self.plan);
-        let ((batch, reads_dates), simd) = (&batches[batch_index], plan.simd);
-        let Lengths { test_count, axis_count, .. } = self.lengths[usize::from(*reads_dates)];
+        let (Buffers { batch, columns, cells, keys }, plan) = (buffers, self.plan);
+        let (batch, simd) = (&*batch, plan.simd);
         let mut reader = BatchReader::new(simd, plan.projection, batch, columns);
         let mut selection = batch.selection;
         for test in self.tests[..test_count].iter().rev() {
@@ -230,11 +218,15 @@ impl<'a> Test<'a> {
         simd.vectorize(
             #[inline(always)]
             move |simd| match self {
-                _ if selection.is_empty() => {}
                 Self::Table(column, table) => {
                     let (blocks, table) = (reader.read_bytes(*column), ByteTable { ..**table });
                     for (mask, ranks) in selection.0.iter_mut().zip(blocks) {
                         *mask &= simd.match_byte(&simd.look_up_bytes(&table, ranks), 1);
+                    }
+                }
+                &Self::Intervals(column, &[Range { start, end }]) => {
+                    for (mask, ranks) in selection.0.iter_mut().zip(reader.read_words(column)) {
+                        *mask &= simd.match_range(ranks, start, end - start);
                     }
                 }
                 Self::Intervals(column, intervals) => {
@@ -258,6 +250,9 @@ impl<'a> Test<'a> {
                 Self::And(operands) => {
                     for operand in operands {
                         operand.restrict_selection(simd, reader, buffer, selection);
+                        if selection.is_empty() {
+                            break;
+                        }
                     }
                 }
                 Self::Or(operands) => {

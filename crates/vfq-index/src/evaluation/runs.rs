@@ -7,10 +7,13 @@ use super::cube_counts::add_cube_counts;
 use super::plan::Plan;
 use super::totals::Totals;
 use crate::segment::DATE_COLUMN;
+use crate::segment::projection::{StoredColumn, select_entries};
 use crate::simd::prefetch_slice;
 
 /// The rows of a frequent value are divided by period if each run gets this many on average.
-const MIN_RUN_ROWS: usize = 48;
+const MIN_RUN_ROWS: usize = 24;
+/// A run of a single row costs about as much as this many rows within a run.
+const ROWS_PER_SEEK: usize = 200;
 
 /// Ascending runs of rows. In all of them the conjunct on the leading column holds, and the
 /// `cell_offset` includes that column's axis.
@@ -44,6 +47,24 @@ impl RunLists {
         let runs = if reads_dates { &mut self.undated } else { &mut self.dated };
         for Piece { range, cell_offset } in pieces {
             push_run(runs, projection.find_rows(&range), cell_offset);
+        }
+    }
+
+    /// If a conjunct requires a value in a very sparse column, keeps only the rows that have one.
+    pub fn skip_null_rows(&mut self, plan: &Plan) {
+        for conjunct in &plan.conjuncts {
+            if let Some(column) = conjunct.get_non_null_column()
+                && let StoredColumn::Sparse(entries) = &plan.projection.columns[column]
+                && entries.len() * ROWS_PER_SEEK < plan.segment.row_count
+            {
+                for runs in [&mut self.dated, &mut self.undated] {
+                    for Piece { range, cell_offset } in std::mem::take(runs) {
+                        for (row, _) in select_entries(entries, range) {
+                            push_run(runs, row..row + 1, cell_offset);
+                        }
+                    }
+                }
+            }
         }
     }
 

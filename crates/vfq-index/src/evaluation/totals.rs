@@ -108,8 +108,8 @@ impl Totals {
         plan.simd.vectorize(
             #[inline(always)]
             move |simd| {
-                let runs = &reader.batch.runs;
-                selection.count_runs(runs, |cell, count| self.add_count(cell, count));
+                let batch = reader.batch;
+                batch.count_runs(selection, |cell, count| self.add_count(cell, count));
                 for (totals, &column) in self.measures.iter_mut().zip(&plan.measures) {
                     let Some(ranks) = column.map(|column| reader.read_words(column)) else {
                         continue;
@@ -118,13 +118,14 @@ impl Totals {
                     for (mask, ranks) in nulls.0.iter_mut().zip(ranks) {
                         *mask &= simd.match_range(ranks, 0, 1);
                     }
-                    nulls
-                        .count_runs(runs, |cell, count| totals.null_counts[cell as usize] += count);
+                    batch.count_runs(&nulls, |cell, count| {
+                        totals.null_counts[cell as usize] += count
+                    });
                     selection.compress(simd, ranks, &mut buffers.lanes);
                     let (mut ranks, dictionary) =
                         (buffers.lanes.0.as_flattened(), plan.get_dictionary(column));
-                    selection.count_runs(
-                        runs,
+                    batch.count_runs(
+                        selection,
                         #[inline(always)]
                         |cell, count| {
                             let ranks = ranks
@@ -319,11 +320,19 @@ fn count_cells(
 #[inline(always)]
 fn visit_interleaved(cells: &[u32], ranks: &[u32], mut visit: impl FnMut(usize, u32)) {
     let length = cells.len() / INTERLEAVED_PARTS;
-    let parts: [_; INTERLEAVED_PARTS] = std::array::from_fn(|part| {
-        (&cells[part * length..][..length], &ranks[part * length..][..length])
-    });
+    let split = |values| {
+        std::array::from_fn::<&[u32], INTERLEAVED_PARTS, _>(|part| {
+            <[u32]>::split_at(values, part * length).1.split_at(length).0
+        })
+    };
+    let (cell_parts, rank_parts) = (split(cells), split(ranks));
     for index in 0..length {
-        for (cell, rank) in parts.map(|(cells, ranks)| (cells[index], ranks[index])) {
+        // Every load precedes the stores, so that the processor need not guess their addresses.
+        let mut rows = [(0, 0); INTERLEAVED_PARTS];
+        for (part, row) in rows.iter_mut().enumerate() {
+            *row = (cell_parts[part][index], rank_parts[part][index]);
+        }
+        for (cell, rank) in rows {
             visit(cell as usize, rank);
         }
     }

@@ -176,8 +176,7 @@ impl Projection {
             ranks.fill(convert(0));
             match column {
                 StoredColumn::Sparse(entries) => {
-                    let entries = &entries[entries.partition_point(|&(row, _)| row < start)..];
-                    for &(row, rank) in entries.iter().take_while(|&&(row, _)| row < end) {
+                    for (row, rank) in select_entries(entries, start..end) {
                         ranks[(row - start) as usize] = convert(rank);
                     }
                 }
@@ -217,4 +216,13 @@ impl StoredColumn {
         };
         (column, stored_count == non_null_count)
     }
+}
+
+/// Iterates over the `entries` of a sparse column that are in `rows`.
+pub fn select_entries(
+    entries: &[(u32, u32)],
+    rows: Range<u32>,
+) -> impl Iterator<Item = (u32, u32)> {
+    let entries = &entries[entries.partition_point(|&(row, _)| row < rows.start)..];
+    entries.iter().copied().take_while(move |&(row, _)| row < rows.end)
 }

@@ -95,6 +95,10 @@ enable_features! {
         mask
     }
 
+    pub fn count_below(keys: &[u64; 16], limit: u64) -> u32 {
+        super::portable::count_below(keys, limit)
+    }
+
     pub fn compress_words(words: &Block<u32>, mask: u64, output: &mut Block<u32>) {
         let mut length = 0;
         for (index, &part) in words.as_chunks::<8>().0.iter().enumerate() {

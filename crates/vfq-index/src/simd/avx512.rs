@@ -10,7 +10,10 @@ use super::{
 };
 
 enable_features! {
-    ["avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "bmi1", "bmi2", "lzcnt", "popcnt"]
+    [
+        "avx512f", "avx512bw", "avx512dq", "avx512vl", "avx512vbmi", "avx512vpopcntdq",
+        "bmi1", "bmi2", "lzcnt", "popcnt"
+    ]
 
     pub fn vectorize<T>(function: impl FnOnce(Simd) -> T) -> T {
         function(Simd(InstructionSet::Avx512))
@@ -65,6 +68,12 @@ enable_features! {
             mask |= u64::from(matches) << (16 * index);
         }
         mask
+    }
+
+    pub fn count_below(keys: &[u64; 16], limit: u64) -> u32 {
+        let ([low, high], limit): ([__m512i; 2], _) = (cast(*keys), _mm512_set1_epi64(limit as i64));
+        let masks = [_mm512_cmplt_epu64_mask(low, limit), _mm512_cmplt_epu64_mask(high, limit)];
+        u16::from_le_bytes(masks).count_ones()
     }
 
     pub fn compress_words(words: &Block<u32>, mask: u64, output: &mut Block<u32>) {

@@ -116,6 +116,8 @@ impl Simd {
         fn match_byte(bytes: &Block<u8>, value: u8) -> u64;
         /// Returns a bit for each word, which is set if it is in `start..start + length`.
         fn match_range(words: &Block<u32>, start: u32, length: u32) -> u64;
+        /// Returns the number of `keys` below `limit`. They must be ascending.
+        fn count_below(keys: &[u64; 16], limit: u64) -> u32;
         /// Writes the words whose bits are set in `mask` to the start of `output`.
         fn compress_words(words: &Block<u32>, mask: u64, output: &mut Block<u32>);
     }

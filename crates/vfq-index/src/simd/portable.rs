@@ -49,6 +49,11 @@ pub fn match_range(words: &Block<u32>, start: u32, length: u32) -> u64 {
 }
 
 #[inline]
+pub fn count_below(keys: &[u64; 16], limit: u64) -> u32 {
+    keys.partition_point(|&key| key < limit) as u32
+}
+
+#[inline]
 pub fn compress_words(words: &Block<u32>, mut mask: u64, output: &mut Block<u32>) {
     for target in &mut output[..mask.count_ones() as usize] {
         *target = words[mask.trailing_zeros() as usize % 64];
