@@ -30,6 +30,7 @@ use vfq_core::aggregate::Aggregate;
 use vfq_core::batch_hash::ForestHasher;
 use vfq_core::hash::Hash;
 use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::GroupSummary;
 use vfq_core::scan::{GroupKey, GroupTotals, Scan, ScanError};
 use vfq_core::tree_format::{FormatError, KeySpace, MAX_PROOF_BYTES, Selector, TREE_HASH_KEY};
 use vfq_core::view::View;
@@ -212,7 +213,17 @@ impl ScanVerifier {
 
     /// Returns the totals of all valid proofs.
     pub fn finish(self) -> GroupTotals {
-        self.groups.finish()
+        self.into_groups().map(|(key, group)| (key, group.total)).collect()
+    }
+
+    /// Iterates over the groups, with the size of the largest contributions to each.
+    pub(crate) fn into_groups(self) -> impl Iterator<Item = (GroupKey, GroupSummary)> {
+        self.groups.into_groups()
+    }
+
+    /// Returns the greatest total count of any one valid proof.
+    pub(crate) fn max_owner_count(&self) -> u64 {
+        self.groups.max_owner_count
     }
 
     fn swap_hasher(&mut self) {
