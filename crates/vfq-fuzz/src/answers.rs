@@ -4,7 +4,7 @@ use vfq_client::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_answer_
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
 use vfq_core::testing::derive_key;
-use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
+use vfq_sql::{PlanOptions, parse_query, plan_query};
 use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
 
 use crate::Target;
@@ -16,7 +16,7 @@ use crate::trees::prove_scan;
 pub const SAVED_ANSWER: Target =
     Target { name: "saved_answer", build_seeds: build_answers, check_input: check_answer };
 
-/// Answers `sql` from the fixture's owners, or returns `None` if it needs a new view.
+/// Answers `sql` from the fixture's owners, or returns `None` if it needs a round.
 ///
 /// # Panics
 /// If the verifier rejects the planner's plan or an honest proof.
@@ -24,10 +24,11 @@ pub fn run_query(sql: &str) -> Result<Option<Answer>, String> {
     let Fixture { state, views, .. } = &*FIXTURE;
     let query =
         parse_query(sql, state.catalog().attributes()).map_err(|error| error.to_string())?;
-    let options =
-        PlanOptions { min_coverage: 1.0, standing_only: false, accept_incomplete_views: false };
-    let planned = plan_query(&query, state, &options).map_err(|error| error.to_string())?;
-    let Outcome::Ready(plan) = planned.outcome else { return Ok(None) };
+    let planned = plan_query(&query, state, &PlanOptions::default());
+    let plan = planned.map_err(|error| error.to_string())?.plan;
+    if plan.is_on_demand() {
+        return Ok(None);
+    }
 
     let statement = Statement::new(sql, plan);
     let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::default() };

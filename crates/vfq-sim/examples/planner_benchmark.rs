@@ -12,10 +12,10 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::bind_plan;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_core::testing::TestRegistry;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
-use vfq_sql::{Outcome, PlanOptions, parse_query, plan_query};
+use vfq_sql::{PlanOptions, parse_query, plan_query};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,12 +23,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const OWNER_COUNT: u32 = 4_000;
 const ATTRIBUTE_COUNT: u32 = 600;
 const QUERY_COUNT: u32 = 2_000;
-const OPTIONS: PlanOptions =
-    PlanOptions { min_coverage: 0.95, standing_only: false, accept_incomplete_views: false };
 
 fn main() -> Result<()> {
     let mut generator = StatementGenerator::new(Dataset::new(DatasetConfig::default())?, 1);
-    let registry = build_registry(&mut generator)?;
+    let registry = build_registry()?;
     let state = registry.state();
     println!("Mean times with {} views", state.catalog().views().len());
     for class in [QueryClass::Standard, QueryClass::CodeSet, QueryClass::Wide, QueryClass::Heavy] {
@@ -37,32 +35,21 @@ fn main() -> Result<()> {
             let sql = generator.generate_statement(class).sql;
             let query =
                 add_to_mean(&mut parsing, || parse_query(&sql, state.catalog().attributes()))?;
-            let planned = add_to_mean(&mut planning, || plan_query(&query, state, &OPTIONS))?;
-            if let Outcome::Ready(plan) = planned.outcome {
-                black_box(add_to_mean(&mut binding, || bind_plan(&query, &plan, state))?);
-            }
+            let planned = add_to_mean(&mut planning, || plan_query(&query, state, &PlanOptions::default()))?;
+            black_box(add_to_mean(&mut binding, || bind_plan(&query, &planned.plan, state))?);
         }
         println!("{class:?}: parse {parsing:.0?}, plan {planning:.0?}, bind {binding:.0?}");
     }
     Ok(())
 }
 
-/// Announces attributes, and declares the views of the generator's code sets.
-fn build_registry(generator: &mut StatementGenerator) -> Result<TestRegistry> {
+fn build_registry() -> Result<TestRegistry> {
     let mut registry = TestRegistry::with_catalog(OWNER_COUNT, CatalogSize::Full);
     for index in 0..ATTRIBUTE_COUNT {
         registry.announce_attribute(
             OwnerId(index),
             Attribute::new(&format!("flag_{index}"), ValueType::Boolean),
         )?;
-    }
-    publish_roots(&mut registry)?;
-    for _ in 0..QUERY_COUNT {
-        let sql = generator.generate_statement(QueryClass::CodeSet).sql;
-        let query = parse_query(&sql, registry.state().catalog().attributes())?;
-        for request in plan_query(&query, registry.state(), &OPTIONS)?.views_to_learn {
-            registry.submit_action(request.into(), &derive_key("steward", 0))?;
-        }
     }
     publish_roots(&mut registry)?;
     Ok(registry)

@@ -23,7 +23,7 @@ use vfq_core::testing::TestRegistry;
 use vfq_core::view::View;
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
-use vfq_sql::{Outcome, PlanOptions, describe_view, parse_query, plan_query};
+use vfq_sql::{PlanOptions, describe_view, parse_query, plan_query};
 use vfq_tree::ViewMap;
 use vfq_verify::proof::{ProofInput, ScanVerifier};
 
@@ -139,10 +139,8 @@ fn build_owner(data: &OwnerData, views: &[Arc<View>]) -> Result<(ViewMap, Vec<Vi
 /// Returns the scans of `sql`, or `None` if standing views do not serve it.
 fn plan_scans(sql: &str, state: &RegistryState) -> Result<Option<Vec<BoundScan>>> {
     let query = parse_query(sql, state.catalog().attributes())?;
-    let options =
-        PlanOptions { min_coverage: 1.0, standing_only: true, accept_incomplete_views: false };
-    match plan_query(&query, state, &options).map(|planned| planned.outcome) {
-        Ok(Outcome::Ready(plan)) => Ok(Some(bind_plan(&query, &plan, state)?.view_scans)),
+    match plan_query(&query, state, &PlanOptions { standing_only: true }) {
+        Ok(planned) => Ok(Some(bind_plan(&query, &planned.plan, state)?.view_scans)),
         _ => Ok(None),
     }
 }

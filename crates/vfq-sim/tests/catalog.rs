@@ -12,16 +12,16 @@ use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::rows::RowSource;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_core::testing::TestRegistry;
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
-use vfq_sql::{MAX_IMMEDIATE_BYTES, Outcome, PlanOptions, Planned, parse_query, plan_query};
+use vfq_sql::{PlanOptions, Planned, parse_query, plan_query};
 use vfq_tree::ViewMap;
 
 const SEED: u64 = 7;
 const NETWORK_OWNER_COUNT: f64 = 4_000.0;
-const OPTIONS: PlanOptions =
-    PlanOptions { min_coverage: 1.0, standing_only: false, accept_incomplete_views: false };
+const OPTIONS: PlanOptions = PlanOptions { standing_only: true };
+const MAX_SERVED_MEGABYTES: f64 = 80.0;
 
 /// Owners of one size, of which every third is a pharmacy.
 struct Network {
@@ -32,14 +32,12 @@ struct Network {
 /// Answer sizes of one class, in megabytes at network scale.
 #[derive(Debug)]
 struct Summary {
-    /// The share of the queries that need not wait for a view.
+    /// The share of the queries that standing views serve.
     served_share: f64,
     /// The mean of the served queries.
     mean: f64,
     /// The same mean if the planner always chose the best view.
     optimal_mean: f64,
-    /// The 50th and the 90th percentile of all queries.
-    percentiles: [f64; 2],
     /// The 5th, 50th and 95th percentile of the estimate divided by the size.
     estimate_ratios: [f64; 3],
 }
@@ -51,28 +49,23 @@ fn answers_and_views_stay_within_their_budgets() {
     let mut generator = StatementGenerator::new(dataset, SEED);
     let [standard, code_set, wide, heavy] = [
         (QueryClass::Standard, 500),
-        (QueryClass::CodeSet, 2_000),
+        (QueryClass::CodeSet, 100),
         (QueryClass::Wide, 1_000),
         (QueryClass::Heavy, 30),
     ]
     .map(|(class, count)| generate_queries(&mut generator, class, count));
 
-    network.measure_storage("standing views");
+    let total_megabytes = network.measure_storage("standing views");
     let initial = network.measure_class("standard", &standard);
     let heavy = network.measure_class("heavy", &heavy);
     let mixed = network.measure_class("wide", &wide);
-    network.measure_class("code sets at first use", &code_set[..100]);
-    network.learn_views(&code_set);
-    network.measure_storage("with the views of code sets");
-    network.learn_views(&wide);
-    let total_megabytes = network.measure_storage("with the views that wide queries need");
-    let learned = network.measure_class("code sets once learned", &code_set[..200]);
+    network.measure_class("code sets", &code_set);
     network.announce_attributes(500);
     let extended = network.measure_class("standard with 500 more attributes", &standard);
 
     assert!(total_megabytes < 15.0);
-    assert!(initial.mean < 2.0 && learned.percentiles[1] < 2.5 && heavy.mean < 25.0);
-    assert!([&initial, &learned, &heavy].iter().all(|class| class.served_share == 1.0));
+    assert!(initial.mean < 2.0 && heavy.mean < 25.0);
+    assert!([&initial, &heavy].iter().all(|class| class.served_share == 1.0));
     assert!(extended.mean < initial.mean * 1.1);
     assert!(mixed.served_share > 0.8 && mixed.mean < mixed.optimal_mean * 1.05);
     assert!(mixed.estimate_ratios[0] > 0.5 && mixed.estimate_ratios[2] < 2.0);
@@ -98,7 +91,7 @@ fn each_catalog_serves_its_share_of_wide_queries_within_its_budget() {
 }
 
 #[test]
-fn standard_queries_declare_no_view_at_any_owner_size() {
+fn standing_views_serve_standard_queries_at_any_owner_size() {
     let mut generator =
         StatementGenerator::new(Dataset::new(DatasetConfig::default()).unwrap(), SEED);
     let mut registry = TestRegistry::with_catalog(1, CatalogSize::Full);
@@ -107,13 +100,8 @@ fn standard_queries_declare_no_view_at_any_owner_size() {
         for _ in 0..2_000 {
             let sql = generator.generate_statement(QueryClass::Standard).sql;
             let query = parse_query(&sql, registry.state().catalog().attributes()).unwrap();
-            let planned = plan_query(&query, registry.state(), &OPTIONS).unwrap();
-            let learned_count =
-                planned.views_to_learn.len() + planned.views_to_learn_if_recurring.len();
-            assert!(
-                matches!(planned.outcome, Outcome::Ready(_)) && learned_count == 0,
-                "row_count {row_count}: {sql}: {planned:?}"
-            );
+            let planned = plan_query(&query, registry.state(), &PlanOptions::default()).unwrap();
+            assert!(!planned.plan.is_on_demand(), "row_count {row_count}: {sql}");
         }
     }
 }
@@ -147,18 +135,6 @@ impl Network {
         network
     }
 
-    fn learn_views(&mut self, queries: &[Query]) {
-        for query in queries {
-            let Planned { outcome, mut views_to_learn, .. } = self.plan_query(query);
-            if let Outcome::NeedsViews(requests) = outcome {
-                views_to_learn.extend(requests);
-            }
-            for request in views_to_learn {
-                self.registry.submit_action(request.into(), &derive_key("steward", 0)).unwrap();
-            }
-        }
-        self.build_views();
-    }
 
     fn announce_attributes(&mut self, count: usize) {
         for index in 0..count {
@@ -189,8 +165,8 @@ impl Network {
         }
     }
 
-    fn plan_query(&self, query: &Query) -> Planned {
-        plan_query(query, self.registry.state(), &OPTIONS).unwrap()
+    fn plan_query(&self, query: &Query) -> Option<Planned> {
+        plan_query(query, self.registry.state(), &OPTIONS).ok()
     }
 
     fn measure_storage(&self, label: &str) -> f64 {
@@ -208,13 +184,13 @@ impl Network {
     fn measure_class(&self, label: &str, queries: &[Query]) -> Summary {
         let (mut sizes, mut ratios, mut optimal_total) = (Vec::new(), Vec::new(), 0.0);
         for query in queries {
-            let Planned { outcome: Outcome::Ready(plan), estimated_bytes, .. } =
+            let Some(Planned { plan, estimated_bytes, .. }) =
                 self.plan_query(query)
             else {
                 continue;
             };
             let estimate = self.scale_to_network(estimated_bytes as usize);
-            if estimate * 1e6 <= MAX_IMMEDIATE_BYTES as f64 {
+            if estimate <= MAX_SERVED_MEGABYTES {
                 let size = self.measure_plan(query, &plan).unwrap();
                 let records = self.registry.state().catalog().views().par_iter();
                 let plans =
@@ -228,12 +204,10 @@ impl Network {
         }
         let served_count = sizes.len() as f64;
         let mean = sizes.iter().sum::<f64>() / served_count;
-        sizes.resize(queries.len(), f64::INFINITY);
         let summary = Summary {
             served_share: served_count / queries.len() as f64,
             mean,
             optimal_mean: optimal_total / served_count,
-            percentiles: compute_percentiles(sizes, [50, 90]),
             estimate_ratios: compute_percentiles(ratios, [5, 50, 95]),
         };
         println!("{label}: {summary:.3?}");

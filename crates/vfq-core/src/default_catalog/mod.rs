@@ -40,11 +40,11 @@ use crate::view::{Dimension, ViewDefinition};
 #[strum(serialize_all = "snake_case")]
 pub enum CatalogSize {
     /// Counts, sums, trends, cohorts and histograms of one code or category, and tables of codes.
+    #[default]
     Basic,
     /// Also the mixes of up to four attributes that fit 15 MB at a mean owner of a million rows.
     Compact,
     /// Also the mixes of up to four attributes that fit 50 MB at a mean owner of 3 million rows.
-    #[default]
     Full,
 }
 

@@ -8,13 +8,16 @@
 
 use vfq_core::cardinality::{estimate_cell_count, estimate_key_count};
 use vfq_core::root::VIEW_SLOT_COUNT;
+use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
 use vfq_core::schema::{Attribute, Domain};
-use vfq_core::state::{RegistryState, ViewRecord};
+use vfq_core::state::RegistryState;
 use vfq_core::view::{Dimension, View};
 
 use super::selectivity::{estimate_filter_share, estimate_key_share, estimate_row_share};
 
+/// The salt, the path and the signature of an on-demand result.
+const RESULT_OVERHEAD_BYTES: u64 = 200;
 /// A sibling hash with its split and count.
 const NODE_BYTES: f64 = 36.0;
 const NODE_BYTES_PER_MEASURE: f64 = 8.0;
@@ -60,9 +63,14 @@ struct TreeModel<'a> {
     measure_count: f64,
 }
 
-/// Estimates the bytes of one owner's proof of `scan` on the view of `record`.
-pub fn estimate_proof_bytes(record: &ViewRecord, scan: &Scan, state: &RegistryState) -> u64 {
-    CostModel::new(state).estimate_proof_bytes(&record.view, scan)
+/// Estimates the bytes of one owner's proof of `scan` on `view`.
+pub fn estimate_proof_bytes(view: &View, scan: &Scan, state: &RegistryState) -> u64 {
+    CostModel::new(state).estimate_proof_bytes(view, scan)
+}
+
+/// Estimates the bytes of one owner's on-demand result of `scan`.
+pub fn estimate_result_bytes(scan: &RowScan, state: &RegistryState) -> u64 {
+    CostModel::new(state).estimate_result_bytes(scan)
 }
 
 impl<'a> CostModel<'a> {
@@ -75,6 +83,10 @@ impl<'a> CostModel<'a> {
             slot_view_counts[usize::from(record.view.slot)] += 1;
         }
         Self { schema: state.catalog().attributes(), slot_view_counts, mean_row_count }
+    }
+
+    pub fn estimate_result_bytes(&self, scan: &RowScan) -> u64 {
+        RESULT_OVERHEAD_BYTES + scan.estimate_cost(self.schema, self.mean_row_count as u64).result_bytes
     }
 
     pub fn estimate_proof_bytes(&self, view: &View, scan: &Scan) -> u64 {

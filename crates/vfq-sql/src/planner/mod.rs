@@ -1,71 +1,50 @@
-//! Chooses the view for each part of a query.
+//! Chooses between standing views and on-demand results.
 //!
 //! The choice is a function of the query, the options and the registry state alone, so neither an
-//! owner nor a coordinator can steer two analysts to different views.
+//! owner nor a coordinator can steer two analysts to different plans.
 
-mod candidates;
 mod cost;
-mod on_demand;
 mod selectivity;
+mod view_choice;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
+use vfq_core::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
 use vfq_core::disclosure::DisclosureError;
-use vfq_core::ids::AttributeId;
-use vfq_core::plan::{Decomposition, Plan, PlanError, Quantity, Subquery};
+use vfq_core::plan::{Decomposition, Plan, PlanError, bind_plan};
 use vfq_core::query::Query;
-use vfq_core::state::{RegistryState, ViewKind};
+use vfq_core::schema::Attribute;
+use vfq_core::state::RegistryState;
 use vfq_core::tree_format::MAX_PROOF_BYTES;
-use vfq_core::view::{MAX_MEASURES, View, ViewError};
+use vfq_core::view::ViewDefinition;
 
-use self::candidates::{Candidate, CandidateSearch, Candidates};
 use self::cost::CostModel;
-pub use self::cost::estimate_proof_bytes;
-pub use self::on_demand::ViewRequest;
-use self::on_demand::{Design, Designer};
+pub use self::cost::{estimate_proof_bytes, estimate_result_bytes};
+use self::selectivity::estimate_filter_share;
+use self::view_choice::{build_minimal_view, choose_views};
 use crate::describe_view;
 
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
-/// Above this estimate, waiting for a view with much smaller proofs is faster than downloading.
-pub const MAX_IMMEDIATE_BYTES: u64 = 80_000_000;
-/// The same for one owner. The margin below the proof limit allows for owners larger than the mean.
-const MAX_IMMEDIATE_PROOF_BYTES: u64 = MAX_PROOF_BYTES as u64 / 16;
-/// A declaration makes every owner scan its rows, which is not worthwhile for a smaller proof.
-const MIN_IMPROVABLE_PROOF_BYTES: u64 = 1_400;
+/// A round takes about as long as this download, so tree proofs may be larger by this much in all,
+const ROUND_DELAY_BYTES: u64 = 1_250_000;
+/// and by this much for one owner, whose uplink is slower.
+const ROUND_DELAY_OWNER_BYTES: u64 = 32_000;
 
 /// The analyst's choices that affect planning.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PlanOptions {
-    /// The coverage threshold, which decides when enough owners have a new view.
-    pub min_coverage: f64,
-    /// Never use or request an on-demand view.
+    /// Read standing views or fail, even if some owners have not built them.
     pub standing_only: bool,
-    /// Use any view in the catalog instead of waiting, even if too few owners have it.
-    pub accept_incomplete_views: bool,
 }
 
 /// The result of planning.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Planned {
-    /// What to do for this query.
-    pub outcome: Outcome,
-    /// The estimated size of all proofs, once any required views exist.
+    /// The plan.
+    pub plan: Plan,
+    /// The estimated size of all contributions.
     pub estimated_bytes: u64,
-    /// The views of the query's code set, if they are not in the catalog and would help much.
-    pub views_to_learn: Vec<ViewRequest>,
-    /// Other such views, which pay off only if queries of this shape recur.
-    pub views_to_learn_if_recurring: Vec<ViewRequest>,
-}
-
-/// Whether a query can run now.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Outcome {
-    /// It can, with this plan.
-    Ready(Plan),
-    /// These views must be declared, unless they already are, and built. Then plan again.
-    NeedsViews(Vec<ViewRequest>),
+    /// The estimated size of the largest contribution of one owner to one scan.
+    max_contribution_bytes: u64,
 }
 
 /// The reason that a valid statement is not answered.
@@ -77,9 +56,6 @@ pub enum PlanningError {
     /// The query is finer than owners disclose.
     #[error(transparent)]
     Disclosure(#[from] DisclosureError),
-    /// No valid view serves the query.
-    #[error(transparent)]
-    View(#[from] ViewError),
     /// Only the view with this description would serve the query.
     #[error("no standing view serves the query; it needs the view `{0}`")]
     NoStandingView(String),
@@ -89,199 +65,65 @@ pub enum PlanningError {
          in all and {MAX_PROOF_BYTES} for one owner: use fewer or coarser groups"
     )]
     TooLarge {
-        /// The estimated size of all proofs.
+        /// The estimated size of all contributions.
         estimated_bytes: u64,
     },
 }
 
-/// The view for one subquery.
-struct Choice {
-    view: Arc<View>,
-    /// The bytes that the subquery adds to one owner's proofs.
-    proof_bytes: u64,
-    is_built: bool,
-}
-
-struct Planner<'a> {
-    state: &'a RegistryState,
-    options: &'a PlanOptions,
-    decomposition: &'a Decomposition,
-    attributes: &'a BTreeSet<AttributeId>,
-    costs: &'a CostModel<'a>,
-    /// One for each subquery planned so far.
-    choices: Vec<Choice>,
-    views_to_learn: Vec<ViewRequest>,
-    views_to_learn_if_recurring: Vec<ViewRequest>,
-}
-
-/// Chooses the views with the smallest estimated answer among those that owners have built.
+/// Chooses standing views if they serve `query` and are expected to be faster than a round.
 pub fn plan_query(
     query: &Query,
     state: &RegistryState,
     options: &PlanOptions,
 ) -> Result<Planned, PlanningError> {
-    let (catalog, decomposition) = (state.catalog(), &Decomposition::new(query, state)?);
-    let mut planner = Planner {
-        state,
-        options,
-        decomposition,
-        attributes: &query.list_attributes(),
-        costs: &CostModel::new(state),
-        choices: Vec::new(),
-        views_to_learn: Vec::new(),
-        views_to_learn_if_recurring: Vec::new(),
-    };
-    let (mut estimated_bytes, mut required_views) = (0, Vec::new());
+    let (catalog, decomposition) = (state.catalog(), Decomposition::new(query, state)?);
+    let (schema, costs) = (catalog.attributes(), CostModel::new(state));
     for subquery in &decomposition.subqueries {
-        let choice = planner.choose_view(subquery)?;
-        estimated_bytes += choice.proof_bytes * planner.count_targets(subquery);
-        if estimated_bytes > MAX_ANSWER_BYTES || choice.proof_bytes > MAX_PROOF_BYTES as u64 {
-            return Err(PlanningError::TooLarge { estimated_bytes });
-        }
-        if !choice.is_built {
-            let request = ViewRequest::new(choice.view.definition.clone(), catalog.attributes());
-            extend_distinct(&mut required_views, [request]);
-        }
-        planner.choices.push(choice);
+        catalog.limits().disclosure.check_scan(&subquery.build_row_scan(), schema)?;
     }
-
-    let Planner { choices, mut views_to_learn, mut views_to_learn_if_recurring, .. } = planner;
-    let is_new = |request: &ViewRequest| {
-        !required_views.contains(request) && catalog.find_view(&request.definition).is_none()
-    };
-    views_to_learn.retain(is_new);
-    views_to_learn_if_recurring.retain(is_new);
-    let outcome = if required_views.is_empty() {
-        Outcome::Ready(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()))
+    let standing = choose_views(query, &decomposition, state, &costs, options).map(|choices| {
+        let sizes = decomposition.subqueries.iter().zip(&choices).map(|(subquery, choice)| {
+            (choice.proof_bytes, decomposition.owner_classes[subquery.owner_class].len())
+        });
+        Planned::new(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()), sizes)
+    });
+    let planned = if options.standing_only {
+        standing.map_err(|subquery| {
+            let definition = build_minimal_view(subquery, &decomposition);
+            PlanningError::NoStandingView(describe_view(&definition, schema))
+        })?
     } else {
-        Outcome::NeedsViews(required_views)
+        let scans = bind_plan(query, &Plan::OnDemand, state)?.row_scans.into_iter();
+        let sizes = scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len()));
+        let on_demand = Planned::new(Plan::OnDemand, sizes);
+        standing.ok().filter(|standing| standing.is_faster_than(&on_demand)).unwrap_or(on_demand)
     };
-    Ok(Planned { outcome, estimated_bytes, views_to_learn, views_to_learn_if_recurring })
+    let Planned { estimated_bytes, max_contribution_bytes, .. } = planned;
+    if estimated_bytes > MAX_ANSWER_BYTES || max_contribution_bytes > MAX_PROOF_BYTES as u64 {
+        return Err(PlanningError::TooLarge { estimated_bytes });
+    }
+    Ok(planned)
 }
 
-impl Choice {
-    fn new(Candidate { record, proof_bytes }: Candidate, is_built: bool) -> Self {
-        Self { view: record.view.clone(), proof_bytes, is_built }
-    }
+/// Estimates the cells of a view at a typical owner. Every attribute must be in `schema`.
+pub fn estimate_view_cells(definition: &ViewDefinition, schema: &[Attribute]) -> u64 {
+    let row_count = REFERENCE_ROW_COUNT * estimate_filter_share(&definition.filter, schema);
+    estimate_cell_count(&definition.dimensions, schema, row_count).ceil() as u64
 }
 
-impl Planner<'_> {
-    fn choose_view(&mut self, subquery: &Subquery) -> Result<Choice, PlanningError> {
-        if let Some(choice) = self.find_shared_scan(subquery) {
-            return Ok(choice);
+impl Planned {
+    /// Each item of `sizes` is the size of one owner's contribution to a scan, and its owner count.
+    fn new(plan: Plan, sizes: impl Iterator<Item = (u64, usize)>) -> Self {
+        let mut planned = Self { plan, estimated_bytes: 0, max_contribution_bytes: 0 };
+        for (size_bytes, owner_count) in sizes {
+            planned.estimated_bytes += size_bytes * owner_count as u64;
+            planned.max_contribution_bytes = planned.max_contribution_bytes.max(size_bytes);
         }
-        let Self { state, options, costs, attributes, decomposition, .. } = *self;
-        let (catalog, measures) = (state.catalog(), &self.select_measures(subquery));
-        let designer = Designer { subquery, measures, catalog, costs };
-        let minimal_definition = designer.build_minimal_definition();
-        catalog.limits().disclosure.check(&minimal_definition, catalog.attributes())?;
-
-        let targets = &decomposition.owner_classes[subquery.owner_class];
-        let search = CandidateSearch { state, options, costs, attributes, targets };
-        let Candidates { complete, sufficient, incomplete } =
-            search.find_candidates(subquery, measures);
-        let can_wait = !options.standing_only && !options.accept_incomplete_views;
-        // A newer view replaces an older one only once that costs no coverage, unless the older
-        // one is too large to download.
-        let max_total_bytes =
-            if options.standing_only { MAX_ANSWER_BYTES } else { MAX_IMMEDIATE_BYTES };
-        let max_proof_bytes = MAX_IMMEDIATE_PROOF_BYTES.min(max_total_bytes / targets.len() as u64);
-        let usable = [complete, sufficient, incomplete.filter(|_| !can_wait)].into_iter().flatten();
-        let current = usable.clone().find(|candidate| candidate.proof_bytes <= max_proof_bytes);
-        let current = current.or_else(|| usable.min_by_key(|candidate| candidate.proof_bytes));
-
-        if !options.standing_only
-            && let Some(design) = self.propose_views(&designer, current)?
-            && current.is_none_or(|current| can_wait && current.proof_bytes > max_proof_bytes)
-        {
-            return Ok(match incomplete {
-                Some(pending) if !is_much_smaller(design.proof_bytes, pending.proof_bytes) => {
-                    Choice::new(pending, false)
-                }
-                _ => Choice { view: design.view, proof_bytes: design.proof_bytes, is_built: false },
-            });
-        }
-        current.map(|candidate| Choice::new(candidate, true)).ok_or_else(|| {
-            PlanningError::NoStandingView(describe_view(&minimal_definition, catalog.attributes()))
-        })
+        planned
     }
 
-    /// Returns an earlier choice whose scan also yields the quantity of `subquery`.
-    fn find_shared_scan(&self, subquery: &Subquery) -> Option<Choice> {
-        let mut earlier = self.decomposition.subqueries.iter().zip(&self.choices);
-        let (_, choice) = earlier.find(|(other, choice)| {
-            is_sibling(other, subquery) && subquery.quantity.is_held_by(&choice.view)
-        })?;
-        Some(Choice { view: choice.view.clone(), proof_bytes: 0, is_built: choice.is_built })
-    }
-
-    /// Returns a view with much smaller proofs than `current`, and records what to learn.
-    fn propose_views(
-        &mut self,
-        designer: &Designer,
-        current: Option<Candidate>,
-    ) -> Result<Option<Design>, PlanningError> {
-        let current_bytes = current.map_or(u64::MAX, |current| current.proof_bytes);
-        // Even if this query on a code list is cheap, a trend or a cohort on it would not be.
-        let is_new_code_list = current
-            .is_some_and(|current| current.record.kind == ViewKind::Standing)
-            && designer.has_code_list();
-        if current_bytes < MIN_IMPROVABLE_PROOF_BYTES && !is_new_code_list {
-            return Ok(None);
-        }
-        let is_worthwhile = |design: &Design| is_much_smaller(design.proof_bytes, current_bytes);
-        if let Some((design, requests)) = designer.design_code_set_views() {
-            if is_new_code_list || is_worthwhile(&design) {
-                extend_distinct(&mut self.views_to_learn, requests);
-            }
-            return Ok(Some(design).filter(is_worthwhile));
-        }
-        let design = Some(designer.design_small_view()?).filter(is_worthwhile);
-        Ok(design.inspect(|design| {
-            let shape = designer.list_shape_designs().find(is_worthwhile);
-            let request = shape.map_or_else(|| design.request.clone(), |shape| shape.request);
-            extend_distinct(&mut self.views_to_learn_if_recurring, [request]);
-        }))
-    }
-
-    /// Returns the measures of a new view for `subquery`, so that one view serves its siblings too.
-    fn select_measures(&self, subquery: &Subquery) -> Vec<AttributeId> {
-        let siblings = self.decomposition.subqueries.iter();
-        let siblings = siblings.filter(|other| is_sibling(other, subquery));
-        let measures: Vec<_> = siblings
-            .filter_map(
-                |other| if let Quantity::Measure(id) = other.quantity { Some(id) } else { None },
-            )
-            .collect();
-        let mut chunks = measures.chunks(MAX_MEASURES);
-        let chunk = match subquery.quantity {
-            Quantity::Measure(id) => chunks.find(|chunk| chunk.contains(&id)),
-            Quantity::Values(_) | Quantity::Rows => chunks.next(),
-        };
-        chunk.unwrap_or_default().to_vec()
-    }
-
-    fn count_targets(&self, subquery: &Subquery) -> u64 {
-        self.decomposition.owner_classes[subquery.owner_class].len() as u64
-    }
-}
-
-/// Returns whether two subqueries total the same rows, so that one scan can serve both.
-fn is_sibling(left: &Subquery, right: &Subquery) -> bool {
-    left.owner_class == right.owner_class && left.filter == right.filter
-}
-
-fn is_much_smaller(proof_bytes: u64, current_bytes: u64) -> bool {
-    current_bytes >= MIN_IMPROVABLE_PROOF_BYTES.max(2 * proof_bytes)
-}
-
-fn extend_distinct(
-    requests: &mut Vec<ViewRequest>,
-    additions: impl IntoIterator<Item = ViewRequest>,
-) {
-    for request in additions {
-        if !requests.contains(&request) {
-            requests.push(request);
-        }
+    fn is_faster_than(&self, on_demand: &Self) -> bool {
+        self.estimated_bytes <= on_demand.estimated_bytes + ROUND_DELAY_BYTES
+            && self.max_contribution_bytes <= on_demand.max_contribution_bytes + ROUND_DELAY_OWNER_BYTES
     }
 }

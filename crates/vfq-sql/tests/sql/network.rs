@@ -2,15 +2,17 @@
 
 use std::ops::Range;
 
-use vfq_core::entry::{Action, Limits};
+use vfq_core::entry::Action;
+use vfq_core::default_catalog::SHARED_SLOT;
+use vfq_core::state::StandingView;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::Attribute;
-use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_sql::{
-    Outcome, PlanOptions, Planned, PlanningError, ViewRequest, parse_query, parse_view, plan_query,
+    PlanOptions, Planned, PlanningError, estimate_view_cells, parse_query, parse_view, plan_query,
 };
 
 pub struct Network {
@@ -20,18 +22,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(owner_count: u32) -> Self {
-        Self::with_limits(owner_count, Limits::default())
-    }
-
-    pub fn with_limits(owner_count: u32, limits: Limits) -> Self {
-        let mut genesis = build_genesis(owner_count);
-        genesis.limits = limits;
-        let options = PlanOptions {
-            min_coverage: 0.95,
-            standing_only: false,
-            accept_incomplete_views: false,
-        };
-        let mut network = Self { registry: TestRegistry::from_genesis(genesis), options };
+        let mut network = Self { registry: TestRegistry::new(owner_count), options: PlanOptions::default() };
         network.publish_roots(0..owner_count);
         network
     }
@@ -47,15 +38,14 @@ impl Network {
         self.registry.state().catalog().attributes()
     }
 
-    pub fn declare_request(&mut self, request: ViewRequest) -> ViewId {
-        let id = ViewId(self.registry.state().catalog().view_count());
-        self.registry.submit_action(Action::from(request), &derive_key("steward", 0)).unwrap();
-        id
-    }
 
     pub fn declare_view(&mut self, clauses: &str) -> ViewId {
         let definition = parse_view(&format_count(clauses), self.schema()).unwrap();
-        self.declare_request(ViewRequest::new(definition, self.schema()))
+        let id = ViewId(self.registry.state().catalog().view_count());
+        let estimated_cell_count = estimate_view_cells(&definition, self.schema());
+        let view = StandingView { definition, slot: SHARED_SLOT, estimated_cell_count };
+        self.registry.submit_action(Action::DeclareStandingView(view), &derive_key("steward", 0)).unwrap();
+        id
     }
 
     pub fn parse_query(&self, sql: &str) -> Query {
@@ -66,21 +56,14 @@ impl Network {
         plan_query(&self.parse_query(sql), self.registry.state(), &self.options)
     }
 
-    /// Returns the distinct views that `sql` reads, or `None` if it has to wait.
+    /// Returns the distinct views that `sql` reads, or `None` if it needs a round.
     pub fn list_planned_views(&self, sql: &str) -> Option<Vec<ViewId>> {
-        let Outcome::Ready(plan) = self.plan_query(sql).unwrap().outcome else { return None };
+        let plan = Some(self.plan_query(sql).unwrap().plan).filter(|plan| !plan.is_on_demand())?;
         let mut views = plan.views().to_vec();
         views.dedup();
         Some(views)
     }
 
-    #[track_caller]
-    pub fn list_required_views(&self, sql: &str) -> Vec<ViewRequest> {
-        match self.plan_query(sql).unwrap().outcome {
-            Outcome::NeedsViews(requests) => requests,
-            Outcome::Ready(plan) => panic!("{sql} needs no view: {plan:?}"),
-        }
-    }
 }
 
 pub fn format_count(clauses: &str) -> String {

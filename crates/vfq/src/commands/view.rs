@@ -10,7 +10,7 @@ use vfq_core::default_catalog::SHARED_SLOT;
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
 use vfq_core::state::{ATTRIBUTE_VIEW_SLOT, Rejection, StandingView};
-use vfq_sql::{ViewRequest, describe_view, parse_view};
+use vfq_sql::{describe_view, estimate_view_cells, parse_view};
 
 use super::listing::ListingCommand;
 use super::session::open_session;
@@ -30,14 +30,11 @@ pub enum ViewCommand {
 
 #[derive(clap::Args)]
 pub struct CreateArguments {
-    /// The steward's configuration, or an analyst's with --on-demand
+    /// The steward's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Declare a view that expires when unused, instead of a standing view
-    #[arg(long)]
-    on_demand: bool,
     /// The slot in owner roots. Sharing a slot lengthens the proofs of all its views
-    #[arg(long, default_value_t = SHARED_SLOT, conflicts_with = "on_demand")]
+    #[arg(long, default_value_t = SHARED_SLOT)]
     #[arg(value_parser = clap::value_parser!(u8).range(..i64::from(ATTRIBUTE_VIEW_SLOT)))]
     slot: u8,
     /// The view as a SELECT. Start GROUP BY with the columns that queries fix to one value
@@ -81,21 +78,16 @@ fn list_views(listing: &ListingCommand) -> CommandResult {
 }
 
 async fn create_view(
-    CreateArguments { config, on_demand, slot, sql }: CreateArguments,
+    CreateArguments { config, slot, sql }: CreateArguments,
 ) -> CommandResult {
     let session = open_session(&config, None).await?;
     let state = session.state();
     let schema = state.catalog().attributes();
     let definition = parse_view(&sql, schema)
         .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;
-    let request = ViewRequest::new(definition.clone(), schema);
-    let action = match request {
-        _ if on_demand => request.into(),
-        ViewRequest { definition, estimated_cell_count } => {
-            Action::DeclareStandingView(StandingView { definition, slot, estimated_cell_count })
-        }
-    };
-    submit_change(&session, action).await?;
+    let estimated_cell_count = estimate_view_cells(&definition, schema);
+    let view = StandingView { definition: definition.clone(), slot, estimated_cell_count };
+    submit_change(&session, Action::DeclareStandingView(view)).await?;
     let state = session.sync().await?;
     let record = state.catalog().find_view(&definition).context("the view was removed again")?;
     writeln!(
@@ -116,7 +108,7 @@ async fn retire_view(RetireArguments { config, view_id }: RetireArguments) -> Co
 async fn submit_change(session: &Session, action: Action) -> CommandResult {
     session.submit_action(action).await.map(drop).map_err(|error| match error {
         QueryError::Rejected(Rejection::Unauthorized(_)) => {
-            anyhow!("only the steward can retire a view, or declare one without --on-demand").into()
+            anyhow!("only the steward can declare or retire a view").into()
         }
         QueryError::Rejected(
             Rejection::Disclosure(_) | Rejection::Malformed(_) | Rejection::UnknownView(_),
