@@ -188,7 +188,7 @@ impl ClusterDirectory {
         let steward_key = self.generate_key("steward")?;
         let origin = format!("vfq.invalid/{:016x}", rand::random::<u64>());
         let network = Network::create(&origin, &steward_key, &rows, |genesis| {
-            genesis.views = build_default_views(settings.get_catalog_size());
+            genesis.views = build_default_views(settings.catalog.unwrap_or_default());
             genesis.limits = settings.limits;
         })?;
         network.write(&self.path.join(NETWORK_FILE), &steward_key)?;

@@ -13,8 +13,6 @@ use crate::data::DatasetConfig;
 pub const OWNER_REGIONS: [&str; 4] = ["northeast", "midwest", "south", "west"];
 /// The most simulated owners in one process, which keeps it within common open file limits.
 const MAX_OWNERS_PER_PROCESS: u32 = 500;
-/// The mean row count from which simulated owners get the catalog of a real network.
-const MIN_FULL_CATALOG_ROW_COUNT: u64 = 2_000_000;
 
 /// The settings that are fixed when a cluster is created.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -33,7 +31,7 @@ pub struct ClusterSettings {
     pub is_instrumented: bool,
     /// The simulated owners' rows.
     pub dataset: DatasetConfig,
-    /// The network's standing views, or `None` to choose by the owners' size.
+    /// The network's standing views, or `None` for the default.
     pub catalog: Option<CatalogSize>,
     /// The network's quotas.
     pub limits: Limits,
@@ -119,13 +117,6 @@ impl ClusterSettings {
         }
     }
 
-    /// Returns the size of the network's catalog.
-    pub fn get_catalog_size(&self) -> CatalogSize {
-        self.catalog.unwrap_or(match self.dataset.min_rows.midpoint(self.dataset.max_rows) {
-            MIN_FULL_CATALOG_ROW_COUNT.. => CatalogSize::Full,
-            _ => CatalogSize::Compact,
-        })
-    }
 
     /// Checks that every count is in range.
     pub fn validate(&self) -> anyhow::Result<()> {

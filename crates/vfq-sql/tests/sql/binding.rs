@@ -7,7 +7,6 @@ use vfq_core::level::Level;
 use vfq_core::plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
 use vfq_core::query::{Query, Term};
 use vfq_core::testing::derive_key;
-use vfq_sql::Outcome;
 
 use crate::network::{Network, format_count};
 
@@ -113,9 +112,7 @@ fn only_conditions_on_owner_columns_select_owners() {
         ("owner_id = 1 AND owner_id = 2", &[]),
     ] {
         let sql = format_count(&format!("WHERE {condition}"));
-        let Outcome::Ready(plan) = network.plan_query(&sql).unwrap().outcome else {
-            panic!("{condition} needs a new view");
-        };
+        let plan = network.plan_query(&sql).unwrap().plan;
         let bound = bind_plan(&network.parse_query(&sql), &plan, network.registry.state()).unwrap();
         let selected = Vec::from_iter(bound.selected_owners.iter().map(|owner| owner.0));
         assert_eq!(selected, expected, "{condition}");

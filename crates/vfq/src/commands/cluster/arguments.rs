@@ -40,8 +40,7 @@ pub struct NetworkArguments {
     /// Drug codes to draw from: CSV with the header code,weight
     #[arg(long, value_name = "FILE")]
     drug_codes: Option<PathBuf>,
-    /// The standing views: basic, compact or full [default: full for a mean of 2 million rows or
-    /// more, otherwise compact]
+    /// The standing views: basic, compact or full [default: basic]
     #[arg(long, value_name = "SIZE")]
     catalog: Option<CatalogSize>,
     /// The network's quotas, as TOML
