@@ -72,7 +72,7 @@ def is_paused(pid):
 
 
 def build_unserved_sql(category):
-    """Returns a statement that needs its own on-demand view for each diagnosis `category`."""
+    """Returns a statement that no standing view serves."""
     return (
         f"SELECT COUNT(*) FROM records WHERE diagnosis_code LIKE '{category}%' AND sex = 'F' "
         "AND payer = 'medicare' AND care_setting = 'inpatient' AND days_supply > 3 "

@@ -12,6 +12,7 @@ from harness import (
     MARKUP,
     OFFLINE_ID,
     QUOTED_TEXT,
+    TIMEOUT_SECONDS,
     build_unserved_sql,
     start_proxy,
 )
@@ -96,7 +97,7 @@ def test_refusal_shows_the_excluded_owners_and_no_rows(page):
     assert page.get_by_role("table", name="Result").count() == 0
     page.get_by_label("Minimum coverage").fill("95.8")
     run_query(page, BY_SEX)
-    expect(page.locator(".badge:visible")).to_have_text("Verified")
+    expect(page.locator(".badge:visible")).to_have_text("Committed")
     run_query(page, "SELECT COUNT(ward) FROM records")
     expect(page.get_by_role("alert")).to_contain_text("select Holders only")
 
@@ -138,28 +139,40 @@ def test_scrolls_to_a_missing_comma_in_a_long_list(page):
 
 
 def test_shows_progress_times_out_and_cancels(page, cluster):
-    sql = build_unserved_sql("J45")
+    run_query(page, build_unserved_sql("J45"))
+    expect(page.locator(".badge:visible")).to_have_text("Committed")
     with cluster.pause_processes("clinic"):
-        run_query(page, sql)
-        expect(page.get_by_role("status")).to_contain_text("Building an on-demand view")
+        page.get_by_role("button", name="Save answer").click()
+        expect(page.get_by_role("status")).to_contain_text("Waiting for row proofs")
         page.get_by_role("button", name="Cancel").click()
         expect(page.get_by_role("status")).to_be_hidden()
-        page.get_by_label("Timeout").fill("3")
-        run_query(page, sql)
-        expect(page.get_by_role("alert")).to_contain_text("Stopped after 3 s. The last step was: ")
+        page.get_by_label("Timeout").fill("1")
+        page.get_by_role("button", name="Save answer").click()
+        expect(page.get_by_role("alert")).to_contain_text(
+            "Stopped after 1 s. The last step was: Waiting for row proofs"
+        )
+
+
+def test_labels_only_a_proved_answer_as_verified(page):
+    run_query(page, BY_SEX)
+    expect(page.locator(".badge:visible")).to_have_text("Committed")
+    page.get_by_label("Prove every owner").check()
+    run_query(page, BY_SEX)
+    expect(page.locator(".badge:visible")).to_have_text("Verified")
 
 
 def test_saves_the_answer_shown_after_the_network_has_changed(page, cluster):
-    # A repeated query is the one that has had the fewest checks.
-    for _ in range(2):
-        run_query(page, build_unserved_sql("J44"))
-        total = page.locator(".totals dd").text_content()
+    run_query(page, build_unserved_sql("J44"))
+    total = page.locator(".totals dd").text_content()
     summary = page.locator(".statement details").text_content()
-    # Without this owner, another run of the query could only be refused.
     with cluster.pause_processes("clinic"):
-        path = download_file(page, "Save answer")
+        page.get_by_role("button", name="Save answer").click()
+        expect(page.get_by_role("alert")).to_contain_text(
+            "owner 22 gave no row proof", timeout=TIMEOUT_SECONDS * 1000
+        )
+    path = download_file(page, "Save answer")
     saved = json.loads(cluster.verify_answer(path, "json"))
-    assert saved["rows"] == [[int(total)]]
+    assert (saved["rows"], saved["assurance"]) == ([[int(total)]], "proved")
     assert saved["checkpoint"]["root"] in summary
     expect(page.get_by_role("note")).to_contain_text("never masked")
 
@@ -230,14 +243,14 @@ def test_answer_that_cannot_be_masked_leaves_the_page(browser, cluster):
 def test_answer_loses_its_status_while_the_query_differs(page):
     run_query(page, BY_SEX)
     badge = page.locator(".badge:visible")
-    expect(badge).to_have_text("Verified")
-    expect(page.get_by_text("Verified ·")).to_be_visible()
+    expect(badge).to_have_text("Committed")
+    expect(page.get_by_text("Committed ·")).to_be_visible()
     page.get_by_label("SQL").press("x")
-    expect(page.get_by_text("Verified").locator("visible=true")).to_have_count(0)
+    expect(page.get_by_text("Committed").locator("visible=true")).to_have_count(0)
     expect(badge).to_contain_text("Earlier query")
     expect(page.locator(".statement > pre:visible")).to_have_text(BY_SEX)
     page.get_by_label("SQL").press("Backspace")
-    expect(badge).to_have_text("Verified")
+    expect(badge).to_have_text("Committed")
     page.get_by_label("Minimum coverage").fill("100")
     expect(badge).to_contain_text("Earlier query")
 

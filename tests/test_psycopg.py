@@ -179,13 +179,15 @@ def test_negotiates_down_from_a_newer_protocol(proxy):
         assert "vfq" in connection.execute("SELECT version()").fetchone()[0]
 
 
-def test_reports_progress_as_notices(connection, cluster):
+def test_reports_progress_and_assurance_as_notices(connection):
     notices = []
-    with cluster.pause_processes("clinic") as resume:
-        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-        connection.add_notice_handler(lambda _: resume())
-        connection.execute(build_unserved_sql("I10"))
-    assert notices[0].startswith("Building an on-demand view")
+    connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    connection.execute(f"SET vfq.max_unproved_share = 0.5; {build_unserved_sql('I10')}")
+    assert notices[-1].startswith("committed at checkpoint")
+    assert "add up to 50% or 25 records" in notices[-1]
+    notices.clear()
+    connection.execute(f"SET vfq.cross_check = on; {build_unserved_sql('I10')}")
+    assert notices[0].startswith("Waiting for row proofs")
     assert notices[-1].startswith("verified at checkpoint")
 
 

@@ -71,7 +71,9 @@ def test_keeps_columns_with_one_name_apart(session):
 def test_group_shares_a_checkpoint_and_verifies_offline(session, cluster, tmp_path):
     count = "SELECT COUNT(age) FROM records"
     answers = session.query_group(
-        [f"{count} WHERE age < $age", f"{count} WHERE age >= $age", count], {"age": 60}
+        [f"{count} WHERE age < $age", f"{count} WHERE age >= $age", count],
+        {"age": 60},
+        cross_check=True,
     )
     younger, older, total = (answer.to_scalar() for answer in answers)
     assert younger > 0 and younger + older == total
@@ -79,11 +81,15 @@ def test_group_shares_a_checkpoint_and_verifies_offline(session, cluster, tmp_pa
 
     path = tmp_path / "answer.vfq"
     answers[0].save(path)
+    assert [answer.rows for answer in vfq.verify(path, cluster.trust)] == [answers[0].rows]
+    assert b"age >= 60" not in path.read_bytes()
+    answers[0].save(path, include_group=True)
     assert path.stat().st_mode & 0o077 == 0
     verified = vfq.verify(path, cluster.trust, session=session)
     assert [answer.rows for answer in verified] == [answer.rows for answer in answers]
     expected = json.loads(cluster.verify_answer(path, "json"))[1]
-    assert json.loads(answers[1].to_json()) | {"stats": None} == expected | {"stats": None}
+    ignored = {"stats": None, "saved_by": None}
+    assert json.loads(answers[1].to_json()) | ignored == expected | ignored
 
     path.write_bytes(path.read_bytes().replace(b"age < 60", b"age < 70"))
     with pytest.raises(vfq.VerificationError):
@@ -172,16 +178,24 @@ def test_lists_attributes_and_owners(session):
     ]
 
 
-def test_reports_progress_and_saves_only_a_cross_checked_answer(session, cluster, tmp_path):
-    sql, updates = build_unserved_sql("E11"), []
-    with cluster.pause_processes("clinic") as resume:
-        session.query(sql, on_progress=lambda progress: (updates.append(progress), resume()))
-    assert "Building an on-demand view" in str(updates[0]) and updates[0].fraction < 1
+def test_saving_proves_the_answer_that_was_seen_even_after_close(cluster, tmp_path):
+    path, updates = tmp_path / "answer.vfq", []
+    with vfq.connect(cluster.config) as session:
+        answer = session.query(build_unserved_sql("E11"), max_unproved_share=0.5)
+    assert (answer.basis, answer.assurance) == ("on_demand_bounded", "committed")
+    with (
+        cluster.pause_processes("clinic"),
+        pytest.raises(vfq.UnavailableError, match="owner 22 gave no row proof"),
+    ):
+        answer.save(path)
+    assert not path.exists()
 
-    with pytest.raises(vfq.UsageError, match="cross_check=True"):
-        session.query(sql).save(tmp_path / "answer.vfq")
-    session.query(sql, cross_check=True).save(tmp_path / "answer.vfq")
-    assert vfq.verify(tmp_path / "answer.vfq", cluster.trust)[0].basis == "on_demand_bounded"
+    answer.save(path, on_progress=updates.append)
+    assert "Waiting for row proofs" in str(updates[0]) and updates[0].fraction < 1
+    [saved] = vfq.verify(path, cluster.trust)
+    assert (saved.basis, saved.assurance) == ("on_demand_exact", "proved")
+    assert (saved.rows, saved.checkpoint) == (answer.rows, answer.checkpoint)
+    assert saved.saved_by and all(owner.proved for owner in saved.included)
 
 
 def test_waiting_query_releases_the_gil_and_ends_on_ctrl_c_or_timeout(session, cluster):

@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyList;
 use serde_json::json;
 use vfq_client::report::ReportTable;
-use vfq_client::{Basis, ErrorKind, verify_saved_answer};
+use vfq_client::{ErrorKind, verify_saved_answer};
 use vfq_files::read_toml;
 
 use crate::error::{convert_query_error, report_failure, report_usage_error};
@@ -16,7 +16,7 @@ use crate::values::convert_rows;
 
 #[pyclass(frozen, module = "vfq._native")]
 pub struct Answer {
-    answer: vfq_client::Answer,
+    pub answer: vfq_client::Answer,
     min_cell_count: Option<u64>,
 }
 
@@ -62,9 +62,17 @@ impl Answer {
         })
     }
 
-    /// Returns false if some statement read an on-demand view without a cross-check.
-    fn is_cross_checked(&self) -> bool {
-        self.answer.summary().statements.iter().all(|statement| statement.basis != Basis::OnDemand)
+    fn is_proved(&self) -> bool {
+        self.answer.is_proved()
+    }
+
+    fn select_statement(&self, python: Python<'_>, index: usize) -> PyResult<Self> {
+        let answer = python.detach(|| self.answer.select_statement(index)).ok_or_else(|| {
+            report_usage_error(
+                "the answer is from a signed group: pass include_group=True to copy it",
+            )
+        })?;
+        Ok(Self::new(answer, self.min_cell_count))
     }
 
     fn save(&self, python: Python<'_>, path: PathBuf) -> PyResult<()> {
@@ -95,6 +103,9 @@ impl Report {
             "sql": report.sql,
             "min_coverage": report.min_coverage,
             "basis": report.basis,
+            "assurance": report.assurance,
+            "max_unproved_share": report.max_unproved_share,
+            "saved_by": report.saved_by,
             "checkpoint": report.checkpoint,
             "coverage": report.coverage,
             "coverage_by_region": report.coverage_by_region,

@@ -8,7 +8,7 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use vfq_client::report::{list_attributes, list_owners};
-use vfq_client::{ClientConfig, Progress, QuerySettings};
+use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings};
 
 use crate::answer::Answer;
 use crate::error::{convert_query_error, report_usage_error};
@@ -46,18 +46,26 @@ impl Session {
         on_progress: Bound<'_, PyAny>,
     ) -> PyResult<Answer> {
         let (session, sqls) = (self.get_open_session()?, bind_parameters(sqls, parameters)?);
-        let settings = parse_settings(options)?;
-        let mut options = settings.to_options().map_err(report_usage_error)?;
-        let start_query = |sink: ProgressSink| async move {
-            options.on_progress = Some(sink.into());
-            let sqls: Vec<_> = sqls.iter().map(String::as_str).collect();
-            let answer = session.query_group(&sqls, &options).await?;
-            Ok(Answer::new(answer, settings.min_cell_count))
-        };
-        let report_progress = |progress: Progress| {
-            on_progress.call1((progress.to_string(), progress.compute_fraction())).map(drop)
-        };
-        run_interruptibly(python, start_query, report_progress)?.map_err(convert_query_error)
+        fetch_answer(python, options, &on_progress, |options| async move {
+            session.query_group(&Vec::from_iter(sqls.iter().map(String::as_str)), &options).await
+        })
+    }
+
+    fn certify_answer(
+        &self,
+        python: Python<'_>,
+        answer: Py<Answer>,
+        options: Keywords<'_>,
+        on_progress: Bound<'_, PyAny>,
+    ) -> PyResult<Answer> {
+        let session = self.get_open_session()?;
+        fetch_answer(python, options, &on_progress, |options| async move {
+            session.certify_answer(&answer.get().answer, &options).await
+        })
+    }
+
+    fn is_open(&self) -> bool {
+        self.get_open_session().is_ok()
     }
 
     fn sync_state(&self, python: Python<'_>) -> PyResult<()> {
@@ -101,6 +109,24 @@ impl Drop for Session {
     }
 }
 
+/// Runs `fetch` with the query options of `keywords`, and calls `on_progress` on this thread.
+fn fetch_answer<F: Future<Output = Result<vfq_client::Answer, QueryError>> + Send + 'static>(
+    python: Python<'_>,
+    keywords: Keywords<'_>,
+    on_progress: &Bound<'_, PyAny>,
+    fetch: impl FnOnce(QueryOptions) -> F,
+) -> PyResult<Answer> {
+    let settings = parse_settings(keywords)?;
+    let options = settings.to_options().map_err(report_usage_error)?;
+    let start_fetch =
+        |sink: ProgressSink| fetch(QueryOptions { on_progress: Some(sink.into()), ..options });
+    let report_progress = |progress: Progress| {
+        on_progress.call1((progress.to_string(), progress.compute_fraction())).map(drop)
+    };
+    let answer = run_interruptibly(python, start_fetch, report_progress)?;
+    Ok(Answer::new(answer.map_err(convert_query_error)?, settings.min_cell_count))
+}
+
 fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {
     let mut settings = QuerySettings::default();
     for (name, value) in options {
@@ -109,6 +135,7 @@ fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {
             "holders_only" => settings.holders_only = value.extract()?,
             "standing_only" => settings.standing_only = value.extract()?,
             "cross_check" => settings.cross_check = value.extract()?,
+            "max_unproved_share" => settings.max_unproved_share = value.extract()?,
             "min_cell_count" => settings.min_cell_count = value.extract()?,
             "timeout" => settings.timeout = value.extract()?,
             _ => return Err(PyTypeError::new_err(format!("unknown option {name:?}"))),

@@ -1,17 +1,22 @@
 """A statement's verified result."""
 
+from collections.abc import Callable
 from dataclasses import asdict
 from functools import cached_property
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 from . import _native
 from ._report import Report
-from ._types import FilePath, Row
+from ._types import FilePath, Progress, Row
 from .errors import UsageError, translate_failures
 
 if TYPE_CHECKING:
     import pandas as pd
+
+ProgressCallback: TypeAlias = Callable[[Progress], object] | None
+Certifier: TypeAlias = Callable[[_native.Answer, ProgressCallback], _native.Answer]
+"""Adds the row proofs that an answer lacks."""
 
 _MAX_PRINTED_ROWS = 60
 _HEADING_LINE_COUNT = 2
@@ -25,10 +30,13 @@ class Answer(Report):
         column_types: The type of each column.
     """
 
-    def __init__(self, report: _native.Report, proofs: _native.Answer, can_save: bool) -> None:
+    def __init__(
+        self, report: _native.Report, proofs: _native.Answer, index: int, certify: Certifier | None
+    ) -> None:
         super().__init__(report)
         self._proofs = proofs
-        self._can_save = can_save
+        self._index = index
+        self._certify = certify
         columns = report.list_columns()
         self.columns = [name for name, _ in columns]
         self.column_types = [column_type for _, column_type in columns]
@@ -61,6 +69,7 @@ class Answer(Report):
         frame = build_data_frame(self.columns, self.column_types, self.rows, decimals)
         frame.attrs = {
             "sql": self.sql,
+            "assurance": self.assurance,
             "checkpoint": asdict(self.checkpoint),
             "coverage": asdict(self.coverage),
             "excluded_owner_ids": [owner.owner_id for owner in self.excluded],
@@ -71,22 +80,28 @@ class Answer(Report):
         """Writes what `vfq query --format csv` prints, in which no text can become a formula."""
         Path(path).write_bytes(self._report.format_csv().encode())
 
-    def save(self, path: FilePath) -> None:
-        """Writes the proofs of this statement, and of the rest of its group, for `vfq.verify`.
+    def save(
+        self, path: FilePath, *, include_group: bool = False, on_progress: ProgressCallback = None
+    ) -> None:
+        """Writes the evidence of this statement for `vfq.verify`. The values never change.
 
-        The file shows each owner's exact cells, so only its creator can read it.
+        Unless the query had `cross_check=False`, this first fetches a row proof from every included
+        owner. The file shows each owner's exact cells, so only its creator can read it.
+
+        Args:
+            path: The file to write.
+            include_group: Also write the other statements of `query_group`.
+            on_progress: Called on this thread while row proofs arrive.
 
         Raises:
-            UsageError: An on-demand view was read without a cross-check, and the query did not
-                choose that with `cross_check=False`.
+            UnavailableError: An included owner gave no row proof.
+            VerificationError: An owner's rows contradict its contribution.
         """
-        if not self._can_save:
-            raise UsageError(
-                "the answer is from an on-demand view and was not cross-checked: "
-                "query with cross_check=True to save it"
-            )
         with translate_failures():
-            self._proofs.save(path)
+            proofs = self._proofs if include_group else self._proofs.select_statement(self._index)
+            if self._certify is not None and not proofs.is_proved():
+                proofs = self._certify(proofs, on_progress)
+            proofs.save(path)
 
     def __repr__(self) -> str:
         lines = self._report.format_table().splitlines()

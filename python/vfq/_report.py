@@ -5,7 +5,7 @@ from functools import cached_property
 from typing import Any
 
 from . import _native
-from ._types import Basis, Checkpoint, Coverage, ExcludedOwner, IncludedOwner, Stats
+from ._types import Assurance, Basis, Checkpoint, Coverage, ExcludedOwner, IncludedOwner, Stats
 
 
 class Report:
@@ -14,7 +14,10 @@ class Report:
     Attributes:
         sql: The statement, with its parameters written as literals.
         min_coverage: The coverage that was required.
-        basis: The kind of view that was read, and the cross-check that was made.
+        basis: Whether standing views or on-demand results were read.
+        assurance: `proved` if every included owner has a row proof, and otherwise `committed`.
+        max_unproved_share: The share of a value that an owner without a row proof could add.
+        saved_by: For a saved answer, the name of the analyst who signed it.
         max_excluded_count: The most that the excluded owners could add to any count.
         predating_rows: For each announced attribute that was read, the covered rows that predate
             it and so hold NULL.
@@ -27,6 +30,9 @@ class Report:
         self.sql: str = header["sql"]
         self.min_coverage: float = header["min_coverage"]
         self.basis: Basis = header["basis"]
+        self.assurance: Assurance = header["assurance"]
+        self.max_unproved_share: float = header["max_unproved_share"]
+        self.saved_by: str | None = header["saved_by"]
         self.checkpoint = Checkpoint(**header["checkpoint"])
         self.coverage = Coverage(**header["coverage"])
         self.coverage_by_region = _parse_coverage_groups(header["coverage_by_region"])

@@ -1,10 +1,11 @@
 """Sessions, and the verification of saved answers."""
 
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import Self, Unpack
 
 from . import _native
-from ._answer import Answer
+from ._answer import Answer, ProgressCallback
 from ._parameters import Parameters, normalize_parameters
 from ._types import Attribute, FilePath, Owner, Progress, QueryOptions
 from .errors import translate_failures
@@ -19,6 +20,7 @@ class Session:
     def __init__(self, config_file: FilePath, **options: Unpack[QueryOptions]) -> None:
         with translate_failures():
             self._session = _native.Session(config_file, options)
+        self._config_file = Path(config_file).absolute()
         self._default_options = options
 
     def query(
@@ -26,7 +28,7 @@ class Session:
         sql: str,
         parameters: Parameters = (),
         *,
-        on_progress: Callable[[Progress], object] | None = None,
+        on_progress: ProgressCallback = None,
         **options: Unpack[QueryOptions],
     ) -> Answer:
         """Sends a statement to every owner and verifies the answer.
@@ -34,7 +36,7 @@ class Session:
         Args:
             sql: One `SELECT` over the table `records`.
             parameters: A list of values for `$1`, `$2` and so on, or a dict for `$name`.
-            on_progress: Called on this thread while the query waits for an on-demand view.
+            on_progress: Called on this thread while the query waits for row proofs.
             options: See `QueryOptions`.
 
         Raises:
@@ -49,7 +51,7 @@ class Session:
         statements: Iterable[str],
         parameters: Parameters = (),
         *,
-        on_progress: Callable[[Progress], object] | None = None,
+        on_progress: ProgressCallback = None,
         **options: Unpack[QueryOptions],
     ) -> list[Answer]:
         """Like `query`, for statements that share `parameters` and one checkpoint.
@@ -59,21 +61,21 @@ class Session:
         """
         if isinstance(statements, str):
             raise TypeError("statements must be a list of strings, not one string")
-        last_progress = None
-
-        def report_progress(message: str, fraction: float | None) -> None:
-            nonlocal last_progress
-            progress = Progress(message, fraction)
-            if on_progress is not None and progress != last_progress:
-                last_progress = progress
-                on_progress(progress)
-
         options = self._default_options | options
         values = normalize_parameters(parameters)
+        report_progress = _wrap_callback(on_progress)
         with translate_failures():
             proofs = self._session.run_query(list(statements), values, options, report_progress)
-        can_save = proofs.is_cross_checked() or options.get("cross_check") is not None
-        return [Answer(report, proofs, can_save) for report in proofs.build_reports()]
+
+        def certify_answer(answer: _native.Answer, callback: ProgressCallback) -> _native.Answer:
+            session = self._session
+            if not session.is_open():
+                session = _native.Session(self._config_file, options)
+            return session.certify_answer(answer, options, _wrap_callback(callback))
+
+        certify = None if options.get("cross_check") is False else certify_answer
+        reports = enumerate(proofs.build_reports())
+        return [Answer(report, proofs, index, certify) for index, report in reports]
 
     def list_attributes(self) -> list[Attribute]:
         """Returns the columns that can be queried."""
@@ -124,4 +126,19 @@ def verify(
     native_session = session._session if session else None
     with translate_failures():
         proofs = _native.verify_answer(answer_file, trust_file, min_cell_count, native_session)
-    return [Answer(report, proofs, can_save=True) for report in proofs.build_reports()]
+    reports = enumerate(proofs.build_reports())
+    return [Answer(report, proofs, index, certify=None) for index, report in reports]
+
+
+def _wrap_callback(on_progress: ProgressCallback) -> Callable[[str, float], None]:
+    """Returns a function that passes each change of progress to `on_progress`."""
+    last_progress = None
+
+    def report_progress(message: str, fraction: float) -> None:
+        nonlocal last_progress
+        progress = Progress(message, fraction)
+        if on_progress is not None and progress != last_progress:
+            last_progress = progress
+            on_progress(progress)
+
+    return report_progress

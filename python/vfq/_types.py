@@ -1,11 +1,12 @@
 """The records and aliases of the public interface. `pandas.DataFrame` accepts a list of records."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from os import PathLike
 from typing import Any, Literal, TypeAlias, TypedDict
 
 FilePath: TypeAlias = str | PathLike[str]
 Basis: TypeAlias = Literal["standing", "on_demand", "on_demand_bounded", "on_demand_exact"]
+Assurance: TypeAlias = Literal["committed", "proved"]
 ColumnType: TypeAlias = Literal["integer", "decimal", "float", "text", "date", "boolean"]
 Row: TypeAlias = tuple[Any, ...]
 """Each value is an `int`, `Decimal`, `float`, `str`, `date`, `bool` or `None`."""
@@ -19,13 +20,15 @@ class QueryOptions(TypedDict, total=False):
     holders_only: bool
     """Measure coverage among the owners that hold the queried attributes."""
     standing_only: bool
-    """Fail rather than use or declare an on-demand view."""
+    """Fail unless standing views serve the statement."""
     cross_check: bool | None
-    """Force or skip the cross-check of an on-demand view. `None` checks its first use."""
+    """Require a row proof from every included owner, or from none. `None` proves the large ones."""
+    max_unproved_share: float | None
+    """The share of a value above which a contribution needs a row proof. Default: 0.05."""
     min_cell_count: int | None
     """Mask aggregates over at least one but fewer than this many records."""
     timeout: float
-    """Seconds for the query, including any wait for a view. Default: 120."""
+    """Seconds for the query, including its row proofs. Default: 120."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +56,8 @@ class IncludedOwner:
     version: int
     root: str
     row_count: int
+    proved: bool = field(default=False, compare=False)
+    """Whether it has a row proof. That can differ between the statements of a group."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +70,8 @@ class ExcludedOwner:
     row_count: int
     kind: str
     region: str
+    claimed_count: int | None = None
+    """The count that the owner had claimed, if it is excluded because of its row proof."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -101,10 +108,10 @@ class Owner:
 
 @dataclass(frozen=True, slots=True)
 class Progress:
-    """What a query waits for. `fraction` is the share of owners that have built its view."""
+    """What a query waits for. `fraction` is the share of its row proofs that are done."""
 
     message: str
-    fraction: float | None
+    fraction: float
 
     def __str__(self) -> str:
         return self.message

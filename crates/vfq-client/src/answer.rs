@@ -43,6 +43,8 @@ pub struct AnswerStats {
     pub latency: Duration,
     /// The number of rounds that the query joined: 0 if standing views serve it, and usually else 1.
     pub round_count: usize,
+    /// The number of row proofs that the answer needed.
+    pub row_proof_count: usize,
     /// The number of proofs carried over when the query last moved to a newer checkpoint.
     pub reused_proof_count: usize,
 }
@@ -51,6 +53,28 @@ impl Answer {
     /// Returns an answer that the analyst with `key` has accepted, and signs when it is saved.
     pub fn new(verified: VerifiedAnswer, stats: AnswerStats, key: &SecretKey) -> Self {
         Self { verified, stats, origin: Origin::Session(Box::new(key.clone())) }
+    }
+
+    /// Returns only the statement with `index`, over the same owners, so that saving it discloses
+    /// nothing of the others. Returns `None` for a group from a file, which only its author can sign.
+    pub fn select_statement(&self, index: usize) -> Option<Self> {
+        match &self.origin {
+            _ if self.tables().len() == 1 => Some(self.clone()),
+            Origin::Session(key) => {
+                let verified = self.to_committed().select_statement(index).finish();
+                Some(Self::new(
+                    verified.expect("each statement of an answer is valid"),
+                    self.stats,
+                    key,
+                ))
+            }
+            Origin::File { .. } => None,
+        }
+    }
+
+    /// Returns whether the answer was read from a file.
+    pub fn is_saved(&self) -> bool {
+        matches!(self.origin, Origin::File { .. })
     }
 
     /// Returns the analyst who signed the file that the answer was read from.

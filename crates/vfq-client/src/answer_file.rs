@@ -1,24 +1,28 @@
 //! The files from which anyone with the trust file can verify an answer again.
 
+use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::MemberId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::state::Principal;
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::{parse_query, parse_released_query};
 use vfq_verify::answer::{
-    AnswerVerifier, CoveragePolicy, RoundContributions, SavedRoundScan, ScanContributions,
-    Statement, VerifiedAnswer, validate_request, version1,
+    AnswerVerifier, CommittedAnswer, CoveragePolicy, ReportedReason, RoundContributions,
+    SavedRoundScan, ScanContributions, Statement, VerifiedAnswer, validate_request, version1,
 };
+use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
 use vfq_verify::{Trust, VerifiedState};
 
 use crate::answer::Origin;
 use crate::clock::measure_cpu_time;
+use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
 
 /// The format of a file that holds one signed [`SavedAnswer`].
@@ -26,7 +30,7 @@ pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", versi
 /// The format of a file that holds one [`SavedAnswerV1`].
 pub const ANSWER_FORMAT_V1: FileFormat = FileFormat { version: 1, ..ANSWER_FORMAT };
 
-/// The inputs of an answer. Results and exclusions are not stored: verification recomputes them.
+/// The inputs of an answer. Results are not stored: verification recomputes them.
 ///
 /// The analyst signs it, because valid inputs stay valid when an owner is removed from them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -43,6 +47,12 @@ pub struct SavedAnswer {
     pub scans: Vec<ScanContributions>,
     /// The contributions to each scan of the round.
     pub round_scans: Vec<SavedRoundScan>,
+    /// The excluded owners, some of which may have contributed.
+    pub exclusions: Vec<(OwnerId, ReportedReason)>,
+    /// The share of a value above which a contribution has a row proof.
+    pub max_unproved_share: f64,
+    /// The row proofs of each statement.
+    pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
 }
 
 /// The unsigned predecessor of [`SavedAnswer`].
@@ -93,13 +103,16 @@ pub fn verify_saved_answer(path: &Path, trust: &Trust) -> Result<Answer, QueryEr
 pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, QueryError> {
     let start = Instant::now();
     let mut stats = AnswerStats { answer_bytes: content.len() as u64, ..AnswerStats::default() };
+    let mut worker_cpu_time = Duration::ZERO;
     let (verified, author) = measure_cpu_time(&mut stats.verify_cpu_time, || {
         if let Ok(saved) = ANSWER_FORMAT_V1.decode::<SavedAnswerV1>(&content) {
             return Ok((saved.verify(trust)?, None));
         }
         let signed = ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
-        SavedAnswer::verify(signed, trust).map(|(verified, author)| (verified, Some(author)))
+        SavedAnswer::verify(signed, trust, &mut worker_cpu_time)
+            .map(|(verified, author)| (verified, Some(author)))
     })?;
+    stats.verify_cpu_time += worker_cpu_time;
     stats.latency = start.elapsed();
     Ok(Answer { verified, stats, origin: Origin::File { content, author } })
 }
@@ -107,28 +120,42 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
 impl SavedAnswer {
     fn new(answer: &VerifiedAnswer, author: PublicKey) -> Self {
         let summary = answer.summary();
+        let row_proofs = answer.statements().iter().map(|statement| {
+            let proofs = statement.row_proofs().iter();
+            proofs.map(|(&owner, proof)| (owner, proof.input().proof.clone())).collect()
+        });
         Self {
             author,
             state: summary.state.to_update(),
             policy: summary.policy,
             statements: summary.statements.iter().map(|other| other.statement.clone()).collect(),
-            scans: answer.contributions().to_vec(),
-            round_scans: answer
-                .round_contributions()
-                .iter()
-                .map(RoundContributions::to_saved)
-                .collect(),
+            scans: answer.list_view_scans().cloned().collect(),
+            round_scans: answer.list_round_scans().map(RoundContributions::to_saved).collect(),
+            exclusions: answer.list_saved_exclusions(),
+            max_unproved_share: answer.get_saved_share(),
+            row_proofs: row_proofs.collect(),
         }
     }
 
     fn verify(
         signed: Signed<Self>,
         trust: &Trust,
+        worker_cpu_time: &mut Duration,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
         signed.verify(trust.network(), &signed.body.author).map_err(|_| {
             report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
         })?;
-        let Self { author, state, policy, statements, scans, round_scans } = signed.body;
+        let Self {
+            author,
+            state,
+            policy,
+            statements,
+            scans,
+            round_scans,
+            exclusions,
+            max_unproved_share,
+            row_proofs,
+        } = signed.body;
         validate_request(policy, statements.len()).map_err(report_invalid)?;
         let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
         let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
@@ -139,12 +166,15 @@ impl SavedAnswer {
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
-        let verified = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
+        let committed = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
+            verifier.add_saved_exclusions(&exclusions);
             verifier.add_saved_contributions(scans)?;
             verifier.add_saved_results(trust, round_scans)?;
-            verifier.finish()
+            verifier.into_committed().require_proofs(max_unproved_share)
         });
-        Ok((verified.map_err(report_invalid)?, author))
+        let mut committed = committed.map_err(report_invalid)?;
+        *worker_cpu_time += add_row_proofs(&mut committed, row_proofs)?;
+        Ok((committed.finish().map_err(report_invalid)?, author))
     }
 }
 
@@ -160,6 +190,38 @@ impl SavedAnswerV1 {
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         version1::verify_answer(&state, policy, statements, scans).map_err(report_invalid)
     }
+}
+
+/// Verifies the `row_proofs` of each statement on all cores, and returns the CPU time that took.
+fn add_row_proofs(
+    answer: &mut CommittedAnswer,
+    row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
+) -> Result<Duration, QueryError> {
+    let mut inputs = Vec::new();
+    for (statement, proofs) in answer.statements().iter().zip(row_proofs) {
+        for (scans, owners) in statement.group_owners(proofs.keys().copied()) {
+            inputs.extend(owners.into_iter().map(|owner| RowProofInput {
+                owner,
+                scans: scans.clone(),
+                proof: proofs[&owner].clone(),
+            }));
+        }
+    }
+    let verify_batch = |batch: &[RowProofInput]| {
+        let mut cpu_time = Duration::ZERO;
+        (
+            measure_cpu_time(&mut cpu_time, || verify_row_proofs(answer.state(), batch.to_vec())),
+            cpu_time,
+        )
+    };
+    let (results, cpu_times): (Vec<_>, Vec<_>) =
+        inputs.par_chunks(ROW_PROOF_BATCH_SIZE).map(verify_batch).unzip();
+    for (RowProofInput { owner, .. }, result) in inputs.iter().zip(results.into_iter().flatten()) {
+        let report_error =
+            |error| report_invalid(format!("the row proof of owner {owner} is rejected: {error}"));
+        answer.add_row_proof(&result.map_err(report_error)?);
+    }
+    Ok(cpu_times.into_iter().sum())
 }
 
 fn report_invalid(error: impl ToString) -> QueryError {

@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
+use vfq_core::ids::OwnerId;
 use vfq_core::state::Rejection;
 use vfq_files::FileError;
 use vfq_sql::{PlanningError, SqlError};
 use vfq_verify::ForkEvidence;
-use vfq_verify::answer::{AnswerError, AnswerSummary};
+use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason};
 
 use crate::AnswerStats;
 
@@ -24,6 +25,8 @@ pub enum QueryError {
     Refused { summary: Box<AnswerSummary>, stats: AnswerStats },
     #[error("verification failed: {0}")]
     InvalidAnswer(String),
+    #[error("the answer cannot be proved with its values: {}", describe_unproved(.0))]
+    Unproved(Vec<(OwnerId, ExclusionReason)>),
     #[error(transparent)]
     Input(FileError),
     #[error(transparent)]
@@ -89,13 +92,28 @@ impl QueryError {
             | Self::UntrustedNetwork(_)
             | Self::NewEpoch(_)
             | Self::Fork { .. } => ErrorKind::Verification,
-            Self::Unavailable(_) | Self::Overloaded(_) => ErrorKind::Unavailable,
+            Self::Unproved(owners) if owners.iter().any(|(_, reason)| reason.is_verified()) => {
+                ErrorKind::Verification
+            }
+            Self::Unavailable(_) | Self::Overloaded(_) | Self::Unproved(_) => {
+                ErrorKind::Unavailable
+            }
             Self::Rejected(rejection) if rejection.retry_after_ms().is_some() => {
                 ErrorKind::Unavailable
             }
             Self::File(_) | Self::Denied(_) | Self::Rejected(_) => ErrorKind::Other,
         }
     }
+}
+
+fn describe_unproved(owners: &[(OwnerId, ExclusionReason)]) -> String {
+    let descriptions = owners.iter().map(|(owner, reason)| match reason {
+        ExclusionReason::CrossCheckFailed => {
+            format!("the rows of owner {owner} contradict its contribution")
+        }
+        _ => format!("owner {owner} gave no row proof"),
+    });
+    Vec::from_iter(descriptions).join(", ")
 }
 
 fn describe_path(path: &Option<PathBuf>) -> String {

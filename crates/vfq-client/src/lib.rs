@@ -18,6 +18,7 @@ mod proof_cache;
 mod query;
 pub mod report;
 mod rounds;
+mod row_proofs;
 mod session;
 mod session_file;
 mod settings;
@@ -32,11 +33,13 @@ pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
 pub use limiter::ConcurrencyLimiter;
-pub use query::{CrossCheckMode, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
+pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
 pub use report::Report;
 pub use rounds::AuditedRound;
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};
 pub use synchronizer::SyncStats;
-pub use vfq_verify::answer::{Basis, Coverage, CoverageScope, Exclusion, ExclusionReason};
+pub use vfq_verify::answer::{
+    Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, PROVE_ALL, PROVE_NONE,
+};

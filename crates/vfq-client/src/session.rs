@@ -1,13 +1,16 @@
 //! A member's connection to a network.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions, LinkShape};
@@ -78,6 +81,8 @@ struct Shared {
     acknowledged_size: AtomicU64,
     round_tables: Mutex<RoundTables>,
     proof_cache: ProofCache,
+    /// When each owner last gave the session a valid row proof.
+    row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
     limiter: Option<ConcurrencyLimiter>,
     free_result_bytes: Semaphore,
     _background_sync: Option<AbortOnDropHandle<()>>,
@@ -114,6 +119,7 @@ impl Session {
             acknowledged_size: AtomicU64::new(0),
             round_tables: Mutex::default(),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
+            row_proof_times: Mutex::default(),
             limiter: options.limiter,
             free_result_bytes: Semaphore::new(MAX_AWAITED_RESULT_BYTES as usize),
             _background_sync: background_sync,
@@ -185,6 +191,10 @@ impl Session {
         let permit =
             self.0.free_result_bytes.acquire_many(size_bytes.clamp(range[0], range[1]) as u32);
         permit.await.expect("the semaphore stays open")
+    }
+
+    pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
+        &self.0.row_proof_times
     }
 
     pub(crate) fn proof_cache(&self) -> &ProofCache {

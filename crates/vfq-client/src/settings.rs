@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CoverageScope, CrossCheckMode, QueryOptions};
+use crate::{CoverageScope, DEFAULT_MAX_UNPROVED_SHARE, PROVE_ALL, PROVE_NONE, QueryOptions};
 
 /// The longest timeout of a query, in seconds.
 pub const MAX_TIMEOUT_SECONDS: u64 = 86_400;
@@ -17,13 +17,16 @@ pub struct QuerySettings {
     pub min_coverage: f64,
     /// Whether coverage is measured among the owners that hold the queried attributes.
     pub holders_only: bool,
-    /// Whether to fail rather than use or declare an on-demand view.
+    /// Whether to fail unless standing views serve the query.
     pub standing_only: bool,
-    /// Whether to cross-check an on-demand view. `None` checks its first use.
+    /// Whether to require a row proof from every included owner, or from none.
     pub cross_check: Option<bool>,
+    /// The share of a value above which a contribution needs a row proof, unless all need one.
+    #[serde(default)]
+    pub max_unproved_share: Option<f64>,
     /// Aggregates over at least one but fewer than this many records are masked.
     pub min_cell_count: Option<u64>,
-    /// The timeout in seconds, including any wait for a view.
+    /// The timeout in seconds, including row proofs.
     pub timeout: f64,
 }
 
@@ -33,6 +36,8 @@ pub struct QuerySettings {
 pub enum SettingError {
     #[error("min_coverage {0} is not between 0 and 1")]
     MinCoverage(f64),
+    #[error("max_unproved_share {0} is not between 0 and 1")]
+    MaxUnprovedShare(f64),
     #[error("timeout {0} is not between 0.001 and {MAX_TIMEOUT_SECONDS} seconds")]
     Timeout(f64),
 }
@@ -45,6 +50,7 @@ impl Default for QuerySettings {
             holders_only: false,
             standing_only: false,
             cross_check: None,
+            max_unproved_share: None,
             min_cell_count: None,
             timeout: options.timeout.as_secs_f64(),
         }
@@ -52,10 +58,22 @@ impl Default for QuerySettings {
 }
 
 impl QuerySettings {
+    /// Returns the share that `cross_check` and `max_unproved_share` select together.
+    pub fn get_max_unproved_share(&self) -> f64 {
+        match self.cross_check {
+            Some(true) => PROVE_ALL,
+            Some(false) => self.max_unproved_share.unwrap_or(PROVE_NONE),
+            None => self.max_unproved_share.unwrap_or(DEFAULT_MAX_UNPROVED_SHARE),
+        }
+    }
+
     /// Checks the settings, and returns the options of a query that has them.
     pub fn to_options(self) -> Result<QueryOptions, SettingError> {
         if !(0.0..=1.0).contains(&self.min_coverage) {
             return Err(SettingError::MinCoverage(self.min_coverage));
+        }
+        if let Some(share) = self.max_unproved_share.filter(|share| !(0.0..=1.0).contains(share)) {
+            return Err(SettingError::MaxUnprovedShare(share));
         }
         if !(0.001..=MAX_TIMEOUT_SECONDS as f64).contains(&self.timeout) {
             return Err(SettingError::Timeout(self.timeout));
@@ -68,11 +86,7 @@ impl QuerySettings {
                 CoverageScope::All
             },
             standing_only: self.standing_only,
-            cross_check: match self.cross_check {
-                None => CrossCheckMode::FirstUse,
-                Some(true) => CrossCheckMode::Always,
-                Some(false) => CrossCheckMode::Never,
-            },
+            max_unproved_share: self.get_max_unproved_share(),
             timeout: Duration::from_secs_f64(self.timeout),
             ..QueryOptions::default()
         })

@@ -3,6 +3,10 @@
 //! It runs the real admission rules and builds updates with the coordinator's code. It checks
 //! signatures, but not the evidence in fraud reports and challenge answers.
 
+use std::collections::BTreeSet;
+use std::io;
+use std::ops::Range;
+
 use crate::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::entry::{
@@ -10,7 +14,7 @@ use crate::entry::{
 };
 use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
-use crate::ids::{MemberId, OwnerId};
+use crate::ids::{AttributeId, MemberId, OwnerId};
 use crate::keys::{SecretKey, Signed};
 use crate::merkle::{
     Blake3Hasher, LogHasher, MerkleError, MerkleWindow, NodeReader, TreeHasher, compute_root,
@@ -18,6 +22,7 @@ use crate::merkle::{
 };
 use crate::root::{OwnerRoot, RowCommitment, VIEW_SLOT_COUNT};
 use crate::round::{EntryProof, ResultRoots, Round, RoundId, RoundProof};
+use crate::rows::{RowBatch, RowSource};
 use crate::schema::{Attribute, MAX_ROW_COUNT};
 use crate::state::{Applied, MAX_CLOCK_STEP_MS, RegistryState, Rejection};
 use crate::sync::{
@@ -327,5 +332,21 @@ impl NodeReader for UniformTree {
 
     fn read_node(&self, level: u8, _index: u64) -> Result<Hash, MerkleError> {
         Ok((0..level).fold(Hash::ZERO, |node, _| Blake3Hasher::hash_children(&node, &node)))
+    }
+}
+
+impl RowSource for RowBatch {
+    fn row_count(&self) -> u64 {
+        self.row_count as u64
+    }
+
+    fn scan_rows(
+        &self,
+        rows: Range<u64>,
+        _: Option<&BTreeSet<AttributeId>>,
+        visit: &mut dyn FnMut(&RowBatch),
+    ) -> io::Result<()> {
+        visit(&self.slice(rows.start as usize..rows.end as usize));
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ import { getMinCellCount } from "./settings.js";
  * @property {boolean} holders_only
  * @property {boolean} standing_only
  * @property {boolean | null} cross_check
+ * @property {number | null} max_unproved_share
  * @property {number | null} min_cell_count
  * @property {number} timeout
  */

@@ -10,6 +10,7 @@ const MASK_KEY = "vfq.min_cell_count";
 const minCoverage = getElement("min-coverage", HTMLInputElement);
 const minCellCount = getElement("min-cell-count", HTMLInputElement);
 const holdersOnly = getElement("holders-only", HTMLInputElement);
+const crossCheck = getElement("cross-check", HTMLInputElement);
 const timeout = getElement("timeout", HTMLInputElement);
 
 /** @type {Settings | undefined} The proxy's defaults, once the token has been accepted. */
@@ -31,6 +32,7 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   minCoverage.value = `${Number((initial.min_coverage * 100).toPrecision(12))}`;
   minCellCount.value = `${mask ?? ""}`;
   holdersOnly.checked = initial.holders_only;
+  crossCheck.checked = initial.cross_check === true;
   timeout.value = `${initial.timeout}`;
   storeSetting("min_cell_count");
 
@@ -38,6 +40,7 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   const inputs = [
     [minCoverage, "min_coverage"],
     [holdersOnly, "holders_only"],
+    [crossCheck, "cross_check"],
     [timeout, "timeout"],
   ];
   for (const [input, name] of inputs) {
@@ -60,6 +63,7 @@ export function getSettings() {
     min_coverage: Number((minCoverage.valueAsNumber / 100).toPrecision(12)),
     min_cell_count: mask,
     holders_only: holdersOnly.checked,
+    cross_check: crossCheck.checked || (defaults.cross_check === false ? false : null),
     timeout: timeout.validity.valid ? timeout.valueAsNumber : defaults.timeout,
   };
 }

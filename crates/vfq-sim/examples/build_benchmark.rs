@@ -44,18 +44,20 @@ fn main() -> Result<()> {
     let config = DatasetConfig { seed, min_rows: rows, max_rows: rows, ..Default::default() };
     let (dataset, registry) = (Dataset::new(config)?, TestRegistry::with_catalog(1, catalog));
     let owners: Vec<_> = (0..owners).map(|id| dataset.owner(OwnerId(id))).collect();
-    let views: Vec<_> = registry.state().catalog().views().iter().map(|record| record.view.clone()).collect();
+    let views: Vec<_> =
+        registry.state().catalog().views().iter().map(|record| record.view.clone()).collect();
 
     print_mean_time("rows", &owners, |data| {
         Ok(data.scan_rows(0..rows, None, &mut |batch| _ = black_box(batch))?)
     })?;
-    let maps = print_mean_time("standing views", &owners, |data| Ok((data, ViewMap::build(&views, data)?)))?;
+    let maps = print_mean_time("standing views", &owners, |data| {
+        Ok((data, ViewMap::build(&views, data)?))
+    })?;
     print_mean_time("append", &maps, |(data, map)| {
         Ok(map.append_rows(&data.generate_appended_rows(rows, APPENDED_ROW_COUNT)))
     })?;
     Ok(())
 }
-
 
 /// Runs `work` on each of `inputs`, and prints its mean CPU time.
 fn print_mean_time<'a, I, O>(

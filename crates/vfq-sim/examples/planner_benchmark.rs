@@ -35,7 +35,8 @@ fn main() -> Result<()> {
             let sql = generator.generate_statement(class).sql;
             let query =
                 add_to_mean(&mut parsing, || parse_query(&sql, state.catalog().attributes()))?;
-            let planned = add_to_mean(&mut planning, || plan_query(&query, state, &PlanOptions::default()))?;
+            let planned =
+                add_to_mean(&mut planning, || plan_query(&query, state, &PlanOptions::default()))?;
             black_box(add_to_mean(&mut binding, || bind_plan(&query, &planned.plan, state))?);
         }
         println!("{class:?}: parse {parsing:.0?}, plan {planning:.0?}, bind {binding:.0?}");

@@ -135,7 +135,6 @@ impl Network {
         network
     }
 
-
     fn announce_attributes(&mut self, count: usize) {
         for index in 0..count {
             let attribute =
@@ -184,9 +183,7 @@ impl Network {
     fn measure_class(&self, label: &str, queries: &[Query]) -> Summary {
         let (mut sizes, mut ratios, mut optimal_total) = (Vec::new(), Vec::new(), 0.0);
         for query in queries {
-            let Some(Planned { plan, estimated_bytes, .. }) =
-                self.plan_query(query)
-            else {
+            let Some(Planned { plan, estimated_bytes, .. }) = self.plan_query(query) else {
                 continue;
             };
             let estimate = self.scale_to_network(estimated_bytes as usize);

@@ -11,5 +11,8 @@ pub use parser::{
     BoundSql, Description, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, SqlError,
     Template, describe_query, parse_query, parse_released_query, split_statements,
 };
-pub use planner::{MAX_ANSWER_BYTES, PlanOptions, Planned, PlanningError, estimate_proof_bytes, estimate_result_bytes, estimate_view_cells, plan_query};
-pub use view_sql::{describe_view, parse_view};
+pub use planner::{
+    MAX_ANSWER_BYTES, PlanOptions, Planned, PlanningError, estimate_proof_bytes,
+    estimate_result_bytes, estimate_view_cells, plan_query,
+};
+pub use view_sql::{describe_scan, describe_view, parse_view};

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use vfq_core::disclosure::to_row_scan;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::query::Term;
+use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -46,21 +48,47 @@ pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, Sql
 
 /// Returns the statement whose result is the view. Every attribute must be in `schema`.
 pub fn describe_view(definition: &ViewDefinition, schema: &[Attribute]) -> String {
-    let dimensions =
-        definition.dimensions.iter().map(|dimension| describe_dimension(*dimension, schema));
-    let sums = definition.measures.iter().map(|id| format!("SUM({})", schema[id.index()].name));
-    let outputs: Vec<_> = dimensions.chain(["COUNT(*)".to_owned()]).chain(sums).collect();
+    describe_scan(&to_row_scan(definition), schema)
+}
+
+/// Returns the statement whose result is the cells of `scan`, which must be valid for `schema`.
+pub fn describe_scan(
+    RowScan { filter, groups, measures }: &RowScan,
+    schema: &[Attribute],
+) -> String {
+    let keys = groups.iter().map(|grouping| describe_grouping(grouping, schema));
+    let sums = measures.iter().map(|id| format!("SUM({})", schema[id.index()].name));
+    let outputs: Vec<_> = keys.chain(["COUNT(*)".to_owned()]).chain(sums).collect();
     let mut sql = format!("SELECT {} FROM records", outputs.join(", "));
-    if !definition.filter.is_true() {
-        let conditions = definition.filter.conjuncts().iter();
+    if !filter.is_true() {
+        let conditions = filter.conjuncts().iter();
         let conditions: Vec<_> =
             conditions.map(|condition| describe_filter(condition, schema)).collect();
         sql += &format!(" WHERE {}", conditions.join(" AND "));
     }
-    if !definition.dimensions.is_empty() {
+    if !groups.is_empty() {
         sql += " GROUP BY ALL";
     }
     sql
+}
+
+fn describe_grouping(
+    RowGrouping { attribute: id, partition }: &RowGrouping,
+    schema: &[Attribute],
+) -> String {
+    let attribute = &schema[id.index()];
+    match partition {
+        Partition::Level(level) => describe_dimension(Dimension::new(*id, *level), schema),
+        Partition::Week => format!("DATE_TRUNC('week', {})", attribute.name),
+        Partition::Classes(Classes { boundaries, classes }) => {
+            let starts = [&Value::Null].into_iter().chain(boundaries);
+            let cases = starts.zip(classes).enumerate().map(|(index, (start, class))| {
+                let range = ValueSet::range(start.clone(), boundaries.get(index).cloned());
+                format!("WHEN {} THEN {class} ", describe_set(attribute, &range))
+            });
+            format!("CASE {}END", String::from_iter(cases))
+        }
+    }
 }
 
 fn describe_dimension(dimension: Dimension, schema: &[Attribute]) -> String {

@@ -43,6 +43,7 @@ pub mod fraud;
 pub mod proof;
 mod records;
 pub mod round;
+pub mod row_proof;
 mod state;
 mod trust;
 

@@ -1,5 +1,5 @@
 //! Runs a query: plans it, fetches its contributions at a recent checkpoint or at that of a new
-//! round, and accepts the answer if that checkpoint is still fresh.
+//! round, adds the row proofs that it needs, and accepts it if that checkpoint is still fresh.
 
 mod admission;
 mod fetch;
@@ -12,18 +12,23 @@ mod scatter;
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_verify::answer::{AnswerError, AnswerVerifier, ReportedReason, validate_request};
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
+};
 
 use self::admission::request_admission;
 use self::fetch::{FetchLimits, fetch_contributions};
-pub use self::options::{CrossCheckMode, Progress, QueryOptions};
+pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{PlannedQuery, plan_statements};
 use self::round_request::{estimate_result_bytes, list_scans};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
 use crate::rounds::JoinedRound;
+use crate::row_proofs::RowProofs;
+use crate::synchronizer::Snapshot;
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
 
 /// The greatest age of an answer's checkpoint when the answer is accepted.
@@ -51,15 +56,55 @@ impl Session {
         self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
-        timeout(options.timeout, self.run_query(statements, options)).await.unwrap_or_else(|_| {
-            let timeout_ms = options.timeout.as_millis();
-            Err(QueryError::Unavailable(format!("no answer within {timeout_ms} ms")))
-        })
+        let last_progress = Mutex::default();
+        let row_proofs = RowProofs::new(self, options, &last_progress);
+        options
+            .run_with_timeout(&last_progress, self.run_query(statements, options, row_proofs))
+            .await?
     }
 
-    async fn run_query(&self, sqls: &[&str], options: &QueryOptions) -> Result<Answer, QueryError> {
+    async fn run_query(
+        &self,
+        sqls: &[&str],
+        options: &QueryOptions,
+        mut row_proofs: RowProofs<'_>,
+    ) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         let mut stats = AnswerStats::default();
+        loop {
+            let (committed, snapshot) = self.fetch_commitments(sqls, options, &mut stats).await?;
+            let committed = committed.require_proofs(options.max_unproved_share);
+            let mut committed = committed.map_err(QueryError::InvalidRequest)?;
+            let result = row_proofs.complete_answer(&mut committed, &mut stats).await;
+            let result = result
+                .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));
+            // This is the moment of acceptance, unless every owner is proved: that certifies the
+            // contributions that were accepted above, however long it takes. In a new attempt, the
+            // row proofs so far still bound their owners' contributions.
+            synchronizer.check_history()?;
+            if options.max_unproved_share == PROVE_ALL
+                || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE
+            {
+                stats.latency = start.elapsed();
+                return match result {
+                    Ok(verified) => Ok(Answer::new(verified, stats, self.key())),
+                    Err(AnswerError::Refused(summary)) => {
+                        Err(QueryError::Refused { summary, stats })
+                    }
+                    Err(error) => Err(QueryError::InvalidRequest(error)),
+                };
+            }
+        }
+    }
+
+    /// Returns the owners' contributions at a checkpoint that is fresh when they are complete.
+    async fn fetch_commitments(
+        &self,
+        sqls: &[&str],
+        options: &QueryOptions,
+        stats: &mut AnswerStats,
+    ) -> Result<(CommittedAnswer, Snapshot), QueryError> {
+        let synchronizer = self.synchronizer();
         // Holds an attempt's proofs for the next attempt, however large they are.
         let mut carried_proofs = ProofCache::new(0);
         let (mut admission, mut refetch_permit) = (None, None);
@@ -105,13 +150,13 @@ impl Session {
             carried_proofs.supply_proofs(&mut verifier, &mut carried_stats).await;
             stats.reused_proof_count = carried_stats.cached_proof_count;
             stats.verify_cpu_time += carried_stats.verify_cpu_time;
-            let known = cache.supply_proofs(&mut verifier, &mut stats).await;
+            let known = cache.supply_proofs(&mut verifier, stats).await;
             let mut limits = FetchLimits::new(&verifier, estimated_bytes, options.grace_period);
             if refetch_delays.len() < REFETCH_DELAYS.len() {
                 limits.max_proof_bytes = MAX_PROOF_BYTES;
             }
             let round = joined.as_ref().map(|joined| &joined.round);
-            let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, &mut stats);
+            let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
             tokio::try_join!(fetch, adoption)?;
             drop(reservation);
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
@@ -143,23 +188,9 @@ impl Session {
                 }
                 continue;
             }
-
-            let result = measure_cpu_time(&mut stats.verify_cpu_time, || verifier.finish());
-            let summary = match &result {
-                Ok(verified) => verified.summary(),
-                Err(AnswerError::Refused(summary)) => summary,
-                Err(error) => return Err(QueryError::InvalidRequest(error.clone())),
-            };
-            // This is the moment of acceptance. The process may have been suspended since the
-            // first test, which only avoids discarding proofs.
-            synchronizer.check_history()?;
-            if is_fresh() {
-                stats.latency = start.elapsed();
-                return match result {
-                    Ok(verified) => Ok(Answer::new(verified, stats, self.key())),
-                    Err(_) => Err(QueryError::Refused { summary: summary.clone().into(), stats }),
-                };
-            }
+            let committed =
+                measure_cpu_time(&mut stats.verify_cpu_time, || verifier.into_committed());
+            return Ok((committed, snapshot));
         }
     }
 }

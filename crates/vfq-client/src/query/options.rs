@@ -4,7 +4,14 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use tokio::time::timeout;
 use vfq_verify::answer::{CoveragePolicy, CoverageScope};
+
+use crate::QueryError;
+
+/// The default of [`QueryOptions::max_unproved_share`].
+pub const DEFAULT_MAX_UNPROVED_SHARE: f64 = 0.05;
 
 /// The settings of one query.
 #[derive(Clone)]
@@ -13,71 +20,39 @@ pub struct QueryOptions {
     pub min_coverage: f64,
     /// The owners of which that fraction is taken.
     pub coverage_scope: CoverageScope,
-    /// Whether to fail rather than use or declare an on-demand view.
+    /// Whether to fail unless standing views serve the query.
     pub standing_only: bool,
-    /// When to check an on-demand view against standing views.
-    pub cross_check: CrossCheckMode,
-    /// The timeout of the whole query, including any wait for a view or for its quota.
+    /// The share of a value above which a contribution needs a row proof. At
+    /// [`PROVE_ALL`](crate::PROVE_ALL), freshness is judged before the proofs are fetched.
+    pub max_unproved_share: f64,
+    /// The timeout of the whole query, including its row proofs.
     pub timeout: Duration,
     /// The least time to wait for an owner that both of its coordinators report as overdue, from the
     /// first report. Owners that coverage needs get longer.
     pub grace_period: Duration,
-    /// Called while the query waits for a view.
+    /// Called while the query waits for row proofs.
     pub on_progress: Option<Arc<dyn Fn(Progress) + Send + Sync>>,
 }
 
-/// When answers from an on-demand view are cross-checked.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum CrossCheckMode {
-    /// Within a small byte budget, until the view has passed a check of nearly all owners in this
-    /// session or, unless the query waited for the view, in another. After a failure, every time.
-    #[default]
-    FirstUse,
-    /// Every time, within a large byte budget. Use it for an answer that is saved or published.
-    Always,
-    /// Never.
-    Never,
-}
-
-/// What a query is waiting for.
+/// The row proofs that a query is waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Progress {
-    /// The analyst's quota or the catalog is full.
-    Queued {
-        /// The time until the view is declared again.
-        delay: Duration,
-    },
-    /// Owners are building a view.
-    BuildingView {
-        /// The owners that have committed it.
-        ready_count: usize,
-        /// The owners that are expected to.
-        owner_count: usize,
-    },
+pub struct Progress {
+    /// The number that have been verified or given up.
+    pub finished_count: usize,
+    /// The number that were requested.
+    pub proof_count: usize,
 }
 
 impl Progress {
-    /// Returns the part of the work that is done, if that is known.
-    pub fn compute_fraction(self) -> Option<f64> {
-        let Self::BuildingView { ready_count, owner_count } = self else { return None };
-        Some(ready_count as f64 / owner_count.max(1) as f64)
+    /// Returns the part of the work that is done.
+    pub fn compute_fraction(self) -> f64 {
+        self.finished_count as f64 / self.proof_count as f64
     }
 }
 
 impl fmt::Display for Progress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Queued { delay } => {
-                let seconds = delay.as_secs_f64();
-                write!(formatter, "Waiting {seconds:.0} s for the quota of on-demand views")
-            }
-            Self::BuildingView { ready_count, owner_count } => {
-                write!(
-                    formatter,
-                    "Building an on-demand view: {ready_count} of {owner_count} owners"
-                )
-            }
-        }
+        write!(formatter, "Waiting for row proofs: {} of {}", self.finished_count, self.proof_count)
     }
 }
 
@@ -87,7 +62,7 @@ impl Default for QueryOptions {
             min_coverage: 0.95,
             coverage_scope: CoverageScope::default(),
             standing_only: false,
-            cross_check: CrossCheckMode::default(),
+            max_unproved_share: DEFAULT_MAX_UNPROVED_SHARE,
             timeout: Duration::from_secs(120),
             grace_period: Duration::from_millis(50),
             on_progress: None,
@@ -98,5 +73,25 @@ impl Default for QueryOptions {
 impl QueryOptions {
     pub(super) fn get_policy(&self) -> CoveragePolicy {
         CoveragePolicy { min_coverage: self.min_coverage, scope: self.coverage_scope }
+    }
+
+    /// Runs `operation`, which reports its progress through `last_progress`, within the timeout.
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        last_progress: &Mutex<Option<Progress>>,
+        operation: impl Future<Output = T>,
+    ) -> Result<T, QueryError> {
+        timeout(self.timeout, operation).await.map_err(|_| {
+            let subject = match *last_progress.lock() {
+                Some(Progress { finished_count, proof_count }) => {
+                    format!("{} of {proof_count} row proofs", proof_count - finished_count)
+                }
+                None => "the coordinators and the owners".to_owned(),
+            };
+            let timeout_ms = self.timeout.as_millis();
+            QueryError::Unavailable(format!(
+                "no answer within {timeout_ms} ms: still waiting for {subject}"
+            ))
+        })
     }
 }

@@ -91,8 +91,13 @@ pub fn list_owners(state: &RegistryState) -> Listing {
 
 impl IncludedOwners {
     /// The columns of [`Self::to_listing`].
-    pub const COLUMNS: &[(&str, CellType)] =
-        &[("owner_id", Integer), ("version", Integer), ("root", Text), ("row_count", Integer)];
+    pub const COLUMNS: &[(&str, CellType)] = &[
+        ("owner_id", Integer),
+        ("version", Integer),
+        ("root", Text),
+        ("row_count", Integer),
+        ("proved", Boolean),
+    ];
 
     /// Lists each owner with the root that the answer used.
     pub fn to_listing(&self) -> Listing {
@@ -103,6 +108,7 @@ impl IncludedOwners {
                 Cell::Integer(root.version.into()),
                 Cell::text(root.compute_digest(self.state.network())),
                 Cell::Integer(root.row_count.into()),
+                Cell::Boolean(self.proved.binary_search(&root.owner).is_ok()),
             ]
         });
         Listing { columns: Self::COLUMNS, rows: rows.collect() }
@@ -118,6 +124,7 @@ impl Report {
         ("row_count", Integer),
         ("kind", Text),
         ("region", Text),
+        ("claimed_count", Integer),
     ];
 
     /// Lists the excluded owners.
@@ -130,6 +137,7 @@ impl Report {
                 Cell::Integer(owner.row_count.into()),
                 Cell::text(&owner.kind),
                 Cell::text(&owner.region),
+                owner.claimed_count.map_or(Cell::Null, |count| Cell::Integer(count.into())),
             ]
         });
         Listing { columns: Self::EXCLUDED_COLUMNS, rows: rows.collect() }

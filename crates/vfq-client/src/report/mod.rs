@@ -17,7 +17,7 @@ use vfq_verify::answer::{AnswerSummary, StatementSummary};
 pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
 pub use self::listing::{Listing, list_attributes, list_owners};
 pub use self::table::{Masking, ReportTable};
-use crate::{Answer, AnswerStats, Basis, Coverage, CoverageScope, QueryError};
+use crate::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope, QueryError};
 
 /// One statement's answer or refusal. `docs/querying.md` describes the fields.
 #[derive(Debug, Clone, Serialize)]
@@ -27,6 +27,11 @@ pub struct Report {
     pub min_coverage: f64,
     pub coverage_scope: CoverageScope,
     pub basis: Basis,
+    pub assurance: Assurance,
+    pub max_unproved_share: f64,
+    /// For a saved answer, the name of the analyst who signed it. Format version 1 has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved_by: Option<Option<String>>,
     /// The result. A refusal has none.
     #[serde(flatten)]
     pub table: Option<ReportTable>,
@@ -57,6 +62,8 @@ pub struct CheckpointReport {
 pub struct IncludedOwners {
     state: VerifiedState,
     owners: Vec<OwnerId>,
+    /// Those of `owners` that have a row proof, ascending.
+    proved: Vec<OwnerId>,
 }
 
 /// An owner that a statement selects but that its result does not count.
@@ -69,6 +76,8 @@ pub struct ExcludedOwner {
     pub row_count: u64,
     pub kind: String,
     pub region: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub claimed_count: Option<u64>,
 }
 
 /// An included owner that a later fraud proof discredits.
@@ -110,8 +119,16 @@ impl Answer {
     /// over at least one but fewer than that many records is masked.
     pub fn build_reports(&self, min_cell_count: Option<u64>) -> Vec<Report> {
         let mut reports = build_reports(self.summary(), &self.stats);
+        let author = self.saved_by().and_then(|member| self.summary().state.get_member(member));
         for (report, table) in reports.iter_mut().zip(self.tables()) {
+            report.saved_by =
+                self.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
             report.table = Some(ReportTable::new(table, min_cell_count));
+            for owner in &mut report.excluded {
+                owner
+                    .claimed_count
+                    .take_if(|count| (1..min_cell_count.unwrap_or(0)).contains(count));
+            }
         }
         reports
     }
@@ -145,6 +162,7 @@ fn build_report(
             row_count: exclusion.row_count,
             kind: record.enrollment.body.kind.to_string(),
             region: record.enrollment.body.region.to_string(),
+            claimed_count: statement.claimed_counts.get(&exclusion.owner).copied(),
         }
     });
     let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
@@ -157,6 +175,9 @@ fn build_report(
         min_coverage: summary.policy.min_coverage,
         coverage_scope: summary.policy.scope,
         basis: statement.basis,
+        assurance: statement.assurance(),
+        max_unproved_share: summary.max_unproved_share,
+        saved_by: None,
         table: None,
         checkpoint: CheckpointReport {
             size: state.checkpoint().size(),
@@ -168,7 +189,11 @@ fn build_report(
         coverage_by_kind: owners.compute_coverage_by(state, |owner| &owner.kind),
         max_excluded_count: owners.count_excluded_rows(),
         predating_rows: predating_rows.collect(),
-        included: IncludedOwners { state: state.clone(), owners: owners.included.clone() },
+        included: IncludedOwners {
+            state: state.clone(),
+            owners: owners.included.clone(),
+            proved: statement.proved.clone(),
+        },
         excluded: excluded.collect(),
         discredited: None,
         stats: StatsReport {

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use chrono::DateTime;
+use vfq_verify::answer::MAX_UNPROVED_RECORDS;
 
 use super::{Report, escape_for_terminal};
-use crate::{Basis, Coverage, CoverageScope};
+use crate::{Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE};
 
 impl Report {
     /// Returns the summary as aligned lines that are safe to print to a terminal.
@@ -52,11 +53,63 @@ impl Report {
             ));
         }
         if self.table.is_some() {
-            lines.push(("Basis", describe_basis(self.basis).to_owned()));
+            lines.push(("Freshness", self.describe_freshness()));
+            let source =
+                if self.basis == Basis::Standing { "standing views" } else { "on-demand results" };
             let (size_kb, time_ms) = (stats.answer_bytes as f64 / 1e3, stats.verify_ms);
-            lines.push(("Verified", format!("{size_kb:.1} kB of proofs in {time_ms:.1} ms")));
+            lines.push(("Basis", format!("{source}; {size_kb:.1} kB checked in {time_ms:.1} ms")));
+            let labels = [self.get_assurance_label(), ""];
+            lines.extend(labels.into_iter().zip(self.describe_assurance()));
         }
         lines
+    }
+
+    /// Returns "Verified" if every included owner has a row proof, and otherwise "Committed".
+    pub fn get_assurance_label(&self) -> &'static str {
+        match self.assurance {
+            Assurance::Proved => "Verified",
+            Assurance::Committed => "Committed",
+        }
+    }
+
+    /// Says who has a row proof, and what the others could have done.
+    pub fn describe_assurance(&self) -> Vec<String> {
+        let (proved_count, owner_count) = (self.included.proved.len(), self.included.owners.len());
+        if self.assurance == Assurance::Proved {
+            return vec![
+                "every included owner has proved its contribution against its rows".into(),
+            ];
+        }
+        let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
+        vec![
+            format!(
+                "{proved_count} of {owner_count} owners have proved their contribution against their rows"
+            ),
+            if self.max_unproved_share == PROVE_NONE {
+                "any other could report any count up to its number of rows".into()
+            } else {
+                format!(
+                    "any other could under-report, or add up to {percentage}% or \
+                     {MAX_UNPROVED_RECORDS} records to a value"
+                )
+            },
+        ]
+    }
+
+    fn describe_freshness(&self) -> String {
+        let age = format!("at most {} s old", MAX_CHECKPOINT_AGE.as_secs());
+        match &self.saved_by {
+            Some(Some(name)) => {
+                format!("{age} when accepted, according to {name}, who signed the file")
+            }
+            Some(None) => {
+                "not known; the file is unsigned, so a holder could have removed owners".into()
+            }
+            None if self.max_unproved_share == PROVE_ALL => {
+                format!("{age} when accepted, before the row proofs")
+            }
+            None => format!("{age} when accepted"),
+        }
     }
 }
 
@@ -76,6 +129,9 @@ fn describe_exclusions(report: &Report) -> Vec<String> {
     let mut lines: Vec<_> = (ids_by_reason.iter())
         .map(|((reason, source), ids)| format!("{reason} ({source}): {}", format_ids(ids)))
         .collect();
+    lines.extend(report.excluded.iter().filter_map(|owner| {
+        Some(format!("owner {} had claimed a count of {}", owner.owner_id, owner.claimed_count?))
+    }));
     lines.push(match report.max_excluded_count {
         _ if lines.is_empty() => "none".to_owned(),
         row_count => format!("these owners could add at most {row_count} to a count"),
@@ -90,13 +146,4 @@ fn format_ids(ids: &[u32]) -> String {
         _ => run[0].to_string(),
     });
     runs.reduce(|list, run| list + ", " + &run).unwrap_or_else(|| "none".to_owned())
-}
-
-fn describe_basis(basis: Basis) -> &'static str {
-    match basis {
-        Basis::Standing => "standing views",
-        Basis::OnDemand => "on-demand view, not cross-checked",
-        Basis::OnDemandBounded => "on-demand view, within the bounds of standing views",
-        Basis::OnDemandExact => "on-demand view, equal to standing views",
-    }
 }

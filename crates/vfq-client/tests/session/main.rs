@@ -5,4 +5,5 @@ mod faults;
 mod history;
 mod network;
 mod proof_cache;
+mod row_proofs;
 mod saved_answers;

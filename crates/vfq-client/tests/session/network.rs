@@ -11,7 +11,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
-use vfq_client::{Answer, ClientConfig, Clock, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_client::{
+    Answer, ClientConfig, Clock, PROVE_NONE, QueryError, QueryOptions, Session, SessionOptions,
+};
 use vfq_core::base_schema::{
     AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
 };
@@ -19,21 +21,27 @@ use vfq_core::encoding::decode;
 use vfq_core::entry::{Limits, Role};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
+use vfq_core::root::RowCommitment;
+use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::Scan;
-use vfq_core::state::ViewKind;
 use vfq_core::sync::PrefixProof;
 use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response, ServerMessage, SyncRequest};
+use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
+use vfq_row_proof::{
+    BlindingKey, CommittedRows, Layout, RootContext, SealedSegment, prove_scans, seal_segment,
+};
 use vfq_tree::{ViewBuilder, ViewMap};
-use vfq_verify::Trust;
+use vfq_verify::{Trust, build_root_context};
 
 pub const OWNER_COUNT: u32 = 20;
 pub const COUNT_ALL: &str = "SELECT COUNT(*) FROM records";
+pub const CODES: [&str; 3] = ["E11.9", "I10", "J45.909"];
 /// The date of each owner's first row: 2026-01-01.
 const FIRST_DATE: i64 = 20_454;
 
@@ -85,11 +93,15 @@ impl Clock for ManualClock {
 pub struct MockOwner {
     pub is_offline: bool,
     pub alters_proofs: bool,
-    /// The rows from which a dishonest owner builds its on-demand views.
-    pub on_demand_rows: Option<RowBatch>,
+    pub withholds_row_proofs: bool,
+    /// The rows from which a dishonest owner builds its views.
+    pub false_rows: Option<RowBatch>,
     rows: RowBatch,
     versions: BTreeMap<u64, ViewMap>,
+    segments: BTreeMap<u64, (RootContext, SealedSegment)>,
 }
+
+type BackendHook = Box<dyn FnOnce(&mut Backend) + Send>;
 
 /// Everything behind the coordinators.
 pub struct Backend {
@@ -99,6 +111,8 @@ pub struct Backend {
     pub clock: Arc<ManualClock>,
     /// Runs once, when the next request for proofs arrives.
     pub before_next_proof: Option<fn(&mut Backend)>,
+    /// Runs once, when the next request for row proofs arrives.
+    pub before_next_row_proof: Option<BackendHook>,
     /// Runs once, when the next request for a state update arrives.
     pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
     pub sync_count: usize,
@@ -139,6 +153,7 @@ impl MockNetwork {
             behaviors: [Behavior::Honest; 2],
             clock: Arc::default(),
             before_next_proof: None,
+            before_next_row_proof: None,
             before_next_sync: None,
             sync_count: 0,
         }));
@@ -198,7 +213,7 @@ impl MockNetwork {
 impl Backend {
     /// Grows `owner` to `row_count` rows and publishes its root.
     pub fn set_rows(&mut self, owner: u32, row_count: u64) {
-        self.replace_rows(owner, build_rows(row_count, ["E11.9", "I10", "J45.909"]));
+        self.replace_rows(owner, build_rows(row_count, CODES));
     }
 
     /// Gives `owner` at least as many `rows` as it has, and publishes its root.
@@ -210,15 +225,22 @@ impl Backend {
     pub fn publish_root(&mut self, owner: u32) {
         let mock = &mut self.owners[owner as usize];
         let trees = self.registry.state().catalog().views().iter().map(|record| {
-            let false_rows = mock.on_demand_rows.as_ref();
-            let false_rows = false_rows.filter(|_| record.kind == ViewKind::OnDemand);
             let mut builder = ViewBuilder::new(record.view.clone());
-            builder.add_rows(false_rows.unwrap_or(&mock.rows));
+            builder.add_rows(mock.false_rows.as_ref().unwrap_or(&mock.rows));
             builder.finish()
         });
         let views: ViewMap = trees.collect();
         let row_count = mock.rows.row_count as u64;
-        self.registry.publish_root(OwnerId(owner), row_count, views.slot_hashes()).unwrap();
+        let (network, id) = (self.registry.state().network(), OwnerId(owner));
+        let key = BlindingKey::derive(&[7; 32], network, id);
+        let segment = seal_segment(&key, &build_base_schema(), &mock.rows, 0..row_count).unwrap();
+        let hash = Layout { segments: vec![segment.summary.clone()] }.compute_commitment();
+        let (mut root, proof) = self.registry.build_root(id, row_count, views.slot_hashes());
+        root.row_commitment =
+            Some(RowCommitment { hash, segment_row_counts: [row_count as u32].into() });
+        mock.segments.insert(root.version, (build_root_context(network, &root).unwrap(), segment));
+        let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner));
+        self.registry.submit(&write).unwrap();
         mock.versions.insert(mock.versions.len() as u64 + 1, views);
     }
 
@@ -254,6 +276,34 @@ impl Backend {
         for root in outdated.take(OWNER_COUNT as usize / 2).collect::<Vec<_>>() {
             self.publish_root(root.owner.0);
         }
+    }
+
+    fn prove_rows(
+        &self,
+        behavior: Behavior,
+        request: &RowProofRequest,
+        (owner, version): (OwnerId, u64),
+    ) -> RowProofOutcome {
+        let mock = &self.owners[owner.index() ^ usize::from(behavior == Behavior::SwapsProofs)];
+        if behavior == Behavior::ClaimsLate {
+            return RowProofOutcome::Accepted;
+        } else if behavior == Behavior::ClaimsOffline
+            || mock.is_offline
+            || mock.withholds_row_proofs
+        {
+            return RowProofOutcome::Missing(MissingReason::Offline);
+        }
+        let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
+        let (layout, scans): (_, Vec<RowScan>) =
+            (&Layout { segments: vec![segment.summary.clone()] }, decode(&request.scans).unwrap());
+        let mut proved =
+            prove_scans(context, &schema, CommittedRows { layout, sources: &[segment] }, &scans)
+                .unwrap();
+        *proved.proof.last_mut().unwrap() ^= u8::from(behavior == Behavior::AltersProofs);
+        let encode_cells =
+            |(scan, cells)| CellCodec::new(scan, &schema).unwrap().encode_cells(cells).into();
+        let cells = scans.iter().zip(&proved.cells).map(encode_cells).collect();
+        RowProofOutcome::Proof(ProvedCells { cells, proof: proved.proof.into() })
     }
 
     fn handle_prove(&mut self, behavior: Behavior, request: &ProveRequest) -> ProofChunk {
@@ -352,6 +402,19 @@ fn handle_request(
             responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));
             (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
         }
+        (Behavior::DropsProofs, Request::ProveRows(_)) => Some(Ok(Response::Done)),
+        (behavior, Request::ProveRows(request)) => {
+            if let Some(hook) = backend.before_next_row_proof.take() {
+                hook(backend);
+            }
+            for &target in &request.targets {
+                responder.send(Response::RowProof(
+                    target.0,
+                    backend.prove_rows(behavior, &request, target),
+                ));
+            }
+            (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
+        }
         (_, Request::ProveConsistency { old_size, new_size }) => {
             let proof = PrefixProof::build(backend.registry.log(), old_size, new_size);
             Some(Ok(Response::Consistency(proof.unwrap())))
@@ -390,8 +453,9 @@ pub fn count_rows_except(excluded: &[u32]) -> u64 {
     (0..OWNER_COUNT).filter(|owner| !excluded.contains(owner)).map(get_row_count).sum()
 }
 
+/// Returns options under which an answer depends only on tree proofs.
 pub fn require_coverage(min_coverage: f64) -> QueryOptions {
-    QueryOptions { min_coverage, ..QueryOptions::default() }
+    QueryOptions { min_coverage, max_unproved_share: PROVE_NONE, ..QueryOptions::default() }
 }
 
 /// Returns the first value of each statement's result.

@@ -71,7 +71,10 @@ async fn sweep_yields_the_proofs_of_a_session_without_a_cache() {
         let month = (2027 + step / 12, 1 + step % 12);
         let answer = count_days(&session, month, 1 + step).await;
         let uncached = count_days(&uncached_session, month, 1 + step).await;
-        assert_eq!(answer.contributions(), uncached.contributions());
+        assert_eq!(
+            Vec::from_iter(answer.list_view_scans()),
+            Vec::from_iter(uncached.list_view_scans())
+        );
         assert_eq!(uncached.stats.cached_bytes, 0);
         vfq_client::verify_answer_file(answer.encode_file(), session.trust()).unwrap();
         received_bytes += answer.stats.answer_bytes;

@@ -69,7 +69,9 @@ async fn rejects_forgeries_with_a_valid_checksum() {
         ("owner 2", |saved| saved.scans[0].proofs[0].0 = OwnerId(2)),
         ("owner 0", |saved| saved.scans[0].proofs[0].1.truncate(1)),
         ("missing proofs", |saved| drop(saved.scans[0].proofs.pop())),
-        ("missing proofs", |saved| saved.scans[0].failures.clear()),
+        ("missing proofs", |saved| {
+            (saved.scans[0].failures, saved.exclusions) = Default::default()
+        }),
         ("2 scans", |saved| drop(saved.scans.pop())),
         ("min_coverage", |saved| saved.policy.min_coverage = 0.99),
         ("min_coverage", |saved| saved.policy.min_coverage = f64::NAN),
@@ -85,12 +87,12 @@ async fn rejects_forgeries_with_a_valid_checksum() {
     }
 }
 
-fn sign_file(saved: SavedAnswer, key: &SecretKey, trust: &Trust) -> Vec<u8> {
+pub fn sign_file(saved: SavedAnswer, key: &SecretKey, trust: &Trust) -> Vec<u8> {
     let saved = SavedAnswer { author: key.public_key(), ..saved };
     ANSWER_FORMAT.encode(&Signed::sign(saved, trust.network(), key))
 }
 
-fn assert_rejected(content: Vec<u8>, trust: &Trust, expected: &str) {
+pub fn assert_rejected(content: Vec<u8>, trust: &Trust, expected: &str) {
     let message = verify_answer_file(content.into(), trust).unwrap_err().to_string();
     assert!(message.contains(expected), "{message:?} lacks {expected:?}");
 }

@@ -31,15 +31,6 @@ impl BoundPlan {
         &self.query
     }
 
-    /// Keeps those measures of a cell of the scan with `scan_index` that its row scan has.
-    pub fn select_measures(&self, scan_index: usize, cell: &mut Aggregate) {
-        if let Some(view_scan) = self.view_scans.get(scan_index) {
-            let selected = &self.row_scans[scan_index].scan.measures;
-            let mut attributes = view_scan.view.definition.measures.iter();
-            cell.measures.retain(|_| attributes.next().is_some_and(|id| selected.contains(id)));
-        }
-    }
-
     /// Builds the result from `scan_totals`, the totals of each of `row_scans`.
     pub fn evaluate(&self, scan_totals: &[GroupTotals]) -> Evaluation {
         let query = &self.query;

@@ -117,13 +117,14 @@ impl Console {
     async fn save_answer(
         &self,
         retained: &RetainedAnswer,
-        _options: &QueryOptions,
+        options: &QueryOptions,
     ) -> Result<Outcome, QueryError> {
         let discredited = retained.answer.report_discredited_owners(&self.backend.session.state());
         if let Some(error) = ErrorView::from_discredited(&discredited) {
             return Ok(error.into());
         }
-        retained.saved.get_or_init(|| retained.answer.clone());
+        let answer = self.backend.session.certify_answer(&retained.answer, options).await?;
+        retained.saved.get_or_init(|| answer);
         Ok(Outcome::default())
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use vfq_client::report::{CheckpointReport, ExcludedOwner, ReportTable, escape_for_terminal};
-use vfq_client::{Basis, Coverage, Progress, QueryError, Report};
+use vfq_client::{Assurance, Coverage, Progress, QueryError, Report};
 use vfq_core::query::Term;
 use vfq_core::table::Cell;
 
@@ -15,7 +15,7 @@ const MAX_DISPLAYED_ROWS: usize = 5_000;
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub(super) enum Event {
-    Progress { message: String, fraction: Option<f64> },
+    Progress { message: String, fraction: f64 },
     Outcome(Outcome),
 }
 
@@ -110,11 +110,11 @@ impl From<&QueryError> for Outcome {
 impl From<&Report> for Status {
     fn from(report: &Report) -> Self {
         let is_discredited = report.discredited.as_ref().is_some_and(|owners| !owners.is_empty());
-        let (label, severity) = match report.basis {
+        let (label, severity) = match report.assurance {
             _ if report.table.is_none() => ("Refused", "warning"),
             _ if is_discredited => ("Discredited", "danger"),
-            Basis::OnDemand => ("Verified, not cross-checked", "success"),
-            _ => ("Verified", "success"),
+            Assurance::Committed => (report.get_assurance_label(), "warning"),
+            Assurance::Proved => (report.get_assurance_label(), "success"),
         };
         Self { label, severity }
     }

@@ -87,6 +87,9 @@ impl From<&QueryError> for ErrorView {
             (QueryError::InvalidAnswer(_), _) => build_view("Verification failed")
                 .with_cause("The file is damaged, altered, or not an answer of this network.")
                 .with_advice("Do not use its figures. Ask its author for the original .vfq file."),
+            (QueryError::Unproved(_), _) => build_view("The answer was not saved").with_advice(
+                "Try again if those owners were offline, or run the query again with Prove every owner.",
+            ),
             (QueryError::Denied(_), _) => build_view("Access denied")
                 .with_advice("Ask the steward whether your key is enrolled as an analyst's."),
             (_, ErrorKind::Verification) => build_view("Verification failed")
@@ -132,6 +135,8 @@ fn explain_exclusion(reason: &str) -> &'static str {
         "missing_attribute" => {
             "lacked an attribute of the query: select Holders only to ask those that have it."
         }
+        "no_row_proof" => "did not prove a contribution: try again later.",
+        "cross_check_failed" => "reported values that the rows contradict: tell the steward.",
         "too_many_groups" | "proof_too_large" => {
             "had too large a result: use fewer or coarser groups."
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use vfq_client::{Answer, QueryError, Report};
+use vfq_client::{Answer, Assurance, QueryError, Report};
 use vfq_sql::SqlError;
 
 use super::connection::Connection;
@@ -85,7 +85,11 @@ impl Connection<'_> {
 
 fn describe_answer(report: &Report) -> String {
     let Report { checkpoint, coverage, excluded, .. } = report;
-    let mut text = format!("verified at checkpoint {}: {coverage}", checkpoint.size);
+    let label = report.get_assurance_label().to_lowercase();
+    let mut text = format!("{label} at checkpoint {}: {coverage}", checkpoint.size);
+    if report.assurance == Assurance::Committed {
+        text += &format!("; {}", report.describe_assurance().join("; "));
+    }
     if !excluded.is_empty() {
         text += &format!("; SHOW vfq.excluded lists {} excluded", excluded.len());
     }

@@ -77,9 +77,10 @@ impl Settings {
         let query = &self.query;
         let values = [
             ("statement_timeout", format!("{}s", query.timeout)),
-            ("vfq.cross_check", query.cross_check.map_or("first_use", format_flag).to_owned()),
+            ("vfq.cross_check", query.cross_check.map_or("auto", format_flag).to_owned()),
             ("vfq.escape_text", format_flag(self.escapes_text).to_owned()),
             ("vfq.holders_only", format_flag(query.holders_only).to_owned()),
+            ("vfq.max_unproved_share", query.get_max_unproved_share().to_string()),
             ("vfq.min_cell_count", query.min_cell_count.unwrap_or(0).to_string()),
             ("vfq.min_coverage", query.min_coverage.to_string()),
             ("vfq.standing_only", format_flag(query.standing_only).to_owned()),
@@ -112,10 +113,11 @@ impl Settings {
         let (query, lowercase) = (&mut self.query, value.to_ascii_lowercase());
         match (name, lowercase.as_str()) {
             ("statement_timeout", text) => query.timeout = parse_timeout(text)?,
-            ("vfq.cross_check", "first_use") => query.cross_check = None,
+            ("vfq.cross_check", "auto" | "first_use") => query.cross_check = None,
             ("vfq.cross_check", text) => query.cross_check = Some(parse_flag(text)?),
             ("vfq.escape_text", text) => self.escapes_text = parse_flag(text)?,
             ("vfq.holders_only", text) => query.holders_only = parse_flag(text)?,
+            ("vfq.max_unproved_share", text) => query.max_unproved_share = Some(text.parse().ok()?),
             ("vfq.min_cell_count", "0") => query.min_cell_count = None,
             ("vfq.min_cell_count", text) => query.min_cell_count = Some(text.parse().ok()?),
             ("vfq.min_coverage", text) => query.min_coverage = text.parse().ok()?,

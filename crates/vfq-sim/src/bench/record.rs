@@ -12,7 +12,7 @@ use vfq_files::FileFormat;
 use crate::oracle::{OwnerRows, check_answer};
 
 /// The file format of a [`RunRecord`].
-pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 1 };
+pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version: 2 };
 
 /// Everything that a run measured.
 #[derive(Default, Serialize, Deserialize)]
@@ -60,6 +60,7 @@ pub(super) struct AnswerCosts {
     /// The fraction of selected owners that were excluded although they had no scheduled outage.
     pub healthy_excluded: f64,
     pub is_on_demand: bool,
+    pub row_proof_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]

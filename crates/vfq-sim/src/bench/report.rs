@@ -54,8 +54,12 @@ pub struct Summary {
     pub overloaded: usize,
     /// The goodput: `verified` divided by the time in which the queries were sent.
     pub verified_per_second: f64,
-    /// The number of answers that waited for a new view.
+    /// The number of answers that no standing view served.
     pub on_demand: usize,
+    /// The number of answers that needed a row proof.
+    pub with_row_proofs: usize,
+    /// The number of row proofs that an answer needed.
+    pub row_proofs_mean: f64,
     /// The median latency. A query without an answer counts as at least the query timeout.
     pub p50_ms: f64,
     /// The 95th percentile of latency.
@@ -175,6 +179,8 @@ impl Summary {
             overloaded: overload_ms.count(),
             verified_per_second: compute_ratio(answers.len() as f64, seconds),
             on_demand: answers.iter().filter(|costs| costs.is_on_demand).count(),
+            with_row_proofs: answers.iter().filter(|costs| costs.row_proof_count > 0).count(),
+            row_proofs_mean: compute_mean(|costs| costs.row_proof_count as f64),
             p50_ms,
             p95_ms,
             p99_ms,

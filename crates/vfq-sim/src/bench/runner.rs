@@ -184,6 +184,7 @@ async fn measure_query(
                 outages.is_healthy(owner, &period_ms)
             }),
             is_on_demand: answer.stats.round_count > 0,
+            row_proof_count: answer.stats.row_proof_count,
         }),
         Err(QueryError::Refused { .. }) => Outcome::Refused,
         Err(error @ QueryError::Overloaded(_)) => Outcome::Overloaded(error.to_string()),
@@ -194,7 +195,7 @@ async fn measure_query(
 }
 
 fn compute_cache_hit_rate(answer: &Answer) -> f64 {
-    let proof_count: usize = answer.contributions().iter().map(|scan| scan.proofs.len()).sum();
+    let proof_count: usize = answer.list_view_scans().map(|scan| scan.proofs.len()).sum();
     answer.stats.cached_proof_count as f64 / proof_count.max(1) as f64
 }
 

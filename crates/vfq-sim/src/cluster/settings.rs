@@ -117,7 +117,6 @@ impl ClusterSettings {
         }
     }
 
-
     /// Checks that every count is in range.
     pub fn validate(&self) -> anyhow::Result<()> {
         let Self { registry_node_count, owners_per_process, .. } = self;

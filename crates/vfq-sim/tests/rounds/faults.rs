@@ -58,12 +58,12 @@ async fn a_group_has_one_checkpoint_and_one_owner_set_across_trees_and_lanes() {
     let statements = ["SELECT COUNT(*) FROM records", SQL, &build_slow_statement()];
     let answer = network.session.query_group(&statements, &require_coverage(0.0)).await.unwrap();
 
-    let lanes = answer.round_contributions().iter().map(|contributions| {
+    let lanes = answer.list_round_scans().map(|contributions| {
         let round = contributions.results()[0].round();
         assert_eq!(round.state().checkpoint(), answer.checkpoint());
         round.find_scan(&contributions.scan().compute_digest()).unwrap().0
     });
-    assert_eq!((answer.contributions().len(), Vec::from_iter(lanes)), (1, Lane::ALL.into()));
+    assert_eq!((answer.list_view_scans().count(), Vec::from_iter(lanes)), (1, Lane::ALL.into()));
     assert_eq!(list_exclusions(&answer), ["1 offline"]);
     assert!(answer.summary().statements.iter().all(|other| other.owners.included.len() == 2));
     assert_eq!(answer.included().next(), Some(&appended.update.root.body));

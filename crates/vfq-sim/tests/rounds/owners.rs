@@ -83,7 +83,7 @@ async fn a_statement_on_a_few_owners_reaches_only_those() {
     let options = require_coverage(1.0);
     let answer = network.session.query_group(&[&narrow_sql, SQL], &options).await.unwrap();
     let evaluations = network.probe.evaluations.borrow();
-    let owner_sets = answer.round_contributions().iter().map(|contributions| {
+    let owner_sets = answer.list_round_scans().map(|contributions| {
         let owners = evaluations.iter().filter(|(_, scan)| scan == contributions.scan());
         BTreeSet::from_iter(owners.map(|(owner, _)| owner.0))
     });
@@ -97,14 +97,15 @@ async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both
     let answer = site.query_as(0, SQL).await;
     site.restart().await;
 
-    let contributions = &answer.round_contributions()[0];
+    let contributions = &answer.statements()[0].round_scans()[0];
     let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
     let (scan, _) = &audited.scans[0];
     let results = auditor.fetch_round_results(&audited.round, scan, &[SITE]).await.unwrap();
     let evidence = contributions.get_evidence(SITE).unwrap();
     assert_eq!(results[0].to_evidence(scan).unwrap(), evidence);
 
-    let later = site.query_as(0, SQL).await.round_contributions()[0].get_evidence(SITE).unwrap();
+    let later =
+        site.query_as(0, SQL).await.statements()[0].round_scans()[0].get_evidence(SITE).unwrap();
     assert!(later.cells == evidence.cells && later.salt != evidence.salt);
     let queries = site.read_query_log().await;
     assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 2);

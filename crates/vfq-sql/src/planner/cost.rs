@@ -86,7 +86,8 @@ impl<'a> CostModel<'a> {
     }
 
     pub fn estimate_result_bytes(&self, scan: &RowScan) -> u64 {
-        RESULT_OVERHEAD_BYTES + scan.estimate_cost(self.schema, self.mean_row_count as u64).result_bytes
+        RESULT_OVERHEAD_BYTES
+            + scan.estimate_cost(self.schema, self.mean_row_count as u64).result_bytes
     }
 
     pub fn estimate_proof_bytes(&self, view: &View, scan: &Scan) -> u64 {

@@ -94,7 +94,8 @@ pub fn plan_query(
         })?
     } else {
         let scans = bind_plan(query, &Plan::OnDemand, state)?.row_scans.into_iter();
-        let sizes = scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len()));
+        let sizes =
+            scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len()));
         let on_demand = Planned::new(Plan::OnDemand, sizes);
         standing.ok().filter(|standing| standing.is_faster_than(&on_demand)).unwrap_or(on_demand)
     };
@@ -124,6 +125,7 @@ impl Planned {
 
     fn is_faster_than(&self, on_demand: &Self) -> bool {
         self.estimated_bytes <= on_demand.estimated_bytes + ROUND_DELAY_BYTES
-            && self.max_contribution_bytes <= on_demand.max_contribution_bytes + ROUND_DELAY_OWNER_BYTES
+            && self.max_contribution_bytes
+                <= on_demand.max_contribution_bytes + ROUND_DELAY_OWNER_BYTES
     }
 }

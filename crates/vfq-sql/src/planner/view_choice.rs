@@ -46,8 +46,9 @@ pub(super) fn choose_views<'a>(
         let evaluate_view = |record: &'a ViewRecord| {
             let view = Some(&*record.view).filter(|view| reads_only(view, &attributes))?;
             let scan = subquery.build_scan(view)?;
-            (record.kind == ViewKind::Standing && (options.standing_only || is_built(record, targets, &attributes, state)))
-                .then(|| Choice { view, proof_bytes: costs.estimate_proof_bytes(view, &scan) })
+            (record.kind == ViewKind::Standing
+                && (options.standing_only || is_built(record, targets, &attributes, state)))
+            .then(|| Choice { view, proof_bytes: costs.estimate_proof_bytes(view, &scan) })
         };
         // A view with more of the measures saves other scans.
         let best = state.catalog().views().iter().filter_map(evaluate_view).min_by_key(|choice| {
@@ -60,7 +61,10 @@ pub(super) fn choose_views<'a>(
 }
 
 /// Returns a small view that would serve `subquery`.
-pub(super) fn build_minimal_view(subquery: &Subquery, decomposition: &Decomposition) -> ViewDefinition {
+pub(super) fn build_minimal_view(
+    subquery: &Subquery,
+    decomposition: &Decomposition,
+) -> ViewDefinition {
     let RowScan { filter, groups, measures: own_measures } = subquery.build_row_scan();
     let dimensions = groups.into_iter().map(|group| match group.partition {
         Partition::Level(level) => Dimension::new(group.attribute, level),
@@ -79,7 +83,8 @@ fn list_measures(subquery: &Subquery, decomposition: &Decomposition) -> BTreeSet
 
 /// Returns whether two subqueries total the same rows, so that one scan can serve both.
 fn is_sibling(left: &Subquery, right: &Subquery) -> bool {
-    (left.owner_class, &left.filter, &left.groups) == (right.owner_class, &right.filter, &right.groups)
+    (left.owner_class, &left.filter, &left.groups)
+        == (right.owner_class, &right.filter, &right.groups)
 }
 
 /// Returns whether `view` has no announced attribute beyond `attributes`. Such an attribute would
@@ -91,10 +96,18 @@ fn reads_only(view: &View, attributes: &BTreeSet<AttributeId>) -> bool {
 }
 
 /// Returns whether each of `targets` that could answer in a round has the view of `record`.
-fn is_built(record: &ViewRecord, targets: &[(OwnerId, u32)], attributes: &BTreeSet<AttributeId>, state: &RegistryState) -> bool {
+fn is_built(
+    record: &ViewRecord,
+    targets: &[(OwnerId, u32)],
+    attributes: &BTreeSet<AttributeId>,
+    state: &RegistryState,
+) -> bool {
     // Every root has the views of the genesis entry, so most queries skip the pass over owners.
     record.declared_at_ms == 0
         || (targets.iter().filter_map(|&(owner, _)| state.get_owner(owner)))
-            .filter(|owner| owner.active_root().is_some() && attributes.iter().all(|&id| owner.has_attribute(id)))
+            .filter(|owner| {
+                owner.active_root().is_some()
+                    && attributes.iter().all(|&id| owner.has_attribute(id))
+            })
             .all(|owner| owner.has_view(&record.view))
 }

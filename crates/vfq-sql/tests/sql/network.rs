@@ -2,14 +2,14 @@
 
 use std::ops::Range;
 
-use vfq_core::entry::Action;
 use vfq_core::default_catalog::SHARED_SLOT;
-use vfq_core::state::StandingView;
+use vfq_core::entry::Action;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::Attribute;
+use vfq_core::state::StandingView;
 use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_sql::{
     PlanOptions, Planned, PlanningError, estimate_view_cells, parse_query, parse_view, plan_query,
@@ -22,7 +22,8 @@ pub struct Network {
 
 impl Network {
     pub fn new(owner_count: u32) -> Self {
-        let mut network = Self { registry: TestRegistry::new(owner_count), options: PlanOptions::default() };
+        let mut network =
+            Self { registry: TestRegistry::new(owner_count), options: PlanOptions::default() };
         network.publish_roots(0..owner_count);
         network
     }
@@ -38,13 +39,14 @@ impl Network {
         self.registry.state().catalog().attributes()
     }
 
-
     pub fn declare_view(&mut self, clauses: &str) -> ViewId {
         let definition = parse_view(&format_count(clauses), self.schema()).unwrap();
         let id = ViewId(self.registry.state().catalog().view_count());
         let estimated_cell_count = estimate_view_cells(&definition, self.schema());
         let view = StandingView { definition, slot: SHARED_SLOT, estimated_cell_count };
-        self.registry.submit_action(Action::DeclareStandingView(view), &derive_key("steward", 0)).unwrap();
+        self.registry
+            .submit_action(Action::DeclareStandingView(view), &derive_key("steward", 0))
+            .unwrap();
         id
     }
 
@@ -63,7 +65,6 @@ impl Network {
         views.dedup();
         Some(views)
     }
-
 }
 
 pub fn format_count(clauses: &str) -> String {

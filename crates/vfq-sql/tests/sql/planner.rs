@@ -61,14 +61,13 @@ fn a_new_view_replaces_a_working_plan_only_when_that_costs_no_coverage() {
     assert_eq!(network.list_planned_views(&sql).unwrap(), [view]);
 }
 
-
-
 #[test]
 fn a_round_replaces_tree_proofs_that_take_longer_to_download() {
     let [code_set, exact_days, total] = [CODE_SET, EXACT_DAYS, ""].map(format_count);
     for (owner_count, expected) in [(10, [true, false, true]), (4_000, [false, false, true])] {
         let network = Network::new(owner_count);
-        let reads_views = [&code_set, &exact_days, &total].map(|sql| network.list_planned_views(sql).is_some());
+        let reads_views =
+            [&code_set, &exact_days, &total].map(|sql| network.list_planned_views(sql).is_some());
         assert_eq!(reads_views, expected, "owner_count {owner_count}");
     }
 }
@@ -97,10 +96,6 @@ fn a_view_of_an_unrelated_attribute_is_never_used() {
     network.registry.advance_clock(60_000);
     assert_ne!(network.list_planned_views(&format_count(CODE_SET)).unwrap(), [view]);
 }
-
-
-
-
 
 #[test]
 fn standing_only_names_the_view_that_the_steward_could_create() {

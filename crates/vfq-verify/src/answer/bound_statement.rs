@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use vfq_core::plan::{BoundPlan, BoundRowScan, BoundScan, bind_plan};
 use vfq_core::query::Query;
-use vfq_core::state::ViewKind;
 
-use super::{AnswerError, Basis, MAX_SCANS, Statement};
+use super::{AnswerError, MAX_SCANS, Statement};
 use crate::VerifiedState;
 
 /// The scans of all statements of an answer.
@@ -44,16 +43,6 @@ impl BoundStatement {
         let view_scan_range = scans.append_view_scans(plan.view_scans.iter().cloned())?;
         let round_scan_range = round_scan_start..scans.round_scans.len();
         Ok(Self { statement, plan: Arc::new(plan), view_scan_range, round_scan_range })
-    }
-
-    pub fn find_basis(&self, state: &VerifiedState) -> Basis {
-        let plan = &self.statement.plan;
-        let mut records = plan.views().iter().filter_map(|&id| state.catalog().get_view(id));
-        if plan.is_on_demand() || records.any(|record| record.kind == ViewKind::OnDemand) {
-            Basis::OnDemand
-        } else {
-            Basis::Standing
-        }
     }
 }
 

@@ -66,7 +66,7 @@ pub struct CoverageReport {
 }
 
 /// What an answer knows about one owner that has not been revoked.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub(super) struct Participant {
     /// The version of the current root, or 0 if there is none.
     pub version: u64,
@@ -176,5 +176,16 @@ impl Participant {
     /// Of several reasons, the least is kept. So a verified reason prevails over a reported one.
     pub fn exclude(&mut self, reason: ExclusionReason) {
         self.exclusion = Some(self.exclusion.map_or(reason, |earlier| earlier.min(reason)));
+    }
+}
+
+/// Excludes `owner` if it is among `participants`, which are indexed by owner id.
+pub(super) fn exclude_owner(
+    participants: &mut [Option<Participant>],
+    owner: OwnerId,
+    reason: ExclusionReason,
+) {
+    if let Some(Some(participant)) = participants.get_mut(owner.index()) {
+        participant.exclude(reason);
     }
 }

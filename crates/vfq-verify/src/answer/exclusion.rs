@@ -33,7 +33,7 @@ pub enum ExclusionReason {
     MissingAttribute,
     /// The owner's root lacks a view that the plan reads.
     MissingView,
-    /// The owner's on-demand view contradicts its standing views.
+    /// The owner's row proof contradicts the contribution that it has committed to.
     CrossCheckFailed,
     /// The answer lacks a proof from the owner.
     Reported(ReportedReason),
@@ -71,12 +71,21 @@ pub enum ReportedReason {
     InvalidProof,
     /// The analyst has exceeded the owner's rate limit.
     RateLimit,
+    /// The owner has contributed, but has not given the row proof that its contribution needs.
+    NoRowProof,
+    /// The owner was excluded from another statement of the same group.
+    OtherStatement,
 }
 
 impl ExclusionReason {
     /// Returns whether the reason itself is verified.
     pub fn is_verified(self) -> bool {
         !matches!(self, Self::Reported(_))
+    }
+
+    /// Returns whether the owner has contributed, but has not proved its contribution.
+    pub fn concerns_row_proof(self) -> bool {
+        matches!(self, Self::CrossCheckFailed | Self::Reported(ReportedReason::NoRowProof))
     }
 }
 
@@ -108,6 +117,8 @@ impl fmt::Display for ExclusionReason {
             Self::Reported(ReportedReason::Stalled) => "stalled",
             Self::Reported(ReportedReason::Declined) => "declined",
             Self::Reported(ReportedReason::BandwidthLimit) => "bandwidth_limit",
+            Self::Reported(ReportedReason::NoRowProof) => "no_row_proof",
+            Self::Reported(ReportedReason::OtherStatement) => "other_statement",
             Self::Reported(ReportedReason::RateLimit) => "rate_limit",
             Self::Reported(ReportedReason::DataLost) => "data_lost",
             Self::Reported(ReportedReason::OwnerError) => "owner_error",

@@ -2,22 +2,30 @@
 //!
 //! [`AnswerVerifier`] derives from the registry state who must contribute, and computes exclusions
 //! and coverage from what has verified. Whoever supplies contributions can therefore only make an
-//! owner appear as excluded. Freshness needs a clock and is the caller's concern.
+//! owner appear as excluded. [`CommittedAnswer`] then requires row proofs of the contributions that
+//! are too large to accept without one. Freshness needs a clock and is the caller's concern.
 
+mod accepted_statement;
 mod bound_statement;
+mod committed;
 mod coverage;
 mod exclusion;
+mod proof_rule;
 mod scan_proofs;
 mod scan_results;
+mod scan_summary;
 mod slots;
 mod verified;
 mod verifier;
 pub mod version1;
 
+pub use accepted_statement::AcceptedStatement;
+pub use committed::{CommittedAnswer, MissingProofs};
 pub use coverage::{Coverage, CoveragePolicy, CoverageReport, CoverageScope, OwnerTotals};
 pub use exclusion::{Exclusion, ExclusionReason, ReportedReason};
+pub use proof_rule::{MAX_UNPROVED_RECORDS, PROVE_ALL, PROVE_NONE};
 pub use scan_proofs::ScanProofs;
 pub use scan_results::{RoundContributions, SavedRoundScan, ScanResults};
 pub use slots::{ContributionError, ScanContributions, Slots};
-pub use verified::{AnswerSummary, Basis, Statement, StatementSummary, VerifiedAnswer};
+pub use verified::{AnswerSummary, Assurance, Basis, Statement, StatementSummary, VerifiedAnswer};
 pub use verifier::{AnswerError, AnswerVerifier, MAX_SCANS, MAX_STATEMENTS, validate_request};

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundScan;
-use vfq_core::scan::{GroupTotals, ScanError};
+use vfq_core::scan::ScanError;
 use vfq_core::state::OwnerRecord;
 
+use super::scan_summary::ScanSummary;
 use super::{ContributionError, ScanContributions, Slots};
 use crate::VerifiedState;
 use crate::proof::{MAX_SCAN_GROUPS, ProofError, ScanVerifier, ViewCommitment};
@@ -89,25 +90,18 @@ impl ScanProofs {
         reader.read_accepted_proof(proof, commitment.row_count)
     }
 
-    /// Returns the totals of all owners but the ascending `excluded`, and the proofs of all owners.
-    pub(super) fn finish(self, excluded: &[OwnerId]) -> (GroupTotals, ScanContributions) {
-        let totals = if excluded.iter().any(|&owner| self.slots.is_filled(owner)) {
-            // This is rare enough that verifying again is better than a way to subtract totals.
-            self.recompute_totals(excluded)
-        } else {
-            self.verifier.finish()
-        };
-        (totals, self.slots.into_contributions())
+    pub(super) fn finish(self) -> (ScanSummary, ScanContributions) {
+        (self.verifier.into(), self.slots.into_contributions())
     }
 
     /// Returns the totals of all owners but the ascending `excluded`.
-    pub(super) fn recompute_totals(&self, excluded: &[OwnerId]) -> GroupTotals {
+    pub(super) fn summarize_except(&self, excluded: &[OwnerId]) -> ScanSummary {
         let inputs = (self.slots.list_filled_except(excluded))
             .map(|(owner, ..)| build_input(&self.slots, self.commitments(), owner));
         let mut verifier = self.create_verifier();
         let results = verifier.verify_committed(&inputs.collect::<Vec<_>>());
         assert!(results.iter().all(Result::is_ok), "proof verification is deterministic");
-        verifier.finish()
+        verifier.into()
     }
 
     /// Adds the proofs in the filled slots of `owners` to the totals, or empties those slots.

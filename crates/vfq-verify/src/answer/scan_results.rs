@@ -7,9 +7,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundRowScan;
 use vfq_core::round::ResultEvidence;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, RowScan, RowScanError};
-use vfq_core::scan::GroupTotals;
 use vfq_core::state::OwnerRecord;
 
+use super::scan_summary::ScanSummary;
 use super::slots::Slots;
 use super::{ContributionError, ReportedReason, ScanContributions};
 use crate::VerifiedState;
@@ -75,6 +75,8 @@ pub struct ScanResults {
     row_counts: Vec<u64>,
     /// Longer cells are dropped, to keep the scan within [`MAX_SCAN_GROUPS`].
     max_cell_bytes: usize,
+    /// The greatest total count of any one owner.
+    max_owner_count: u64,
 }
 
 impl ScanResults {
@@ -86,6 +88,7 @@ impl ScanResults {
             slots: Slots::new(state.owners().len(), &bound.targets),
             row_counts: state.owners().map(OwnerRecord::row_count).collect(),
             max_cell_bytes: usize::MAX,
+            max_owner_count: 0,
             digest: bound.scan.compute_digest(),
             results: Vec::with_capacity(bound.targets.len()),
             bound,
@@ -120,11 +123,11 @@ impl ScanResults {
         let partition = self.slots.fill(owner, cells.clone())?;
         if cells.len() > self.max_cell_bytes {
             self.slots.drop_contribution(owner);
-        } else if let Err(error) =
-            self.accumulator.add_cells(partition, &cells, self.row_counts[owner.index()])
-        {
-            self.slots.reject(owner);
-            return Err(error.into());
+        } else {
+            let count =
+                self.accumulator.add_cells(partition, &cells, self.row_counts[owner.index()]);
+            let count = count.inspect_err(|_| self.slots.reject(owner))?;
+            self.max_owner_count = self.max_owner_count.max(count);
         }
         // Limits that are powers of two leave the same owners in any order of arrival.
         while self.accumulator.group_count() > MAX_SCAN_GROUPS {
@@ -134,25 +137,23 @@ impl ScanResults {
             for (_, owner) in sizes.into_iter().filter(|&(size, _)| size > self.max_cell_bytes) {
                 self.slots.drop_contribution(owner);
             }
-            self.accumulator = self.accumulate_cells(&[]);
+            self.accumulator = self.accumulate_cells();
         }
         Ok(())
     }
 
-    /// Returns the totals of all owners but the ascending `excluded`, and the cells of all owners.
-    pub(super) fn finish(mut self, excluded: &[OwnerId]) -> (GroupTotals, RoundContributions) {
+    pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
         self.results.retain(|result| self.slots.is_filled(result.owner()));
         self.results.sort_by_key(VerifiedResult::owner);
-        let is_counted = excluded.iter().any(|&owner| self.slots.is_filled(owner));
-        let accumulator =
-            if is_counted { self.accumulate_cells(excluded) } else { self.accumulator };
+        let groups = self.accumulator.list_groups().collect();
+        let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
-        (accumulator.finish(), RoundContributions { scan, cells, results: self.results })
+        (summary, RoundContributions { scan, cells, results: self.results })
     }
 
-    fn accumulate_cells(&self, excluded: &[OwnerId]) -> CellAccumulator {
+    fn accumulate_cells(&self) -> CellAccumulator {
         let mut accumulator = CellAccumulator::new(self.codec.clone());
-        for (owner, partition, cells) in self.slots.list_filled_except(excluded) {
+        for (owner, partition, cells) in self.slots.list_filled_except(&[]) {
             let result = accumulator.add_cells(partition, cells, self.row_counts[owner.index()]);
             result.expect("the same cells were accepted before");
         }

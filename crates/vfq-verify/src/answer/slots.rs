@@ -152,7 +152,8 @@ impl Slots {
     /// Records saved `failures`, and returns whether they are exactly the missing contributions.
     pub(super) fn report_saved_failures(&mut self, failures: &[(OwnerId, ReportedReason)]) -> bool {
         failures.iter().for_each(|&(owner, reason)| self.report_failure(owner, reason));
-        self.list_failures().eq(failures.iter().copied())
+        (self.list_failures().filter(|&(_, reason)| reason != ReportedReason::OtherStatement))
+            .eq(failures.iter().copied())
     }
 
     pub(super) fn into_contributions(self) -> ScanContributions {

@@ -1,6 +1,6 @@
 //! What verification establishes about an answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, OwnerId};
@@ -9,8 +9,8 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::table::ResultTable;
 
 use super::{
-    Coverage, CoveragePolicy, CoverageReport, Exclusion, ExclusionReason, ReportedReason,
-    RoundContributions, ScanContributions,
+    AcceptedStatement, CommittedAnswer, Coverage, CoveragePolicy, CoverageReport, Exclusion,
+    ExclusionReason, PROVE_NONE, ReportedReason, RoundContributions, ScanContributions,
 };
 use crate::proof::MAX_SCAN_GROUPS;
 use crate::{VerifiedCheckpoint, VerifiedState};
@@ -35,14 +35,24 @@ impl Statement {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Basis {
-    /// An on-demand view, without a cross-check.
+    /// On-demand results, with no limit on what an owner can add without a row proof.
     OnDemand,
-    /// An on-demand view, within the bounds that each owner's standing views set.
+    /// On-demand results, with row proofs of the large contributions.
     OnDemandBounded,
-    /// An on-demand view, equal to what each owner's standing views determine.
+    /// On-demand results, each with a row proof.
     OnDemandExact,
     /// Standing views only.
     Standing,
+}
+
+/// What is known about the contributions to a result.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Assurance {
+    /// Each is in a hash tree whose signed root is in the log. Some have no row proof.
+    Committed,
+    /// Each also equals the statement's result on its owner's committed rows.
+    Proved,
 }
 
 /// Everything about an answer except its values. A refusal has only this.
@@ -52,6 +62,8 @@ pub struct AnswerSummary {
     pub state: VerifiedState,
     /// The coverage that was required.
     pub policy: CoveragePolicy,
+    /// The share of a value above which a contribution has a row proof.
+    pub max_unproved_share: f64,
     /// One or more statements. An owner that is excluded from one is included in none.
     pub statements: Vec<StatementSummary>,
 }
@@ -63,21 +75,32 @@ pub struct StatementSummary {
     pub statement: Statement,
     /// The attributes that it reads.
     pub attributes: BTreeSet<AttributeId>,
-    /// The weakest basis among its scans.
+    /// What its result rests on.
     pub basis: Basis,
     /// Its included and excluded owners.
     pub owners: CoverageReport,
+    /// The included owners that have a row proof, ascending.
+    pub proved: Vec<OwnerId>,
+    /// The total count that each owner had claimed that is excluded because of its row proof.
+    pub claimed_counts: BTreeMap<OwnerId, u64>,
 }
 
-/// Results that equal the totals of the included owners' committed views, with enough coverage.
+impl StatementSummary {
+    /// Returns whether every included owner has a row proof.
+    pub fn assurance(&self) -> Assurance {
+        if self.proved == self.owners.included { Assurance::Proved } else { Assurance::Committed }
+    }
+}
+
+/// Results that equal the totals of the included owners' commitments, with enough coverage and
+/// the row proofs that `max_unproved_share` requires.
 ///
 /// Accessors that concern one statement refer to the first.
 #[derive(Debug, Clone)]
 pub struct VerifiedAnswer {
     pub(super) summary: AnswerSummary,
     pub(super) tables: Vec<ResultTable>,
-    pub(super) contributions: Vec<ScanContributions>,
-    pub(super) round_contributions: Vec<RoundContributions>,
+    pub(super) committed: CommittedAnswer,
 }
 
 impl VerifiedAnswer {
@@ -91,14 +114,48 @@ impl VerifiedAnswer {
         &self.tables
     }
 
-    /// Returns the inputs from which the answer can be verified again.
-    pub fn contributions(&self) -> &[ScanContributions] {
-        &self.contributions
+    /// Returns the contributions and the row proofs of each statement.
+    pub fn statements(&self) -> &[AcceptedStatement] {
+        self.committed.statements()
     }
 
-    /// Returns the same for the scans that owners answered in a round.
-    pub fn round_contributions(&self) -> &[RoundContributions] {
-        &self.round_contributions
+    /// Iterates over the contributions to the view scans of all statements.
+    pub fn list_view_scans(&self) -> impl Iterator<Item = &ScanContributions> {
+        self.statements().iter().flat_map(AcceptedStatement::view_scans)
+    }
+
+    /// Iterates over the contributions to the scans that owners answered in a round.
+    pub fn list_round_scans(&self) -> impl Iterator<Item = &RoundContributions> {
+        self.statements().iter().flat_map(AcceptedStatement::round_scans)
+    }
+
+    /// Returns the excluded owners, each with the reason to give if the inputs imply no other.
+    pub fn list_saved_exclusions(&self) -> Vec<(OwnerId, ReportedReason)> {
+        let exclusions = self.summary.statements.iter().flat_map(|other| &other.owners.excluded);
+        let reasons = exclusions.map(|exclusion| match exclusion.reason {
+            ExclusionReason::Reported(reason @ ReportedReason::NoRowProof) => {
+                (exclusion.owner, reason)
+            }
+            _ => (exclusion.owner, ReportedReason::OtherStatement),
+        });
+        BTreeMap::from_iter(reasons).into_iter().collect()
+    }
+
+    /// Returns the `max_unproved_share` that the row proofs of [`Self::statements`] establish.
+    /// They do not include the proofs of earlier roots that the answer may rest on.
+    pub fn get_saved_share(&self) -> f64 {
+        if self.committed.bounded.is_empty() { self.summary.max_unproved_share } else { PROVE_NONE }
+    }
+
+    /// Returns a copy to which row proofs can be added.
+    pub fn to_committed(&self) -> CommittedAnswer {
+        let (max_unproved_share, bounded) = (self.get_saved_share(), BTreeSet::new());
+        CommittedAnswer { max_unproved_share, bounded, ..self.committed.clone() }
+    }
+
+    /// Returns whether every included owner of every statement has a row proof.
+    pub fn is_proved(&self) -> bool {
+        self.summary.statements.iter().all(|statement| statement.assurance() == Assurance::Proved)
     }
 
     /// Returns the checkpoint.

@@ -1,4 +1,4 @@
-//! The only constructor of [`VerifiedAnswer`].
+//! Collects the contributions that owners have committed to.
 
 use bytes::Bytes;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
@@ -6,16 +6,17 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::PlanError;
 use vfq_core::query::Query;
 use vfq_core::row_scan::RowScanError;
-use vfq_core::scan::{GroupTotals, ScanError};
+use vfq_core::scan::ScanError;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
 use vfq_core::table::ResultTable;
 
 use super::bound_statement::{BoundStatement, ScanList};
-use super::coverage::Participant;
+use super::coverage::{Participant, exclude_owner};
+use super::scan_summary::ScanSummary;
 use super::{
-    AnswerSummary, ContributionError, CoveragePolicy, CoverageReport, CoverageScope,
-    ExclusionReason, ReportedReason, SavedRoundScan, ScanContributions, ScanProofs, ScanResults,
-    Slots, Statement, StatementSummary, VerifiedAnswer,
+    AcceptedStatement, AnswerSummary, CommittedAnswer, ContributionError, CoveragePolicy,
+    CoverageReport, CoverageScope, ExclusionReason, PROVE_NONE, ReportedReason, SavedRoundScan,
+    ScanContributions, ScanProofs, ScanResults, Slots, Statement, VerifiedAnswer,
 };
 use crate::round::{RoundError, RoundTables, VerifiedResult};
 use crate::{Trust, VerifiedState};
@@ -31,6 +32,10 @@ pub const MAX_SCANS: usize = 1_024;
 pub enum AnswerError {
     #[error("min_coverage {0} is not between 0 and 1")]
     InvalidThreshold(f64),
+    #[error("max_unproved_share {0} is not between 0 and 1")]
+    InvalidShare(f64),
+    #[error("the contribution of owner {0} needs a row proof")]
+    MissingRowProof(OwnerId),
     #[error("there are {0} statements, expected 1 to {MAX_STATEMENTS}")]
     StatementCount(usize),
     #[error("the statements need more than {MAX_SCANS} scans")]
@@ -152,7 +157,7 @@ impl AnswerVerifier {
         self.scans[scan_index].slots.report_failure(owner, reason);
     }
 
-    /// Adds the result of [`VerifiedAnswer::contributions`]. Every proof must be valid, and every
+    /// Adds the result of [`VerifiedAnswer::list_view_scans`]. Every proof must be valid, and every
     /// missing one must be listed.
     pub fn add_saved_contributions(
         &mut self,
@@ -194,7 +199,7 @@ impl AnswerVerifier {
         self.round_scans[scan_index].slots.report_failure(owner, reason);
     }
 
-    /// Like [`Self::add_saved_contributions`], for [`VerifiedAnswer::round_contributions`].
+    /// Like [`Self::add_saved_contributions`], for [`VerifiedAnswer::list_round_scans`].
     pub fn add_saved_results(
         &mut self,
         trust: &Trust,
@@ -230,32 +235,61 @@ impl AnswerVerifier {
         })
     }
 
-    /// Excludes every owner that lacks a contribution, and computes the results from the others.
+    /// Returns the results without requiring any row proof.
     pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
-        let participants = self.exclude_missing_owners(|_| false);
-        let summarize = |bound: &BoundStatement| StatementSummary {
-            statement: bound.statement.clone(),
-            attributes: bound.plan.required_attributes.clone(),
-            basis: bound.find_basis(&self.state),
-            owners: CoverageReport::new(&bound.plan.selected_owners, &participants),
-        };
-        let statements = self.statements.iter().map(summarize).collect();
-        let summary = AnswerSummary { state: self.state, policy: self.policy, statements };
-        if summary.find_uncovered_statement().is_some() {
-            return Err(AnswerError::Refused(Box::new(summary)));
-        }
+        self.into_committed().finish()
+    }
 
+    /// Excludes every owner that lacks a contribution.
+    pub fn into_committed(self) -> CommittedAnswer {
+        let participants = self.exclude_missing_owners(|_| false);
         let excluded = list_excluded_owners(&participants);
-        let (mut view_totals, contributions): (Vec<_>, _) =
-            self.scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
-        let (mut round_totals, round_contributions): (Vec<_>, Vec<_>) =
-            self.round_scans.into_iter().map(|scan| scan.finish(&excluded)).unzip();
-        let tables = self.statements.iter().map(|bound| {
-            let totals = (view_totals[bound.view_scan_range.clone()].iter_mut())
-                .chain(&mut round_totals[bound.round_scan_range.clone()]);
-            build_table(bound, totals.map(std::mem::take).collect())
-        });
-        Ok(VerifiedAnswer { summary, tables: tables.collect(), contributions, round_contributions })
+        // An excluded owner has rarely contributed, so adding up again is better than subtracting.
+        let are_totals_valid =
+            self.list_slots().all(|slots| !excluded.iter().any(|&owner| slots.is_filled(owner)));
+        let mut view_scans = Vec::from_iter(self.scans.into_iter().map(Some));
+        let mut round_scans = self.round_scans.into_iter();
+        let accept_statement = |bound: BoundStatement| {
+            let BoundStatement { statement, plan, view_scan_range, round_scan_range } = bound;
+            let proofs = view_scans[view_scan_range].iter_mut().filter_map(Option::take);
+            let (mut summaries, view_scans): (Vec<_>, _) = (proofs
+                .map(ScanProofs::finish)
+                .enumerate())
+            .map(|(index, (summary, proofs))| (summary.select_measures(&plan, index), proofs))
+            .unzip();
+            let results = round_scans.by_ref().take(round_scan_range.len());
+            let (round_summaries, round_scans): (Vec<_>, _) =
+                results.map(ScanResults::finish).unzip();
+            summaries.extend(round_summaries);
+            AcceptedStatement {
+                state: self.state.clone(),
+                summaries: are_totals_valid.then_some(summaries),
+                row_proofs: Default::default(),
+                statement,
+                plan,
+                view_scans,
+                round_scans,
+            }
+        };
+        CommittedAnswer {
+            statements: self.statements.into_iter().map(accept_statement).collect(),
+            state: self.state,
+            policy: self.policy,
+            participants,
+            max_unproved_share: PROVE_NONE,
+            bounded: Default::default(),
+            evaluations: Vec::new(),
+        }
+    }
+
+    /// Adds the result of [`VerifiedAnswer::list_saved_exclusions`], before any contribution.
+    pub fn add_saved_exclusions(&mut self, exclusions: &[(OwnerId, ReportedReason)]) {
+        for &(owner, reason) in exclusions {
+            self.exclude_owner(owner, ExclusionReason::Reported(reason));
+            let view_slots = self.scans.iter_mut().map(|scan| &mut scan.slots);
+            (view_slots.chain(self.round_scans.iter_mut().map(|scan| &mut scan.slots)))
+                .for_each(|slots| slots.report_failure(owner, reason));
+        }
     }
 
     /// Excludes `owner` whatever it has contributed.
@@ -267,7 +301,11 @@ impl AnswerVerifier {
     pub(super) fn compute_view_table(&self, statement: &BoundStatement) -> ResultTable {
         let excluded = list_excluded_owners(&self.exclude_missing_owners(|_| false));
         let scans = self.scans[statement.view_scan_range.clone()].iter();
-        build_table(statement, scans.map(|scan| scan.recompute_totals(&excluded)).collect())
+        let summaries = scans.map(|scan| scan.summarize_except(&excluded)).enumerate();
+        let select_totals = |(index, summary): (_, ScanSummary)| {
+            summary.select_measures(&statement.plan, index).to_totals()
+        };
+        statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals))).table
     }
 
     fn exclude_missing_owners(
@@ -282,13 +320,6 @@ impl AnswerVerifier {
         }
         participants
     }
-}
-
-fn build_table(statement: &BoundStatement, mut scan_totals: Vec<GroupTotals>) -> ResultTable {
-    for (scan_index, totals) in scan_totals.iter_mut().enumerate() {
-        totals.values_mut().for_each(|cell| statement.plan.select_measures(scan_index, cell));
-    }
-    statement.plan.evaluate(&scan_totals).table
 }
 
 /// Returns the excluded owners in ascending order.
@@ -341,10 +372,4 @@ fn assess_status(record: &OwnerRecord) -> Option<Participant> {
     let (version, row_count) =
         record.current_root().map_or((0, 0), |root| (root.version, root.row_count));
     Some(Participant { version, row_count, exclusion, is_in_scope: true })
-}
-
-fn exclude_owner(participants: &mut [Option<Participant>], id: OwnerId, reason: ExclusionReason) {
-    if let Some(participant) = &mut participants[id.index()] {
-        participant.exclude(reason);
-    }
 }

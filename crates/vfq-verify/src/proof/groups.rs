@@ -114,7 +114,8 @@ impl GroupTable {
                 max_absolute_sum: sums[index].max_absolute_share,
                 total_absolute_sum: sums[index].absolute_total,
             });
-            let (total, max_count) = (build_aggregate(&columns, index), columns[0][index].max_absolute_share);
+            let (total, max_count) =
+                (build_aggregate(&columns, index), columns[0][index].max_absolute_share);
             (key, GroupSummary { total, max_count, magnitudes: magnitudes.collect() })
         })
     }

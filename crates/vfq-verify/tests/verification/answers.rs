@@ -73,7 +73,9 @@ fn excludes_the_owners_with_the_most_groups_in_any_order_of_arrival() {
         assert_eq!(Vec::from_iter(counts), [[1; 10], [2; 10], [1; 10]].concat());
 
         let mut offline_verifier = create_verifier(&registry, 0.0);
-        offline_verifier.add_saved_contributions(answer.contributions().to_vec()).unwrap();
+        offline_verifier
+            .add_saved_contributions(answer.list_view_scans().cloned().collect())
+            .unwrap();
         let saved = offline_verifier.finish().unwrap();
         assert_eq!((saved.table(), saved.excluded()), (answer.table(), answer.excluded()));
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vfq_client::{ConcurrencyLimiter, QueryOptions};
+use vfq_client::{ConcurrencyLimiter, DEFAULT_MAX_UNPROVED_SHARE, QueryOptions};
 use vfq_sim::bench::{Bench, BenchOptions, RECORD_FORMAT, RateSearch, Report, RunRecord};
 use vfq_sim::cluster::ClusterDirectory;
 use vfq_sim::workload::{
@@ -57,6 +57,9 @@ pub struct BenchCommand {
     /// Queue the queries that exceed this generator's capacity, instead of refusing them
     #[arg(long)]
     no_concurrency_limit: bool,
+    /// As for `vfq query`
+    #[arg(long, value_name = "FRACTION", default_value_t = DEFAULT_MAX_UNPROVED_SHARE)]
+    max_unproved_share: f64,
     /// The number of answers of each class to compare with a scan of the rows
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     checks: usize,
@@ -140,7 +143,11 @@ impl BenchCommand {
             start_at,
             has_proof_cache: !self.no_proof_cache,
             limiter: (!self.no_concurrency_limit).then(ConcurrencyLimiter::default),
-            query: QueryOptions { standing_only: self.standing_only, ..Default::default() },
+            query: QueryOptions {
+                standing_only: self.standing_only,
+                max_unproved_share: self.max_unproved_share,
+                ..Default::default()
+            },
         };
         let bench = Bench::connect(cluster, analysts, options).await?;
         if self.find_max_rate {

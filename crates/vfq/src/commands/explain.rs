@@ -15,7 +15,8 @@ use super::listing::ListingCommand;
 use crate::exit::{CommandResult, Failure};
 use crate::output::{Format, locate_sql_error, print_listing, write_json};
 
-const COLUMN_NAMES: [&str; 6] = ["action", "view_id", "kind", "owner_count", "estimated_bytes", "definition"];
+const COLUMN_NAMES: [&str; 6] =
+    ["action", "view_id", "kind", "owner_count", "estimated_bytes", "definition"];
 
 #[derive(clap::Args)]
 pub struct ExplainCommand {
@@ -40,9 +41,13 @@ impl ExplainCommand {
         let state = listing.fetch_state()?;
         let query = parse_query(&sql, state.catalog().attributes())
             .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;
-        let planned = plan_query(&query, &state, &PlanOptions { standing_only }).map_err(QueryError::from)?;
-        let plan = bind_plan(&query, &planned.plan, &state).map_err(PlanningError::from).map_err(QueryError::from)?;
-        let (steps, estimated_bytes) = (list_steps(&plan, &state, listing.format), planned.estimated_bytes);
+        let planned =
+            plan_query(&query, &state, &PlanOptions { standing_only }).map_err(QueryError::from)?;
+        let plan = bind_plan(&query, &planned.plan, &state)
+            .map_err(PlanningError::from)
+            .map_err(QueryError::from)?;
+        let (steps, estimated_bytes) =
+            (list_steps(&plan, &state, listing.format), planned.estimated_bytes);
         if listing.format == Format::Json {
             let explanation = json!({"estimated_bytes": estimated_bytes, "steps": steps});
             return Ok(write_json(&explanation, &mut io::stdout())?);
@@ -66,7 +71,12 @@ fn list_steps(plan: &BoundPlan, state: &RegistryState, format: Format) -> Vec<Va
                 estimate_proof_bytes(&bound.view, &bound.scan, state),
                 describe_view(&bound.view.definition, schema),
             ),
-            None => ("evaluate", "on_demand", estimate_result_bytes(&rows.scan, state), describe_scan(&rows.scan, schema)),
+            None => (
+                "evaluate",
+                "on_demand",
+                estimate_result_bytes(&rows.scan, state),
+                describe_scan(&rows.scan, schema),
+            ),
         };
         json!({
             "action": action,

@@ -1,6 +1,6 @@
 //! `vfq query`: asks the network and verifies the answer.
 
-use std::io;
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,16 +30,20 @@ pub struct QueryCommand {
     /// Save the answer with its proofs, which show each owner's cells. Implies --cross-check
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
-    /// Check an answer from an on-demand view against each owner's standing views
+    /// Require a row proof from every included owner, and exclude those that give none
     #[arg(long)]
     cross_check: bool,
-    /// Skip the default cross-check of first and of saved answers
+    /// Require no row proofs, except as --max-unproved-share asks
     #[arg(long, conflicts_with = "cross_check")]
     no_cross_check: bool,
-    /// Never use or declare an on-demand view
+    /// Require a row proof from each owner that adds more than this share to a value. 0 is all
+    /// owners, and 1 is none [default: 0.05]
+    #[arg(long, value_name = "FRACTION")]
+    max_unproved_share: Option<f64>,
+    /// Fail unless standing views serve the statements
     #[arg(long)]
     standing_only: bool,
-    /// The timeout, including any wait for an on-demand view
+    /// The timeout, including the wait for row proofs
     #[arg(long, value_name = "SECONDS", default_value_t = QuerySettings::default().timeout)]
     timeout: f64,
     /// How long to wait for late owners once coverage is met
@@ -106,13 +110,17 @@ impl QueryCommand {
             } else {
                 is_check_requested.then_some(true)
             },
+            max_unproved_share: self.max_unproved_share,
             min_cell_count: self.output.min_cell_count,
             timeout: self.timeout,
         };
         let display = ProgressDisplay::default();
+        // The default rule usually takes a moment, and scripts expect no diagnostics from it.
+        let is_progress_shown = is_check_requested || io::stderr().is_terminal();
+        let show_progress = move |progress| display.show_progress(progress);
         Ok(QueryOptions {
             grace_period: Duration::from_millis(self.grace_period_ms.into()),
-            on_progress: Some(Arc::new(move |progress| display.show_progress(progress))),
+            on_progress: is_progress_shown.then(|| Arc::new(show_progress) as _),
             ..settings.to_options().map_err(Failure::usage)?
         })
     }

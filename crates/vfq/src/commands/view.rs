@@ -77,9 +77,7 @@ fn list_views(listing: &ListingCommand) -> CommandResult {
     Ok(print_listing(&column_names, &items.collect::<Vec<_>>(), listing.format)?)
 }
 
-async fn create_view(
-    CreateArguments { config, slot, sql }: CreateArguments,
-) -> CommandResult {
+async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> CommandResult {
     let session = open_session(&config, None).await?;
     let state = session.state();
     let schema = state.catalog().attributes();

@@ -86,9 +86,22 @@ fn answers_a_statement_without_a_view_in_a_round_and_verifies_it_offline() {
     let [before, after] = ["<", ">="].map(|operator| format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare' AND service_date {operator} '2023-05-17'"));
     cluster.run_query(&["--standing-only"], &before).assert_failure(2, "no standing view");
     let path = cluster.get_path("answer");
-    let report = cluster.run_query(&["--save", &path], &before).assert_success().parse_json();
-    assert_ne!(report["basis"], "standing");
-    assert_eq!(run_verify(&cluster, &path).assert_success().parse_json()["rows"], report["rows"]);
+    let reports = [
+        (&["--no-cross-check"][..], "on_demand", "committed"),
+        (&["--max-unproved-share", "0.99"], "on_demand_bounded", "committed"),
+        // Each of four owners holds more than 5% of the rows.
+        (&[], "on_demand_exact", "proved"),
+        (&["--save", &path], "on_demand_exact", "proved"),
+    ]
+    .map(|(flags, basis, assurance)| {
+        let report = cluster.run_query(flags, &before).assert_success().parse_json();
+        assert_eq!([&report["basis"], &report["assurance"]], [basis, assurance], "{flags:?}");
+        assert_eq!(report["included"][0]["proved"], assurance == "proved", "{flags:?}");
+        report
+    });
+    let saved = run_verify(&cluster, &path).assert_success().parse_json();
+    assert!(reports.iter().all(|report| report["rows"] == saved["rows"]));
+    assert_eq!([&saved["basis"], &saved["assurance"]], ["on_demand_exact", "proved"]);
 
     let total = format!("{COUNT_ALL} WHERE sex = 'F' AND payer = 'medicare'");
     let group =

@@ -1,0 +1,245 @@
+//! The rule for row proofs, against owners whose views differ from their committed rows.
+
+use std::time::Duration;
+
+use vfq_client::{
+    ANSWER_FORMAT, Answer, Assurance, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE,
+    QueryOptions, SavedAnswer, verify_answer_file,
+};
+use vfq_core::base_schema::{DAYS_SUPPLY, DIAGNOSIS_CODE, build_base_schema};
+use vfq_core::ids::{AttributeId, OwnerId};
+use vfq_core::keys::Signed;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::testing::derive_key;
+use vfq_core::value::Value;
+
+use crate::network::*;
+use crate::saved_answers::{assert_rejected, sign_file};
+
+/// Each owner then holds exactly 5% of the rows, and adds 1/19 of the others' total to every count.
+const ROW_COUNT: u64 = 300;
+/// Above 1/18, so that no honest owner needs a proof even after an exclusion.
+const SHARE: f64 = 0.06;
+const COUNT_CHOLERA: &str = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'";
+const COUNT_DIABETES: &str = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'E11.9'";
+
+fn require_share(max_unproved_share: f64) -> QueryOptions {
+    QueryOptions { max_unproved_share, ..require_coverage(0.9) }
+}
+
+/// Returns an owner's rows, with `attribute` set to `value` in every third of the first `3 * count`.
+fn alter_rows(row_count: u64, attribute: AttributeId, value: Value, count: usize) -> RowBatch {
+    let mut rows = build_rows(row_count, CODES);
+    let values = (0..rows.row_count).map(|index| match index % 3 == 1 && index / 3 < count {
+        true => value.clone(),
+        false => rows.get_value(attribute, index),
+    });
+    let column = Column::from_values(&build_base_schema()[attribute.index()].value_type, values);
+    rows.columns.insert(attribute, column);
+    rows
+}
+
+/// Starts owners of one size. The views of owner 7 have `count` altered rows.
+fn start_with_lie(attribute: AttributeId, value: Value, count: usize) -> MockNetwork {
+    let network = MockNetwork::start();
+    network.lock().owners[7].false_rows = Some(alter_rows(ROW_COUNT, attribute, value, count));
+    (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, ROW_COUNT));
+    network
+}
+
+fn list_proved(answer: &Answer) -> Vec<u32> {
+    answer.summary().statements[0].proved.iter().map(|owner| owner.0).collect()
+}
+
+async fn is_lie_rejected(network: &MockNetwork, sql: &str) -> bool {
+    let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
+    let is_rejected = list_exclusions(&answer) == ["7 cross_check_failed"];
+    assert_eq!(answer.stats.row_proof_count, usize::from(is_rejected), "{sql}");
+    is_rejected
+}
+
+#[tokio::test]
+async fn proves_a_count_exactly_if_it_exceeds_both_the_floor_and_the_share() {
+    // The others have 1,900 such rows, of which 6% are 114, and owner 7 has 100.
+    for (sql, code, count, expected) in [
+        (COUNT_CHOLERA, "A00.0", 25, false),
+        (COUNT_CHOLERA, "A00.0", 26, true),
+        (COUNT_DIABETES, "E11.9", 13, false),
+        (COUNT_DIABETES, "E11.9", 15, true),
+    ] {
+        let network = start_with_lie(DIAGNOSIS_CODE, code.into(), count);
+        assert_eq!(is_lie_rejected(&network, sql).await, expected, "{count} rows of {code}");
+    }
+}
+
+#[tokio::test]
+async fn applies_the_rule_to_returned_cells_and_to_the_total() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
+    for (clauses, expected) in [
+        ("GROUP BY diagnosis_code", true),
+        ("GROUP BY diagnosis_code ORDER BY 1 DESC LIMIT 3", false),
+        ("GROUP BY diagnosis_code HAVING COUNT(*) < 100", true),
+        ("WHERE diagnosis_code = 'A00.0' GROUP BY sex", true),
+        ("GROUP BY owner_id", false),
+        ("GROUP BY owner_id, diagnosis_code", true),
+    ] {
+        let sql = format!("SELECT COUNT(*) FROM records {clauses}");
+        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn proves_a_sum_by_its_absolute_value() {
+    for (value, expected) in [(9_999, true), (-9_999, true), (4, false)] {
+        let network = start_with_lie(DAYS_SUPPLY, value.into(), 1);
+        let sql = "SELECT SUM(days_supply) FROM records";
+        assert_eq!(is_lie_rejected(&network, sql).await, expected, "value {value}");
+    }
+}
+
+#[tokio::test]
+async fn proves_every_owner_of_a_small_selection_even_if_it_claims_nothing() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 100);
+    let sql = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'I10' AND owner_id < 10";
+    let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
+    assert_eq!((get_counts(&answer), answer.is_proved()), (vec![900], true));
+    assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"]);
+}
+
+#[tokio::test]
+async fn applies_the_rule_again_after_an_exclusion() {
+    let network = start_with_lie(DAYS_SUPPLY, 9_999.into(), 100);
+    network.lock().owners[3].false_rows = Some(alter_rows(ROW_COUNT, DAYS_SUPPLY, 9_999.into(), 1));
+    network.lock().publish_root(3);
+    let sql = "SELECT SUM(days_supply) FROM records";
+    let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["3 cross_check_failed", "7 cross_check_failed"]);
+}
+
+#[tokio::test]
+async fn saved_answer_shows_the_claims_of_the_owners_that_it_excludes() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 1);
+    network.lock().owners[3].withholds_row_proofs = true;
+    let session = network.connect().await;
+    let live = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
+    for answer in [verify_answer_file(live.encode_file(), session.trust()).unwrap(), live] {
+        assert_eq!(get_counts(&answer), [1_800]);
+        assert_eq!(list_exclusions(&answer), ["3 no_row_proof", "7 cross_check_failed"]);
+        let report = answer.build_reports(None).remove(0);
+        let claims = report.excluded.iter().map(|owner| owner.claimed_count.unwrap());
+        assert_eq!((report.assurance, Vec::from_iter(claims)), (Assurance::Proved, vec![100, 101]));
+    }
+    let options = QueryOptions { min_coverage: 0.95, ..require_share(PROVE_ALL) };
+    assert_eq!(
+        session.query(COUNT_DIABETES, &options).await.unwrap_err().kind(),
+        ErrorKind::Refused
+    );
+}
+
+#[tokio::test]
+async fn analyst_cannot_save_an_owner_as_proved_without_its_valid_proof() {
+    type Forgery = fn(&mut SavedAnswer);
+    let forgeries: [(&str, Forgery); 4] = [
+        ("owner 0 needs a row proof", |saved| drop(saved.row_proofs[0].pop_first())),
+        ("owner 7 needs a row proof", |saved| {
+            saved.row_proofs[0].remove(&OwnerId(7));
+            saved.exclusions.clear();
+        }),
+        // Both owners have the same rows.
+        ("proof of owner 1 is rejected", |saved| {
+            let proof = saved.row_proofs[0][&OwnerId(0)].clone();
+            saved.row_proofs[0].insert(OwnerId(1), proof);
+        }),
+        ("max_unproved_share", |saved| saved.max_unproved_share = f64::NAN),
+    ];
+    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 1);
+    let session = network.connect().await;
+    let answer = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
+    let original: Signed<SavedAnswer> = ANSWER_FORMAT.decode(&answer.encode_file()).unwrap();
+    for (expected, forge) in forgeries {
+        let mut forged = original.body.clone();
+        forge(&mut forged);
+        let content = sign_file(forged, &derive_key("analyst", 0), session.trust());
+        assert_rejected(content, session.trust(), expected);
+    }
+}
+
+#[tokio::test]
+async fn one_coordinator_cannot_withhold_or_alter_row_proofs() {
+    use Behavior::*;
+    for behavior in
+        [Silent, ClaimsOffline, DropsProofs, AltersProofs, SwapsProofs, Overloaded, ClaimsLate]
+    {
+        let network = MockNetwork::start();
+        let session = network.connect().await;
+        let sql = format!("{COUNT_DIABETES} AND owner_id < 6");
+        let answer = session.query(&sql, &require_share(PROVE_NONE)).await.unwrap();
+        network.lock().behaviors[0] = behavior;
+        let answer = session.certify_answer(&answer, &QueryOptions::default()).await.unwrap();
+        assert_eq!(list_proved(&answer), [0, 1, 2, 3, 4, 5], "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn certifying_an_answer_keeps_its_values_or_names_the_owner() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 1);
+    let (session, options) = (network.connect().await, require_share(SHARE));
+    let honest = session.query(COUNT_DIABETES, &options).await.unwrap();
+    let dishonest = session.query(COUNT_CHOLERA, &options).await.unwrap();
+    network.lock().set_rows(0, 2 * ROW_COUNT);
+    session.sync().await.unwrap();
+
+    let certified = session.certify_answer(&honest, &options).await.unwrap();
+    assert_eq!((honest.is_proved(), certified.is_proved()), (false, true));
+    assert_eq!(
+        (certified.tables(), certified.checkpoint()),
+        (honest.tables(), honest.checkpoint())
+    );
+    let error = session.certify_answer(&dishonest, &options).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Verification);
+    assert!(error.to_string().ends_with("the rows of owner 7 contradict its contribution"));
+    network.lock().owners[4].is_offline = true;
+    let error = session.certify_answer(&honest, &options).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable);
+    assert!(error.to_string().ends_with(": owner 4 gave no row proof"), "{error}");
+}
+
+#[tokio::test]
+async fn slow_proof_bounds_the_contribution_at_a_fresh_checkpoint() {
+    let sql = format!("{COUNT_DIABETES} AND owner_id = 7");
+    let append_rows = |backend: &mut Backend, false_count| {
+        backend.clock.advance(MAX_CHECKPOINT_AGE + Duration::from_millis(1));
+        let rows = alter_rows(ROW_COUNT + 3, DIAGNOSIS_CODE, "E11.9".into(), false_count);
+        backend.owners[7].false_rows = Some(rows);
+        backend.set_rows(7, ROW_COUNT + 3);
+    };
+    // Three appended rows can explain a count of up to 103.
+    for (false_count, expected) in [(0, Some(101)), (2, Some(103)), (3, None)] {
+        let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+        let session = network.connect().await;
+        network.lock().before_next_row_proof =
+            Some(Box::new(move |backend| append_rows(backend, false_count)));
+        let answer = session.query(&sql, &require_share(SHARE)).await.ok();
+        assert_eq!(answer.as_ref().map(|answer| get_counts(answer)[0]), expected);
+        let Some(answer) = answer else { continue };
+        assert_eq!((answer.stats.row_proof_count, answer.is_proved()), (1, false));
+        let saved = verify_answer_file(answer.encode_file(), session.trust()).unwrap();
+        assert_eq!(saved.summary().max_unproved_share, PROVE_NONE);
+    }
+}
+
+#[tokio::test]
+async fn one_statement_of_a_group_is_saved_without_the_others_but_with_their_exclusions() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
+    let session = network.connect().await;
+    let group = session.query_group(&[COUNT_CHOLERA, COUNT_DIABETES], &require_share(SHARE)).await;
+    let content = group.unwrap().select_statement(1).unwrap().encode_file();
+    let saved: Signed<SavedAnswer> = ANSWER_FORMAT.decode(&content).unwrap();
+    assert_eq!((saved.body.statements.len(), saved.body.scans.len()), (1, 1));
+    assert_eq!(saved.body.row_proofs, [Default::default()]);
+    let answer = verify_answer_file(content, session.trust()).unwrap();
+    assert_eq!(
+        (get_counts(&answer), list_exclusions(&answer)),
+        (vec![1_900], vec!["7 other_statement".into()])
+    );
+}

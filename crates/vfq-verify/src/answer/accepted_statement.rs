@@ -1,0 +1,189 @@
+//! The authentic contributions to one statement, and their totals over any set of owners.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use vfq_core::ids::OwnerId;
+use vfq_core::plan::BoundPlan;
+use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
+use vfq_core::state::OwnerRecord;
+use vfq_core::table::ResultTable;
+
+use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
+use super::scan_summary::ScanSummary;
+use super::{AnswerError, RoundContributions, ScanContributions, Statement};
+use crate::VerifiedState;
+use crate::proof::{ProofInput, ScanVerifier};
+use crate::row_proof::VerifiedRowProof;
+
+/// A statement with what owners have committed to it, and proved.
+#[derive(Debug, Clone)]
+pub struct AcceptedStatement {
+    pub(super) statement: Statement,
+    pub(super) plan: Arc<BoundPlan>,
+    pub(super) state: VerifiedState,
+    pub(super) view_scans: Vec<ScanContributions>,
+    pub(super) round_scans: Vec<RoundContributions>,
+    pub(super) row_proofs: BTreeMap<OwnerId, VerifiedRowProof>,
+    /// The summary of the included owners in each scan, until it is used or they change.
+    pub(super) summaries: Option<Vec<ScanSummary>>,
+}
+
+impl AcceptedStatement {
+    /// Returns the scans.
+    pub fn plan(&self) -> &BoundPlan {
+        &self.plan
+    }
+
+    /// Returns the tree proofs of each scan, if the plan reads views.
+    pub fn view_scans(&self) -> &[ScanContributions] {
+        &self.view_scans
+    }
+
+    /// Returns the results of each scan, if owners have answered in a round.
+    pub fn round_scans(&self) -> &[RoundContributions] {
+        &self.round_scans
+    }
+
+    /// Returns the row proofs. Those of included owners confirm their contributions.
+    pub fn row_proofs(&self) -> &BTreeMap<OwnerId, VerifiedRowProof> {
+        &self.row_proofs
+    }
+
+    /// Returns the indexes of the scans that `owner` answers. One row proof covers all of them.
+    pub fn list_scan_indexes(&self, owner: OwnerId) -> Vec<usize> {
+        let indexes = 0..self.plan.row_scans.len();
+        indexes
+            .filter(|&index| find_entry(&self.plan.row_scans[index].targets, owner).is_some())
+            .collect()
+    }
+
+    /// Groups `owners` by the scans that they answer.
+    pub fn group_owners(
+        &self,
+        owners: impl IntoIterator<Item = OwnerId>,
+    ) -> Vec<(Arc<[RowScan]>, Vec<OwnerId>)> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for owner in owners {
+            groups.entry(self.list_scan_indexes(owner)).or_default().push(owner);
+        }
+        let get_scan = |index: usize| self.plan.row_scans[index].scan.clone();
+        (groups.into_iter())
+            .map(|(indexes, owners)| (indexes.into_iter().map(get_scan).collect(), owners))
+            .collect()
+    }
+
+    /// Returns the cells that `owner` has committed to each of its scans, unless one is missing.
+    pub(super) fn read_cells(&self, owner: OwnerId) -> Option<Vec<Cells>> {
+        let read_scan = |index| {
+            self.find_contribution(index, owner)?;
+            let groups = self.summarize_scan(index, &[owner]).groups.into_iter();
+            Some(groups.map(|(key, group)| (key.values, group.total)).collect())
+        };
+        self.list_scan_indexes(owner).into_iter().map(read_scan).collect()
+    }
+
+    /// Returns the result over the `included` owners, and those of them that need a row proof.
+    pub(super) fn evaluate(
+        &mut self,
+        included: &[OwnerId],
+        max_unproved_share: f64,
+    ) -> Result<(ResultTable, BTreeSet<OwnerId>), AnswerError> {
+        let summaries = self.summaries.take().unwrap_or_else(|| {
+            (0..self.plan.row_scans.len())
+                .map(|index| self.summarize_scan(index, included))
+                .collect()
+        });
+        let evaluation =
+            self.plan.evaluate(&Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)));
+        if max_unproved_share == PROVE_NONE {
+            return Ok((evaluation.table, BTreeSet::new()));
+        }
+
+        let count_rows =
+            |&owner: &OwnerId| self.state.get_owner(owner).map_or(0, OwnerRecord::row_count);
+        let row_counts = Vec::from_iter(included.iter().map(count_rows));
+        let max_row_count = max_unproved_share * row_counts.iter().sum::<u64>() as f64;
+        let mut required: BTreeSet<_> = (included.iter().zip(row_counts))
+            .filter(|&(_, row_count)| {
+                max_unproved_share == PROVE_ALL || row_count as f64 > max_row_count
+            })
+            .map(|(&owner, _)| owner)
+            .collect();
+        for (index, (summary, cells)) in summaries.iter().zip(&evaluation.cell_indexes).enumerate()
+        {
+            if required.len() == included.len() {
+                break;
+            }
+            let rule = ProofRule::new(summary, cells, max_unproved_share);
+            if rule.may_require_proof(summary) {
+                let others = included.iter().copied().filter(|owner| !required.contains(owner));
+                self.find_large_contributions(index, &rule, &Vec::from_iter(others), &mut required);
+            }
+        }
+        Ok((evaluation.table, required))
+    }
+
+    /// Adds those of `owners` to `required` that `rule` names. A summary does not tell which owner
+    /// is the largest, so this bisects.
+    fn find_large_contributions(
+        &self,
+        scan_index: usize,
+        rule: &ProofRule,
+        owners: &[OwnerId],
+        required: &mut BTreeSet<OwnerId>,
+    ) {
+        for half in owners.chunks(owners.len().div_ceil(2)) {
+            match half {
+                _ if !rule.may_require_proof(&self.summarize_scan(scan_index, half)) => {}
+                [_] => required.extend(half),
+                _ => self.find_large_contributions(scan_index, rule, half, required),
+            }
+        }
+    }
+
+    /// Reads the contributions of `owners` to one scan again.
+    fn summarize_scan(&self, scan_index: usize, owners: &[OwnerId]) -> ScanSummary {
+        const ACCEPTED: &str = "the same scan and contributions were accepted before";
+        let inputs = owners.iter().filter_map(|&owner| {
+            let (partition, proof) = self.find_contribution(scan_index, owner)?;
+            Some(ProofInput {
+                root: self.state.get_owner(owner)?.current_root()?,
+                partition,
+                proof,
+            })
+        });
+        if let Some(bound) = self.plan.view_scans.get(scan_index) {
+            let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).expect(ACCEPTED);
+            let results = verifier.verify_batch(&Vec::from_iter(inputs));
+            results.into_iter().for_each(|result| result.expect(ACCEPTED));
+            return ScanSummary::from(verifier).select_measures(&self.plan, scan_index);
+        }
+        let codec = CellCodec::new(
+            &self.plan.row_scans[scan_index].scan,
+            self.state.catalog().attributes(),
+        );
+        let mut accumulator = CellAccumulator::new(codec.expect(ACCEPTED));
+        let counts = inputs.map(|ProofInput { root, partition, proof }| {
+            accumulator.add_cells(partition, proof, root.row_count).expect(ACCEPTED)
+        });
+        ScanSummary {
+            max_owner_count: counts.max().unwrap_or(0),
+            groups: accumulator.list_groups().collect(),
+        }
+    }
+
+    /// Returns the partition of `owner`, and its tree proof or its encoded cells.
+    fn find_contribution(&self, scan_index: usize, owner: OwnerId) -> Option<(u32, &Bytes)> {
+        let scan =
+            self.view_scans.get(scan_index).unwrap_or_else(|| self.round_scans[scan_index].cells());
+        let partition = find_entry(&self.plan.row_scans[scan_index].targets, owner)?;
+        Some((*partition, find_entry(&scan.proofs, owner)?))
+    }
+}
+
+fn find_entry<T>(entries: &[(OwnerId, T)], owner: OwnerId) -> Option<&T> {
+    let index = entries.binary_search_by_key(&owner, |&(owner, _)| owner).ok()?;
+    Some(&entries[index].1)
+}

@@ -1,0 +1,208 @@
+//! The only constructor of [`VerifiedAnswer`]: adds the row proofs that an answer needs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::RowScan;
+use vfq_core::table::ResultTable;
+
+use super::coverage::{Participant, exclude_owner};
+use super::{
+    AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, CoverageReport,
+    ExclusionReason, PROVE_ALL, PROVE_NONE, ReportedReason, StatementSummary, VerifiedAnswer,
+};
+use crate::VerifiedState;
+use crate::row_proof::VerifiedRowProof;
+
+/// Contributions that owners have committed to, of which some may still need a row proof.
+#[derive(Debug, Clone)]
+pub struct CommittedAnswer {
+    pub(super) state: VerifiedState,
+    pub(super) policy: CoveragePolicy,
+    /// Indexed by owner id.
+    pub(super) participants: Vec<Option<Participant>>,
+    pub(super) statements: Vec<AcceptedStatement>,
+    pub(super) max_unproved_share: f64,
+    /// The statements and owners whose contributions a proof of an earlier root bounds.
+    pub(super) bounded: BTreeSet<(usize, OwnerId)>,
+    /// For each statement, its result and the owners that the rule names. An exclusion clears it.
+    pub(super) evaluations: Vec<(ResultTable, BTreeSet<OwnerId>)>,
+}
+
+impl CommittedAnswer {
+    /// Returns the checkpoint, with the owner roots that row proofs must match.
+    pub fn state(&self) -> &VerifiedState {
+        &self.state
+    }
+
+    /// Returns the contributions and the row proofs so far.
+    pub fn statements(&self) -> &[AcceptedStatement] {
+        &self.statements
+    }
+
+    /// Selects the owners that need a row proof, from [`PROVE_ALL`] to [`PROVE_NONE`].
+    pub fn require_proofs(mut self, max_unproved_share: f64) -> Result<Self, AnswerError> {
+        if !(PROVE_ALL..=PROVE_NONE).contains(&max_unproved_share) {
+            return Err(AnswerError::InvalidShare(max_unproved_share));
+        }
+        self.evaluations.clear();
+        self.bounded.clear();
+        Ok(Self { max_unproved_share, ..self })
+    }
+
+    /// Keeps only the statement with `index`, over the same owners.
+    pub fn select_statement(mut self, index: usize) -> Self {
+        let statement = self.statements.swap_remove(index);
+        self.evaluations.clear();
+        self.bounded.clear();
+        // An owner that lacks an attribute of another statement now counts against coverage.
+        for (record, participant) in self.state.owners().zip(&mut self.participants) {
+            let mut attributes = statement.plan.required_attributes.iter();
+            if let Some(participant) = participant {
+                participant.is_in_scope |= attributes.all(|&id| record.has_attribute(id));
+            }
+        }
+        let coverage =
+            CoverageReport::new(&statement.plan.selected_owners, &self.participants).coverage;
+        self.policy.min_coverage = self.policy.min_coverage.min(coverage.owners).min(coverage.rows);
+        Self { statements: vec![statement], ..self }
+    }
+
+    /// Returns the row proofs that the answer still needs: lists of scans, each with its owners.
+    /// After an exclusion, other owners can need one.
+    pub fn list_missing_proofs(&mut self) -> Result<Vec<MissingProofs>, AnswerError> {
+        self.evaluate_statements()?;
+        let mut missing = Vec::new();
+        for (index, (statement, (_, required))) in
+            self.statements.iter().zip(&self.evaluations).enumerate()
+        {
+            let owners = required.iter().copied().filter(|&owner| {
+                !statement.row_proofs.contains_key(&owner)
+                    && !self.bounded.contains(&(index, owner))
+            });
+            let groups = statement.group_owners(owners).into_iter();
+            missing.extend(groups.map(|(scans, owners)| MissingProofs { scans, owners }));
+        }
+        Ok(missing)
+    }
+
+    /// Compares `proof` with its owner's contribution to each statement that has its scans.
+    ///
+    /// A proof of the answer's root proves the contribution, or excludes the owner. A proof of an
+    /// earlier root replaces that only if the rows appended since can explain the difference.
+    pub fn add_row_proof(&mut self, proof: &VerifiedRowProof) {
+        let (owner, is_current) = (proof.input().owner, proof.is_current(&self.state));
+        for index in 0..self.statements.len() {
+            let statement = &mut self.statements[index];
+            let scans = statement.list_scan_indexes(owner).into_iter();
+            if !scans.map(|index| &statement.plan.row_scans[index].scan).eq(&*proof.input().scans) {
+                continue;
+            }
+            let Some(claimed) = statement.read_cells(owner) else { continue };
+            let is_consistent = proof.bounds_cells(&claimed, &self.state);
+            if is_current {
+                statement.row_proofs.insert(owner, proof.clone());
+                if !is_consistent {
+                    self.exclude_owner(owner, ExclusionReason::CrossCheckFailed);
+                }
+            } else if is_consistent && self.max_unproved_share != PROVE_ALL {
+                self.bounded.insert((index, owner));
+            }
+        }
+    }
+
+    /// Excludes `owner` although it has contributed.
+    pub fn report_exclusion(&mut self, owner: OwnerId, reason: ReportedReason) {
+        self.exclude_owner(owner, ExclusionReason::Reported(reason));
+    }
+
+    /// Returns why `owner` is excluded, if it is.
+    pub fn get_exclusion(&self, owner: OwnerId) -> Option<ExclusionReason> {
+        self.participants.get(owner.index())?.as_ref()?.exclusion
+    }
+
+    /// Returns the results, unless coverage is too low or a row proof is missing.
+    pub fn finish(mut self) -> Result<VerifiedAnswer, AnswerError> {
+        if let Some(missing) = self.list_missing_proofs()?.first() {
+            return Err(AnswerError::MissingRowProof(missing.owners[0]));
+        }
+        let tables = self.evaluations.drain(..).map(|(table, _)| table).collect();
+        Ok(VerifiedAnswer { summary: self.summarize(), tables, committed: self })
+    }
+
+    fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
+        if self.get_exclusion(owner).is_none() {
+            self.evaluations.clear();
+            self.statements.iter_mut().for_each(|statement| statement.summaries = None);
+        }
+        exclude_owner(&mut self.participants, owner, reason);
+    }
+
+    fn evaluate_statements(&mut self) -> Result<(), AnswerError> {
+        if !self.evaluations.is_empty() {
+            return Ok(());
+        }
+        let summary = self.summarize();
+        if summary.find_uncovered_statement().is_some() {
+            return Err(AnswerError::Refused(Box::new(summary)));
+        }
+        let evaluations =
+            self.statements.iter_mut().zip(&summary.statements).map(|(statement, summary)| {
+                statement.evaluate(&summary.owners.included, self.max_unproved_share)
+            });
+        self.evaluations = evaluations.collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
+    fn summarize(&self) -> AnswerSummary {
+        AnswerSummary {
+            state: self.state.clone(),
+            policy: self.policy,
+            max_unproved_share: self.max_unproved_share,
+            statements: self
+                .statements
+                .iter()
+                .map(|other| self.summarize_statement(other))
+                .collect(),
+        }
+    }
+
+    fn summarize_statement(&self, accepted: &AcceptedStatement) -> StatementSummary {
+        let owners = CoverageReport::new(&accepted.plan.selected_owners, &self.participants);
+        let proved = accepted.row_proofs.keys().copied();
+        let proved = Vec::from_iter(proved.filter(|&owner| self.get_exclusion(owner).is_none()));
+        let rejected =
+            owners.excluded.iter().filter(|exclusion| exclusion.reason.concerns_row_proof());
+        let claimed_counts = rejected.filter_map(|exclusion| {
+            let scans = accepted.read_cells(exclusion.owner)?.into_iter();
+            let counts = scans.map(|cells| cells.values().map(|cell| cell.count).sum::<u64>());
+            Some((exclusion.owner, counts.max()?))
+        });
+        StatementSummary {
+            statement: accepted.statement.clone(),
+            attributes: accepted.plan.required_attributes.clone(),
+            basis: if !accepted.statement.plan.is_on_demand() {
+                Basis::Standing
+            } else if proved == owners.included {
+                Basis::OnDemandExact
+            } else if self.max_unproved_share < PROVE_NONE {
+                Basis::OnDemandBounded
+            } else {
+                Basis::OnDemand
+            },
+            claimed_counts: claimed_counts.collect(),
+            proved,
+            owners,
+        }
+    }
+}
+
+/// Owners that must each prove the same scans.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct MissingProofs {
+    /// The scans.
+    pub scans: Arc<[RowScan]>,
+    /// The owners, ascending.
+    pub owners: Vec<OwnerId>,
+}

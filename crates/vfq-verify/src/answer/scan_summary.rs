@@ -1,0 +1,45 @@
+//! The totals of one scan over some owners, with the size of the largest contributions.
+
+use std::collections::BTreeMap;
+
+use vfq_core::plan::BoundPlan;
+use vfq_core::row_scan::GroupSummary;
+use vfq_core::scan::{GroupKey, GroupTotals};
+
+use crate::proof::ScanVerifier;
+
+/// What some owners have contributed to one scan.
+#[derive(Debug, Clone)]
+pub(super) struct ScanSummary {
+    pub groups: BTreeMap<GroupKey, GroupSummary>,
+    /// The greatest total count of any one owner.
+    pub max_owner_count: u64,
+}
+
+impl From<ScanVerifier> for ScanSummary {
+    fn from(verifier: ScanVerifier) -> Self {
+        Self {
+            max_owner_count: verifier.max_owner_count(),
+            groups: verifier.into_groups().collect(),
+        }
+    }
+}
+
+impl ScanSummary {
+    /// Keeps only those measures of the view scan with `scan_index` that its row scan has.
+    pub fn select_measures(mut self, plan: &BoundPlan, scan_index: usize) -> Self {
+        let selected = &plan.row_scans[scan_index].scan.measures;
+        let measures = plan.view_scans[scan_index].view.definition.measures.iter().enumerate();
+        for (index, _) in measures.rev().filter(|(_, id)| !selected.contains(id)) {
+            for group in self.groups.values_mut() {
+                group.total.measures.remove(index);
+                group.magnitudes.remove(index);
+            }
+        }
+        self
+    }
+
+    pub fn to_totals(&self) -> GroupTotals {
+        self.groups.iter().map(|(key, group)| (key.clone(), group.total.clone())).collect()
+    }
+}

@@ -1,0 +1,174 @@
+//! Verification of row proofs against the owner roots of a verified state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use vfq_core::aggregate::Aggregate;
+use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::{CellCodec, CellError, Cells, RowScan, RowScanError};
+use vfq_core::schema::{Attribute, Domain};
+use vfq_core::state::RegistryState;
+use vfq_row_proof::{RootContext, ScanClaim, VerifyError, verify_scan_batch};
+
+use crate::{VerifiedState, build_root_context};
+
+/// An owner's cells for some scans, and the proof that its committed rows yield them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowProof {
+    /// The encoded cells of each scan.
+    pub cells: Vec<Bytes>,
+    /// The argument for all of `cells`.
+    pub argument: Bytes,
+}
+
+/// A row proof with the owner and the scans that it is supposed to be of.
+#[derive(Debug, Clone)]
+pub struct RowProofInput {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The scans.
+    pub scans: Arc<[RowScan]>,
+    /// The untrusted proof.
+    pub proof: RowProof,
+}
+
+/// Cells that equal their scans on the rows of one logged owner root.
+#[derive(Debug, Clone)]
+pub struct VerifiedRowProof {
+    input: RowProofInput,
+    context: RootContext,
+    reset_count: u32,
+}
+
+/// The reason that a row proof is rejected.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum RowProofError {
+    #[error("the owner has no root with a row commitment")]
+    NoCommitment,
+    #[error("the proof has the cells of {actual} scans, expected {expected}")]
+    ScanCount { expected: usize, actual: usize },
+    #[error(transparent)]
+    Scan(#[from] RowScanError),
+    #[error(transparent)]
+    Cells(#[from] CellError),
+    #[error(transparent)]
+    Argument(#[from] VerifyError),
+}
+
+/// Verifies each of `inputs` against its owner's root in `state`. A batch shares most of the cost.
+pub fn verify_row_proofs(
+    state: &VerifiedState,
+    inputs: Vec<RowProofInput>,
+) -> Vec<Result<VerifiedRowProof, RowProofError>> {
+    let decoded = Vec::from_iter(inputs.into_iter().map(|input| decode_input(state, input)));
+    let claims = decoded.iter().flatten().map(|(proof, cells)| ScanClaim {
+        context: proof.context,
+        scans: &proof.input.scans,
+        cells,
+        proof: &proof.input.proof.argument,
+    });
+    let results = verify_scan_batch(state.catalog().attributes(), &Vec::from_iter(claims));
+    let mut results = results.into_iter();
+    let accept_proof = |decoded: Result<_, RowProofError>| {
+        let (proof, _) = decoded?;
+        results.next().expect("each claim has a result")?;
+        Ok(proof)
+    };
+    decoded.into_iter().map(accept_proof).collect()
+}
+
+impl RowProof {
+    /// Returns the size of the cells and the argument.
+    pub fn size_bytes(&self) -> usize {
+        self.cells.iter().chain([&self.argument]).map(Bytes::len).sum()
+    }
+}
+
+impl VerifiedRowProof {
+    /// Returns the owner, the scans and the proof.
+    pub fn input(&self) -> &RowProofInput {
+        &self.input
+    }
+
+    /// Returns whether the proof is of the root that its owner has in `state`.
+    pub fn is_current(&self, state: &RegistryState) -> bool {
+        find_root(state, self.input.owner) == Some((self.context, self.reset_count))
+    }
+
+    /// Returns whether the `claimed` cells of each scan are the proved ones, plus those of at most
+    /// as many rows as the owner has appended up to `state`.
+    pub(crate) fn bounds_cells(&self, claimed: &[Cells], state: &RegistryState) -> bool {
+        let appended_row_count = find_root(state, self.input.owner)
+            .filter(|(root, resets)| {
+                (root.network, *resets) == (self.context.network, self.reset_count)
+            })
+            .and_then(|(root, _)| root.row_count.checked_sub(self.context.row_count));
+        let Some(appended_row_count) = appended_row_count else { return false };
+        let schema = state.catalog().attributes();
+        let proved = decode_cells(&self.input, schema, self.context.row_count);
+        let pairs = proved.expect("the same cells were accepted before").into_iter().zip(claimed);
+        claimed.len() == self.input.scans.len()
+            && self.input.scans.iter().zip(pairs).all(|(scan, (proved, claimed))| {
+                count_added_rows(scan, schema, &proved, claimed)
+                    .is_some_and(|row_count| row_count <= appended_row_count)
+            })
+    }
+}
+
+fn find_root(state: &RegistryState, owner: OwnerId) -> Option<(RootContext, u32)> {
+    let record = state.get_owner(owner)?;
+    Some((build_root_context(state.network(), record.current_root()?)?, record.reset_count))
+}
+
+/// Returns the proof that `input` is if its argument holds, and its cells.
+fn decode_input(
+    state: &VerifiedState,
+    input: RowProofInput,
+) -> Result<(VerifiedRowProof, Vec<Cells>), RowProofError> {
+    let (context, reset_count) =
+        find_root(state, input.owner).ok_or(RowProofError::NoCommitment)?;
+    let cells = decode_cells(&input, state.catalog().attributes(), context.row_count)?;
+    Ok((VerifiedRowProof { input, context, reset_count }, cells))
+}
+
+fn decode_cells(
+    RowProofInput { scans, proof, .. }: &RowProofInput,
+    schema: &[Attribute],
+    row_count: u64,
+) -> Result<Vec<Cells>, RowProofError> {
+    if proof.cells.len() != scans.len() {
+        return Err(RowProofError::ScanCount { expected: scans.len(), actual: proof.cells.len() });
+    }
+    (scans.iter().zip(&proof.cells))
+        .map(|(scan, bytes)| Ok(CellCodec::new(scan, schema)?.decode_cells(bytes, row_count)?))
+        .collect()
+}
+
+/// Returns the number of valid rows that turn the cells `earlier` into `later`, if any rows can.
+fn count_added_rows(
+    scan: &RowScan,
+    schema: &[Attribute],
+    earlier: &Cells,
+    later: &Cells,
+) -> Option<u64> {
+    let empty = Aggregate::zero(scan.measures.len());
+    let count_rows = |(key, new): (_, &Aggregate)| {
+        let old = earlier.get::<Vec<_>>(key).unwrap_or(&empty);
+        let row_count = new.count.checked_sub(old.count)?;
+        for ((new, old), id) in new.measures.iter().zip(&old.measures).zip(&scan.measures) {
+            let Domain::Integers { min, max } = schema[id.index()].value_type.domain() else {
+                unreachable!("a valid scan has only numeric measures")
+            };
+            let value_count = new.non_null_count.checked_sub(old.non_null_count)?;
+            let [min, max] = [min, max].map(|bound| i128::from(bound) * i128::from(value_count));
+            if value_count > row_count || !(min..=max).contains(&(new.sum - old.sum)) {
+                return None;
+            }
+        }
+        Some(row_count)
+    };
+    let row_count: Option<u64> = later.iter().map(count_rows).sum();
+    row_count.filter(|_| earlier.keys().all(|key| later.contains_key(key)))
+}
