@@ -1,13 +1,14 @@
-//! The file operations that change an owner's data directory.
+//! The file operations on a server's data directory.
 //!
-//! Each operation opens and closes its file, so an idle owner holds no file descriptor for it.
+//! Each operation opens and closes its file, so an idle server holds no file descriptor for it.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-/// Every write of an owner goes through this trait, so that tests can fail each one.
+/// Every write of a server goes through this trait, so that tests can fail each one. The provided
+/// methods use the local file system, and a simulated disk replaces them too.
 ///
 /// An operation that returns an error may have taken effect fully, partly or not at all.
 pub trait Disk: Send + Sync {
@@ -25,6 +26,37 @@ pub trait Disk: Send + Sync {
 
     /// Deletes a file. Not durable until the directory is synced.
     fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// Durably creates `directory`, unless it exists.
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        crate::create_private_directory(directory).map_err(io::Error::other)
+    }
+
+    /// Returns the length of the file, or `None` if it does not exist.
+    fn read_length(&self, path: &Path) -> io::Result<Option<u64>> {
+        match path.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => Ok(Some(result?.len())),
+        }
+    }
+
+    /// Returns exactly `length` bytes from `offset`.
+    fn read_at(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        File::open(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
+    /// Returns the names of the symbolic links in `directory`, without following them.
+    fn list_links(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in directory.read_dir()? {
+            let entry = entry?;
+            if entry.file_type()?.is_symlink() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        Ok(names)
+    }
 }
 
 /// The local file system. New files are readable only by their user.

@@ -1,10 +1,12 @@
 //! Configuration files, key files and durable, versioned, checksummed files.
 //!
-//! Every file written here is readable only by its owner, replaces its predecessor atomically,
-//! and is durable when the call returns.
+//! Every file that this module writes is readable only by its owner, replaces its predecessor atomically,
+//! and is durable when the call returns. [`record_log`] has the files that servers append to.
 
+pub mod disk;
 #[cfg(feature = "testing")]
 pub mod fixtures;
+pub mod record_log;
 
 use std::fs::{self, File};
 use std::io::{self, Write};

@@ -10,6 +10,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::schema::Attribute;
 use vfq_core::view::View;
+use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::{Endpoint, LinkShape, Prover};
@@ -17,7 +18,6 @@ use vfq_tree::ViewMap;
 
 use crate::disclosure::DisclosurePolicy;
 use crate::limits::ResourceLimits;
-use crate::storage::disk::{Disk, LocalDisk};
 use crate::workers::WorkerPool;
 
 /// The content of an owner's TOML file.

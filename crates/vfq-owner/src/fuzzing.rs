@@ -3,9 +3,10 @@
 use std::path::Path;
 
 pub use crate::control::fuzzing::{build_control_requests, check_control_request};
-use crate::storage::disk::LocalDisk;
+use vfq_files::disk::LocalDisk;
+use vfq_files::record_log::{scan_records, write_record_at};
+
 use crate::storage::journal::read_journal;
-use crate::storage::record_file::{scan_records, write_record_at};
 
 /// Returns the payloads of the record file at `path`.
 pub fn read_payloads(path: &Path) -> Vec<Vec<u8>> {

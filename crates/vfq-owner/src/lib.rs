@@ -57,6 +57,6 @@ pub use limits::ResourceLimits;
 pub use load::{ContentHasher, LoadDescription, LoadId, LoadStart, StoredLoad};
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use status::{CoordinatorStatus, Publication, Status};
-pub use storage::disk::{Disk, LocalDisk};
 pub use storage::stored_rows::StoredRows;
+pub use vfq_files::disk::{Disk, LocalDisk};
 pub use workers::WorkerPool;

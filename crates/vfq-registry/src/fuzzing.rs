@@ -6,18 +6,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::ser::{Serialize, SerializeTuple, Serializer};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::sync::Nonce;
 use vfq_core::testing::{build_genesis, derive_key};
+use vfq_files::record_log::scan_bytes;
 
 use crate::archive::blocks::BlockStore;
 use crate::node::message::{PeerMessage, RaftMessage};
 use crate::node::{Environment, Node, NodeSettings};
 use crate::state_machine::{SealedLog, StateMachine};
+use crate::storage::directory::{FRAMING, frame_record};
 use crate::storage::memory_disk::MemoryDisk;
 use crate::storage::raft_log::{RaftLog, Snapshot};
-use crate::storage::wal::{WAL_FILE_NAME, encode_record, load_wal, split_record};
+use crate::storage::wal::{WAL_FILE_NAME, load_wal};
 
 /// Enough for a new cluster to recover, elect a leader and sign a checkpoint.
 const TICK_COUNT: usize = 100;
@@ -37,9 +38,6 @@ struct Network {
     queue: VecDeque<(usize, usize, PeerMessage)>,
 }
 
-/// Encodes as exactly its bytes.
-struct RawPayload<'a>(&'a [u8]);
-
 /// Runs a new cluster in memory.
 pub fn record_cluster() -> Recording {
     let mut genesis = build_genesis(1);
@@ -56,8 +54,8 @@ pub fn record_cluster() -> Recording {
             key_set: key_set.clone(),
             min_signature_count: key_set.body.quorum_size(),
             compaction_size_bytes: 1 << 20,
-            disk: disk.clone(),
-            mark_disk: disk.clone(),
+            data_directory: disk.to_directory(),
+            mark_directory: disk.to_directory(),
             mark_name: "mark".to_owned(),
         };
         Node::open(settings, Nonce([node_index as u8; 32]), &mut network)
@@ -76,9 +74,8 @@ pub fn record_cluster() -> Recording {
     messages.sort_by_key(Vec::len);
     messages.dedup_by_key(|message| message.len());
     let wal = &disks[0].copy_files()[WAL_FILE_NAME];
-    let records =
-        std::iter::successors(split_record(wal), |(_, remainder)| split_record(remainder));
-    Recording { messages, wal_payloads: records.map(|(payload, _)| payload.to_vec()).collect() }
+    let wal_payloads = scan_bytes(wal, FRAMING).map(|(_, payload)| payload.to_vec()).collect();
+    Recording { messages, wal_payloads }
 }
 
 /// Decodes a message between nodes, with the Raft message, snapshot or log inside it.
@@ -99,12 +96,10 @@ pub fn check_peer_message(input: &[u8]) -> Option<()> {
 
 /// Loads a write-ahead log whose records have `payloads` and valid checksums.
 pub fn check_wal(payloads: &[&[u8]]) -> Option<()> {
-    let (disk, bytes) = (
-        MemoryDisk::default(),
-        payloads.iter().flat_map(|payload| encode_record(&RawPayload(payload))),
-    );
+    let disk = Arc::new(MemoryDisk::default());
+    let bytes = payloads.iter().flat_map(|payload| frame_record(payload));
     disk.restore_files([(WAL_FILE_NAME.to_owned(), bytes.collect())].into());
-    let contents = load_wal(&disk).ok()?;
+    let contents = load_wal(&disk.to_directory()).ok()?;
     check_log(&contents.log, &contents.snapshot?).filter(|()| !contents.is_damaged)
 }
 
@@ -120,19 +115,11 @@ fn check_log(log: &RaftLog, snapshot: &Snapshot) -> Option<()> {
 
 /// The state of an accepted snapshot survives the next snapshot.
 fn check_snapshot(snapshot: &Snapshot) -> Option<()> {
-    let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default())));
+    let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default()).to_directory()));
     let machine = StateMachine::from_snapshot(snapshot, blocks.clone()).ok()?;
     let restored = StateMachine::from_snapshot(&machine.build_snapshot(), blocks).unwrap();
     assert_eq!(restored.state.root(), machine.state.root());
     Some(())
-}
-
-impl Serialize for RawPayload<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut tuple = serializer.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
-        tuple.end()
-    }
 }
 
 impl Environment for Network {

@@ -1,29 +1,28 @@
 //! An append-only file of checksummed records.
 //!
-//! A record is a 3-byte marker, a format version byte, the payload length and a CRC-32 (both
-//! little-endian `u32`), then the payload. A scan resumes at the next valid record after damaged
-//! bytes, so a flipped bit costs one record and not the rest of the file. The checksum also covers
-//! the record's offset, so bytes that were written to the wrong position are damage too.
+//! A record is a header and a payload. A scan resumes at the next valid record after damaged bytes,
+//! so a flipped bit costs one record and not the rest of the file.
+
+mod framing;
+mod scan;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_files::FileError;
 
-use super::disk::Disk;
+use self::framing::MAX_PAYLOAD_BYTES;
+pub use self::framing::{Framing, HEADER_BYTES};
+pub use self::scan::{scan_bytes, scan_records};
+use crate::FileError;
+use crate::disk::{Disk, LocalDisk};
 
-const MARKER: [u8; 3] = [0xf5, b'V', b'Q'];
-const FORMAT_VERSION: u8 = 4;
-/// The size of a record without its payload.
-pub const HEADER_BYTES: usize = 12;
-/// The longest payload. It bounds the allocation that a damaged length field can cause.
-const MAX_PAYLOAD_BYTES: usize = 256 << 20;
-const SCAN_BUFFER_BYTES: usize = 256 << 10;
+/// A longer payload is written apart from its header, which spares a copy.
+const MAX_COPIED_BYTES: usize = 1 << 20;
 
 /// The position of one record in its file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +42,7 @@ impl Extent {
 pub struct RecordWriter {
     disk: Arc<dyn Disk>,
     path: PathBuf,
+    framing: Framing,
     length: u64,
     durable_length: u64,
     /// The file may hold bytes beyond `length`.
@@ -54,10 +54,12 @@ impl RecordWriter {
     /// Continues the file after its first `length` bytes, which this call makes durable: a killed
     /// process may have left them in the page cache. Later bytes stay until the first append.
     pub fn open(disk: Arc<dyn Disk>, path: PathBuf, length: u64) -> Result<Self, FileError> {
-        let file_length = read_file_length(&path)?;
+        let file_length =
+            disk.read_length(&path).map_err(FileError::with_path(&path))?.unwrap_or(0);
         let mut writer = Self {
             disk,
             path,
+            framing: Framing::default(),
             length,
             durable_length: length,
             needs_truncation: file_length > length,
@@ -67,6 +69,11 @@ impl RecordWriter {
             writer.sync_file().map_err(FileError::with_path(&writer.path))?;
         }
         Ok(writer)
+    }
+
+    /// Replaces the default framing. Only [`scan_bytes`] reads any other.
+    pub fn with_framing(self, framing: Framing) -> Self {
+        Self { framing, ..self }
     }
 
     /// Writes a record, which is durable after the next [`RecordWriter::sync`].
@@ -89,19 +96,23 @@ impl RecordWriter {
     }
 
     /// Syncs the file and moves it to `target`, in the same directory, replacing it atomically.
-    pub fn rename(mut self, target: &Path) -> Result<(), FileError> {
+    pub fn rename(&mut self, target: &Path) -> Result<(), FileError> {
         let mut replace_target = || {
             self.truncate_if_needed()?;
             self.disk.sync(&self.path)?;
             self.disk.rename(&self.path, target)?;
             self.sync_directory()
         };
-        replace_target().map_err(FileError::with_path(target))
+        replace_target().map_err(FileError::with_path(target))?;
+        (self.path, self.durable_length) = (target.to_owned(), self.length);
+        self.is_directory_synced = true;
+        Ok(())
     }
 
     fn write_record(&mut self, payload: &[u8]) -> io::Result<Extent> {
         self.truncate_if_needed()?;
-        let extent = write_record_at(&*self.disk, &self.path, self.length, payload)?;
+        let extent =
+            write_framed_record(&*self.disk, &self.path, self.framing, self.length, payload)?;
         self.length = extent.byte_range().end;
         Ok(extent)
     }
@@ -146,21 +157,33 @@ pub fn write_record_at(
     offset: u64,
     payload: &[u8],
 ) -> io::Result<Extent> {
+    write_framed_record(disk, path, Framing::default(), offset, payload)
+}
+
+fn write_framed_record(
+    disk: &dyn Disk,
+    path: &Path,
+    framing: Framing,
+    offset: u64,
+    payload: &[u8],
+) -> io::Result<Extent> {
     if payload.len() > MAX_PAYLOAD_BYTES {
         let message = format!("record of {} bytes exceeds {MAX_PAYLOAD_BYTES}", payload.len());
         return Err(io::Error::other(message));
     }
-    let header = build_header(FORMAT_VERSION, offset, payload);
-    disk.write_at(path, offset, &[&header, payload].concat())?;
+    let header = framing.build_header(offset, payload);
+    if payload.len() <= MAX_COPIED_BYTES {
+        disk.write_at(path, offset, &[&header, payload].concat())?;
+    } else {
+        disk.write_at(path, offset, &header)?;
+        disk.write_at(path, offset + HEADER_BYTES as u64, payload)?;
+    }
     Ok(Extent { offset, payload_length: payload.len() as u32 })
 }
 
 /// Returns the length of the file, or 0 if it does not exist.
 pub fn read_file_length(path: &Path) -> Result<u64, FileError> {
-    match path.metadata() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-        result => Ok(result.map_err(FileError::with_path(path))?.len()),
-    }
+    Ok(LocalDisk.read_length(path).map_err(FileError::with_path(path))?.unwrap_or(0))
 }
 
 /// Reads records at known positions.
@@ -177,11 +200,10 @@ impl<'a> RecordReader<'a> {
 
     /// Returns the position that the start of the file states for its first record.
     pub fn locate_first_record(&self) -> Option<Extent> {
-        let mut length = [0; 4];
-        self.file.read_exact_at(&mut length, MARKER.len() as u64 + 1).ok()?;
-        let payload_length = u32::from_le_bytes(length);
-        (payload_length as usize <= MAX_PAYLOAD_BYTES)
-            .then_some(Extent { offset: 0, payload_length })
+        let mut header = [0; HEADER_BYTES];
+        self.file.read_exact_at(&mut header, 0).ok()?;
+        let (_, payload_length) = Framing::default().parse_header(&header)?;
+        Some(Extent { offset: 0, payload_length })
     }
 
     /// Returns the open file.
@@ -201,7 +223,7 @@ impl<'a> RecordReader<'a> {
         let value = match self.file.read_exact_at(&mut bytes, extent.offset) {
             Ok(()) => {
                 let (header, payload) = bytes.split_at(HEADER_BYTES);
-                let is_intact = header == build_header(FORMAT_VERSION, extent.offset, payload);
+                let is_intact = header == Framing::default().build_header(extent.offset, payload);
                 is_intact.then_some(payload).and_then(decode_payload)
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
@@ -213,100 +235,11 @@ impl<'a> RecordReader<'a> {
     }
 }
 
-/// Passes every intact record of the file to `visit`, in order. Damage appears as a gap between
-/// consecutive extents. A file that does not exist has no records.
-pub fn scan_records(
-    path: &Path,
-    mut visit: impl FnMut(Extent, &[u8]) -> Result<(), FileError>,
-) -> Result<(), FileError> {
-    let mut scanner = match Scanner::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result.map_err(FileError::with_path(path))?,
-    };
-    while let Some((version, extent)) = scanner.find_record().map_err(FileError::with_path(path))? {
-        if version != FORMAT_VERSION {
-            let reason = format!("format version is {version}, expected {FORMAT_VERSION}");
-            return Err(FileError::invalid(path, reason));
-        }
-        visit(extent, &scanner.payload)?;
-    }
-    Ok(())
-}
-
-struct Scanner {
-    reader: BufReader<File>,
-    offset: u64,
-    file_length: u64,
-    payload: Vec<u8>,
-}
-
-impl Scanner {
-    fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let file_length = file.metadata()?.len();
-        let reader = BufReader::with_capacity(SCAN_BUFFER_BYTES, file);
-        Ok(Self { reader, offset: 0, file_length, payload: Vec::new() })
-    }
-
-    /// Advances past the next intact record, and returns its format version and extent.
-    fn find_record(&mut self) -> io::Result<Option<(u8, Extent)>> {
-        while self.offset + HEADER_BYTES as u64 <= self.file_length {
-            match self.read_or_skip() {
-                Ok(None) => {}
-                // The writer, in another process, has rolled back an unfinished append.
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
-                result => return result,
-            }
-        }
-        Ok(None)
-    }
-
-    /// Reads the record at `offset`, or else skips to the next byte that could start one.
-    fn read_or_skip(&mut self) -> io::Result<Option<(u8, Extent)>> {
-        let mut header = [0; HEADER_BYTES];
-        self.reader.read_exact(&mut header)?;
-        let mut consumed_bytes = HEADER_BYTES;
-        let version = header[3];
-        let payload_length = u32::from_le_bytes([header[4], header[5], header[6], header[7]]);
-        let extent = Extent { offset: self.offset, payload_length };
-        if header.starts_with(&MARKER)
-            && payload_length as usize <= MAX_PAYLOAD_BYTES
-            && extent.byte_range().end <= self.file_length
-        {
-            self.payload.resize(payload_length as usize, 0);
-            self.reader.read_exact(&mut self.payload)?;
-            if header == build_header(version, self.offset, &self.payload) {
-                self.offset = extent.byte_range().end;
-                return Ok(Some((version, extent)));
-            }
-            consumed_bytes += self.payload.len();
-        }
-        self.reader.seek_relative(1 - consumed_bytes as i64)?;
-        self.offset += self.reader.skip_until(MARKER[0])? as u64;
-        self.reader.seek_relative(-1)?;
-        Ok(None)
-    }
-}
-
-fn build_header(version: u8, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES] {
-    let mut header = [0; HEADER_BYTES];
-    header[..3].copy_from_slice(&MARKER);
-    header[3] = version;
-    header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-    let mut hasher = crc32fast::Hasher::new();
-    for part in [&offset.to_le_bytes(), &header[..8], payload] {
-        hasher.update(part);
-    }
-    header[8..].copy_from_slice(&hasher.finalize().to_le_bytes());
-    header
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs;
 
     use super::*;
-    use crate::storage::disk::LocalDisk;
 
     const PAYLOADS: [&[u8]; 3] = [b"first", &[0xf5; 20], b"third"];
 
@@ -366,7 +299,7 @@ mod tests {
     fn unknown_format_version_is_an_error_and_not_damage() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("records");
-        fs::write(&path, build_header(200, 0, &[])).unwrap();
+        fs::write(&path, Framing::Marked(200).build_header(0, &[])).unwrap();
         assert!(read_payloads(&path).unwrap_err().to_string().contains("format version is 200"));
     }
 }

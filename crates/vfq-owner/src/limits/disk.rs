@@ -11,11 +11,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vfq_files::FileError;
+use vfq_files::disk::Disk;
 
 use crate::config::OwnerConfig;
 use crate::error::OwnerError;
 use crate::query_log;
-use crate::storage::disk::Disk;
 use crate::storage::snapshot;
 
 /// Returns `disk`, made to refuse each write that would exceed the limit of `config`.

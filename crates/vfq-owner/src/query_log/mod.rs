@@ -23,13 +23,13 @@ use vfq_core::scan::Scan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
 use vfq_files::FileError;
+use vfq_files::disk::{Disk, LocalDisk};
+use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
 use vfq_net::proofs::{MissingReason, ProofRequest, append_item, decode_items};
 
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
-use crate::storage::disk::{Disk, LocalDisk};
-use crate::storage::record_file::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
 use crate::workers::Queue;
 
 /// The name of the current file, and the start of the previous one's.

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::root::RowCommitment;
 use vfq_files::FileError;
+use vfq_files::disk::Disk;
+use vfq_files::record_log::{RecordReader, read_file_length, scan_records, write_record_at};
 
-use super::disk::Disk;
 use super::journal::{VersionRecord, read_journal};
-use super::record_file::{RecordReader, read_file_length, scan_records, write_record_at};
 
 /// The least time for which a superseded version stays in the history.
 const RETENTION: Duration = Duration::from_hours(24);

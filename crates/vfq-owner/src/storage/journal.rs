@@ -11,9 +11,9 @@ use vfq_core::entry::RootUpdate;
 use vfq_core::ids::ViewId;
 use vfq_core::root::OwnerRoot;
 use vfq_files::FileError;
+use vfq_files::disk::Disk;
+use vfq_files::record_log::{RecordWriter, scan_records};
 
-use super::disk::Disk;
-use super::record_file::{RecordWriter, scan_records};
 use super::snapshot::{StoredView, get_snapshot_path, list_snapshots};
 
 const FILE_NAME: &str = "versions";

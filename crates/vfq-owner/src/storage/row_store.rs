@@ -13,10 +13,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{RowBatch, RowSource};
 use vfq_files::FileError;
+use vfq_files::disk::Disk;
+use vfq_files::record_log::{RecordReader, RecordWriter};
 
 use super::column_codec::encode_column;
-use super::disk::Disk;
-use super::record_file::{RecordReader, RecordWriter};
 use super::stored_rows::{Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows};
 use crate::error::{OwnerError, RowLoss};
 use crate::load::{LoadDescription, LoadId, StoredLoad};

@@ -11,10 +11,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use vfq_core::encoding::{decode, encode};
+use vfq_files::disk::Disk;
+use vfq_files::record_log::{RecordReader, write_record_at};
 use vfq_row_proof::{SegmentSource, SegmentSummary};
-
-use super::disk::Disk;
-use super::record_file::{RecordReader, write_record_at};
 
 const FILE_NAME_PREFIX: &str = "segment-";
 

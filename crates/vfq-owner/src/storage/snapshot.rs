@@ -15,10 +15,9 @@ use vfq_core::root::OwnerRoot;
 use vfq_core::state::Catalog;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_files::FileError;
+use vfq_files::disk::Disk;
+use vfq_files::record_log::{RecordWriter, scan_records};
 use vfq_tree::{ViewMap, ViewTree};
-
-use super::disk::Disk;
-use super::record_file::{RecordWriter, scan_records};
 
 const FILE_NAME_PREFIX: &str = "snapshot-";
 /// The name of a snapshot while it is being written.

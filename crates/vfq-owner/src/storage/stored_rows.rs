@@ -15,9 +15,9 @@ use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
 use vfq_core::rows::{RowBatch, RowSource};
 use vfq_files::FileError;
+use vfq_files::record_log::{Extent, RecordReader, scan_records};
 
 use super::column_codec::decode_column;
-use super::record_file::{Extent, RecordReader, scan_records};
 use super::row_store::MAX_BLOCK_ROWS;
 use crate::load::LoadId;
 use crate::row_log::{RowHasher, RowLogRange};

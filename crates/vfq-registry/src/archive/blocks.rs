@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -11,8 +10,7 @@ use vfq_core::encoding::encode;
 
 use super::ArchiveError;
 use super::block_set::BlockSet;
-use crate::storage::disk::Disk;
-use crate::storage::wal::{encode_record, read_record};
+use crate::storage::directory::{Directory, decode_record};
 
 /// One block holds exactly one full tile of hashes.
 pub(crate) const BLOCK_SIZE_BYTES: usize = 8192;
@@ -83,7 +81,7 @@ impl BlockId {
 
 /// Reads and writes blocks, and records which of them it does not hold.
 pub(crate) struct BlockStore {
-    disk: Arc<dyn Disk>,
+    directory: Directory,
     unsynced_files: Mutex<BTreeSet<String>>,
     /// The blocks whose last read failed.
     damaged_blocks: Mutex<BTreeSet<BlockId>>,
@@ -98,9 +96,9 @@ pub(crate) struct BlockStore {
 
 impl BlockStore {
     /// Creates a store that accepts every block with a valid checksum.
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
+    pub fn new(directory: Directory) -> Self {
         Self {
-            disk,
+            directory,
             unsynced_files: Mutex::default(),
             damaged_blocks: Mutex::default(),
             missing_blocks: Mutex::default(),
@@ -111,14 +109,14 @@ impl BlockStore {
 
     /// Returns another store on the same disk, which also reads unconfirmed blocks.
     pub fn open_unconfirmed(&self) -> Self {
-        Self::new(self.disk.clone())
+        Self::new(self.directory.clone())
     }
 
     /// Loads the set of missing blocks. Returns `false` if its file is damaged.
     pub(super) fn load_missing_blocks(&self) -> io::Result<bool> {
-        let Some(bytes) = self.disk.read_file(MISSING_FILE_NAME)? else { return Ok(true) };
+        let Some(bytes) = self.directory.read_file(MISSING_FILE_NAME)? else { return Ok(true) };
         *self.stored_missing_blocks.lock() = None;
-        let Some((MISSING_FORMAT_VERSION, blocks)) = read_record(&mut bytes.as_slice()) else {
+        let Some((MISSING_FORMAT_VERSION, blocks)) = decode_record(&bytes) else {
             return Ok(false);
         };
         *self.missing_blocks.lock() = blocks;
@@ -128,7 +126,9 @@ impl BlockStore {
     /// Notices the files that an operator has moved to cold storage or back.
     pub fn load_cold_blocks(&self) -> io::Result<()> {
         let mut cold_blocks = BlockSet::default();
-        for indexes in self.disk.list_links()?.iter().filter_map(|name| parse_entries_name(name)) {
+        for indexes in
+            self.directory.list_links()?.iter().filter_map(|name| parse_entries_name(name))
+        {
             cold_blocks.insert(Stream::Entries, indexes.clone());
             self.missing_blocks.lock().remove(Stream::Entries, indexes);
         }
@@ -163,7 +163,7 @@ impl BlockStore {
         let is_missing = self.missing_blocks.lock().contains(id);
         if !is_missing
             && let Ok(mut record) =
-                self.disk.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
+                self.directory.read_at(&id.get_file_name(), id.get_file_offset(), RECORD_SIZE_BYTES)
             && id.parse_record(&record).is_some()
         {
             // An operator may have restored the file.
@@ -209,7 +209,7 @@ impl BlockStore {
                 records.extend(id.compute_checksum(block));
             }
             let (id, _) = file_blocks[0];
-            self.disk.write_at(&id.get_file_name(), id.get_file_offset(), &records)?;
+            self.directory.write_at(&id.get_file_name(), id.get_file_offset(), &records)?;
             self.unsynced_files.lock().insert(id.get_file_name());
         }
         self.missing_blocks.lock().remove(first.stream, indexes);
@@ -223,11 +223,11 @@ impl BlockStore {
     /// Makes every written block durable, and then the set of missing blocks.
     pub fn sync(&self) -> io::Result<()> {
         let names = std::mem::take(&mut *self.unsynced_files.lock());
-        names.iter().try_for_each(|name| self.disk.sync_file(name))?;
+        names.iter().try_for_each(|name| self.directory.sync_file(name))?;
         let (blocks, mut stored) = (self.get_missing_blocks(), self.stored_missing_blocks.lock());
         if stored.as_ref() != Some(&blocks) {
-            let record = encode_record(&(MISSING_FORMAT_VERSION, &blocks));
-            self.disk.replace_file(MISSING_FILE_NAME, &record)?;
+            let payload = encode(&(MISSING_FORMAT_VERSION, &blocks));
+            self.directory.replace_records(MISSING_FILE_NAME, &[&payload])?;
             *stored = Some(blocks);
         }
         Ok(())

@@ -14,7 +14,7 @@ use super::Archive;
 use super::blocks::{BLOCKS_PER_FILE, BlockId, BlockStore, RECORD_SIZE_BYTES, Stream};
 use crate::RegistryError;
 use crate::state_machine::StateMachine;
-use crate::storage::disk::DirectoryDisk;
+use crate::storage::directory::Directory;
 use crate::storage::wal::load_wal;
 
 const FILE_SIZE_BYTES: u64 = BLOCKS_PER_FILE * RECORD_SIZE_BYTES as u64;
@@ -32,12 +32,12 @@ pub fn move_to_cold_storage(
     kept_file_count: u64,
     report_file: impl FnMut(&Path),
 ) -> Result<(), RegistryError> {
-    let disk = Arc::new(DirectoryDisk::new(data_directory.to_owned()));
+    let directory = Directory::new(data_directory.to_owned());
     // The blocks of the stored snapshot are durable, and no replay writes them again.
-    let snapshot = load_wal(&*disk)?.snapshot.ok_or_else(|| {
+    let snapshot = load_wal(&directory)?.snapshot.ok_or_else(|| {
         FileError::invalid(data_directory, "the node has no log yet; wait until it is ready")
     })?;
-    let machine = StateMachine::from_snapshot(&snapshot, Arc::new(BlockStore::new(disk)))?;
+    let machine = StateMachine::from_snapshot(&snapshot, Arc::new(BlockStore::new(directory)))?;
     // `cold_directory` must exist, so that a mistyped path does not fill the local disk.
     let parent = cold_directory.canonicalize().map_err(FileError::with_path(cold_directory))?;
     let cold_directory = parent.join(machine.state.network().0.to_string());

@@ -3,7 +3,7 @@ use vfq_core::merkle::{compute_root, prove_inclusion, verify_inclusion};
 use super::cold_storage::move_files;
 use super::tile_reader::TileReader;
 use super::*;
-use crate::storage::disk::{DirectoryDisk, Disk};
+use crate::storage::directory::Directory;
 use crate::storage::memory_disk::MemoryDisk;
 
 /// Enough for two full levels of tiles and a third partial one.
@@ -14,9 +14,9 @@ fn build_entry(index: u64) -> Vec<u8> {
 }
 
 /// Returns an archive, and its size and root after each append.
-fn build_archive(disk: Arc<dyn Disk>) -> (Archive, Vec<(u64, Hash)>) {
+fn build_archive(directory: Directory) -> (Archive, Vec<(u64, Hash)>) {
     let mut archive =
-        Archive { store: Arc::new(BlockStore::new(disk)), head: ArchiveHead::default() };
+        Archive { store: Arc::new(BlockStore::new(directory)), head: ArchiveHead::default() };
     let entries: Vec<_> = (0..ENTRY_COUNT).map(build_entry).collect();
     let mut roots = Vec::new();
     for chunk in entries.chunks(997) {
@@ -28,7 +28,7 @@ fn build_archive(disk: Arc<dyn Disk>) -> (Archive, Vec<(u64, Hash)>) {
 
 #[test]
 fn reads_back_entries_across_blocks() {
-    let (archive, _) = build_archive(Arc::new(MemoryDisk::default()));
+    let (archive, _) = build_archive(Arc::new(MemoryDisk::default()).to_directory());
     for range in [0..0, 0..1, 255..1300, 1024..1024, 65_900..ENTRY_COUNT, ENTRY_COUNT..ENTRY_COUNT]
     {
         let bundle = archive.read_bundle(range.clone()).unwrap();
@@ -41,7 +41,7 @@ fn reads_back_entries_across_blocks() {
 
 #[test]
 fn proves_inclusion_at_every_earlier_size() {
-    let (archive, roots) = build_archive(Arc::new(MemoryDisk::default()));
+    let (archive, roots) = build_archive(Arc::new(MemoryDisk::default()).to_directory());
     let reader = TileReader::new(&archive);
     for (size, root) in roots {
         assert_eq!(compute_root(&reader, size).unwrap(), root);
@@ -57,7 +57,7 @@ fn proves_inclusion_at_every_earlier_size() {
 #[test]
 fn reports_a_damaged_block_until_it_is_rewritten() {
     let disk = Arc::new(MemoryDisk::default());
-    let (archive, _) = build_archive(disk.clone());
+    let (archive, _) = build_archive(disk.to_directory());
     let id = BlockId { stream: Stream::Hashes(0), index: 3 };
     let block = archive.store.read_block(id).unwrap();
     archive.store.sync().unwrap();
@@ -74,8 +74,7 @@ fn reports_a_damaged_block_until_it_is_rewritten() {
 #[test]
 fn splits_a_write_at_a_file_boundary() {
     let directory = tempfile::tempdir().unwrap();
-    let disk = DirectoryDisk::new(directory.path().to_owned());
-    let store = BlockStore::new(Arc::new(disk));
+    let store = BlockStore::new(Directory::new(directory.path().to_owned()));
     let first = BlockId { stream: Stream::Entries, index: (1 << 17) - 1 };
     let blocks = [1, 2, 3].map(|byte| [byte; BLOCK_SIZE_BYTES]);
     store.write_blocks(first, &blocks).unwrap();
@@ -90,13 +89,13 @@ fn cold_storage_serves_entries_while_it_is_online_and_is_needed_for_no_proof() {
     let root = tempfile::tempdir().unwrap();
     let [data, wiped_data, cold, offline] =
         ["data", "wiped", "cold", "offline"].map(|name| root.path().join(name));
-    let (archive, roots) = build_archive(Arc::new(DirectoryDisk::new(data.clone())));
+    let (archive, roots) = build_archive(Directory::new(data.clone()));
     let expected = archive.read_bundle(0..ENTRY_COUNT).unwrap();
     let count_moved_files = |archive, directory, kept_file_count| {
         let mut count = 0;
         move_files(archive, directory, &cold, kept_file_count, |_| count += 1).map(|()| count)
     };
-    let store = Arc::new(BlockStore::new(Arc::new(DirectoryDisk::new(wiped_data.clone()))));
+    let store = Arc::new(BlockStore::new(Directory::new(wiped_data.clone())));
     let wiped = Archive { store, head: archive.head.clone() };
     wiped.mark_missing_after(&ArchiveHead::default());
     wiped.store.sync().unwrap();

@@ -1,7 +1,7 @@
 //! A registry node as a deterministic state machine.
 //!
 //! [`Node`] holds consensus, recovery and signing. It has no socket, thread or clock: its driver
-//! feeds it ticks and messages, and supplies a [`Disk`] and an [`Environment`]. The server and the
+//! feeds it ticks and messages, and supplies a [`Directory`] and an [`Environment`]. The server and the
 //! simulation therefore run the same code.
 
 mod block_transfer;
@@ -36,7 +36,7 @@ use self::sequencer::{AuthenticatedWrite, Sequencer};
 use crate::key_set::check_key_set;
 use crate::state_machine::SealedLog;
 use crate::status::{NodeRole, NodeStatus};
-use crate::storage::disk::Disk;
+use crate::storage::directory::Directory;
 
 /// The interval at which the driver calls [`Node::tick`]. It must skip ticks that it misses, so
 /// that a stall of this node does not look like the silence of its peers.
@@ -71,8 +71,8 @@ pub(crate) struct NodeSettings {
     pub min_signature_count: usize,
     /// The growth of the write-ahead log that causes a compaction.
     pub compaction_size_bytes: usize,
-    pub disk: Arc<dyn Disk>,
-    pub mark_disk: Arc<dyn Disk>,
+    pub data_directory: Directory,
+    pub mark_directory: Directory,
     pub mark_name: String,
 }
 

@@ -50,14 +50,14 @@ impl Store {
     pub fn open(
         settings: Arc<NodeSettings>,
     ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
-        let contents = load_wal(&*settings.disk)?;
-        let condition = match Mark::read(&*settings.mark_disk, &settings.mark_name) {
+        let contents = load_wal(&settings.data_directory)?;
+        let condition = match Mark::read(&settings.mark_directory, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
             Some(mark) => DiskCondition::Unproved { lost_id: mark.last_id },
             None if contents.is_damaged => DiskCondition::Unproved { lost_id: LogId::MAX },
             None => DiskCondition::Unproved { lost_id: LogId::default() },
         };
-        let blocks = Arc::new(BlockStore::new(settings.disk.clone()));
+        let blocks = Arc::new(BlockStore::new(settings.data_directory.clone()));
         blocks.load_cold_blocks()?;
         let mut machine = match &contents.snapshot {
             Some(snapshot) => StateMachine::from_snapshot(snapshot, blocks)?,
@@ -84,7 +84,7 @@ impl Store {
 
     /// Makes durable the hard state of `log` and `entries`, which are its last entries.
     pub fn append_entries(&mut self, log: &RaftLog, entries: &[RaftEntry]) -> io::Result<()> {
-        self.wal.append_update(&*self.settings.disk, log.hard_state, entries)?;
+        self.wal.append_update(log.hard_state, entries)?;
         self.write_mark(log)
     }
 
@@ -93,7 +93,7 @@ impl Store {
         // The entries that could recreate the blocks are about to be deleted.
         self.machine.archive.store.sync()?;
         let (state, applied_id) = (self.machine.get_snapshot_content(), self.machine.applied_id);
-        self.wal.replace_file(&*self.settings.disk, &state, applied_id, log)?;
+        self.wal.replace_file(&self.settings.data_directory, &state, applied_id, log)?;
         self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
@@ -130,7 +130,7 @@ impl Store {
             self.ticks_until_scrub -= 1;
             return Ok(());
         }
-        match self.wal.scrub_next_part(&*self.settings.disk) {
+        match self.wal.scrub_next_part(&self.settings.data_directory) {
             ScrubResult::Unfinished => {}
             ScrubResult::Intact => self.ticks_until_scrub = SCRUB_INTERVAL_TICKS,
             ScrubResult::Damaged => {
@@ -181,7 +181,7 @@ impl Store {
     }
 
     fn write_mark(&self, log: &RaftLog) -> io::Result<()> {
-        Mark::from(log).write(&*self.settings.mark_disk, &self.settings.mark_name)
+        Mark::from(log).write(&self.settings.mark_directory, &self.settings.mark_name)
     }
 }
 
@@ -203,8 +203,8 @@ mod tests {
             genesis: Arc::new(genesis.sign(&derive_key("steward", 0))),
             min_signature_count: 3,
             compaction_size_bytes: usize::MAX,
-            disk: Arc::new(MemoryDisk::default()),
-            mark_disk: Arc::new(MemoryDisk::default()),
+            data_directory: Arc::new(MemoryDisk::default()).to_directory(),
+            mark_directory: Arc::new(MemoryDisk::default()).to_directory(),
             mark_name: "mark".to_owned(),
         };
         Store::open(Arc::new(settings)).ok().unwrap().0

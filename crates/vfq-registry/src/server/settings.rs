@@ -10,7 +10,7 @@ use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml}
 
 use crate::key_set::check_key_set;
 use crate::node::NodeSettings;
-use crate::storage::disk::{DirectoryDisk, Disk};
+use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
 use crate::{FaultHook, RegistryConfig, RegistryError, read_genesis_file};
 
@@ -54,9 +54,9 @@ pub(super) fn load_settings(
     let boot_id = fs::read(BOOT_ID_FILE).unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
     let mark_id = hash_value("vfq/restart-mark/v1", &(genesis.body.network(), public_key, boot_id));
 
-    let mut disk: Arc<dyn Disk> = Arc::new(DirectoryDisk::new(config.data_directory.clone()));
+    let mut data_directory = Directory::new(config.data_directory.clone());
     if let Some(hook) = fault_hook {
-        disk = Arc::new(FaultyDisk { disk, hook });
+        data_directory.disk = Arc::new(FaultyDisk { disk: data_directory.disk, hook });
     }
     let settings = NodeSettings {
         node_index,
@@ -65,8 +65,8 @@ pub(super) fn load_settings(
         key_set,
         min_signature_count: count,
         compaction_size_bytes: COMPACTION_SIZE_BYTES,
-        disk,
-        mark_disk: Arc::new(DirectoryDisk::new(mark_directory)),
+        data_directory,
+        mark_directory: Directory::new(mark_directory),
         mark_name: format!("{mark_id}.mark"),
     };
     Ok((settings, lock))

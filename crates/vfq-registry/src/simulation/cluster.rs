@@ -18,6 +18,7 @@ use super::workload::Workload;
 use crate::NodeRole;
 use crate::node::message::PeerMessage;
 use crate::node::{Node, NodeSettings, STALL_TIMEOUT_MS, TICK_INTERVAL};
+use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
 use crate::storage::memory_disk::MemoryDisk;
 
@@ -91,7 +92,8 @@ impl Cluster {
             host.forge_mark();
         }
         let add_faults = |disk: &Arc<MemoryDisk>| {
-            Arc::new(FaultyDisk { disk: disk.clone(), hook: host.write_fault.clone() })
+            let faulty_disk = FaultyDisk { disk: disk.clone(), hook: host.write_fault.clone() };
+            Directory { disk: Arc::new(faulty_disk), ..disk.to_directory() }
         };
         let settings = NodeSettings {
             node_index: index,
@@ -100,8 +102,8 @@ impl Cluster {
             key_set: host.key_set.clone(),
             min_signature_count: host.key_set.body.quorum_size(),
             compaction_size_bytes: 1 << self.rng.random_range(12..17),
-            disk: add_faults(&host.disk),
-            mark_disk: add_faults(&host.mark_disk),
+            data_directory: add_faults(&host.disk),
+            mark_directory: add_faults(&host.mark_disk),
             mark_name: MARK_NAME.to_owned(),
         };
         host.stalled_tick_count = 0;

@@ -179,7 +179,8 @@ impl Cluster {
 
     fn flip_random_bit(&mut self, index: usize) {
         let files = self.hosts[index].disk.copy_files();
-        if let Some((name, bytes)) = files.iter().choose(&mut self.rng)
+        if let Some((name, bytes)) =
+            files.iter().filter(|(_, bytes)| !bytes.is_empty()).choose(&mut self.rng)
             && self.try_degrade_host(index)
         {
             self.hosts[index].disk.flip_bit(name, self.rng.random_range(0..bytes.len() * 8));

@@ -101,7 +101,7 @@ fn never_serves_blocks_of_another_history_that_a_snapshot_has_skipped() -> Resul
     let head = cluster.hosts[1].latest_log.as_ref().unwrap().archive.head.clone();
     cluster.cut_power(0);
     cluster.hosts[0].disk = Arc::default();
-    let store = BlockStore::new(cluster.hosts[0].disk.clone());
+    let store = BlockStore::new(cluster.hosts[0].disk.to_directory());
     for stream in head.list_streams() {
         let blocks = vec![[7; BLOCK_SIZE_BYTES]; head.get_block_count(stream) as usize];
         store.write_blocks(BlockId { stream, index: 0 }, &blocks).unwrap();

@@ -79,20 +79,22 @@ impl Host {
         };
         let head = &archive.head;
         // A separate store, so that these reads do not tell the node which blocks to repair.
-        let store = BlockStore::new(self.disk.clone());
+        let store = BlockStore::new(self.disk.to_directory());
         let is_stream_intact = |stream| {
             (0..head.get_block_count(stream))
                 .all(|index| store.read_block(BlockId { stream, index }).is_ok())
         };
-        let mark = Mark::read(&*self.mark_disk, MARK_NAME);
-        mark.is_some_and(|mark| mark.matches_wal(&load_wal(&*self.disk).unwrap()))
+        let mark = Mark::read(&self.mark_disk.to_directory(), MARK_NAME);
+        mark.is_some_and(|mark| mark.matches_wal(&load_wal(&self.disk.to_directory()).unwrap()))
             && archive.get_missing_blocks().iter().next().is_none()
             && head.list_streams().all(is_stream_intact)
     }
 
     /// Makes the next start skip recovery, whatever the disk holds.
     pub fn forge_mark(&self) {
-        Mark::from(&load_wal(&*self.disk).unwrap().log).write(&*self.mark_disk, MARK_NAME).unwrap();
+        Mark::from(&load_wal(&self.disk.to_directory()).unwrap().log)
+            .write(&self.mark_disk.to_directory(), MARK_NAME)
+            .unwrap();
     }
 }
 

@@ -115,7 +115,7 @@ fn survives_power_loss_on_all_nodes_at_each_disk_write() -> Result<(), Violation
     for node_count in [1, 3] {
         let mut cluster = Cluster::start(5, node_count)?;
         for schedule in
-            (0..24).flat_map(|write_count| WRITE_FAULTS.map(|fault| (write_count, fault)))
+            (0..96).flat_map(|write_count| WRITE_FAULTS.map(|fault| (write_count, fault)))
         {
             cluster.hosts.iter().for_each(|host| *host.write_fault.0.lock() = Some(schedule));
             cluster.wait_until("failed write", |cluster| {

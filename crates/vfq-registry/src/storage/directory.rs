@@ -1,49 +1,73 @@
-//! The file operations that a node uses, so that a simulation can replace them.
+//! A flat directory of a node, on a [`Disk`] that a simulation can replace.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use vfq_files::create_private_directory;
+use serde::de::DeserializeOwned;
+use vfq_core::encoding::decode;
+use vfq_files::FileError;
+use vfq_files::disk::{Disk, LocalDisk};
+use vfq_files::record_log::{Framing, RecordWriter, scan_bytes};
 
-/// A flat directory of files. After an error, any part of the failed write may have taken effect.
-pub(crate) trait Disk: Send + Sync {
+/// The framing of every record that a node stores.
+pub(crate) const FRAMING: Framing = Framing::Plain;
+
+/// After an error, any part of the failed write may have taken effect.
+#[derive(Clone)]
+pub(crate) struct Directory {
+    pub disk: Arc<dyn Disk>,
+    pub path: PathBuf,
+}
+
+impl Directory {
+    /// Returns a directory of the local file system.
+    pub fn new(path: PathBuf) -> Self {
+        Self { disk: Arc::new(LocalDisk), path }
+    }
+
     /// Returns the contents of the file, or `None` if it does not exist.
-    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+    pub fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let length = self.access_file(name, |path| self.disk.read_length(path))?;
+        length.map(|length| self.read_at(name, 0, length as usize)).transpose()
+    }
 
-    /// Returns exactly `length` bytes from `offset`.
-    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    pub fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.access_file(name, |path| self.disk.read_at(path, offset, length))
+    }
 
-    /// Writes at `offset`, creating the file if needed. Not durable before [`Disk::sync_file`].
-    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Writes at `offset`, creating the file if needed. Not durable before [`Self::sync_file`].
+    pub fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.access_file(name, |path| {
+            self.disk.create_directory(&self.path)?;
+            self.disk.write_at(path, offset, bytes)
+        })
+    }
 
     /// Makes the file's contents and its directory entry durable.
-    fn sync_file(&self, name: &str) -> io::Result<()>;
-
-    /// Appends to an existing file. Durable on return.
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-
-    /// Creates or replaces the file atomically. Durable on return.
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
-
-    /// Returns the names that are symbolic links, without following them.
-    fn list_links(&self) -> io::Result<Vec<String>> {
-        Ok(Vec::new())
+    pub fn sync_file(&self, name: &str) -> io::Result<()> {
+        self.access_file(name, |path| {
+            self.disk.sync(path).and_then(|()| self.disk.sync(&self.path))
+        })
     }
-}
 
-/// A directory of the real file system.
-///
-/// Each operation opens its file by name. A file that is deleted or replaced under a running node
-/// therefore causes an error, instead of writes to an unlinked inode.
-pub(crate) struct DirectoryDisk {
-    directory: PathBuf,
-}
+    /// Replaces the file atomically and durably with one record for each of `payloads`.
+    pub fn replace_records(&self, name: &str, payloads: &[&[u8]]) -> io::Result<RecordWriter> {
+        self.disk.create_directory(&self.path)?;
+        let path = self.path.join(name);
+        let write_file = || {
+            // A fixed name means that repeated crashes leave one temporary file, not many.
+            let mut writer = RecordWriter::open(self.disk.clone(), path.with_extension("tmp"), 0)?
+                .with_framing(FRAMING);
+            payloads.iter().try_for_each(|payload| writer.append(payload).map(drop))?;
+            writer.rename(&path).map(|()| writer)
+        };
+        write_file().map_err(io::Error::other)
+    }
 
-impl DirectoryDisk {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory }
+    pub fn list_links(&self) -> io::Result<Vec<String>> {
+        self.disk.create_directory(&self.path)?;
+        self.access_file("", |path| self.disk.list_links(path))
     }
 
     /// Runs `operation` on the path of `name`, and adds that path to its error.
@@ -52,77 +76,17 @@ impl DirectoryDisk {
         name: &str,
         operation: impl FnOnce(&Path) -> io::Result<T>,
     ) -> io::Result<T> {
-        let path = self.directory.join(name);
-        operation(&path)
-            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
-    }
-
-    fn open_for_writing(&self, path: &Path, truncate: bool) -> io::Result<File> {
-        create_private_directory(&self.directory).map_err(io::Error::other)?;
-        OpenOptions::new().write(true).create(true).truncate(truncate).mode(0o600).open(path)
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        File::open(&self.directory)?.sync_all()
+        let path = self.path.join(name);
+        operation(&path).map_err(|error| io::Error::other(FileError::Io { path, error }))
     }
 }
 
-impl Disk for DirectoryDisk {
-    fn list_links(&self) -> io::Result<Vec<String>> {
-        create_private_directory(&self.directory).map_err(io::Error::other)?;
-        let mut names = Vec::new();
-        for entry in self.directory.read_dir()? {
-            let entry = entry?;
-            if entry.file_type()?.is_symlink() {
-                names.extend(entry.file_name().into_string());
-            }
-        }
-        Ok(names)
-    }
+/// Decodes the content of a file with one record, unless it is damaged.
+pub(crate) fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    decode(scan_bytes(bytes, FRAMING).next()?.1).ok()
+}
 
-    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match self.access_file(name, |path| std::fs::read(path)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
-    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; length];
-        self.access_file(name, |path| File::open(path)?.read_exact_at(&mut bytes, offset))?;
-        Ok(bytes)
-    }
-
-    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.access_file(name, |path| {
-            self.open_for_writing(path, false)?.write_all_at(bytes, offset)
-        })
-    }
-
-    fn sync_file(&self, name: &str) -> io::Result<()> {
-        self.access_file(name, |path| {
-            File::open(path)?.sync_data()?;
-            self.sync_directory()
-        })
-    }
-
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.access_file(name, |path| {
-            let mut file = OpenOptions::new().append(true).open(path)?;
-            file.write_all(bytes)?;
-            file.sync_data()
-        })
-    }
-
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.access_file(name, |path| {
-            // A fixed name means that repeated crashes leave one temporary file, not many.
-            let temporary_path = path.with_extension("tmp");
-            let mut file = self.open_for_writing(&temporary_path, true)?;
-            file.write_all(bytes)?;
-            file.sync_data()?;
-            std::fs::rename(temporary_path, path)?;
-            self.sync_directory()
-        })
-    }
+/// Returns the bytes of a record. Those of [`FRAMING`] do not depend on its offset.
+pub(crate) fn frame_record(payload: &[u8]) -> Vec<u8> {
+    [&FRAMING.build_header(0, payload), payload].concat()
 }

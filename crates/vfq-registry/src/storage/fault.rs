@@ -1,11 +1,11 @@
 //! The hook through which tests inject disk and clock faults.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-
-use super::disk::Disk;
+use vfq_files::disk::Disk;
 
 /// How an injected write failure behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,31 +60,39 @@ impl FaultyDisk {
 }
 
 impl Disk for FaultyDisk {
-    fn list_links(&self) -> io::Result<Vec<String>> {
-        self.disk.list_links()
+    fn write_at(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_bytes(bytes, |bytes| self.disk.write_at(path, offset, bytes))
     }
 
-    fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        self.disk.read_file(name)
+    fn truncate(&self, path: &Path, length: u64) -> io::Result<()> {
+        self.write_atomically(|| self.disk.truncate(path, length))
     }
 
-    fn read_at(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.disk.read_at(name, offset, length)
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        self.write_atomically(|| self.disk.sync(path))
     }
 
-    fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_bytes(bytes, |bytes| self.disk.write_at(name, offset, bytes))
+    fn rename(&self, source: &Path, target: &Path) -> io::Result<()> {
+        self.write_atomically(|| self.disk.rename(source, target))
     }
 
-    fn sync_file(&self, name: &str) -> io::Result<()> {
-        self.write_atomically(|| self.disk.sync_file(name))
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.write_atomically(|| self.disk.remove(path))
     }
 
-    fn append_to_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.write_bytes(bytes, |bytes| self.disk.append_to_file(name, bytes))
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        self.disk.create_directory(directory)
     }
 
-    fn replace_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.write_atomically(|| self.disk.replace_file(name, bytes))
+    fn read_length(&self, path: &Path) -> io::Result<Option<u64>> {
+        self.disk.read_length(path)
+    }
+
+    fn read_at(&self, path: &Path, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.disk.read_at(path, offset, length)
+    }
+
+    fn list_links(&self, directory: &Path) -> io::Result<Vec<String>> {
+        self.disk.list_links(directory)
     }
 }

@@ -6,10 +6,11 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use vfq_core::encoding::encode;
 
-use super::disk::Disk;
+use super::directory::{Directory, decode_record, frame_record};
 use super::raft_log::{LogId, RaftLog};
-use super::wal::{WalContents, encode_record, read_record};
+use super::wal::WalContents;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
@@ -20,13 +21,13 @@ pub(crate) struct Mark {
 
 impl Mark {
     /// Returns `None` if the mark is absent or unreadable.
-    pub fn read(disk: &dyn Disk, name: &str) -> Option<Self> {
-        read_record(&mut disk.read_file(name).ok()??.as_slice())
+    pub fn read(directory: &Directory, name: &str) -> Option<Self> {
+        decode_record(&directory.read_file(name).ok()??)
     }
 
     /// Call this after the state is durable, and before any message that depends on it is sent.
-    pub fn write(&self, disk: &dyn Disk, name: &str) -> io::Result<()> {
-        disk.write_at(name, 0, &encode_record(self))
+    pub fn write(&self, directory: &Directory, name: &str) -> io::Result<()> {
+        directory.write_at(name, 0, &frame_record(&encode(self)))
     }
 
     /// Returns whether this mark proves `contents` current.

@@ -1,6 +1,6 @@
 //! The durable Raft state of a node, and the disk beneath it.
 
-pub(crate) mod disk;
+pub(crate) mod directory;
 pub(crate) mod fault;
 pub(crate) mod mark;
 #[cfg(any(test, feature = "fuzzing"))]

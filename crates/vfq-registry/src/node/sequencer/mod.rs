@@ -255,7 +255,7 @@ mod tests {
     #[test]
     fn answers_a_write_only_with_a_checkpoint_that_covers_it() {
         let genesis = build_genesis(0).sign(&derive_key("steward", 0));
-        let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default())));
+        let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default()).to_directory()));
         let mut machine = StateMachine::from_genesis(&genesis, blocks).unwrap();
         let mut sequencer = Sequencer::default();
         let batches = [1, 2].map(|index| {
