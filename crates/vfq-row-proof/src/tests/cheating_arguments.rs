@@ -1,6 +1,7 @@
 //! Provers that claim false cells of honestly committed rows. Each satisfies every check of the
 //! verifier but one.
 
+use vfq_core::aggregate::Aggregate;
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, SERVICE_DATE};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -13,6 +14,8 @@ use crate::argument::session::Linear;
 use crate::field::{HALF, ONE, Scalar, ZERO, decode_scalar, encode_scalar};
 use crate::generators::PRODUCT_INDEX;
 use crate::prover::Entry;
+use crate::scan_plan::ScanPlan;
+use crate::scan_proof::Statement;
 use crate::*;
 
 /// The dates of the rows. Two rows have the counted date, whose key is 11.
@@ -155,31 +158,37 @@ fn rejects_a_false_product_with_a_matching_sigma_response() {
     });
 }
 
+/// The prover continues with the true total, and adds the difference to a later commitment: the
+/// next message, or the cross term that is weighted like the first page of variables.
 #[test]
-fn rejects_a_message_that_changes_an_earlier_variable() {
-    let mut correction = None;
-    assert_false_total_rejected(move |secret| match secret {
-        Secret::Variables(Variables { values: [total, ..], committed_count: 1, .. }) => {
-            let excess = *total / Scalar::from(3);
-            *total -= excess;
-            correction = Some((0, -excess));
-        }
-        Secret::CommittedTerms(terms) => terms.extend(correction.take()),
-        _ => {}
-    });
+fn rejects_a_commitment_that_changes_an_earlier_variable() {
+    for expected_cross_term_count in [0, 3] {
+        let (mut correction, mut cross_term_count) = (None, 0);
+        assert_false_total_rejected(move |secret| match secret {
+            Secret::Variables(Variables { values: [total, ..], committed_count: 1, .. }) => {
+                let excess = *total / Scalar::from(3);
+                *total -= excess;
+                correction = Some((0, -excess));
+            }
+            Secret::CommittedTerms(terms) => {
+                cross_term_count += usize::from(terms[0].0 == PRODUCT_INDEX);
+                terms.extend(correction.take_if(|_| cross_term_count == expected_cross_term_count));
+            }
+            _ => {}
+        });
+    }
 }
 
+/// Otherwise the prover could choose false cells that have the true total.
 #[test]
-fn rejects_a_message_that_holds_a_share_of_the_inner_product() {
-    let (mut share, mut is_sent) = (None, false);
-    assert_false_total_rejected(move |secret| match secret {
-        // The first constraint has weight 1, so its error is that of the inner product.
-        Secret::Variables(variables) if !is_sent && !variables.linear_constraints.is_empty() => {
-            (share, is_sent) = (Some((PRODUCT_INDEX, variables.list_errors()[0])), true);
-        }
-        Secret::CommittedTerms(terms) => terms.extend(share.take()),
-        _ => {}
+fn weights_of_the_total_depend_on_the_cells() {
+    let (owner, scans) = (create_owner(), create_scans());
+    let [single, double] = [1, 2].map(|count| {
+        let cells = [Cells::from([(Vec::new(), Aggregate { count, ..Aggregate::zero(0) })])];
+        let plan = ScanPlan::new(&owner.schema, &scans).unwrap();
+        Statement::new(&owner.get_context(), plan, &cells, &[], Vec::new()).unwrap().total
     });
+    assert_ne!(single + single, double);
 }
 
 #[test]

@@ -146,6 +146,8 @@ fn rejects_altered_trees() {
         |tree| tree.items[0].content = ItemContent::Chunk(Default::default()),
         Malformed("a tree item does not have one element for each opened column group"),
     );
+    // The bounds stay the same, but the transcript binds the whole tree.
+    assert_error(|tree| tree.items[1].bounds_changes[1] = Some((0, 0)), InvalidArgument);
     let uncovered = Malformed("the tree items do not cover the segment");
     assert_error(|tree| tree.items.truncate(6), uncovered.clone());
     assert_error(|tree| tree.items.push(tree.items[6].clone()), uncovered);
