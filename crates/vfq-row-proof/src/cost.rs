@@ -27,8 +27,8 @@ const ENDING_BYTES: usize = 3_400;
 ///
 /// The result is the same on every machine. Without AVX-512, proving takes 2 to 4 times as long.
 pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
-    const FIXED_COST_US: u64 = 30_000;
-    const COLUMN_COST_NS: u64 = 120;
+    const FIXED_COST_US: u64 = 50_000;
+    const COLUMN_COST_NS: u64 = 220;
     const FACTOR_COST_NS: u64 = 40;
     let attributes: std::collections::BTreeSet<_> =
         scans.iter().flat_map(RowScan::attributes).collect();

@@ -291,7 +291,7 @@ impl<V: Vector> ProductSum<V> {
     }
 }
 
-/// Returns eq(`index_point`, index) times eq(`lane_point`, lane), for each index and lane.
+/// Returns eq(`index_point`, index) times `lanes`, for each index.
 pub fn build_packed_eq_table(index_point: &[Scalar], lanes: &Packed) -> Vec<Packed> {
     #[inline(always)]
     fn double_table<V: Vector>(table: &mut Vec<Packed>, coordinate: &Packed) {

@@ -60,9 +60,22 @@ impl SlotEncoding {
         let bytes = input.split_off(..(values.len() * bit_width).div_ceil(64) * 8)?;
         let mask = u64::MAX.checked_shr(64_u32.checked_sub(self.bit_width)?).unwrap_or(0);
         let bytes = [bytes, &[0; 16]].concat();
-        for (index, value) in values.iter_mut().enumerate() {
-            let bits = u128::from_le_bytes(*bytes[index * bit_width / 8..].first_chunk()?);
-            *value = (bits >> (index * bit_width % 8)) as u64 & mask;
+        let positions = values.iter_mut().zip((0..).map(|index| index * bit_width));
+        match bit_width {
+            0 => positions.for_each(|(value, _)| *value = 0),
+            ..=57 => {
+                for (value, bit) in positions {
+                    *value = u64::from_le_bytes(*bytes[bit / 8..][..8].first_chunk()?) >> (bit % 8)
+                        & mask;
+                }
+            }
+            _ => {
+                for (value, bit) in positions {
+                    *value = (u128::from_le_bytes(*bytes[bit / 8..].first_chunk()?) >> (bit % 8))
+                        as u64
+                        & mask;
+                }
+            }
         }
         if self.dictionary_steps.is_empty() {
             values.iter_mut().for_each(|value| *value = value.wrapping_add(self.min));

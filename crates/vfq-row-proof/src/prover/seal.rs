@@ -177,29 +177,27 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     if (rows.len() as u64) < MIN_SORTED_ROW_COUNT {
         return ((0..rows.len() as u32).collect(), vec![Bounds::ALL; chunk_count]);
     }
-    let codes: Vec<_> =
-        rows.iter().map(|row| BOUNDED_ATTRIBUTES.map(|id| row[id.index()])).collect();
-    let create_key = |(index, &[diagnosis, drug]): (u32, &[u64; 2])| match (diagnosis, drug) {
-        (0, _) => (2 << 62 | drug, index),
-        (_, 0) => (1 << 62 | diagnosis, index),
-        _ => (diagnosis, index),
+    let get_codes = |index: u32| BOUNDED_ATTRIBUTES.map(|id| rows[index as usize][id.index()]);
+    let create_key = |index: u32| match get_codes(index) {
+        [0, drug] => (2 << 62 | drug, index),
+        [diagnosis, 0] => (1 << 62 | diagnosis, index),
+        [diagnosis, _] => (diagnosis, index),
     };
     let sort_keys = |keys: &mut [(u64, u32)]| {
         keys.sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
     };
-    let mut keys: Vec<_> = (0..).zip(&codes).map(create_key).collect();
+    let mut keys: Vec<_> = (0..rows.len() as u32).map(create_key).collect();
     sort_keys(&mut keys);
     let tile_count = keys.partition_point(|(code, _)| code >> 62 == 0) / CHUNK_ROW_COUNT;
     // Each stripe is a subtree. A drug costs a Merkle path in each, so they are few and long.
     let stripe_length = (2 * tile_count).isqrt().next_power_of_two();
     for stripe in keys[..tile_count * CHUNK_ROW_COUNT].chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
-        stripe.iter_mut().for_each(|(code, index)| *code = codes[*index as usize][1]);
+        stripe.iter_mut().for_each(|(code, index)| *code = get_codes(*index)[1]);
         sort_keys(stripe);
     }
     let order: Vec<_> = keys.iter().map(|&(_, index)| index).collect();
-    let get_bounds = |&index: &u32| {
-        Bounds([0, 1].map(|code| [codes[index as usize][code] >> SUFFIX_BITS[code]; 2]))
-    };
+    let get_bounds =
+        |&index: &u32| Bounds([0, 1].map(|code| [get_codes(index)[code] >> SUFFIX_BITS[code]; 2]));
     let mut bounds: Vec<_> = order
         .chunks(CHUNK_ROW_COUNT)
         .filter_map(|indexes| indexes.iter().map(get_bounds).reduce(Bounds::join))
