@@ -8,6 +8,7 @@ mod fixture;
 mod messages;
 mod registry;
 mod rounds;
+mod row_proofs;
 mod stored_files;
 mod text;
 mod trees;
@@ -38,6 +39,8 @@ pub const TARGETS: &[Target] = &[
     trees::FRAUD_PROOF,
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
+    row_proofs::SCAN_PROOF,
+    row_proofs::TRANSITION_PROOF,
     text::SQL,
     data_files::CSV,
     data_files::JSON_LINES,
