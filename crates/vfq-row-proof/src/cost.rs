@@ -1,9 +1,16 @@
 //! The time and the bytes that a scan proof takes, from public values alone.
 
+use std::collections::BTreeSet;
+
+use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, CARE_SETTING, PAYER, SEX};
 use vfq_core::hash::Hash;
-use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 
+use crate::argument::circuit::MAX_FACTOR_COUNT;
 use crate::argument::fractions::MAX_TREE_CHUNK_COUNT;
 use crate::argument::transcript::Transcript;
 use crate::chunk_tree::BOUNDED_ATTRIBUTES;
@@ -11,7 +18,7 @@ use crate::column::list_formats;
 use crate::error::VerifyError;
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SIZE, PAGE_SLOT_COUNT};
 use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, count_chunks};
-use crate::scan_plan::ScanPlan;
+use crate::scan_plan::{ScanPlan, count_nodes};
 use crate::scan_proof::{MAX_EXCESS_INTERVAL_COUNT, find_part_size};
 
 /// The bytes of a point, a scalar or a digest.
@@ -26,19 +33,35 @@ const ENDING_BYTES: usize = 3_400;
 /// Estimates the time to prove `scans` on one core with AVX-512, if no chunk can be omitted.
 ///
 /// The result is the same on every machine. Without AVX-512, proving takes 2 to 4 times as long.
+/// A column of long texts that are all distinct takes about 10 times as long.
 pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
-    const FIXED_COST_US: u64 = 50_000;
-    const COLUMN_COST_NS: u64 = 220;
-    const FACTOR_COST_NS: u64 = 40;
-    let attributes: std::collections::BTreeSet<_> =
-        scans.iter().flat_map(RowScan::attributes).collect();
-    let mut factor_count = 0;
-    for scan in scans {
-        factor_count += 1 + scan.groups.len() as u64;
-        scan.filter.visit_sets(&mut |_, _| factor_count += 1);
+    const FIXED_COST_NS: u128 = 30_000_000;
+    /// For each row, in each base column and in each announced one.
+    const COLUMN_COSTS_NS: [u128; 2] = [200, 2_000];
+    /// For each row, node and layer of the circuit.
+    const NODE_COST_NS: u128 = 16;
+    /// For each distinct key, boundary and value of a cell.
+    const KEY_COST_NS: u128 = 2_500;
+    let limit_rows = |max_count: u64| u128::from(row_count.min(max_count));
+    let (mut cost_ns, mut key_count) = (FIXED_COST_NS, 0);
+    let has_many_keys = |id| ![AGE, SEX, CARE_SETTING, PAYER].contains(&id);
+    for id in scans.iter().flat_map(RowScan::attributes).collect::<BTreeSet<_>>() {
+        cost_ns += u128::from(row_count)
+            * COLUMN_COSTS_NS[usize::from(id.index() >= BASE_ATTRIBUTE_COUNT)];
+        key_count += u128::from(has_many_keys(id)) * limit_rows(1 << 16);
     }
-    let row_cost_ns = COLUMN_COST_NS * attributes.len() as u64 + FACTOR_COST_NS * factor_count;
-    FIXED_COST_US + row_count.saturating_mul(row_cost_ns) / 1_000
+    for scan in scans {
+        scan.filter.visit_sets(&mut |_, set| key_count += set.boundaries().len() as u128);
+        let is_fine = |group: &&RowGrouping| {
+            has_many_keys(group.attribute) && group.partition == Partition::Level(Level::Exact)
+        };
+        key_count += scan.groups.iter().filter(is_fine).count() as u128 * limit_rows(1 << 20);
+    }
+    let layer_count = scans.iter().map(|scan| count_layers(&scan.filter)).fold(1, u32::max);
+    let node_cost_ns = u128::from(count_nodes(scans)) * u128::from(layer_count) * NODE_COST_NS;
+    // A node's fixed cost is that of about 1,000 rows.
+    cost_ns += (u128::from(row_count) + 1_000) * node_cost_ns + key_count * KEY_COST_NS;
+    (cost_ns / 1_000).try_into().unwrap_or(u64::MAX)
 }
 
 /// Returns an upper bound on the size of an honest owner's proof of `scans`.
@@ -107,4 +130,11 @@ pub fn bound_proof_bytes(
         + count_page_bytes(variable_count);
     let argument_bytes = (part_count + split_count).min(chunk_count).saturating_mul(part_bytes);
     Ok(argument_bytes.saturating_add(16 + tree_bytes + count_page_bytes(2 * excess_count)) as u64)
+}
+
+/// Returns the nesting depth of the products that `filter` becomes.
+fn count_layers(filter: &Predicate<AttributeId>) -> u32 {
+    let (Predicate::And(operands) | Predicate::Or(operands)) = filter else { return 0 };
+    let nesting_depth = operands.len().saturating_sub(1).max(1).ilog(MAX_FACTOR_COUNT) + 1;
+    nesting_depth + operands.iter().map(count_layers).max().unwrap_or(0)
 }

@@ -20,8 +20,11 @@ use crate::argument::lookup::Column;
 use crate::argument::transcript::Transcript;
 use crate::chunk_tree::Bounds;
 use crate::column::{ColumnFormat, Key, KeySet, count_thresholds, list_formats};
-use crate::error::{Result, VerifyError};
+use crate::error::{Result, VerifyError, require};
 use crate::field::{ONE, Scalar, ZERO, iterate_powers};
+
+/// The most scans, groupings and filter nodes in one proof. Each can take 10 kB in the prover.
+pub const MAX_NODE_COUNT: u64 = 1 << 16;
 
 /// Valid scans, with their filters on keys.
 pub struct ScanPlan<'a> {
@@ -53,6 +56,10 @@ struct GroupAxis<'a> {
 impl<'a> ScanPlan<'a> {
     pub fn new(schema: &[Attribute], scans: &'a [RowScan]) -> Result<Self> {
         scans.iter().try_for_each(|scan| scan.validate(schema))?;
+        require(
+            count_nodes(scans) <= MAX_NODE_COUNT,
+            "the scans have over 65,536 conditions and operators",
+        )?;
         let attributes: BTreeSet<_> = scans.iter().flat_map(RowScan::attributes).collect();
         let mut plan =
             Self { scans, filters: Vec::new(), column_groups: Vec::new(), columns: Vec::new() };
@@ -257,6 +264,19 @@ impl Filter {
             }
         }
     }
+}
+
+/// Returns the number that [`MAX_NODE_COUNT`] limits.
+pub fn count_nodes(scans: &[RowScan]) -> u64 {
+    fn count_filter_nodes(filter: &Predicate<AttributeId>) -> u64 {
+        match filter {
+            Predicate::In(..) => 1,
+            Predicate::And(operands) | Predicate::Or(operands) => {
+                1 + operands.iter().map(count_filter_nodes).sum::<u64>()
+            }
+        }
+    }
+    scans.iter().map(|scan| 1 + scan.groups.len() as u64 + count_filter_nodes(&scan.filter)).sum()
 }
 
 /// Returns [`GroupAxis::exponents`]. Keys of no claimed value have exponent `values.len()`.

@@ -109,9 +109,13 @@ impl<'a> CircuitWitness<'a> {
         let mut tables = Vec::new();
         for steps in leaf.steps.chunk_by(|left, right| left.column == right.column) {
             let (lookup, column) = (&self.lookups[steps[0].column], &self.columns[steps[0].column]);
-            let mut entries = vec![Words::default(); lookup.intervals.len()];
+            let mut entries = vec![Words::default(); column.used_intervals.len()];
             for step in steps {
-                entries[lookup.find_intervals(&step.pieces)].fill(split_limbs(step.value));
+                let intervals = lookup.find_intervals(&step.pieces);
+                let [start, end] = [intervals.start, intervals.end].map(|bound| {
+                    column.used_intervals.partition_point(|&used| (used as usize) < bound)
+                });
+                entries[start..end].fill(split_limbs(step.value));
             }
             tables.push((entries, column.position_intervals.as_chunks().0));
         }

@@ -13,6 +13,9 @@ use crate::generators::{CHUNK_ROW_COUNT, PAGE_SLOT_COUNT};
 
 /// The distinct (tag, key) pairs of a column, and the pair and the interval of each position.
 pub struct IndexedColumn {
+    /// The intervals that have a position, ascending.
+    pub used_intervals: Vec<u32>,
+    /// Indexes into `used_intervals`.
     pub position_intervals: Vec<u32>,
     pub position_entries: Vec<u32>,
     pub entries: Vec<Entry>,
@@ -79,10 +82,15 @@ impl IndexedColumn {
             }
         }
         expose_to_tests!(Positions(&mut position_entries, &mut entries));
-        let intervals: Vec<_> = entries.iter().map(|entry| entry.interval).collect();
+        let mut used_intervals: Vec<_> = entries.iter().map(|entry| entry.interval).collect();
+        used_intervals.sort_unstable();
+        used_intervals.dedup();
+        let find_index =
+            |entry: &Entry| used_intervals.partition_point(|&used| used < entry.interval) as u32;
+        let intervals: Vec<_> = entries.iter().map(find_index).collect();
         let position_intervals =
             position_entries.iter().map(|&id| intervals[id as usize]).collect();
-        Self { position_intervals, position_entries, entries }
+        Self { used_intervals, position_intervals, position_entries, entries }
     }
 }
 

@@ -180,3 +180,17 @@ fn two_arguments_for_one_claim_share_no_element() {
     let windows: std::collections::BTreeSet<_> = left.windows(16).collect();
     assert!(!right.windows(16).any(|window| windows.contains(window)));
 }
+
+#[test]
+fn charges_for_operators_without_conditions_and_refuses_too_many() {
+    let create_scans = |count| {
+        let filter = Predicate::Or(vec![Predicate::TRUE; count]);
+        [RowScan { filter, groups: Vec::new(), measures: Vec::new() }]
+    };
+    let [small, large] =
+        [1, 10_000].map(|count| estimate_proving_cost_us(&create_scans(count), 1 << 20));
+    assert!(large > 1_000 * small);
+    let (owner, scans) = (load_base_rows(&RowBatch::default()), create_scans(1 << 16));
+    assert!(matches!(owner.prove_scans(&scans), Err(ProveError::InvalidInput(_))));
+    assert!(bound_proof_bytes(&owner.schema, &scans, &[], 0).is_err());
+}
