@@ -9,7 +9,7 @@ use serde::{Serialize, Serializer};
 
 use crate::query::Term;
 use crate::schema::ValueType;
-use crate::value::{decode_date, format_decimal};
+use crate::value::{Value, decode_date, encode_date, format_decimal};
 
 /// The rows of a result, in their final order.
 #[derive(Debug, Clone, PartialEq)]
@@ -25,7 +25,7 @@ pub struct ResultTable {
 pub struct ResultColumn {
     /// The heading.
     pub name: String,
-    /// What the column computes.
+    /// What the column computes, without any `FILTER` clause.
     pub term: Term,
     /// The type of every cell that is not NULL.
     pub cell_type: CellType,
@@ -37,7 +37,8 @@ pub struct ResultColumn {
 pub struct ResultRow {
     /// One cell for each column.
     pub cells: Vec<Cell>,
-    /// For each cell, the number of records that it summarizes.
+    /// For each cell, the number of records that it summarizes. For a cell that is computed from
+    /// several aggregates, this is the least positive one of their numbers.
     #[serde(skip)]
     pub record_counts: Vec<u64>,
 }
@@ -54,7 +55,7 @@ pub enum CellType {
     Boolean,
 }
 
-/// One value of a result. Decimals and dates serialize as strings.
+/// One value of a result. Decimals, dates, infinities and NaN serialize as strings.
 #[derive(Debug, Clone, PartialEq)]
 pub enum Cell {
     /// SQL NULL.
@@ -68,13 +69,13 @@ pub enum Cell {
         /// The number of fractional digits.
         scale: u8,
     },
-    /// An average.
+    /// An average, a quotient or another floating-point number.
     Float(f64),
     /// A category, a code or a prefix.
     Text(CompactString),
     /// A day, or the first day of a period.
     Date(NaiveDate),
-    /// A boolean key.
+    /// A truth value.
     Boolean(bool),
 }
 
@@ -88,6 +89,38 @@ impl CellType {
             Self::Text => "text",
             Self::Date => "date",
             Self::Boolean => "boolean",
+        }
+    }
+
+    /// Returns the number of fractional digits, if the type is an integer or a decimal.
+    pub fn exact_scale(self) -> Option<u8> {
+        match self {
+            Self::Integer => Some(0),
+            Self::Decimal { scale } => Some(scale),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the values are numbers.
+    pub fn is_number(self) -> bool {
+        matches!(self, Self::Integer | Self::Decimal { .. } | Self::Float)
+    }
+
+    /// Returns the type to which SQL converts both this type and `other`, if there is one.
+    pub fn find_common(self, other: Self) -> Option<Self> {
+        match (self.exact_scale(), other.exact_scale()) {
+            _ if self == other => Some(self),
+            (Some(left), Some(right)) => Some(Self::Decimal { scale: left.max(right) }),
+            _ => (self.is_number() && other.is_number()).then_some(Self::Float),
+        }
+    }
+
+    /// Converts a stored `value` to a cell of this type.
+    pub(crate) fn convert_value(self, value: &Value) -> Cell {
+        match value {
+            Value::Null => Cell::Null,
+            Value::Text(text) => Cell::Text(text.clone()),
+            Value::Integer(stored) => self.build_cell((*stored).into()),
         }
     }
 
@@ -126,9 +159,11 @@ impl Cell {
             (Self::Text(left), Self::Text(right)) => Some(left.cmp(right)),
             (Self::Date(left), Self::Date(right)) => Some(left.cmp(right)),
             (Self::Boolean(left), Self::Boolean(right)) => Some(left.cmp(right)),
-            _ => self
-                .compare_exactly(other)
-                .or_else(|| self.to_float()?.partial_cmp(&other.to_float()?)),
+            _ => self.compare_exactly(other).or_else(|| {
+                // NaN equals itself, and is above every other number.
+                let (left, right) = (self.to_float()?, other.to_float()?);
+                left.partial_cmp(&right).or(Some(left.is_nan().cmp(&right.is_nan())))
+            }),
         }
     }
 
@@ -151,7 +186,19 @@ impl Cell {
         Some(rescale(left)?.cmp(&rescale(right)?))
     }
 
-    fn to_decimal(&self) -> Option<(i128, u8)> {
+    /// Returns the stored value, or `None` for a number that has none.
+    pub(crate) fn to_value(&self) -> Option<Value> {
+        Some(match self {
+            Self::Null => Value::Null,
+            Self::Text(text) => Value::Text(text.clone()),
+            Self::Date(date) => encode_date(*date).into(),
+            Self::Boolean(flag) => i64::from(*flag).into(),
+            _ => Value::Integer(self.to_decimal()?.0.try_into().ok()?),
+        })
+    }
+
+    /// Returns the digits and the scale of an integer or a decimal.
+    pub(crate) fn to_decimal(&self) -> Option<(i128, u8)> {
         match *self {
             Self::Integer(integer) => Some((integer, 0)),
             Self::Decimal { unscaled, scale } => Some((unscaled, scale)),
@@ -166,6 +213,8 @@ impl fmt::Display for Cell {
             Self::Null => formatter.pad("NULL"),
             Self::Integer(integer) => integer.fmt(formatter),
             Self::Decimal { unscaled, scale } => formatter.pad(&format_decimal(*unscaled, *scale)),
+            Self::Float(f64::INFINITY) => formatter.pad("Infinity"),
+            Self::Float(f64::NEG_INFINITY) => formatter.pad("-Infinity"),
             Self::Float(number) => number.fmt(formatter),
             Self::Text(text) => formatter.pad(text),
             Self::Date(date) => date.fmt(formatter),
@@ -179,9 +228,11 @@ impl Serialize for Cell {
         match *self {
             Self::Null => serializer.serialize_none(),
             Self::Integer(integer) => serializer.serialize_i128(integer),
-            Self::Float(number) => serializer.serialize_f64(number),
+            Self::Float(number) if number.is_finite() => serializer.serialize_f64(number),
             Self::Boolean(flag) => serializer.serialize_bool(flag),
-            Self::Decimal { .. } | Self::Text(_) | Self::Date(_) => serializer.collect_str(self),
+            Self::Decimal { .. } | Self::Float(_) | Self::Text(_) | Self::Date(_) => {
+                serializer.collect_str(self)
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ pub use parser::{
     Template, describe_query, parse_query, parse_released_query, split_statements,
 };
 pub use planner::{
-    MAX_ANSWER_BYTES, PlanOptions, Planned, PlanningError, estimate_proof_bytes,
-    estimate_result_bytes, estimate_view_cells, plan_query,
+    MAX_ANSWER_BYTES, PlanOptions, Planned, PlanningError, check_on_demand_plan,
+    estimate_proof_bytes, estimate_result_bytes, estimate_view_cells, plan_query,
 };
 pub use view_sql::{describe_scan, describe_view, parse_view};

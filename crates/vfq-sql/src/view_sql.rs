@@ -6,7 +6,7 @@ use vfq_core::disclosure::to_row_scan;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::Term;
+use vfq_core::query::{ScalarFunction, Term};
 use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
 use vfq_core::schema::{Attribute, Domain, ValueType};
 use vfq_core::value::Value;
@@ -30,12 +30,28 @@ pub fn parse_view(sql: &str, schema: &[Attribute]) -> Result<ViewDefinition, Sql
     {
         return Err(reject("HAVING, ORDER BY, LIMIT or OFFSET"));
     }
+    if !query.formulas.is_empty() {
+        return Err(reject("an output other than a group, COUNT, SUM or AVG"));
+    }
     let measures: BTreeSet<_> =
         query.list_terms().into_iter().filter_map(Term::attribute).collect();
     if measures.iter().any(|id| schema[id.index()].value_type.numeric_scale().is_none()) {
         return Err(reject("COUNT of a column that is not numeric: group by the column instead"));
     }
-    let dimensions = query.groups.iter().map(|group| group.to_dimension(schema)).collect();
+    let levels = query.groups.iter().map(|group| {
+        let scalar = group.as_scalar()?;
+        match (scalar.function, scalar.to_partition(schema)) {
+            (ScalarFunction::Truncate(_), Partition::Level(level)) => Some((scalar.column, level)),
+            _ => None,
+        }
+    });
+    let levels = levels
+        .collect::<Option<Vec<_>>>()
+        .ok_or_else(|| reject("weeks, EXTRACT, CASE or a condition as a group"))?;
+    let dimensions = levels
+        .into_iter()
+        .map(|(column, level)| Some(Dimension::new(column.attribute()?, level)))
+        .collect();
     let filter = query
         .filter
         .substitute(&mut |column, set| Some(Predicate::In(column.attribute()?, set.clone())));

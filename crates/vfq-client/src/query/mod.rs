@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use vfq_core::plan::EvaluationError;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
@@ -22,7 +23,7 @@ use vfq_verify::answer::{
 use self::admission::request_admission;
 use self::fetch::{FetchLimits, fetch_contributions};
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
-use self::planning::{PlannedQuery, plan_statements};
+use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
 use self::round_request::{estimate_result_bytes, list_scans};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
@@ -70,14 +71,23 @@ impl Session {
         mut row_proofs: RowProofs<'_>,
     ) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
-        let mut stats = AnswerStats::default();
+        let (mut stats, mut refined_plans) = (AnswerStats::default(), RefinedPlans::new());
         loop {
-            let (committed, snapshot) = self.fetch_commitments(sqls, options, &mut stats).await?;
+            let (committed, snapshot) =
+                self.fetch_commitments(sqls, &refined_plans, options, &mut stats).await?;
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await;
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));
+            if let Err(AnswerError::Evaluation {
+                sql,
+                error: EvaluationError::NeedsRefinement(plan),
+            }) = result
+            {
+                refined_plans.insert(sql, plan);
+                continue;
+            }
             // This is the moment of acceptance, unless every owner is proved: that certifies the
             // contributions that were accepted above, however long it takes. In a new attempt, the
             // row proofs so far still bound their owners' contributions.
@@ -101,6 +111,7 @@ impl Session {
     async fn fetch_commitments(
         &self,
         sqls: &[&str],
+        refined_plans: &RefinedPlans,
         options: &QueryOptions,
         stats: &mut AnswerStats,
     ) -> Result<(CommittedAnswer, Snapshot), QueryError> {
@@ -112,7 +123,7 @@ impl Session {
         loop {
             let mut snapshot = self.get_recent_snapshot().await?;
             let PlannedQuery { statements, mut estimated_bytes } =
-                plan_statements(sqls, &snapshot.state, options)?;
+                plan_statements(sqls, refined_plans, &snapshot.state, options)?;
             let build_verifier =
                 |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
             let mut verifier =

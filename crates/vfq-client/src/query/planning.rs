@@ -1,12 +1,20 @@
 //! Plans statements at one state.
 
+use std::collections::BTreeMap;
+
+use vfq_core::plan::Plan;
 use vfq_core::query::Query;
-use vfq_sql::{MAX_ANSWER_BYTES, PlanOptions, PlanningError, parse_query, plan_query};
+use vfq_sql::{
+    MAX_ANSWER_BYTES, PlanOptions, PlanningError, check_on_demand_plan, parse_query, plan_query,
+};
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::Statement;
 
 use super::QueryOptions;
 use crate::QueryError;
+
+/// The plan of each statement, by its text, whose first histograms were too coarse.
+pub(super) type RefinedPlans = BTreeMap<String, Plan>;
 
 /// Statements with their plans.
 #[derive(Clone, Default)]
@@ -18,6 +26,7 @@ pub(super) struct PlannedQuery {
 
 pub(super) fn plan_statements(
     sqls: &[&str],
+    refined_plans: &RefinedPlans,
     state: &VerifiedState,
     options: &QueryOptions,
 ) -> Result<PlannedQuery, QueryError> {
@@ -26,7 +35,10 @@ pub(super) fn plan_statements(
     for &sql in sqls {
         let parsed = parse_query(sql, state.catalog().attributes())
             .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
-        let planned = plan_query(&parsed, state, &options)?;
+        let planned = match refined_plans.get(sql) {
+            Some(plan) => check_on_demand_plan(&parsed, plan.clone(), state)?,
+            None => plan_query(&parsed, state, &options)?,
+        };
         estimated_bytes += planned.estimated_bytes;
         if !planned.plan.is_on_demand() {
             query.estimated_bytes += planned.estimated_bytes;

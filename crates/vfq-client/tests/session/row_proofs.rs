@@ -89,6 +89,20 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
 }
 
 #[tokio::test]
+async fn proves_a_single_record_that_sets_an_extreme() {
+    for (code, function, expected) in [
+        ("A00.0", "MIN", true),
+        ("Z99.0", "MAX", true),
+        ("A00.0", "MAX", false),
+        ("A00.0", "MEDIAN", false),
+    ] {
+        let network = start_with_lie(DIAGNOSIS_CODE, code.into(), 1);
+        let sql = format!("SELECT {function}(diagnosis_code) FROM records");
+        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{function} with {code}");
+    }
+}
+
+#[tokio::test]
 async fn proves_a_sum_by_its_absolute_value() {
     for (value, expected) in [(9_999, true), (-9_999, true), (4, false)] {
         let network = start_with_lie(DAYS_SUPPLY, value.into(), 1);

@@ -1,19 +1,16 @@
 //! Computes the result table from the verified totals of a plan's scans.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{BoundPlan, BoundRowScan, Quantity};
+use super::result_group::{ResultGroup, TermError, Totals};
+use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
 use crate::aggregate::{Aggregate, MeasureTotal};
-use crate::query::{HavingColumn, OwnerColumn, Query, QueryColumn, Term};
+use crate::query::{OwnerColumn, Query, QueryColumn, Term};
 use crate::row_scan::RowScan;
 use crate::scan::{GroupKey, GroupTotals};
-use crate::table::{Cell, CellType, ResultColumn, ResultRow, ResultTable};
+use crate::table::{Cell, ResultRow, ResultTable};
 use crate::value::Value;
-
-/// The totals of one result group. The sum of [`Quantity::Rows`] is that of `owner_id` if the
-/// query aggregates it. Any other quantity that only counts has a sum of 0.
-type Totals = BTreeMap<Quantity, MeasureTotal>;
 
 /// A result, and the groups of the scans that its rows depend on.
 #[derive(Debug, Clone)]
@@ -23,6 +20,23 @@ pub struct Evaluation {
     /// For each scan and each of its groups in key order, the returned cell that the group adds
     /// to, if any. Returned rows that differ only in a key on `owner_id` count as one cell.
     pub cell_indexes: Vec<Vec<Option<usize>>>,
+    /// The same, where a cell is the records that have a returned row's minimum or maximum. A scan
+    /// that is no histogram has no entries.
+    pub extreme_indexes: Vec<Vec<Option<usize>>>,
+}
+
+/// The reason that the totals of a plan's scans give no result.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluationError {
+    /// The result of an operator or a cast is outside the range of its type.
+    #[error(
+        "a computed number is outside the range of its type: cast it to a wider type, and write \
+         NULLIF(divisor, 0) if a divisor can be 0"
+    )]
+    Overflow,
+    /// A histogram is too coarse to determine an order statistic. This plan has finer ones.
+    #[error("the histograms of the plan do not determine an order statistic")]
+    NeedsRefinement(Plan),
 }
 
 impl BoundPlan {
@@ -32,74 +46,137 @@ impl BoundPlan {
     }
 
     /// Builds the result from `scan_totals`, the totals of each of `row_scans`.
-    pub fn evaluate(&self, scan_totals: &[GroupTotals]) -> Evaluation {
+    pub fn evaluate(&self, scan_totals: &[GroupTotals]) -> Result<Evaluation, EvaluationError> {
+        assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
         let query = &self.query;
-        let mut rows = Vec::new();
-        let list_keys =
-            |totals: &GroupTotals| totals.keys().map(|key| self.evaluate_keys(key)).collect();
-        let scan_keys: Vec<Vec<_>> = scan_totals.iter().map(list_keys).collect();
-        for (keys, totals) in self.merge_totals(scan_totals, &scan_keys) {
-            let evaluate = |term| self.evaluate_term(term, keys, &totals);
-            let is_kept = query.having.evaluate(&|column, set| match column {
-                HavingColumn::Key(index) => set.contains(&keys[index]),
-                HavingColumn::Difference(left, right) => {
-                    let ordering = evaluate(left).compare(&evaluate(right));
-                    set.contains(&ordering.map_or(Value::Null, |sign| Value::Integer(sign as i64)))
-                }
-            });
-            if is_kept {
-                let terms = query.outputs.iter().map(|output| output.term);
-                let row = ResultRow {
-                    cells: terms.clone().map(evaluate).collect(),
-                    record_counts: terms
-                        .map(|term| self.get_total(term, &totals).non_null_count)
-                        .collect(),
-                };
-                let sort_terms =
-                    query.order.iter().map(|key| key.term).chain((0..keys.len()).map(Term::Key));
-                rows.push((sort_terms.map(evaluate).collect::<Vec<_>>(), keys, row));
+        let list_keys = |(index, totals)| self.list_result_keys(index, totals);
+        let scan_keys: Vec<_> = scan_totals.iter().enumerate().map(list_keys).collect();
+        let groups = self.merge_totals(scan_totals, &scan_keys).into_iter();
+        let groups: Vec<_> =
+            groups.map(|(keys, totals)| ResultGroup::new(self, keys, totals)).collect();
+
+        let sort_terms =
+            query.order.iter().map(|key| key.term).chain((0..query.groups.len()).map(Term::Key));
+        let kept = self.evaluate_groups(&groups, |group| {
+            if !group.evaluate_condition(&query.having)? {
+                return Ok(None);
             }
-        }
-        rows.sort_by(|(left, ..), (right, ..)| self.compare_rows(left, right));
+            let sort_cells = sort_terms.clone().map(|term| group.evaluate_term(term));
+            Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, group)))
+        })?;
+        let mut kept: Vec<_> = kept.into_iter().flatten().collect();
+        kept.sort_by(|(left, _), (right, _)| self.compare_rows(left, right));
         let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
-        let columns = query.outputs.iter().map(|output| ResultColumn {
-            name: output.name.clone(),
-            term: output.term,
-            cell_type: self.get_cell_type(output.term),
-        });
-        let (mut cells, mut returned_rows) = (BTreeMap::new(), Vec::new());
-        for (_, keys, row) in rows.into_iter().skip(offset).take(limit) {
+        let returned = kept.iter().skip(offset).take(limit).map(|&(_, group)| group);
+
+        let terms = query.outputs.iter().map(|output| output.term);
+        let rows = self.evaluate_groups(returned.clone(), |group| {
+            Ok(ResultRow {
+                cells: terms
+                    .clone()
+                    .map(|term| group.evaluate_term(term))
+                    .collect::<Result<_, _>>()?,
+                record_counts: terms.clone().map(|term| group.count_records(term)).collect(),
+            })
+        })?;
+        let mut cells = BTreeMap::new();
+        let mut extremes = BTreeMap::new();
+        for group in returned {
             let next_index = cells.len();
-            cells.entry(self.omit_owner_id(keys)).or_insert(next_index);
-            returned_rows.push(row);
+            let index = *cells.entry(self.omit_owner_id(group.keys)).or_insert(next_index);
+            for (source, key, is_maximum) in group.list_extremes() {
+                extremes.insert((group.keys, source, key), 2 * index + usize::from(is_maximum));
+            }
         }
         let find_cell = |keys: &Vec<Value>| cells.get(&self.omit_owner_id(keys)).copied();
-        Evaluation {
-            table: ResultTable { columns: columns.collect(), rows: returned_rows },
+        let list_extreme_indexes = |scan_index: usize| {
+            let (scan, sources) = (&self.row_scans[scan_index].scan, &self.sources[scan_index]);
+            let groups = scan_totals[scan_index].keys().zip(&scan_keys[scan_index]);
+            let indexes = groups.map_while(|(key, keys)| {
+                let lookups = sources.iter().filter_map(|&source| {
+                    Some(
+                        extremes
+                            .get(&(keys, source, find_histogram_key(source, scan, key)?))
+                            .copied(),
+                    )
+                });
+                lookups.reduce(Option::or)
+            });
+            indexes.collect()
+        };
+        Ok(Evaluation {
+            extreme_indexes: (0..self.row_scans.len()).map(list_extreme_indexes).collect(),
+            table: ResultTable { columns: query.list_columns(self.catalog.attributes()), rows },
             cell_indexes: scan_keys
                 .iter()
                 .map(|keys| keys.iter().map(find_cell).collect())
                 .collect(),
+        })
+    }
+
+    /// Applies `evaluate` to all `groups`, so that one refinement serves every group that needs it.
+    fn evaluate_groups<'a, T>(
+        &self,
+        groups: impl IntoIterator<Item = &'a ResultGroup<'a>>,
+        evaluate: impl Fn(&'a ResultGroup<'a>) -> Result<T, TermError>,
+    ) -> Result<Vec<T>, EvaluationError> {
+        let histograms = &self.keys.histograms;
+        let (mut results, mut coarse_ranges) =
+            (Vec::new(), vec![BTreeSet::new(); histograms.len()]);
+        for group in groups {
+            match evaluate(group) {
+                Ok(result) => results.push(result),
+                Err(TermError::Overflow) => return Err(EvaluationError::Overflow),
+                Err(TermError::CoarseHistogram) => {
+                    for &(index, range) in &group.coarse_ranges {
+                        coarse_ranges[index].insert(range);
+                    }
+                }
+            }
         }
+        if coarse_ranges.iter().all(BTreeSet::is_empty) {
+            return Ok(results);
+        }
+        let resolutions = (histograms.iter().zip(&coarse_ranges))
+            .map(|(histogram, ranges)| histogram.resolution.refine(ranges));
+        Err(EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())))
     }
 
     fn omit_owner_id<'a>(&self, keys: &'a [Value]) -> Vec<&'a Value> {
-        let keys = self.query.groups.iter().zip(keys);
-        let keys = keys.filter(|(group, _)| group.column != QueryColumn::Owner(OwnerColumn::Id));
+        let columns =
+            self.query.groups.iter().map(|group| group.as_scalar().map(|scalar| scalar.column));
+        let keys = columns
+            .zip(keys)
+            .filter(|(column, _)| *column != Some(QueryColumn::Owner(OwnerColumn::Id)));
         keys.map(|(_, key)| key).collect()
+    }
+
+    /// Returns the values of the `GROUP BY` expressions for each group of the scan with `scan_index`.
+    fn list_result_keys(&self, scan_index: usize, totals: &GroupTotals) -> Vec<Vec<Value>> {
+        let groupings = self.keys.get_groupings(self.sources[scan_index][0]);
+        let evaluate_keys = |key: &GroupKey| {
+            let get_value = |column| {
+                // Attributes are ordered before owner columns.
+                let keys = key.values.iter().chain(&self.partitions[key.partition as usize]);
+                let entry = groupings.iter().zip(keys).find(|((other, _), _)| **other == column);
+                let ((_, grouping), key) = entry.expect("each grouped column has a key");
+                grouping.find_start(key)
+            };
+            self.query.groups.iter().map(|group| group.evaluate(&get_value)).collect()
+        };
+        totals.keys().map(evaluate_keys).collect()
     }
 
     /// Adds up `scan_totals` by `scan_keys`, the result group of each of their groups.
     fn merge_totals<'a>(
         &self,
-        scan_totals: &[GroupTotals],
+        scan_totals: &'a [GroupTotals],
         scan_keys: &'a [Vec<Vec<Value>>],
-    ) -> BTreeMap<&'a [Value], Totals> {
-        assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
+    ) -> BTreeMap<&'a [Value], Totals<'a>> {
         let mut groups = BTreeMap::<&[Value], Totals>::new();
         if self.query.groups.is_empty() {
-            groups.insert(&[], Totals::new());
+            groups.insert(&[], Totals::default());
         }
         let aggregates_owner_id = self.query.aggregates_owner_id();
         for (index, BoundRowScan { scan, .. }) in self.row_scans.iter().enumerate() {
@@ -107,61 +184,12 @@ impl BoundPlan {
                 let totals = groups.entry(keys).or_default();
                 let last_key = self.partitions[key.partition as usize].last();
                 let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
-                for &quantity in &self.quantities[index] {
-                    let total = totals.entry(quantity).or_default();
-                    let addend = select_total(quantity, scan, aggregate, owner_id);
-                    *total = total.checked_add(addend).expect(
-                        "2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow",
-                    );
+                for &source in &self.sources[index] {
+                    add_cell(totals, source, scan, (key, aggregate), owner_id);
                 }
             }
         }
         groups
-    }
-
-    /// Returns the value of each `GROUP BY` expression for a group of a scan.
-    fn evaluate_keys(&self, key: &GroupKey) -> Vec<Value> {
-        let mut owner_keys = self.partitions[key.partition as usize].iter().cloned();
-        let keys = self.query.groups.iter().map(|group| {
-            let QueryColumn::Attribute(id) = group.column else { return owner_keys.next() };
-            let index = self.dimensions.iter().position(|dimension| dimension.attribute == id)?;
-            Some(group.evaluate(&self.dimensions[index].level.find_start(&key.values[index])))
-        });
-        keys.collect::<Option<_>>().expect("each group has a partition key or a dimension")
-    }
-
-    fn evaluate_term(&self, term: Term, keys: &[Value], totals: &Totals) -> Cell {
-        let MeasureTotal { non_null_count, sum } = self.get_total(term, totals);
-        let cell_type = self.get_cell_type(term);
-        match term {
-            Term::Key(index) => match &keys[index] {
-                Value::Null => Cell::Null,
-                Value::Text(text) => Cell::Text(text.clone()),
-                Value::Integer(stored) => cell_type.build_cell((*stored).into()),
-            },
-            Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
-            Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
-            _ if non_null_count == 0 => Cell::Null,
-            Term::Sum(_) | Term::OwnerIdSum => cell_type.build_cell(sum),
-            Term::OwnerIdAverage => Cell::Float(sum as f64 / non_null_count as f64),
-            Term::Average(id) => {
-                let scale = self.catalog.attributes()[id.index()].value_type.numeric_scale();
-                Cell::Float(
-                    sum as f64 / (non_null_count as f64 * 10f64.powi(scale.unwrap_or(0).into())),
-                )
-            }
-        }
-    }
-
-    fn get_total(&self, term: Term, totals: &Totals) -> MeasureTotal {
-        totals
-            .get(&Quantity::for_term(term, self.catalog.attributes()))
-            .copied()
-            .unwrap_or_default()
-    }
-
-    fn get_cell_type(&self, term: Term) -> CellType {
-        term.get_cell_type(&self.query.groups, self.catalog.attributes())
     }
 
     /// Compares by the sort keys, then by the group keys in ascending order with NULL last.
@@ -182,13 +210,29 @@ impl BoundPlan {
     }
 }
 
-fn select_total(
-    quantity: Quantity,
+/// Returns the part of `key` that is a range of the histogram `source`, if that is a histogram.
+fn find_histogram_key<'a>(source: Source, scan: &RowScan, key: &'a GroupKey) -> Option<&'a Value> {
+    let mut attributes = scan.groups.iter().map(|group| group.attribute);
+    key.values.get(attributes.position(|id| source.1 == Quantity::Histogram(id))?)
+}
+
+/// Adds the quantity of `source` in one cell of `scan` to `totals`.
+fn add_cell<'a>(
+    totals: &mut Totals<'a>,
+    source: Source,
     scan: &RowScan,
-    aggregate: &Aggregate,
+    (key, aggregate): (&'a GroupKey, &Aggregate),
     owner_id: Option<i64>,
-) -> MeasureTotal {
-    match quantity {
+) {
+    let addend = match source.1 {
+        Quantity::Histogram(_) => {
+            // The filter excludes NULL, so only a false contribution has that key.
+            if let Some(key) = find_histogram_key(source, scan, key).filter(|key| !key.is_null()) {
+                *totals.histograms.entry(source).or_default().entry(key).or_default() +=
+                    aggregate.count;
+            }
+            return;
+        }
         Quantity::Measure(id) => {
             let index = scan.measures.binary_search(&id);
             aggregate.measures[index.expect("binding gave the scan its measures")]
@@ -197,5 +241,8 @@ fn select_total(
             let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));
             MeasureTotal { non_null_count: aggregate.count, sum }
         }
-    }
+    };
+    let total = totals.measures.entry(source).or_default();
+    *total = (total.checked_add(addend))
+        .expect("2^32 owners within MAX_ROW_COUNT and MAX_MAGNITUDE cannot overflow");
 }

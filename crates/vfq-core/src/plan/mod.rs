@@ -1,10 +1,15 @@
 //! Plans, and the check that a plan computes its query.
 //!
-//! A plan only chooses views, or none. [`bind_plan`] derives the scans from the query, so no plan, however
-//! it was made, can change what the result means.
+//! A plan only chooses views, or the resolution of histograms. [`bind_plan`] derives the scans from
+//! the query, so no plan, however it was made, can change what the result means.
 
+mod arithmetic;
 mod evaluation;
+mod grouping;
+mod histogram;
+mod key_mapping;
 mod owner_classes;
+mod result_group;
 mod subquery;
 
 use std::collections::BTreeSet;
@@ -12,6 +17,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::evaluation::{Evaluation, EvaluationError};
+pub use self::histogram::{MAX_HISTOGRAM_BOUNDARIES, Resolution};
+use self::key_mapping::KeyMapping;
 pub use self::owner_classes::MAX_OWNER_CLASSES;
 pub use self::subquery::{Decomposition, Quantity, Subquery};
 use crate::ids::{AttributeId, OwnerId, ViewId};
@@ -20,7 +28,10 @@ use crate::row_scan::RowScan;
 use crate::scan::Scan;
 use crate::state::{Catalog, RegistryState};
 use crate::value::Value;
-use crate::view::{Dimension, MAX_MEASURES, View};
+use crate::view::{MAX_MEASURES, View};
+
+/// A quantity, with the index of the aggregate filter that selects its rows, if any.
+type Source = (Option<usize>, Quantity);
 
 /// The planner's choices.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +40,8 @@ pub enum Plan {
     Views(Vec<ViewId>),
     /// Owners evaluate the row scans, and commit their results in a round.
     OnDemand,
+    /// Like `OnDemand`, with this resolution for each of [`Query::list_histograms`].
+    Refined(Vec<Resolution>),
 }
 
 /// The scans that compute a query at one registry state.
@@ -43,11 +56,11 @@ pub struct BoundPlan {
     /// For [`Plan::Views`], the scan of a view that totals the same rows as each of `row_scans`.
     pub view_scans: Vec<BoundScan>,
     /// The quantities that the result takes from each of `row_scans`.
-    quantities: Vec<Vec<Quantity>>,
+    sources: Vec<Vec<Source>>,
     query: Query,
     catalog: Catalog,
     partitions: Vec<Vec<Value>>,
-    dimensions: Vec<Dimension>,
+    keys: KeyMapping,
 }
 
 /// A scan with its view and the owners that must prove it.
@@ -88,6 +101,11 @@ pub enum PlanError {
     /// The plan has the first number of views, and the query the second number of subqueries.
     #[error("the plan names {0} views, expected {1}")]
     WrongViewCount(usize, usize),
+    /// The resolutions do not match the query's histograms.
+    #[error(
+        "the plan needs one resolution of at most {MAX_HISTOGRAM_BOUNDARIES} boundaries for each histogram"
+    )]
+    InvalidResolutions,
     /// The view is not in the catalog or cannot serve its subquery.
     #[error("view {0} does not serve the query")]
     UnsuitableView(ViewId),
@@ -111,8 +129,10 @@ pub fn bind_plan(
     plan: &Plan,
     state: &RegistryState,
 ) -> Result<BoundPlan, PlanError> {
-    let Decomposition { subqueries, owner_classes, partitions, dimensions } =
-        Decomposition::new(query, state)?;
+    let resolutions =
+        if let Plan::Refined(resolutions) = plan { Some(&resolutions[..]) } else { None };
+    let Decomposition { subqueries, owner_classes, partitions, keys } =
+        Decomposition::with_resolutions(query, state, resolutions)?;
     if !plan.is_on_demand() && plan.views().len() != subqueries.len() {
         return Err(PlanError::WrongViewCount(plan.views().len(), subqueries.len()));
     }
@@ -124,11 +144,11 @@ pub fn bind_plan(
         required_attributes: query.list_attributes(),
         row_scans: Vec::new(),
         view_scans: Vec::new(),
-        quantities: Vec::new(),
+        sources: Vec::new(),
         query: query.clone(),
         catalog: state.catalog().clone(),
         partitions,
-        dimensions,
+        keys,
     };
     for (index, subquery) in subqueries.iter().enumerate() {
         let targets = &owner_classes[subquery.owner_class];
@@ -150,7 +170,8 @@ impl BoundPlan {
         view_scan: Option<BoundScan>,
         targets: &[(OwnerId, u32)],
     ) {
-        let scan = subquery.build_row_scan();
+        let (scan, source) =
+            (subquery.build_row_scan(), (subquery.filter_index, subquery.quantity));
         let shared_index = match &view_scan {
             Some(view_scan) => self.view_scans.iter().position(|earlier| earlier == view_scan),
             None => self.row_scans.iter().position(|earlier| {
@@ -164,11 +185,11 @@ impl BoundPlan {
             measures.extend(scan.measures);
             measures.sort();
             measures.dedup();
-            self.quantities[index].push(subquery.quantity);
+            self.sources[index].push(source);
         } else {
             self.row_scans.push(BoundRowScan { scan, targets: targets.to_vec() });
             self.view_scans.extend(view_scan);
-            self.quantities.push(vec![subquery.quantity]);
+            self.sources.push(vec![source]);
         }
     }
 }

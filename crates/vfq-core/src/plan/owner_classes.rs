@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::PlanError;
+use super::grouping::Groupings;
 use crate::ids::{AttributeId, OwnerId};
 use crate::predicate::Predicate;
 use crate::query::{OwnerColumn, OwnerLiteral, Query, QueryColumn};
@@ -18,8 +19,8 @@ const MAX_LISTED_VALUES: usize = 12;
 
 /// The owners that a query selects, in classes with the same condition on rows.
 pub(super) struct OwnerClasses {
-    /// The condition of each class.
-    pub filters: Vec<Predicate<AttributeId>>,
+    /// For each class, the condition that each of [`Query::list_filters`] puts on its rows.
+    pub filters: Vec<Vec<Predicate<AttributeId>>>,
     /// The owners of each class, ascending, each with its index into `partitions`.
     pub members: Vec<Vec<(OwnerId, u32)>>,
     /// The distinct results of [`list_partition_keys`].
@@ -28,19 +29,25 @@ pub(super) struct OwnerClasses {
 
 impl OwnerClasses {
     /// Classifies the owners in `state` that are not revoked.
-    pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
+    pub fn new(
+        query: &Query,
+        groupings: &Groupings,
+        state: &RegistryState,
+    ) -> Result<Self, PlanError> {
         check_owner_literals(query, state)?;
         let mut owner_tests = Vec::new();
-        query.filter.visit_sets(&mut |column, set| {
-            if let QueryColumn::Owner(column) = column {
-                owner_tests.push((column, set));
-            }
-        });
+        for filter in query.list_filters() {
+            filter.visit_sets(&mut |column, set| {
+                if let QueryColumn::Owner(column) = column {
+                    owner_tests.push((column, set));
+                }
+            });
+        }
         let aggregates_owner_id = query.aggregates_owner_id();
         let has_owner_columns = aggregates_owner_id
             || !owner_tests.is_empty()
             || !query.owner_filter.is_true()
-            || query.groups.iter().any(|group| group.column.attribute().is_none());
+            || groupings.keys().any(|column| column.attribute().is_none());
 
         let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
         // Restricting a filter takes microseconds, and depends only on the results of `owner_tests`.
@@ -51,10 +58,11 @@ impl OwnerClasses {
             }
             let results =
                 owner_tests.iter().map(|(column, set)| set.contains(&column.get_value(owner)));
-            let class_index = *class_by_results
-                .entry(results.collect())
-                .or_insert_with(|| intern_key(&mut class_indexes, restrict_filter(query, owner)));
-            let keys = list_partition_keys(query, owner, aggregates_owner_id);
+            let class_index = *class_by_results.entry(results.collect()).or_insert_with(|| {
+                let filters = query.list_filters().map(|filter| restrict_filter(filter, owner));
+                intern_key(&mut class_indexes, filters.collect())
+            });
+            let keys = list_partition_keys(groupings, owner, aggregates_owner_id);
             Some((class_index, intern_key(&mut partition_indexes, keys) as u32))
         };
         let (mut members, mut assignment) = (Vec::<Vec<_>>::new(), None);
@@ -99,9 +107,9 @@ fn check_owner_literals(query: &Query, state: &RegistryState) -> Result<(), Plan
     Ok(())
 }
 
-/// Returns the condition that the filter of `query` puts on the rows of `owner`.
-fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId> {
-    let filter = query.filter.substitute(&mut |column, set| {
+/// Returns the condition that `filter` puts on the rows of `owner`.
+fn restrict_filter(filter: &Predicate<QueryColumn>, owner: &OwnerRecord) -> Predicate<AttributeId> {
+    let filter = filter.substitute(&mut |column, set| {
         Some(match column {
             QueryColumn::Attribute(id) => Predicate::In(id, set.clone()),
             QueryColumn::Owner(column) if set.contains(&column.get_value(owner)) => Predicate::TRUE,
@@ -111,14 +119,14 @@ fn restrict_filter(query: &Query, owner: &OwnerRecord) -> Predicate<AttributeId>
     filter.expect("every column has a replacement")
 }
 
-/// Returns the key of each group on an owner column, then the owner's id if `aggregates_owner_id`.
+/// Returns the key of each grouped owner column, then the owner's id if `aggregates_owner_id`.
 fn list_partition_keys(
-    query: &Query,
+    groupings: &Groupings,
     owner: &OwnerRecord,
     aggregates_owner_id: bool,
 ) -> Vec<Value> {
-    let keys = query.groups.iter().filter_map(|group| match group.column {
-        QueryColumn::Owner(column) => Some(group.evaluate(&column.get_value(owner))),
+    let keys = groupings.iter().filter_map(|(column, grouping)| match column {
+        QueryColumn::Owner(column) => Some(grouping.partition.apply(&column.get_value(owner))),
         QueryColumn::Attribute(_) => None,
     });
     keys.chain(aggregates_owner_id.then(|| OwnerColumn::Id.get_value(owner))).collect()

@@ -1,33 +1,32 @@
 //! Splits a query into the parts that one view each can serve.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::PlanError;
+use super::key_mapping::KeyMapping;
 use super::owner_classes::OwnerClasses;
+use super::{PlanError, Resolution, Source};
 use crate::ids::{AttributeId, OwnerId};
-use crate::level::Level;
 use crate::predicate::Predicate;
-use crate::query::{Query, Term};
+use crate::query::{ColumnUse, Query, Term};
 use crate::row_scan::{Partition, RowGrouping, RowScan};
 use crate::scan::{Grouping, Scan};
 use crate::schema::Attribute;
 use crate::state::RegistryState;
 use crate::value::Value;
 use crate::value_set::ValueSet;
-use crate::view::{Dimension, View};
+use crate::view::View;
 
 /// A query as a list of subqueries. It depends only on the query and the registry state.
 #[derive(Debug, Clone)]
 pub struct Decomposition {
-    /// The subqueries. Within an owner class the row count comes last, since any scan yields it.
+    /// The subqueries. For each owner class and filter the row count comes last, since any scan yields it.
     pub subqueries: Vec<Subquery>,
     /// For each class of owners with the same row filter, its owners and their partitions.
     pub owner_classes: Vec<Vec<(OwnerId, u32)>>,
-    /// For each partition, the keys of the query's groups on owner columns, followed by its only
+    /// For each partition, the keys of the owner columns that the query groups by, followed by its only
     /// owner's identifier if the query aggregates `owner_id`.
     pub(super) partitions: Vec<Vec<Value>>,
-    /// The attributes that the query groups by, each at a level that determines all its groups.
-    pub(super) dimensions: Vec<Dimension>,
+    pub(super) keys: KeyMapping,
 }
 
 /// One quantity, by group, over the matching rows of one class of owners.
@@ -37,8 +36,10 @@ pub struct Subquery {
     pub owner_class: usize,
     /// The condition on rows, in canonical form with normalized sets.
     pub filter: Predicate<AttributeId>,
+    /// The index of the aggregate filter that `filter` includes, if any.
+    pub filter_index: Option<usize>,
     /// The grouping keys.
-    pub groups: Vec<Dimension>,
+    pub groups: Vec<RowGrouping>,
     /// What to total.
     pub quantity: Quantity,
 }
@@ -50,6 +51,8 @@ pub enum Quantity {
     Measure(AttributeId),
     /// The non-NULL values of another attribute. The subquery's filter excludes NULL.
     Values(AttributeId),
+    /// The same for any attribute, by which the subquery also groups.
+    Histogram(AttributeId),
     /// The rows.
     Rows,
 }
@@ -57,42 +60,43 @@ pub enum Quantity {
 impl Decomposition {
     /// Evaluates the owner columns of `query` for each owner in `state` that is not revoked.
     pub fn new(query: &Query, state: &RegistryState) -> Result<Self, PlanError> {
+        Self::with_resolutions(query, state, None)
+    }
+
+    pub(super) fn with_resolutions(
+        query: &Query,
+        state: &RegistryState,
+        resolutions: Option<&[Resolution]>,
+    ) -> Result<Self, PlanError> {
         let schema = state.catalog().attributes();
         validate_query(query, schema)?;
+        let keys = KeyMapping::new(query, schema, resolutions)?;
         let OwnerClasses { filters, members: owner_classes, partitions } =
-            OwnerClasses::new(query, state)?;
-        let dimensions = list_dimensions(query, schema);
+            OwnerClasses::new(query, &keys.groupings, state)?;
         let mut subqueries = Vec::new();
-        for (owner_class, filter) in filters.into_iter().enumerate() {
-            for quantity in list_quantities(query, schema) {
-                let filter = match quantity {
-                    Quantity::Values(id) => {
-                        Predicate::and([filter.clone(), Predicate::In(id, ValueSet::non_null())])
-                    }
-                    _ => filter.clone(),
-                };
-                subqueries.push(Subquery {
-                    owner_class,
-                    filter,
-                    groups: dimensions.clone(),
-                    quantity,
-                });
+        for (owner_class, filters) in filters.iter().enumerate() {
+            for source @ (filter_index, quantity) in list_sources(query, schema) {
+                let mut filter = filters[0].clone();
+                if let Some(index) = filter_index {
+                    filter = Predicate::and([filter, filters[1 + index].clone()]);
+                }
+                if let Quantity::Values(id) | Quantity::Histogram(id) = quantity {
+                    filter = Predicate::and([filter, Predicate::In(id, ValueSet::non_null())]);
+                }
+                let groups = keys.list_row_groupings(source);
+                subqueries.push(Subquery { owner_class, filter, filter_index, groups, quantity });
             }
         }
-        Ok(Self { subqueries, owner_classes, partitions, dimensions })
+        Ok(Self { subqueries, owner_classes, partitions, keys })
     }
 }
 
 impl Subquery {
     /// Returns the row scan that totals the subquery's rows.
     pub fn build_row_scan(&self) -> RowScan {
-        let groups = self.groups.iter().map(|&Dimension { attribute, level }| RowGrouping {
-            attribute,
-            partition: Partition::Level(level),
-        });
         let measures =
             if let Quantity::Measure(id) = self.quantity { vec![id] } else { Vec::new() };
-        RowScan { filter: self.filter.clone(), groups: groups.collect(), measures }
+        RowScan { filter: self.filter.clone(), groups: self.groups.clone(), measures }
     }
 
     /// Returns the scan of `view` that totals exactly the subquery's rows, if there is one.
@@ -103,8 +107,9 @@ impl Subquery {
         }
         let groups = self.groups.iter().map(|group| {
             let index = definition.find_dimension(group.attribute)?;
-            let grouping = Grouping { dimension: index as u8, level: group.level };
-            definition.dimensions[index].level.refines(group.level).then_some(grouping)
+            let Partition::Level(level) = group.partition else { return None };
+            let grouping = Grouping { dimension: index as u8, level };
+            definition.dimensions[index].level.refines(level).then_some(grouping)
         });
         let groups = groups.collect::<Option<_>>()?;
 
@@ -161,36 +166,41 @@ fn implies(condition: &Predicate<AttributeId>, required: &Predicate<AttributeId>
 
 /// Checks every index and level in `query`, which may have been parsed for another schema.
 fn validate_query(query: &Query, schema: &[Attribute]) -> Result<(), PlanError> {
-    let is_valid_term = |term| match term {
+    let is_defined = |term, formula_count| match term {
         Term::Key(index) => index < query.groups.len(),
+        Term::Formula(index) => index < formula_count,
+        _ => true,
+    };
+    let is_valid_filter =
+        |index: Option<usize>| index.is_none_or(|index| index < query.aggregate_filters.len());
+    let is_valid_aggregate = |term| match term {
         Term::Sum(id) | Term::Average(id) => {
             schema[id.index()].value_type.numeric_scale().is_some()
         }
-        _ => true,
+        _ => term.is_aggregate(),
     };
+    let mut column_uses = query.groups.iter().flat_map(|group| group.list_column_uses());
     let is_valid = query.list_attributes().iter().all(|id| id.index() < schema.len())
-        && query.list_terms().into_iter().all(is_valid_term)
-        && query.groups.iter().all(|group| match (group.level, group.column.get_type(schema)) {
-            (Level::Prefix(_), value_type) => value_type.is_text(),
-            (level, value_type) => level.is_valid_for(value_type),
-        });
+        && query.list_terms().into_iter().all(|term| is_defined(term, query.formulas.len()))
+        && query.formulas.iter().enumerate().all(|(index, formula)| {
+            formula.operation.list_operands().into_iter().all(|term| is_defined(term, index))
+        })
+        && (query.list_aggregates().into_iter())
+            .all(|(filter_index, term)| is_valid_filter(filter_index) && is_valid_aggregate(term))
+        && query.list_histograms().into_iter().all(|(filter_index, _)| is_valid_filter(filter_index))
+        && !column_uses.any(|column_use| matches!(column_use, ColumnUse::Result(scalar) if !scalar.is_valid(schema)));
     if is_valid { Ok(()) } else { Err(PlanError::InvalidQuery) }
 }
 
-fn list_quantities(query: &Query, schema: &[Attribute]) -> BTreeSet<Quantity> {
-    let quantities = query.list_terms().into_iter().map(|term| Quantity::for_term(term, schema));
-    // A group exists if it has rows, even if they are NULL in every counted attribute.
-    quantities.chain((!query.groups.is_empty()).then_some(Quantity::Rows)).collect()
-}
-
-fn list_dimensions(query: &Query, schema: &[Attribute]) -> Vec<Dimension> {
-    let mut levels = BTreeMap::<AttributeId, Level>::new();
-    let dimensions = query.groups.iter().filter_map(|group| group.to_dimension(schema));
-    for Dimension { attribute: id, level } in dimensions {
-        let finest = levels.entry(id).or_insert(level);
-        if !finest.refines(level) {
-            *finest = if level.refines(*finest) { level } else { Level::Exact };
-        }
-    }
-    levels.into_iter().map(|(id, level)| Dimension::new(id, level)).collect()
+/// Saved plans name one view for each of these, so neither the list nor its order may change.
+fn list_sources(query: &Query, schema: &[Attribute]) -> BTreeSet<Source> {
+    let aggregates = (query.list_aggregates().into_iter())
+        .map(|(filter_index, term)| (filter_index, Quantity::for_term(term, schema)));
+    let histograms = (query.list_histograms().into_iter())
+        .map(|(filter_index, id)| (filter_index, Quantity::Histogram(id)));
+    // A group exists if it has rows, even if they are NULL in every counted attribute. The plans
+    // of release 0.1.0, which had no formulas, also count rows for a constant in `HAVING`.
+    let counts_rows = !query.groups.is_empty()
+        || query.formulas.is_empty() && !query.list_terms().into_iter().all(Term::is_aggregate);
+    aggregates.chain(histograms).chain(counts_rows.then_some((None, Quantity::Rows))).collect()
 }

@@ -102,7 +102,7 @@ impl Expression {
                 negate_if(*negated, call(Like, &[expr, pattern])?)
             }
             Expr::Floor { expr, .. } => call(Floor, &[expr])?,
-            Expr::Function(function) => {
+            Expr::Function(function) if function.filter.is_none() => {
                 let operator = match function.name.to_string().to_lowercase().as_str() {
                     "left" => Left,
                     "date_trunc" => DateTrunc,

@@ -131,8 +131,8 @@ fn reject_clauses(tokens: &[TokenWithSpan], clauses: &[(&str, bool)]) -> Transla
 /// The syntax tree has no positions for keywords, so the error points at the first token `name`.
 fn report_clause(tokens: &[TokenWithSpan], name: &str) -> Diagnostic {
     let keyword = tokens.iter().find(|token| token.to_string().eq_ignore_ascii_case(name));
-    Diagnostic {
-        message: format!("{name} is not supported"),
-        span: keyword.map_or(Span::empty(), |token| token.span),
-    }
+    Diagnostic::with_span(
+        keyword.map_or(Span::empty(), |token| token.span),
+        format!("{name} is not supported"),
+    )
 }

@@ -6,21 +6,21 @@
 use std::cmp::Ordering;
 
 use sqlparser::ast::{BinaryOperator, Expr, InTarget, UnaryOperator};
-use vfq_core::level::Level;
-use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, HavingColumn, OwnerLiteral, QueryColumn, Term};
-use vfq_core::schema::{Domain, ValueType};
-use vfq_core::value::Value;
+use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
+use vfq_core::query::QueryColumn;
 use vfq_core::value_set::ValueSet;
 
+use super::call::Call;
 use super::error::{Diagnostic, Translation};
-use super::expression::{Operand, Scope, list_arguments, strip_parentheses};
-use super::literal::{Literal, Position};
-use super::pattern::select_matches;
-use super::select::GroupScope;
-use super::spelling::{LiteralRules, TextSubject};
+use super::literal::Literal;
+use super::scalar::{Scope, strip_parentheses};
+use super::value_test::Subject;
+
+/// The most tests of a recurring date field, such as the month. Each visits every valid date.
+const MAX_RECURRING_FIELD_TESTS: usize = 400;
 
 /// A condition on one expression, without connectives.
+#[derive(Clone, Copy)]
 pub(super) enum Test<'a> {
     /// The expression has one of these orderings relative to the other expression.
     Compare(&'static [Ordering], &'a Expr),
@@ -33,6 +33,8 @@ pub(super) enum Test<'a> {
 /// A clause in which conditions appear.
 pub(super) trait ConditionScope {
     type Column: Copy + Ord;
+
+    fn names(&self) -> &Scope<'_>;
 
     /// Returns where `test` of `subject` has the value `truth`.
     fn translate_test(
@@ -49,7 +51,27 @@ pub(super) trait ConditionScope {
 
     /// Returns the items of `list`, the argument of `ANY` or `ALL`.
     fn list_items<'a>(&self, list: &'a Expr) -> Translation<&'a [Expr]> {
-        list_array_items(list)
+        match list {
+            _ if self.names().parameter_types.is_some_and(|types| types.record_list(list)) => {
+                Ok(std::slice::from_ref(list))
+            }
+            Expr::Array(array) => Ok(&array.elem),
+            _ => Err(Diagnostic::unsupported(list, "a list of literals such as ['E10', 'E11']")),
+        }
+    }
+
+    /// Returns where `CASE operand WHEN condition` selects its branch.
+    fn translate_when(
+        &self,
+        operand: Option<&Expr>,
+        condition: &Expr,
+    ) -> Translation<Predicate<Self::Column>> {
+        match operand {
+            Some(operand) => {
+                self.translate_test(operand, Test::Compare(&[Ordering::Equal], condition), true)
+            }
+            None => self.translate_condition(condition, true),
+        }
     }
 
     /// Returns where `subject` has the value `truth` in the test of any item of `list`, or of all.
@@ -173,87 +195,88 @@ pub(super) trait ConditionScope {
     }
 }
 
-/// `WHERE`.
+impl Scope<'_> {
+    /// Returns the rows for which `syntax` is TRUE.
+    pub fn translate_filter(&self, syntax: &Expr) -> Translation<Predicate<QueryColumn>> {
+        self.normalize_filter(&self.translate_condition(syntax, true)?)
+    }
+
+    /// Gives each set its canonical form, so that equivalent conditions have equal scans.
+    pub fn normalize_filter(
+        &self,
+        filter: &Predicate<QueryColumn>,
+    ) -> Translation<Predicate<QueryColumn>> {
+        let mut normalize_set = |column: QueryColumn, set: &ValueSet| {
+            Some(Predicate::in_set(column, set.normalize(&column.get_type(self.schema).domain())))
+        };
+        (filter.substitute(&mut normalize_set))
+            .filter(|filter| filter.depth() < MAX_PREDICATE_DEPTH)
+            .ok_or_else(|| Diagnostic::new("the condition is nested too deeply"))
+    }
+}
+
+/// Conditions on one row.
 impl ConditionScope for Scope<'_> {
     type Column = QueryColumn;
 
+    fn names(&self) -> &Scope<'_> {
+        self
+    }
+
     fn translate_test(
         &self,
-        subject: &Expr,
+        syntax: &Expr,
         test: Test,
         truth: bool,
     ) -> Translation<Predicate<QueryColumn>> {
-        let Operand::Scalar(scalar) = self.resolve_operand(subject)? else {
-            return Err(Diagnostic::at(subject, "WHERE cannot contain an aggregate; use HAVING"));
-        };
-        let value_type = scalar.column.get_type(self.schema);
-        let results = select_values(subject, scalar, self, test, truth)?;
-        Ok(Predicate::in_set(scalar.column, find_preimage(results, scalar, value_type)))
-    }
-}
-
-/// `HAVING`.
-impl ConditionScope for GroupScope<'_> {
-    type Column = HavingColumn;
-
-    fn translate_test(
-        &self,
-        subject: &Expr,
-        test: Test,
-        truth: bool,
-    ) -> Translation<Predicate<HavingColumn>> {
-        let term = self.resolve_having_term(subject)?;
-        let has_only_literals = match test {
-            Test::Compare(_, other) => Literal::parse(other)?.is_some(),
-            _ => true,
-        };
-        if let (Term::Key(index), true) = (term, has_only_literals) {
-            let (key, _) = self.get_key(index);
-            return Ok(Predicate::in_set(
-                HavingColumn::Key(index),
-                select_values(subject, key, self.names, test, truth)?,
+        let find_type =
+            |operand: &Expr| Ok(self.resolve_scalar(operand)?.get_cell_type(self.schema));
+        if self.record_placeholder_test(syntax, test, find_type)? {
+            return Ok(Predicate::TRUE);
+        }
+        let scalar = self.resolve_scalar(syntax)?;
+        self.recurring_field_tests
+            .update(|count| count + usize::from(!scalar.function.is_monotonic()));
+        if self.recurring_field_tests.get() > MAX_RECURRING_FIELD_TESTS {
+            return Err(Diagnostic::at(
+                syntax,
+                "the statement has too many tests of date fields: use BETWEEN",
             ));
         }
-        let left = self.require_number(term, subject)?;
-        let (right, signs) = match test {
-            Test::IsNull => (left, select_nulls(truth)),
-            Test::Compare(orderings, other) => {
-                let right = match Literal::parse(other)? {
-                    None => self.require_number(self.resolve_having_term(other)?, other)?,
-                    Some(Literal::Number(number)) => {
-                        Term::Constant { unscaled: number.mantissa(), scale: number.scale() as u8 }
-                    }
-                    Some(Literal::Null) => return Ok(Predicate::FALSE),
-                    Some(_) => return Err(Diagnostic::unsupported(other, "a number")),
-                };
-                (
-                    right,
-                    select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),
-                )
-            }
-            Test::Like(..) | Test::IsTrue => {
-                return Err(Diagnostic::unsupported(subject, "a comparison"));
-            }
-        };
-        Ok(Predicate::in_set(HavingColumn::Difference(left, right), signs))
+        let subject = Subject::new(syntax, scalar, self.schema);
+        Ok(Predicate::in_set(
+            scalar.column,
+            subject.find_preimage(subject.select_results(test, truth, self)?),
+        ))
     }
 }
 
-/// Returns the items of a list written as `[a, b]` or `ARRAY[a, b]`.
-pub(super) fn list_array_items(list: &Expr) -> Translation<&[Expr]> {
-    match list {
-        Expr::Array(array) => Ok(&array.elem),
-        _ => Err(Diagnostic::unsupported(list, "a list of literals such as ['E10', 'E11']")),
+/// Returns whether the outermost operator of `syntax` makes it a condition.
+pub(super) fn is_condition(syntax: &Expr) -> bool {
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+    match syntax {
+        Expr::IsTrue(inner)
+        | Expr::IsNotTrue(inner)
+        | Expr::IsFalse(inner)
+        | Expr::IsNotFalse(inner) => !is_truth_test(inner),
+        Expr::BinaryOp { op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq, .. }
+        | Expr::UnaryOp { op: UnaryOperator::Not, .. }
+        | Expr::Between { .. }
+        | Expr::In { .. }
+        | Expr::AnyOp { .. }
+        | Expr::AllOp { .. }
+        | Expr::Like { .. }
+        | Expr::IsNull(_)
+        | Expr::IsNotNull(_) => true,
+        _ => false,
     }
 }
 
 /// Returns the list in `LIKE ALL(list)`, which `sqlparser` reads as a call.
 fn find_argument_of_all(pattern: &Expr) -> Option<&Expr> {
     let Expr::Function(function) = pattern else { return None };
-    match list_arguments(function).ok()?[..] {
-        [list] if function.name.to_string().eq_ignore_ascii_case("all") => list,
-        _ => None,
-    }
+    let Call { name, arguments, filter } = Call::parse(function).ok()?;
+    if let ("all", &[list], None) = (name.as_str(), &arguments[..], filter) { list } else { None }
 }
 
 /// Returns the orderings that satisfy `operator`, and those that do with its operands exchanged.
@@ -301,90 +324,6 @@ fn combine_operands<C: Copy + Ord>(
     Ok(if is_conjunction { Predicate::and(operands) } else { Predicate::or(operands) })
 }
 
-/// Returns the results of `scalar`, written as `subject`, for which `test` has the value `truth`.
-fn select_values(
-    subject: &Expr,
-    scalar: GroupExpression,
-    names: &Scope,
-    test: Test,
-    truth: bool,
-) -> Translation<ValueSet> {
-    let (value_type, rules) = (scalar.column.get_type(names.schema), names.literal_rules);
-    let texts = TextSubject { value_type, level: scalar.level, rules };
-    // Only the registry knows the values of an owner column, so binding checks those literals.
-    let require_match = |syntax: &Expr, results: ValueSet| {
-        if let (QueryColumn::Owner(column), LiteralRules::Normalized) = (scalar.column, rules) {
-            let (text, values) = (syntax.to_string(), find_preimage(results, scalar, value_type));
-            names.owner_literals.borrow_mut().insert(OwnerLiteral { column, text, values });
-        }
-    };
-    match test {
-        Test::IsNull => Ok(select_nulls(truth)),
-        Test::IsTrue if *value_type == ValueType::Boolean => {
-            Ok(ValueSet::single(i64::from(truth).into()))
-        }
-        Test::IsTrue => Err(Diagnostic::unsupported(subject, "a comparison or a boolean column")),
-        Test::Like(..) if !value_type.is_text() => {
-            Err(Diagnostic::at(subject, "LIKE needs a code or category column"))
-        }
-        Test::Like(syntax, escape) => {
-            let Literal::Text(pattern) = Literal::require(syntax)? else {
-                return Err(Diagnostic::unsupported(syntax, "a LIKE pattern such as 'prefix%'"));
-            };
-            let matching = select_matches(&pattern, escape, scalar, texts)
-                .map_err(|message| Diagnostic::at(syntax, message))?;
-            require_match(syntax, matching.clone());
-            Ok(if truth {
-                matching
-            } else {
-                matching.complement().intersection(&ValueSet::non_null())
-            })
-        }
-        Test::Compare(orderings, syntax) => {
-            let mut literal = Literal::require(syntax)?;
-            let locate_error = |message| Diagnostic::at(syntax, message);
-            let is_equality =
-                orderings.contains(&Ordering::Less) == orderings.contains(&Ordering::Greater);
-            if let (Literal::Text(text), true) = (&mut literal, value_type.is_text()) {
-                let spelling = if is_equality {
-                    texts.normalize_value(text)
-                } else {
-                    texts.normalize_bound(text)
-                };
-                *text = spelling.map_err(locate_error)?;
-            }
-            let Some(position) = literal.locate(value_type).map_err(locate_error)? else {
-                return Ok(ValueSet::empty());
-            };
-            if is_equality && rules == LiteralRules::Normalized {
-                check_group_start(&position, scalar, value_type).map_err(|reason| {
-                    locate_error(format!("{syntax} can match no value: {reason}"))
-                })?;
-                require_match(
-                    syntax,
-                    ValueSet::range(position.start.clone(), Some(position.end.clone())),
-                );
-            }
-            Ok(select_orderings(position, orderings, truth))
-        }
-    }
-}
-
-/// Rejects a `position` inside a period or a bucket, because `scalar` returns only their starts.
-fn check_group_start(
-    position: &Position,
-    scalar: GroupExpression,
-    value_type: &ValueType,
-) -> Result<(), String> {
-    if value_type.is_text() || !value_type.admits(&position.start) {
-        return Ok(());
-    }
-    match scalar.evaluate(&position.start) {
-        start if start == position.start => Ok(()),
-        start => Err(format!("its period or bucket starts at {}", value_type.format_value(&start))),
-    }
-}
-
 /// A chain of these tests needs parentheses, so that the nesting limit bounds its cost.
 fn is_truth_test(syntax: &Expr) -> bool {
     matches!(syntax, Expr::IsTrue(_) | Expr::IsNotTrue(_) | Expr::IsFalse(_) | Expr::IsNotFalse(_))
@@ -395,59 +334,4 @@ fn parse_escape(syntax: &Expr) -> Translation<char> {
         Literal::Text(text) if let Ok(character) = text.parse() => Ok(character),
         _ => Err(Diagnostic::unsupported(syntax, "one ESCAPE character")),
     }
-}
-
-fn select_nulls(is_null: bool) -> ValueSet {
-    if is_null { ValueSet::single(Value::Null) } else { ValueSet::non_null() }
-}
-
-fn select_orderings(
-    Position { start, end }: Position,
-    orderings: &[Ordering],
-    truth: bool,
-) -> ValueSet {
-    let ranges = [
-        (Ordering::Less, Value::MIN_NON_NULL, Some(start.clone())),
-        (Ordering::Equal, start, Some(end.clone())),
-        (Ordering::Greater, end, None),
-    ];
-    let selected =
-        ranges.into_iter().filter(|(ordering, ..)| orderings.contains(ordering) == truth);
-    selected
-        .map(|(_, start, end)| ValueSet::range(start, end))
-        .reduce(|left, right| left.union(&right))
-        .unwrap_or_default()
-}
-
-/// Returns the raw values that `scalar` maps into `results`.
-///
-/// The map is monotonic, so each boundary moves to the least raw value whose result reaches it.
-fn find_preimage(results: ValueSet, scalar: GroupExpression, value_type: &ValueType) -> ValueSet {
-    if scalar.level == Level::Exact {
-        return results;
-    }
-    let move_boundary = |boundary: &Value| match (boundary, value_type.domain()) {
-        (Value::Integer(_), Domain::Integers { min, max }) => {
-            let (mut low, mut high) = (min, max + 1);
-            while low < high {
-                let middle = low + (high - low) / 2;
-                if scalar.evaluate(&middle.into()) < *boundary {
-                    low = middle + 1
-                } else {
-                    high = middle
-                }
-            }
-            Some(low.into())
-        }
-        _ => match scalar.evaluate(boundary) {
-            Value::Text(prefix) if boundary.as_text() != Some(&prefix) => {
-                ValueSet::with_prefix(&prefix).boundaries().get(1).cloned()
-            }
-            _ => Some(boundary.clone()),
-        },
-    };
-    let ranges = results.ranges().filter_map(|(start, end)| {
-        Some(ValueSet::range(move_boundary(start)?, end.and_then(move_boundary)))
-    });
-    ValueSet::union_all(&ranges.collect::<Vec<_>>())
 }

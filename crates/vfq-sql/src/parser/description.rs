@@ -6,18 +6,13 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use sqlparser::ast::{self, Expr, LimitClause};
-use sqlparser::tokenizer::TokenWithSpan;
-use vfq_core::predicate::Predicate;
-use vfq_core::query::Term;
-use vfq_core::schema::Attribute;
+use sqlparser::ast::{self, BinaryOperator, Expr};
 use vfq_core::table::{CellType, ResultColumn};
 
-use super::clauses::check_clauses;
-use super::condition::{ConditionScope, Test, list_array_items};
+use super::condition::Test;
 use super::error::Translation;
-use super::expression::{Operand, Scope, strip_parentheses};
-use super::select::resolve_outputs;
+use super::literal::Literal;
+use super::scalar::Scope;
 
 /// The types in a statement that may have placeholders.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -41,47 +36,19 @@ pub struct ParameterType {
 #[derive(Default)]
 pub(super) struct ParameterTypes(RefCell<BTreeMap<String, ParameterType>>);
 
-/// Visits each test of a condition, and gives a placeholder the type of the other operand.
-struct Inference<'a> {
-    names: &'a Scope<'a>,
-    types: &'a ParameterTypes,
-}
-
-pub(super) fn describe_select(
-    query: &ast::Query,
-    tokens: &[TokenWithSpan],
-    schema: &[Attribute],
-) -> Translation<Description> {
-    let (select, table_name) = check_clauses(query, tokens)?;
-    let types = ParameterTypes::default();
-    let mut names = Scope { parameter_types: Some(&types), ..Scope::new(schema, table_name) };
-    let (items, headings) = resolve_outputs(select, &mut names)?;
-    let inference = Inference { names: &names, types: &types };
-    for condition in select.selection.iter().chain(&select.having) {
-        inference.translate_condition(condition, true)?;
-    }
-    if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &query.limit_clause {
-        for count in limit.iter().chain(offset.iter().map(|offset| &offset.value)) {
-            types.record_type(count, CellType::Integer);
-        }
-    }
-    if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by {
-        for key in keys.iter().filter(|key| !matches!(key, Expr::Value(_))) {
-            names.resolve_operand(key)?;
-        }
-    }
-    let columns =
-        headings.into_iter().zip(items).enumerate().map(|(index, (name, (_, operand)))| {
-            let term = if let Operand::Aggregate(term) = operand { term } else { Term::Key(index) };
-            ResultColumn { name, term, cell_type: get_operand_type(operand, schema) }
-        });
-    Ok(Description { columns: columns.collect(), parameter_types: types.0.take() })
-}
-
 impl ParameterTypes {
     /// Records `cell_type` and returns true if `syntax` is a placeholder.
     pub fn record_type(&self, syntax: &Expr, cell_type: CellType) -> bool {
         self.update_type(syntax, |known| known.cell_type = cell_type)
+    }
+
+    /// Records that `syntax` is a list, and returns true, if it is a placeholder.
+    pub fn record_list(&self, syntax: &Expr) -> bool {
+        self.update_type(syntax, |known| known.is_list = true)
+    }
+
+    pub fn into_map(self) -> BTreeMap<String, ParameterType> {
+        self.0.into_inner()
     }
 
     fn update_type(&self, syntax: &Expr, update: impl FnOnce(&mut ParameterType)) -> bool {
@@ -92,46 +59,39 @@ impl ParameterTypes {
     }
 }
 
-impl ConditionScope for Inference<'_> {
-    type Column = ();
+impl Scope<'_> {
+    /// In a description, returns true if one operand of a test is a placeholder, and gives it the
+    /// type that `find_type` returns for the other.
+    pub fn record_placeholder_test(
+        &self,
+        subject: &Expr,
+        test: Test,
+        find_type: impl Fn(&Expr) -> Translation<CellType>,
+    ) -> Translation<bool> {
+        let Some(types) = self.parameter_types else { return Ok(false) };
+        let is_placeholder = |syntax| find_placeholder(syntax).is_some();
+        let (Test::Compare(_, other) | Test::Like(other, _)) = test else {
+            return Ok(is_placeholder(subject));
+        };
+        let (operand, value) =
+            if is_placeholder(subject) { (other, subject) } else { (subject, other) };
+        Ok(is_placeholder(value)
+            && (is_placeholder(operand)
+                || Literal::parse(operand)?.is_some()
+                || types.record_type(value, find_type(operand)?)))
+    }
+}
 
-    fn translate_test(&self, subject: &Expr, test: Test, _: bool) -> Translation<Predicate<()>> {
-        if let Test::Compare(_, other) | Test::Like(other, _) = test {
-            let is_mirrored = find_placeholder(subject).is_some();
-            let (operand, value) = if is_mirrored { (other, subject) } else { (subject, other) };
-            // An operand that does not resolve is reported once the statement is bound.
-            if let Ok(operand) = self.names.resolve_operand(operand) {
-                self.types.record_type(value, get_operand_type(operand, self.names.schema));
+/// Returns the name of the placeholder `syntax`, which may be cast or shifted by an interval.
+fn find_placeholder(mut syntax: &Expr) -> Option<&str> {
+    loop {
+        syntax = match syntax {
+            Expr::Nested(operand) | Expr::Cast { expr: operand, .. } => operand,
+            Expr::BinaryOp { left, op: BinaryOperator::Plus | BinaryOperator::Minus, .. } => left,
+            Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(text), .. }) => {
+                return text.strip_prefix('$');
             }
-        }
-        Ok(Predicate::TRUE)
-    }
-
-    fn list_items<'a>(&self, list: &'a Expr) -> Translation<&'a [Expr]> {
-        if self.types.update_type(list, |known| known.is_list = true) {
-            return Ok(std::slice::from_ref(list));
-        }
-        list_array_items(list)
-    }
-}
-
-fn get_operand_type(operand: Operand, schema: &[Attribute]) -> CellType {
-    match operand {
-        Operand::Scalar(scalar) => scalar.column.get_type(schema).into(),
-        Operand::Aggregate(term) => term.get_cell_type(&[], schema),
-    }
-}
-
-/// Returns the name of the placeholder `syntax`, which may be cast.
-fn find_placeholder(syntax: &Expr) -> Option<&str> {
-    let operand = match strip_parentheses(syntax) {
-        Expr::Cast { expr, .. } => expr,
-        other => other,
-    };
-    match operand {
-        Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(text), .. }) => {
-            text.strip_prefix('$')
-        }
-        _ => None,
+            _ => return None,
+        };
     }
 }

@@ -25,17 +25,28 @@ pub struct SqlError {
 pub(super) struct Diagnostic {
     pub message: String,
     pub span: Span,
+    /// Whether the expression is no function of one row, and may still be valid for a group.
+    pub is_outside_rows: bool,
 }
 
 pub(super) type Translation<T> = Result<T, Diagnostic>;
 
 impl Diagnostic {
     pub fn new(message: impl Display) -> Self {
-        Self { message: message.to_string(), span: Span::empty() }
+        Self::with_span(Span::empty(), message)
     }
 
     pub fn at(syntax: &impl Spanned, message: impl Display) -> Self {
-        Self { message: message.to_string(), span: syntax.span() }
+        Self::with_span(syntax.span(), message)
+    }
+
+    pub fn with_span(span: Span, message: impl Display) -> Self {
+        Self { message: message.to_string(), span, is_outside_rows: false }
+    }
+
+    /// Sets [`Self::is_outside_rows`].
+    pub fn outside_rows(self) -> Self {
+        Self { is_outside_rows: true, ..self }
     }
 
     /// Reports that `syntax` is not one of the `expected` forms.
@@ -56,7 +67,7 @@ impl Diagnostic {
 
 impl From<TokenizerError> for Diagnostic {
     fn from(TokenizerError { message, location }: TokenizerError) -> Self {
-        Self { message: format!("syntax error: {message}"), span: location.span_to(location) }
+        Self::with_span(location.span_to(location), format!("syntax error: {message}"))
     }
 }
 

@@ -1,8 +1,9 @@
-//! Names the result columns that have no alias, as DuckDB does.
+//! Names the result columns that have no alias. Calls and operators are written as DuckDB does.
 
 use sqlparser::ast::Expr;
 
-use super::expression::{list_arguments, strip_parentheses};
+use super::call::Call;
+use super::scalar::strip_parentheses;
 
 /// Returns the name of the output `syntax`, which must be a supported expression.
 pub(super) fn derive_heading(syntax: &Expr) -> String {
@@ -23,18 +24,22 @@ fn format_expression(syntax: &Expr) -> String {
             format!("({} {op} {})", format_expression(left), format_expression(right))
         }
         Expr::Floor { expr, .. } => format!("floor({})", format_expression(expr)),
-        Expr::Function(function) => {
-            let arguments = list_arguments(function).unwrap_or_default();
+        Expr::Function(function)
+            if let Ok(Call { name, arguments, filter }) = Call::parse(function) =>
+        {
             let arguments: Vec<_> =
                 arguments.into_iter().flatten().map(format_expression).collect();
-            let name = function.name.to_string().to_ascii_lowercase();
             let name = match name.as_str() {
-                "count" if arguments.is_empty() => "count_star",
-                "left" => "\"left\"",
-                other => other,
+                "count" if arguments.is_empty() => "count_star".to_owned(),
+                "left" | "nullif" | "year" | "quarter" | "month" | "week" | "day" => {
+                    format!("\"{name}\"")
+                }
+                _ => name,
             };
-            format!("{name}({})", arguments.join(", "))
+            let filter =
+                filter.map(|condition| format!(" FILTER (WHERE {})", format_expression(condition)));
+            format!("{name}({}){}", arguments.join(", "), filter.unwrap_or_default())
         }
-        literal => literal.to_string(),
+        other => other.to_string(),
     }
 }

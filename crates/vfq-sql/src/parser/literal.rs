@@ -4,10 +4,12 @@ use std::cmp::Ordering;
 
 use chrono::NaiveDate;
 use rust_decimal::Decimal;
-use sqlparser::ast::{self, CastKind, DataType, Expr, TypedString, UnaryOperator};
+use sqlparser::ast::{self, BinaryOperator, CastKind, DataType, Expr, TypedString, UnaryOperator};
 use vfq_core::schema::ValueType;
+use vfq_core::table::CellType;
 use vfq_core::value::{Value, encode_date};
 
+use super::date::Interval;
 use super::error::{Diagnostic, Translation};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -69,6 +71,23 @@ impl Literal {
                 data_type: DataType::Date,
                 format: None,
             } => to_date(Self::parse(expr)?)?,
+            Expr::BinaryOp {
+                left,
+                op: op @ (BinaryOperator::Plus | BinaryOperator::Minus),
+                right,
+            } if let Some(Self::Date(date)) = Self::parse(left)? => {
+                let sign = if *op == BinaryOperator::Plus { 1 } else { -1 };
+                let date = Interval::parse(right)?.shift_date(date, sign);
+                Some(Self::Date(
+                    date.ok_or_else(|| Diagnostic::at(syntax, "the date is out of range"))?,
+                ))
+            }
+            Expr::Function(function)
+                if function.name.to_string().eq_ignore_ascii_case("current_date") =>
+            {
+                let message = "CURRENT_DATE is not supported, because an answer must verify on any day: write the date";
+                return Err(Diagnostic::at(syntax, message));
+            }
             _ => None,
         })
     }
@@ -80,6 +99,22 @@ impl Literal {
             _ => "a literal",
         };
         Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, expected))
+    }
+
+    /// Returns the stored value and its type, or `None` for a number with too many digits.
+    pub fn to_value(&self) -> Option<(Value, CellType)> {
+        Some(match self {
+            Self::Null => (Value::Null, CellType::Integer),
+            Self::Boolean(flag) => (i64::from(*flag).into(), CellType::Boolean),
+            Self::Text(text) => (text.as_str().into(), CellType::Text),
+            Self::Date(date) => (encode_date(*date).into(), CellType::Date),
+            Self::Number(number) => {
+                let scale = number.scale() as u8;
+                let cell_type =
+                    if scale == 0 { CellType::Integer } else { CellType::Decimal { scale } };
+                (Value::Integer(number.mantissa().try_into().ok()?), cell_type)
+            }
+        })
     }
 
     /// Compares two literals of one type, as in `1 = 1`. Returns `None` if either is NULL.

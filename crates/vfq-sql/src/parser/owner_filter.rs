@@ -6,7 +6,7 @@ use vfq_core::query::{OwnerColumn, QueryColumn};
 
 use super::condition::{ConditionScope, Test};
 use super::error::Translation;
-use super::expression::Scope;
+use super::scalar::Scope;
 
 /// `WHERE`, with TRUE for every test that does not depend on an owner column.
 struct OwnerScope<'a>(&'a Scope<'a>);
@@ -27,6 +27,10 @@ pub(super) fn translate_owner_filter(
 
 impl ConditionScope for OwnerScope<'_> {
     type Column = OwnerColumn;
+
+    fn names(&self) -> &Scope<'_> {
+        self.0
+    }
 
     fn translate_test(
         &self,

@@ -1,6 +1,5 @@
 //! `LIKE` patterns.
 
-use vfq_core::query::GroupExpression;
 use vfq_core::schema::Domain;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -16,13 +15,12 @@ enum Element {
     AnyText,
 }
 
-/// Returns the results of `scalar` that match `pattern`. `subject` describes them.
+/// Returns the texts of `subject` that match `pattern`.
 ///
 /// A list of values can be matched against any pattern. Elsewhere only a prefix is a range.
 pub(super) fn select_matches(
     pattern: &str,
     escape: Option<char>,
-    scalar: GroupExpression,
     subject: TextSubject,
 ) -> Result<ValueSet, String> {
     let is_verbatim = subject.rules == LiteralRules::Verbatim;
@@ -30,7 +28,8 @@ pub(super) fn select_matches(
     let stem = if is_verbatim { subject.insert_icd_dot(stem) } else { stem.to_owned() };
     let elements = parse_pattern(&(stem + wildcards), escape)?;
     if let Domain::Enumerated(values) = subject.value_type.domain() {
-        let results = values.into_iter().map(|value| scalar.evaluate(&Value::Text(value)));
+        let results =
+            values.into_iter().map(|value| subject.function.evaluate(&Value::Text(value)));
         let matches: ValueSet = results
             .filter(|result| result.as_text().is_some_and(|text| is_match(&elements, text)))
             .collect();

@@ -1,6 +1,7 @@
 //! Gives text literals the spelling that ingest stores, and rejects those that match no value.
 
 use vfq_core::level::Level;
+use vfq_core::query::ScalarFunction;
 use vfq_core::schema::{CodeSystem, ValueType};
 use vfq_core::spelling::{normalize_code_prefix, normalize_text};
 
@@ -20,7 +21,7 @@ pub(super) enum LiteralRules {
 #[derive(Clone, Copy)]
 pub(super) struct TextSubject<'a> {
     pub value_type: &'a ValueType,
-    pub level: Level,
+    pub function: ScalarFunction,
     pub rules: LiteralRules,
 }
 
@@ -135,7 +136,11 @@ impl TextSubject<'_> {
     }
 
     fn get_max_length(self) -> usize {
-        if let Level::Prefix(length) = self.level { length.into() } else { usize::MAX }
+        if let ScalarFunction::Truncate(Level::Prefix(length)) = self.function {
+            length.into()
+        } else {
+            usize::MAX
+        }
     }
 }
 

@@ -93,12 +93,35 @@ pub fn plan_query(
             PlanningError::NoStandingView(describe_view(&definition, schema))
         })?
     } else {
-        let scans = bind_plan(query, &Plan::OnDemand, state)?.row_scans.into_iter();
-        let sizes =
-            scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len()));
-        let on_demand = Planned::new(Plan::OnDemand, sizes);
+        let on_demand = estimate_on_demand_plan(query, Plan::OnDemand, state, &costs)?;
         standing.ok().filter(|standing| standing.is_faster_than(&on_demand)).unwrap_or(on_demand)
     };
+    check_size(planned)
+}
+
+/// Estimates an on-demand `plan`, such as a refined one, and applies the size limits.
+pub fn check_on_demand_plan(
+    query: &Query,
+    plan: Plan,
+    state: &RegistryState,
+) -> Result<Planned, PlanningError> {
+    check_size(estimate_on_demand_plan(query, plan, state, &CostModel::new(state))?)
+}
+
+fn estimate_on_demand_plan(
+    query: &Query,
+    plan: Plan,
+    state: &RegistryState,
+    costs: &CostModel,
+) -> Result<Planned, PlanError> {
+    let scans = bind_plan(query, &plan, state)?.row_scans.into_iter();
+    Ok(Planned::new(
+        plan,
+        scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len())),
+    ))
+}
+
+fn check_size(planned: Planned) -> Result<Planned, PlanningError> {
     let Planned { estimated_bytes, max_contribution_bytes, .. } = planned;
     if estimated_bytes > MAX_ANSWER_BYTES || max_contribution_bytes > MAX_PROOF_BYTES as u64 {
         return Err(PlanningError::TooLarge { estimated_bytes });

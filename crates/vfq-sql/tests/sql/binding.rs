@@ -1,11 +1,12 @@
 //! `bind_plan` is what stops a saved answer from pairing its SQL with the wrong views.
 
+use vfq_core::base_schema::AGE;
 use vfq_core::entry::{OwnerEnrollment, Write};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::plan::{MAX_OWNER_CLASSES, Plan, PlanError, bind_plan};
-use vfq_core::query::{Query, Term};
+use vfq_core::query::{GroupExpression, Query, QueryColumn, Scalar, Term};
 use vfq_core::testing::derive_key;
 
 use crate::network::{Network, format_count};
@@ -63,11 +64,15 @@ fn rejects_a_missing_measure_an_unknown_view_and_a_wrong_view_count() {
 #[test]
 fn rejects_a_query_that_does_not_match_the_schema() {
     let network = Network::new(1);
-    let edits: [fn(&mut Query); 4] = [
+    let edits: [fn(&mut Query); 5] = [
+        |query| query.outputs[0].term = Term::Formula(0),
         |query| query.outputs[0].term = Term::Key(1),
         |query| query.outputs[0].term = Term::Sum(AttributeId(0)),
         |query| query.outputs[0].term = Term::Count(AttributeId(999)),
-        |query| query.groups[0].level = Level::Bucket(0),
+        |query| {
+            query.groups[0] =
+                GroupExpression::Scalar(Scalar::new(QueryColumn::Attribute(AGE), Level::Bucket(0)))
+        },
     ];
     for edit in edits {
         let mut query = network.parse_query(&format_count("GROUP BY age"));

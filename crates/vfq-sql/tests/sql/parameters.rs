@@ -79,6 +79,20 @@ fn describes_outputs_and_placeholders() {
 }
 
 #[test]
+fn describes_placeholders_within_outputs() {
+    use CellType::{Boolean, Date, Float, Integer, Text};
+    let sql = "SELECT age >= $a AS is_old, QUANTILE_DISC(days_supply, $b), \
+        $c::DOUBLE * COUNT(*) FILTER (WHERE drug_code LIKE ANY($d)) / COUNT(*) AS rate FROM records \
+        WHERE service_date > $e::DATE - INTERVAL 1 YEAR GROUP BY 1 HAVING rate > $f";
+    let description = describe_query(sql, &build_base_schema()).unwrap();
+    let columns = description.columns.iter().map(|column| column.cell_type);
+    assert_eq!(columns.collect::<Vec<_>>(), [Boolean, Integer, Float]);
+    let types = description.parameter_types.values().map(|found| (found.cell_type, found.is_list));
+    let expected = [Integer, Float, Float, Text, Date, Float].map(|item| (item, item == Text));
+    assert_eq!(types.collect::<Vec<_>>(), expected);
+}
+
+#[test]
 fn splits_a_script_only_at_semicolon_tokens() {
     let script = "-- é;\r\nSELECT ';' /* ; */ AS \";\";;\n  SHOW\nx -- end";
     let statements: Vec<_> =

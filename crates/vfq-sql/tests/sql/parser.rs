@@ -31,6 +31,16 @@ fn equivalent_conditions_have_one_canonical_form() {
         ("age = ANY([])", "FALSE"),
         ("age <> ALL([])", "TRUE"),
         ("service_date = DATE '2020-01-01'::DATE", "service_date = '2020-01-01'"),
+        ("service_date = DATE '2020-03-31' - INTERVAL 1 MONTH", "service_date = '2020-02-29'"),
+        ("YEAR(service_date) > 2020", "service_date >= '2021-01-01'"),
+        (
+            "DATE_TRUNC('week', service_date) = '2021-01-04'",
+            "service_date BETWEEN '2021-01-04' AND '2021-01-10'",
+        ),
+        (
+            "YEAR(service_date) = 2020 AND EXTRACT(doy FROM service_date) > 365",
+            "service_date = '2020-12-31'",
+        ),
         ("NOT (NULL = 1)", "FALSE"),
         ("NOT (age < 5 OR sex = 'F')", "sex IN ('U', 'M') AND age >= 5"),
         ("(age < 5) IS NOT TRUE", "age >= 5 OR age IS NULL"),
@@ -65,9 +75,34 @@ fn errors_name_the_construct_and_point_at_it() {
         ("SELECT ^age FROM records", "row selection"),
         ("SELECT ^DISTINCT sex FROM records", "DISTINCT"),
         ("SELECT ^COUNT(DISTINCT age) FROM records", "DISTINCT"),
-        ("SELECT ^MAX(age) FROM records", "MAX"),
+        ("SELECT ^STDDEV(age) FROM records", "STDDEV"),
+        ("SELECT MAX(^owner_id) FROM records", "owner column"),
+        ("SELECT MEDIAN(^service_date) FROM records", "QUANTILE_DISC(service_date, 0.5)"),
+        ("SELECT QUANTILE_DISC(age, ^50) FROM records", "from 0 to 1"),
+        ("SELECT SUM(^CASE WHEN age > 1 THEN 1 END) FROM records", "FILTER (WHERE"),
+        ("SELECT ^COUNT(*) % 2 FROM records", "operator %"),
+        ("SELECT ^COUNT(*)::FLOAT FROM records", "DOUBLE"),
+        ("SELECT COUNT(*) + ^MIN(sex) FROM records", "a number"),
+        ("SELECT COUNT(*) + ^age FROM records", "row selection"),
+        ("SELECT CASE WHEN ^age > 1 THEN 1 END FROM records GROUP BY sex", "row selection"),
+        (
+            "SELECT ^CASE WHEN age > 1 THEN 1 ELSE 'a' END FROM records GROUP BY 1",
+            "integer and text",
+        ),
+        ("SELECT CASE WHEN payer = ^'none' THEN 1 END FROM records GROUP BY ALL", "'none'"),
+        (
+            "SELECT CASE WHEN age > 1 THEN 'old' END AS a FROM records GROUP BY a HAVING a = ^'new'",
+            "(old)",
+        ),
+        ("SELECT COUNT(*) FROM records HAVING MIN(drug_code) = ^'A10*'", "'A10*'"),
+        ("SELECT COUNT(*) FROM records WHERE EXTRACT(dow FROM service_date) = ^7", "0 to 6"),
+        ("SELECT COUNT(*) FROM records WHERE service_date > ^CURRENT_DATE - 30", "write the date"),
+        (
+            "SELECT COUNT(*) FROM records WHERE service_date > DATE '2020-01-01' + INTERVAL ^1 HOUR",
+            "days",
+        ),
         ("SELECT ^COUNT(*) OVER () FROM records", "window"),
-        ("SELECT ^COUNT(*) FILTER (WHERE age > 1) FROM records", "FILTER"),
+        ("SELECT ^ROUND(AVG(age)) FILTER (WHERE age > 1) FROM records", "FILTER"),
         ("SELECT SUM(^age + 1) FROM records", "age + 1"),
         ("SELECT SUM(^sex) FROM records", "integer or decimal"),
         ("SELECT COUNT(*) FROM records a ^JOIN records b ON TRUE", "JOIN"),
@@ -84,7 +119,7 @@ fn errors_name_the_construct_and_point_at_it() {
         ("SELECT COUNT(*) FROM records WHERE drug_code LIKE ^'%A'", "LIKE"),
         ("SELECT COUNT(*) FROM records WHERE drug_code LIKE ^'A_0%'", "wildcard _"),
         ("SELECT COUNT(*) FROM records WHERE diagnosis_code >= ^'E119'", "'E11.9'"),
-        ("SELECT COUNT(*) FROM records GROUP BY DATE_TRUNC(^'week', service_date)", "week"),
+        ("SELECT COUNT(*) FROM records GROUP BY DATE_TRUNC(^'hour', service_date)", "hour"),
         ("SELECT COUNT(*) FROM records GROUP BY FLOOR(age / 0) * ^0", "width 0"),
         ("SELECT COUNT(*) FROM records GROUP BY ^2", "position 2"),
         ("SELECT COUNT(*) FROM records LIMIT ^1.5", "whole number"),
@@ -156,6 +191,28 @@ fn refuses_deep_nesting_and_long_chains_with_a_short_error() {
                 let error = parse_condition(&(fragment.repeat(count) + "age")).unwrap_err();
                 assert!(error.message.len() < 1_000, "{fragment}");
             }
+        }
+    });
+}
+
+/// Resolving an operand or an alias once for each use takes exponential time on these.
+#[test]
+fn bounds_the_work_of_nested_formulas() {
+    run_on_small_stack(|| {
+        let parse_outputs =
+            |outputs: String| parse_statement(&format!("SELECT {outputs} FROM records"));
+        let nested = "(".repeat(50) + "COUNT(*) > 1" + &") IN (TRUE, FALSE)".repeat(50);
+        let aliases = (0..900).map(|index| format!(", a{index} + a{index} AS a{}", index + 1));
+        assert_eq!(parse_outputs(nested).unwrap().formulas.len(), 53);
+        assert_eq!(
+            parse_outputs(format!("COUNT(*) AS a0{}", String::from_iter(aliases)))
+                .unwrap()
+                .formulas
+                .len(),
+            900
+        );
+        for suffix in [" + 1", " * 2", "::DOUBLE", "::DATE", " IS NULL", " IS TRUE"] {
+            parse_outputs(format!("COUNT(*){}", suffix.repeat(10_000))).unwrap_err();
         }
     });
 }

@@ -95,8 +95,10 @@ impl AcceptedStatement {
                 .map(|index| self.summarize_scan(index, included))
                 .collect()
         });
-        let evaluation =
-            self.plan.evaluate(&Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)));
+        let evaluation = self
+            .plan
+            .evaluate(&Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)))
+            .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error })?;
         if max_unproved_share == PROVE_NONE {
             return Ok((evaluation.table, BTreeSet::new()));
         }
@@ -117,9 +119,16 @@ impl AcceptedStatement {
                 break;
             }
             let rule = ProofRule::new(summary, cells, max_unproved_share);
-            if rule.may_require_proof(summary) {
+            let extreme_rule = ProofRule::for_extremes(
+                summary,
+                &evaluation.extreme_indexes[index],
+                max_unproved_share,
+            );
+            for rule in
+                [rule].iter().chain(&extreme_rule).filter(|rule| rule.may_require_proof(summary))
+            {
                 let others = included.iter().copied().filter(|owner| !required.contains(owner));
-                self.find_large_contributions(index, &rule, &Vec::from_iter(others), &mut required);
+                self.find_large_contributions(index, rule, &Vec::from_iter(others), &mut required);
             }
         }
         Ok((evaluation.table, required))
@@ -134,7 +143,7 @@ impl AcceptedStatement {
         owners: &[OwnerId],
         required: &mut BTreeSet<OwnerId>,
     ) {
-        for half in owners.chunks(owners.len().div_ceil(2)) {
+        for half in owners.chunks(owners.len().div_ceil(2).max(1)) {
             match half {
                 _ if !rule.may_require_proof(&self.summarize_scan(scan_index, half)) => {}
                 [_] => required.extend(half),

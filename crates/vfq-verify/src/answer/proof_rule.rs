@@ -22,6 +22,7 @@ pub const MAX_UNPROVED_RECORDS: u64 = 25;
 /// The rule for one scan.
 pub(super) struct ProofRule<'a> {
     max_unproved_share: f64,
+    max_unproved_records: u64,
     /// The returned cell of each group that has one.
     cell_indexes: BTreeMap<&'a GroupKey, usize>,
     /// The totals of all included owners in each returned cell.
@@ -56,7 +57,27 @@ impl<'a> ProofRule<'a> {
         }
         let cell_indexes = returned.map(|(key, _, index)| (key, index)).collect();
         let total_count = summary.groups.values().map(|group| group.total.count).sum();
-        Self { max_unproved_share, cell_indexes, cells, returned_total, total_count }
+        Self {
+            max_unproved_share,
+            max_unproved_records: MAX_UNPROVED_RECORDS,
+            cell_indexes,
+            cells,
+            returned_total,
+            total_count,
+        }
+    }
+
+    /// Returns the rule for the records that have a minimum or a maximum, if the scan has any. One
+    /// false record can set such a value, so no number of records is exempt.
+    pub fn for_extremes(
+        summary: &'a ScanSummary,
+        extreme_indexes: &[Option<usize>],
+        max_unproved_share: f64,
+    ) -> Option<Self> {
+        (extreme_indexes.iter().any(Option::is_some)).then(|| Self {
+            max_unproved_records: 0,
+            ..Self::new(summary, extreme_indexes, max_unproved_share)
+        })
     }
 
     /// Returns false only if none of the included owners in `summary` needs a proof. For a single
@@ -90,7 +111,7 @@ impl<'a> ProofRule<'a> {
 
     fn is_large(&self, own: f64, total: f64, record_value: f64) -> bool {
         own > self.max_unproved_share * (total - own)
-            && own > MAX_UNPROVED_RECORDS as f64 * record_value
+            && own > self.max_unproved_records as f64 * record_value
     }
 }
 

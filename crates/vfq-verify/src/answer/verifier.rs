@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::PlanError;
+use vfq_core::plan::{EvaluationError, PlanError};
 use vfq_core::query::Query;
 use vfq_core::row_scan::RowScanError;
 use vfq_core::scan::ScanError;
@@ -42,6 +42,8 @@ pub enum AnswerError {
     TooManyScans,
     #[error("the plan does not compute the statement: {0}")]
     Plan(PlanError),
+    #[error("{error}")]
+    Evaluation { sql: String, error: EvaluationError },
     #[error(transparent)]
     Scan(#[from] ScanError),
     #[error(transparent)]
@@ -298,14 +300,19 @@ impl AnswerVerifier {
     }
 
     /// Computes the result of a `statement` on views, over the owners that are now included.
-    pub(super) fn compute_view_table(&self, statement: &BoundStatement) -> ResultTable {
+    pub(super) fn compute_view_table(
+        &self,
+        statement: &BoundStatement,
+    ) -> Result<ResultTable, AnswerError> {
         let excluded = list_excluded_owners(&self.exclude_missing_owners(|_| false));
         let scans = self.scans[statement.view_scan_range.clone()].iter();
         let summaries = scans.map(|scan| scan.summarize_except(&excluded)).enumerate();
         let select_totals = |(index, summary): (_, ScanSummary)| {
             summary.select_measures(&statement.plan, index).to_totals()
         };
-        statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals))).table
+        let evaluation = statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals)));
+        let sql = statement.statement.sql.clone();
+        Ok(evaluation.map_err(|error| AnswerError::Evaluation { sql, error })?.table)
     }
 
     fn exclude_missing_owners(

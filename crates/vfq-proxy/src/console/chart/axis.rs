@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use charts_rs::{Series, YAxisConfig};
 use vfq_core::level::Level;
+use vfq_core::query::ScalarFunction;
 use vfq_core::table::Cell;
 use vfq_core::value::{Value, decode_date, encode_date};
 
@@ -31,13 +32,20 @@ pub(super) fn compare_cells(left: &Cell, right: &Cell) -> Ordering {
     left.compare(right).unwrap_or_else(|| (*left == Cell::Null).cmp(&(*right == Cell::Null)))
 }
 
-/// Returns the start of every bucket of `level` from the least of `cells` to the greatest, and
+/// Returns the start of every bucket of `function` from the least of `cells` to the greatest, and
 /// then NULL if it is among `cells`. Returns `None` if there are more than [`MAX_BUCKETS`], or if
 /// some cell is not the start of a bucket.
-pub(super) fn list_buckets(cells: &[Cell], level: Level) -> Option<Vec<Cell>> {
+pub(super) fn list_buckets(cells: &[Cell], function: ScalarFunction) -> Option<Vec<Cell>> {
+    let (level, origin) = match function {
+        ScalarFunction::Truncate(level) => (level, 0),
+        ScalarFunction::TruncateToWeek => {
+            (Level::Bucket(7), function.evaluate(&0.into()).as_integer()?)
+        }
+        ScalarFunction::Extract(_) => (Level::Exact, 0),
+    };
     let values: Vec<_> = cells.iter().filter(|cell| **cell != Cell::Null).collect();
     let build_cell = |key| {
-        let Value::Integer(start) = level.find_start(&Value::Integer(key)) else { return None };
+        let start = origin + level.find_start(&Value::Integer(key)).as_integer()?;
         Some(match **values.first()? {
             Cell::Date(_) => Cell::Date(decode_date(start)),
             Cell::Decimal { scale, .. } => Cell::Decimal { unscaled: start.into(), scale },
@@ -46,7 +54,7 @@ pub(super) fn list_buckets(cells: &[Cell], level: Level) -> Option<Vec<Cell>> {
     };
     let find_key = |cell: &&Cell| {
         let key = level.apply_integer(match **cell {
-            Cell::Date(date) => encode_date(date),
+            Cell::Date(date) => encode_date(date) - origin,
             Cell::Integer(unscaled) | Cell::Decimal { unscaled, .. } => unscaled.try_into().ok()?,
             _ => return None,
         });
@@ -98,7 +106,7 @@ mod tests {
     use super::*;
 
     fn format_buckets(cells: &[Cell], level: Level) -> Option<String> {
-        let buckets = list_buckets(cells, level)?;
+        let buckets = list_buckets(cells, ScalarFunction::Truncate(level))?;
         Some(buckets.iter().map(Cell::to_string).collect::<Vec<_>>().join(" "))
     }
 
@@ -137,5 +145,13 @@ mod tests {
         assert_eq!(format_buckets(&[Cell::Null], Level::Exact), None);
         let ends = [Cell::Integer(0), Cell::Integer(MAX_BUCKETS.into())];
         assert_eq!(format_buckets(&ends, Level::Exact), None);
+    }
+
+    #[test]
+    fn fills_empty_weeks() {
+        let mondays =
+            ["2025-12-29", "2026-01-05", "2026-01-12"].map(|day| Cell::Date(day.parse().unwrap()));
+        let cells = [mondays[0].clone(), mondays[2].clone()];
+        assert_eq!(list_buckets(&cells, ScalarFunction::TruncateToWeek).unwrap(), mondays);
     }
 }

@@ -66,8 +66,9 @@ pub(super) fn arrange_result<'a>(
     let mut categories = list_distinct(&table.rows, axis_index);
     let is_ranking = query.order.first().is_some_and(|key| !matches!(key.term, Term::Key(_)));
     let buckets = find_group(axis_index)
+        .and_then(GroupExpression::as_scalar)
         .filter(|group| !is_ranking && group.column.attribute().is_some())
-        .and_then(|group| list_buckets(&categories, group.level));
+        .and_then(|group| list_buckets(&categories, group.function));
     let is_continuous = buckets.is_some();
     let omitted_count =
         if is_continuous { 0 } else { categories.len().saturating_sub(MAX_CATEGORIES) };
@@ -102,7 +103,10 @@ fn compute_color_seed(
     group: Option<&GroupExpression>,
     schema: &[Attribute],
 ) -> usize {
-    match (keys, group.map(|group| group.column.get_type(schema))) {
+    match (
+        keys,
+        group.and_then(GroupExpression::as_scalar).map(|group| group.column.get_type(schema)),
+    ) {
         ([], _) => 0,
         ([Cell::Text(text)], Some(ValueType::Category { values: Some(values) }))
             if let Some(index) = values.iter().position(|value| value == text) =>

@@ -146,7 +146,7 @@ fn build_series(
     let convert_series = |series: &SeriesData| {
         let values = data.categories.iter().map(|category| {
             let row = series.find_row(category)?;
-            let value = row[measure_index].to_float()?;
+            let value = row[measure_index].to_float().filter(|value| value.is_finite())?;
             let keys = format_cells(data.key_indexes.iter().map(|&index| &row[index]));
             tooltips.push(format!("{keys}: {}", row[measure_index]));
             Some(value as f32)

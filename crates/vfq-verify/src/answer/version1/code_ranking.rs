@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, HavingColumn, Output, Query, QueryColumn, SortKey, Term};
+use vfq_core::query::{
+    GroupExpression, HavingColumn, Output, Query, QueryColumn, Scalar, ScalarFunction, SortKey,
+    Term,
+};
 use vfq_core::table::ResultTable;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
@@ -35,7 +38,9 @@ pub(super) struct CodeRanking {
 impl CodeRanking {
     /// Returns `None` if `query` has another form.
     pub fn new(query: &Query) -> Option<Self> {
-        let [GroupExpression { column, level: Level::Exact }] = query.groups[..] else {
+        let [GroupExpression::Scalar(Scalar { column, function: ScalarFunction::IDENTITY })] =
+            query.groups[..]
+        else {
             return None;
         };
         query.order.first().filter(|key| key.term == Term::CountRows && key.is_descending)?;
@@ -70,8 +75,8 @@ impl CodeRanking {
             outputs: [Term::Key(0), Term::CountRows]
                 .map(|term| Output { name: String::new(), term })
                 .into(),
-            groups: vec![GroupExpression { column, level }],
-            having: Predicate::in_set(HavingColumn::Key(0), other_prefixes),
+            groups: vec![GroupExpression::Scalar(Scalar::new(column, level))],
+            having: Predicate::in_set(HavingColumn::Value(Term::Key(0)), other_prefixes),
             order: vec![SortKey {
                 term: Term::CountRows,
                 is_descending: true,

@@ -93,9 +93,13 @@ pub fn verify_answer(
         }
     }
     let build_prefix_table = |checks: &Checks| {
-        checks.ranking.as_ref().map(|(_, prefixes)| verifier.compute_view_table(prefixes))
+        checks
+            .ranking
+            .as_ref()
+            .map(|(_, prefixes)| verifier.compute_view_table(prefixes))
+            .transpose()
     };
-    let prefix_tables: Vec<_> = checks.iter().map(build_prefix_table).collect();
+    let prefix_tables: Vec<_> = checks.iter().map(build_prefix_table).collect::<Result<_, _>>()?;
 
     let mut answer = verifier.finish()?;
     for ((checks, prefixes), table) in checks.iter().zip(&prefix_tables).zip(answer.tables()) {

@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 use vfq_client::{Answer, Basis, CoverageScope, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_core::query::Term;
 use vfq_sql::PlanningError;
 
 use self::columns::{Column, Origin, add_sampled_values, list_columns, write_random_rows};
@@ -56,7 +57,7 @@ async fn random_statements_match_duckdb() {
     let generate_case = |_| {
         let has_announced = rng.random_ratio(1, 4);
         let columns = columns.iter().filter(|column| has_announced || !is_announced(column));
-        Generator { columns: columns.collect(), rng }.generate_case()
+        Generator { columns: columns.collect(), rng, rewrites: Vec::new() }.generate_case()
     };
     let cases: Vec<_> = (0..statement_count).map(generate_case).chain(list_fixed_cases()).collect();
     let results = run_statements(&cluster, &cases).await;
@@ -97,7 +98,8 @@ async fn random_statements_match_duckdb() {
     );
 }
 
-/// Returns what the generator lacks: the longest lists, and aliases that shadow columns.
+/// Returns what the generator lacks: the longest lists, aliases that shadow columns, and outputs
+/// that depend on other outputs or on keys.
 fn list_fixed_cases() -> impl Iterator<Item = Case> {
     let codes = ('A'..='E').flat_map(|letter| {
         (0..1_000).map(move |number| format!("'{letter}{:02}.{}'", number / 10, number % 10))
@@ -115,12 +117,17 @@ fn list_fixed_cases() -> impl Iterator<Item = Case> {
          GROUP BY 1 HAVING age < 55 ORDER BY 1",
         "SELECT SUM(age) AS age FROM records GROUP BY age HAVING age > 100 ORDER BY age DESC",
         "SELECT SUM(Age) AS age, AVG(r.age) FROM records r WHERE 1 = 1 HAVING SUM(age) > 0;",
+        "SELECT 'all' AS cohort, COUNT(*) AS n, n * 2 AS twice, n > 5 AS is_large, MAX(age) - MIN(age),
+         COUNT(*) FILTER (WHERE age > 64) FROM records GROUP BY ALL",
+        "SELECT CASE WHEN age < 18 THEN 'child' END AS band, age + 1, COUNT(*) FROM records GROUP BY age ORDER BY age",
+        "SELECT COALESCE(payer, 'none') AS p, CASE WHEN age > 89 THEN 90 ELSE age END AS a, YEAR(service_date),
+         COUNT(*) FROM records GROUP BY ALL HAVING p <> 'other' ORDER BY ALL",
+        "SELECT FLOOR(dispense_amount / 100) * 100, MEDIAN(dispense_amount) FROM records GROUP BY 1 ORDER BY 1",
+        "SELECT DATE_TRUNC('week', service_date)::DATE AS week, MAX(service_date) FROM records GROUP BY 1 ORDER BY 1",
         "SELECT LEFT(payer, 3), COUNT(*) FROM records GROUP BY payer ORDER BY ALL",
         "SELECT sex, 5 * FLOOR(\"age\" / 5), COUNT() FROM records GROUP BY ALL ORDER BY ALL DESC",
     ];
-    statements
-        .map(|sql| Case { sql: sql.to_owned(), fully_ordered_sql: sql.to_owned() })
-        .into_iter()
+    statements.map(|sql| Case { sql: sql.to_owned(), duckdb_sql: sql.to_owned() }).into_iter()
 }
 
 /// Starts simulated owners and a standalone owner of edge values, and writes `export.csv`.
@@ -186,9 +193,13 @@ async fn run_statement(session: Session, sql: String) -> Result<Observation, Que
         result => result?,
     };
     let names: Vec<_> = answer.table().columns.iter().map(|column| &column.name).collect();
+    let types = answer.table().columns.iter().map(|column| match column.term {
+        Term::Key(_) if column.cell_type.is_number() => format!("{} key", column.cell_type.name()),
+        _ => column.cell_type.name().to_owned(),
+    });
     Ok(Observation {
         basis: answer.basis(),
-        table: json!({"columns": names, "rows": answer.table().rows}),
+        table: json!({"columns": names, "types": Vec::from_iter(types), "rows": answer.table().rows}),
         excluded_owners: answer
             .excluded()
             .iter()
@@ -217,7 +228,7 @@ async fn query_until_admitted(
 
 /// Leaves out `excluded_owners`. Only a simulated owner can be one, for lack of an attribute.
 fn build_reference_sql(case: &Case, excluded_owners: &[usize], columns: &[Column]) -> String {
-    let sql = &case.fully_ordered_sql;
+    let sql = &case.duckdb_sql;
     let has_announced =
         columns.iter().any(|column| is_announced(column) && sql.contains(column.name));
     assert!(
@@ -271,6 +282,10 @@ fn is_equivalent(actual: &Value, expected: &Value) -> bool {
         // A bucket of decimals is a decimal here.
         (Value::String(actual), Value::Number(expected)) if expected.is_f64() => {
             actual.parse().ok() == expected.as_f64()
+        }
+        // The type of a bucket is that of its column here.
+        (Value::String(actual), _) if let Some(type_name) = actual.strip_suffix(" key") => {
+            expected == type_name || expected == "float"
         }
         _ => actual == expected,
     }

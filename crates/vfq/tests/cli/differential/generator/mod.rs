@@ -1,10 +1,13 @@
 //! Random statements over the whole grammar. It shares no code with the parser.
 
-use chrono::{Datelike, NaiveDate};
+mod terms;
+
+use chrono::{Datelike, NaiveDate, Weekday};
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
+use self::terms::Term;
 use super::columns::ColumnType::{Boolean, Date, Decimal, Enumerated, Integer, Text};
 use super::columns::{Column, Origin};
 
@@ -12,15 +15,39 @@ const COMPARISONS: [&str; 7] = ["=", "<>", "!=", "<", "<=", ">", ">="];
 const ORDERINGS: [&str; 6] =
     ["", " ASC", " DESC", " NULLS FIRST", " DESC NULLS FIRST", " DESC NULLS LAST"];
 
+/// The fields of a date, each with its least and its greatest value in recent dates.
+const DATE_FIELDS: [(&str, u32, u32); 9] = [
+    ("year", 2017, 2026),
+    ("isoyear", 2017, 2026),
+    ("quarter", 1, 4),
+    ("month", 1, 12),
+    ("week", 1, 53),
+    ("day", 1, 31),
+    ("dow", 0, 6),
+    ("isodow", 1, 7),
+    ("doy", 1, 366),
+];
+const INTERVALS: [&str; 6] = [
+    "+ 30",
+    "- INTERVAL 1 MONTH",
+    "+ INTERVAL '1' YEAR",
+    "- INTERVAL '1 year 2 weeks'",
+    "+ INTERVAL 90 DAYS",
+    "- 1 + INTERVAL '-1 quarter'",
+];
+
 pub struct Case {
     pub sql: String,
-    /// `sql` with the group keys as its last sort keys, which is the order that vfq gives ties.
-    pub fully_ordered_sql: String,
+    /// `sql` with the group keys as its last sort keys, which is the order that vfq gives ties,
+    /// and with `LIKE ANY` and `LIKE ALL` written out.
+    pub duckdb_sql: String,
 }
 
 pub struct Generator<'a> {
     pub columns: Vec<&'a Column>,
     pub rng: &'a mut ChaCha8Rng,
+    /// Each generated condition that DuckDB lacks, and its equivalent.
+    pub rewrites: Vec<(String, String)>,
 }
 
 /// A column, or a function of it.
@@ -37,17 +64,8 @@ enum Function {
     Identity,
     Left(usize),
     DateTrunc(&'static str),
+    Extract((&'static str, u32, u32)),
     Bucket(f64),
-}
-
-/// An expression that is defined for each group.
-struct Term<'a> {
-    sql: String,
-    /// The group key, unless the term is an aggregate.
-    key: Option<Scalar<'a>>,
-    /// The position in the `SELECT` list, if the term is in it.
-    position: Option<usize>,
-    alias: Option<String>,
 }
 
 impl<'a> Generator<'a> {
@@ -59,13 +77,9 @@ impl<'a> Generator<'a> {
         let mut sql = format_clause("SELECT", outputs) + " FROM records";
         if self.rng.random_ratio(9, 10) {
             let depth = self.choose(&[0, 1, 1, 2, 2, 3]);
-            let filter = self.generate_condition(depth, &|generator| {
-                let scalar = generator.generate_scalar(0.2);
-                generator.generate_test(&scalar)
-            });
-            sql += &format!(" WHERE {filter}");
+            sql += &format!(" WHERE {}", self.generate_filter(depth));
         }
-        let keys = terms.iter().filter(|term| term.key.is_some());
+        let keys = terms.iter().filter(|term| term.is_key);
         sql += &format_clause(" GROUP BY", keys.clone().map(|key| self.format_reference(key)));
         if self.rng.random_ratio(1, 4) {
             let depth = self.choose(&[0, 0, 1, 2]);
@@ -85,56 +99,35 @@ impl<'a> Generator<'a> {
             }
             false => "",
         };
+        let ordered = format!("{sql}{}{limit}", format_clause(" ORDER BY", all_sort_keys));
         Case {
-            fully_ordered_sql: format!("{sql}{}{limit}", format_clause(" ORDER BY", all_sort_keys)),
+            duckdb_sql: self
+                .rewrites
+                .iter()
+                .rfold(ordered, |sql, (from, to)| sql.replace(from, to)),
             sql: format!("{sql}{}{limit}", format_clause(" ORDER BY", sort_keys)),
         }
     }
 
-    fn generate_terms(&mut self) -> Vec<Term<'a>> {
-        let mut terms = Vec::new();
-        for _ in 0..self.choose(&[0, 0, 1, 1, 1, 2, 2, 3, 5]) {
-            let key = self.generate_scalar(0.75);
-            terms.push(Term { sql: key.sql.clone(), key: Some(key), position: None, alias: None });
-        }
-        for _ in 0..self.choose(&[1, 1, 2, 3, 6]) {
-            terms.push(Term {
-                sql: self.generate_aggregate(),
-                key: None,
-                position: None,
-                alias: None,
-            });
-        }
-        terms.shuffle(self.rng);
-        for (position, term) in (1..).zip(&mut terms) {
-            term.position = Some(position);
-            term.alias = self.rng.random::<bool>().then(|| format!("c{position}"));
-            if self.rng.random_ratio(1, 12) {
-                break;
-            }
-        }
-        terms
-    }
-
-    fn generate_aggregate(&mut self) -> String {
-        let column = *self.columns.choose(self.rng).unwrap();
-        let is_measure = matches!(column.column_type, Integer | Decimal);
-        match self.rng.random_range(0..8) {
-            _ if is_measure => {
-                format!("{}({})", self.choose(&["SUM", "sum", "AVG", "Avg", "COUNT"]), column.name)
-            }
-            0 => format!("COUNT({})", column.name),
-            1 | 2 => self.choose(&["COUNT(*)", "count(*)", "COUNT(1)"]).to_owned(),
-            _ => self.generate_aggregate(),
-        }
+    fn generate_filter(&mut self, depth: u32) -> String {
+        self.generate_condition(depth, &|generator| {
+            let scalar = generator.generate_scalar(0.2);
+            generator.generate_test(&scalar)
+        })
     }
 
     fn generate_scalar(&mut self, function_probability: f64) -> Scalar<'a> {
-        let column @ &Column { name, .. } = *self.columns.choose(self.rng).unwrap();
+        let column = *self.columns.choose(self.rng).unwrap();
+        self.apply_function(column, function_probability)
+    }
+
+    fn apply_function(&mut self, column: &'a Column, function_probability: f64) -> Scalar<'a> {
+        let name = column.name;
         let function = match column.column_type {
             _ if !self.rng.random_bool(function_probability) => Function::Identity,
             Boolean => Function::Identity,
-            Date => Function::DateTrunc(self.choose(&["year", "quarter", "month"])),
+            Date if self.rng.random_ratio(1, 3) => Function::Extract(self.choose(&DATE_FIELDS)),
+            Date => Function::DateTrunc(self.choose(&["year", "quarter", "month", "week"])),
             Integer => Function::Bucket(self.choose(&[2.0, 5.0, 7.0, 10.0, 10.0, 30.0])),
             // DuckDB divides in floating point, which is exact only for such binary fractions.
             Decimal => Function::Bucket(self.choose(&[0.25, 2.5, 1.0, 10.0, 50.0, 100.0])),
@@ -144,6 +137,10 @@ impl<'a> Generator<'a> {
             Function::Identity => name.to_owned(),
             Function::Left(length) => format!("LEFT({name}, {length})"),
             Function::DateTrunc(unit) => format!("DATE_TRUNC('{unit}', {name})"),
+            Function::Extract((field, ..)) if self.rng.random() => {
+                format!("EXTRACT({field} FROM {name})")
+            }
+            Function::Extract((field, ..)) => format!("DATE_PART('{field}', {name})"),
             Function::Bucket(width) => format!("FLOOR({name} / {width}) * {width}"),
         };
         Scalar { column, sql, function }
@@ -179,12 +176,12 @@ impl<'a> Generator<'a> {
         let literal = if COMPARISONS[..3].contains(&comparison) {
             self.generate_result(scalar)
         } else {
-            self.generate_literal(column)
+            self.generate_literal(scalar)
         };
         match (self.rng.random_range(0..12), column.column_type) {
             (0, _) => format!("{sql} IS {negation}NULL"),
             (1 | 2, _) => {
-                let [low, high] = [(); 2].map(|()| self.generate_literal(column));
+                let [low, high] = [(); 2].map(|()| self.generate_literal(scalar));
                 format!("{sql} {negation}BETWEEN {low} AND {high}")
             }
             (3 | 4, _) => {
@@ -200,31 +197,30 @@ impl<'a> Generator<'a> {
                 let pattern: String = text.chars().map(&mut replace_character).collect();
                 format!("{sql} {negation}LIKE '{pattern}'")
             }
+            (6, Text) => {
+                let [first, second] = [(); 2].map(|()| self.generate_pattern(scalar));
+                let (quantifier, connective) = self.choose(&[("ANY", "OR"), ("ALL", "AND")]);
+                let (like, escape) = (format!("{sql} {negation}LIKE"), "ESCAPE '!'");
+                let condition = format!("({like} {quantifier}([{first}, {second}]) {escape})");
+                let equivalent =
+                    format!("({like} {first} {escape} {connective} {like} {second} {escape})");
+                self.rewrites.push((condition.clone(), equivalent));
+                condition
+            }
             (6..9, Text | Enumerated) => {
-                let (length, wildcard) =
-                    self.choose(&[(0, "%"), (1, "%"), (2, "%"), (3, "%"), (5, "%"), (99, "")]);
-                let prefix: String = self.generate_text(scalar).chars().take(length).collect();
-                let pattern = prefix.replace('_', "!_") + wildcard;
+                let pattern = self.generate_pattern(scalar);
                 let escape = if pattern.contains('!') { " ESCAPE '!'" } else { "" };
-                format!("{sql} {negation}LIKE {}{escape}", quote_text(&pattern))
+                format!("{sql} {negation}LIKE {pattern}{escape}")
             }
             _ => format!("{sql} {comparison} {literal}"),
         }
     }
 
-    fn generate_group_test(&mut self, terms: &[Term]) -> String {
-        let term = terms.choose(self.rng).unwrap();
-        let sql = term.alias.clone().filter(|_| self.rng.random()).unwrap_or(term.sql.clone());
-        let comparison = self.choose(&COMPARISONS);
-        match (&term.key, self.rng.random_range(0..6)) {
-            (Some(key), _) => self.generate_test(&Scalar { sql, ..*key }),
-            (None, 0) => format!("{sql} IS {}NULL", self.choose(&["", "NOT "])),
-            (None, 1) => format!("{sql} {comparison} {}", self.generate_aggregate()),
-            (None, _) => format!(
-                "{sql} {comparison} {}",
-                self.choose(&["-1", "0", "1", "2.5", "10", "30", "500"])
-            ),
-        }
+    fn generate_pattern(&mut self, scalar: &Scalar) -> String {
+        let (length, wildcard) =
+            self.choose(&[(0, "%"), (1, "%"), (2, "%"), (3, "%"), (5, "%"), (99, "")]);
+        let prefix: String = self.generate_text(scalar).chars().take(length).collect();
+        quote_text(&(prefix.replace('_', "!_") + wildcard))
     }
 
     /// Returns a literal that `scalar` can equal. Any other is an error in a test of equality.
@@ -240,7 +236,7 @@ impl<'a> Generator<'a> {
                 format!("'{}'", truncate_date(value.parse().unwrap(), unit))
             }
             _ if column.origin == Origin::Registry => value.clone(),
-            _ => self.generate_literal(column),
+            _ => self.generate_literal(scalar),
         }
     }
 
@@ -251,10 +247,14 @@ impl<'a> Generator<'a> {
     }
 
     /// Returns a value that rows hold, a boundary of a level, or a value between stored values.
-    fn generate_literal(&mut self, column: &Column) -> String {
+    fn generate_literal(&mut self, Scalar { column, function, .. }: &Scalar) -> String {
         let value = column.values.choose(self.rng).unwrap();
         match (column.column_type, self.rng.random_range(0..40)) {
             (_, 0) => "NULL".to_owned(),
+            _ if let Function::Extract((_, min, max)) = *function => {
+                self.rng.random_range(min..=max).to_string()
+            }
+            (Date, 1..12) => format!("DATE '{value}' {}", self.choose(&INTERVALS)),
             (Integer | Decimal, 1..6) => {
                 format!("{:.4}", value.parse::<f64>().unwrap() + self.choose(&[-0.0005, 0.5, 1.0]))
             }
@@ -297,6 +297,7 @@ fn format_clause(keyword: &str, items: impl IntoIterator<Item = String>) -> Stri
 
 fn truncate_date(date: NaiveDate, unit: &str) -> NaiveDate {
     let month_count = match unit {
+        "week" => return date.week(Weekday::Mon).first_day(),
         "year" => 12,
         "quarter" => 3,
         _ => 1,

@@ -1,16 +1,21 @@
 //! A `SELECT` statement with every name resolved and every condition reduced to sets.
 
+mod formula;
+mod group_expression;
+mod scalar;
+
 use std::collections::BTreeSet;
 
+pub use self::formula::{Formula, Operation, Operator, Rank};
+pub use self::group_expression::{ColumnUse, GroupExpression};
+pub use self::scalar::{DatePart, Scalar, ScalarFunction};
 use crate::ids::AttributeId;
-use crate::level::Level;
 use crate::predicate::Predicate;
 use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
 use crate::state::OwnerRecord;
-use crate::table::CellType;
+use crate::table::{CellType, ResultColumn};
 use crate::value::Value;
 use crate::value_set::ValueSet;
-use crate::view::Dimension;
 
 /// What an analyst asks.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -29,6 +34,10 @@ pub struct Query {
     pub announced_attributes: BTreeSet<AttributeId>,
     /// The `GROUP BY` expressions.
     pub groups: Vec<GroupExpression>,
+    /// The distinct conditions of `FILTER` clauses.
+    pub aggregate_filters: Vec<Predicate<QueryColumn>>,
+    /// The definition of each [`Term::Formula`].
+    pub formulas: Vec<Formula>,
     /// The `HAVING` condition.
     pub having: Predicate<HavingColumn>,
     /// The `ORDER BY` keys. Ties are ordered by the group keys.
@@ -70,15 +79,6 @@ pub struct OwnerLiteral {
     pub values: ValueSet,
 }
 
-/// A column at some level, such as `LEFT(diagnosis_code, 3)`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct GroupExpression {
-    /// The column.
-    pub column: QueryColumn,
-    /// A level that is valid for the column, or a prefix of any text column.
-    pub level: Level,
-}
-
 /// A value that is defined for each result group.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Term {
@@ -103,6 +103,8 @@ pub enum Term {
         /// The number of fractional digits.
         scale: u8,
     },
+    /// The formula with this index into [`Query::formulas`].
+    Formula(usize),
 }
 
 /// One result column.
@@ -117,9 +119,9 @@ pub struct Output {
 /// What a `HAVING` condition can test for membership in a set.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum HavingColumn {
-    /// The group key with this index, as the least raw value of the group.
-    Key(usize),
-    /// The sign of the first number minus the second: -1, 0, 1, or NULL if either is NULL.
+    /// The stored value of a key, or of a term that is not a number.
+    Value(Term),
+    /// -1, 0 or 1 if the first term is below, equal to or above the second, or NULL if either is.
     Difference(Term, Term),
 }
 
@@ -139,26 +141,103 @@ impl Query {
     pub fn list_terms(&self) -> BTreeSet<Term> {
         let mut terms: BTreeSet<_> = self.outputs.iter().map(|output| output.term).collect();
         terms.extend(self.order.iter().map(|key| key.term));
-        self.having.visit_sets(&mut |column, _| match column {
-            HavingColumn::Key(index) => terms.extend([Term::Key(index)]),
-            HavingColumn::Difference(left, right) => terms.extend([left, right]),
-        });
+        terms.extend(self.having.columns().into_iter().flat_map(HavingColumn::terms));
         terms
+    }
+
+    /// Returns every count, sum and average, each with the index of its aggregate filter, if any.
+    pub fn list_aggregates(&self) -> BTreeSet<(Option<usize>, Term)> {
+        let operands = self.formulas.iter().flat_map(|formula| formula.operation.list_operands());
+        let unfiltered = operands.chain(self.list_terms()).filter(|term| term.is_aggregate());
+        let filtered = self.formulas.iter().filter_map(|formula| match formula.operation {
+            Operation::Filter { aggregate, filter_index } => Some((Some(filter_index), aggregate)),
+            _ => None,
+        });
+        unfiltered.map(|term| (None, term)).chain(filtered).collect()
+    }
+
+    /// Returns the distinct aggregate filter indexes and attributes of the order statistics.
+    pub fn list_histograms(&self) -> BTreeSet<(Option<usize>, AttributeId)> {
+        let histograms = self.formulas.iter().filter_map(|formula| match formula.operation {
+            Operation::OrderStatistic { attribute, filter_index, .. } => {
+                Some((filter_index, attribute))
+            }
+            _ => None,
+        });
+        histograms.collect()
     }
 
     /// Returns whether some term is a sum or an average of `owner_id`.
     pub fn aggregates_owner_id(&self) -> bool {
-        let terms = self.list_terms();
-        terms.contains(&Term::OwnerIdSum) || terms.contains(&Term::OwnerIdAverage)
+        let aggregates = self.list_aggregates();
+        aggregates.iter().any(|(_, term)| matches!(term, Term::OwnerIdSum | Term::OwnerIdAverage))
     }
 
     /// Returns the attributes that an owner must hold to contribute.
     pub fn list_attributes(&self) -> BTreeSet<AttributeId> {
-        let columns =
-            self.filter.columns().into_iter().chain(self.groups.iter().map(|group| group.column));
-        let aggregated = self.list_terms().into_iter().filter_map(Term::attribute);
-        let announced = self.announced_attributes.iter().copied();
-        columns.filter_map(QueryColumn::attribute).chain(aggregated).chain(announced).collect()
+        let filtered = self.list_filters().flat_map(Predicate::columns);
+        let grouped = self.groups.iter().flat_map(GroupExpression::list_column_uses);
+        let columns = filtered.chain(grouped.map(ColumnUse::column));
+        (columns.filter_map(QueryColumn::attribute))
+            .chain(self.list_aggregates().into_iter().filter_map(|(_, term)| term.attribute()))
+            .chain(self.list_histograms().into_iter().map(|(_, attribute)| attribute))
+            .chain(self.announced_attributes.iter().copied())
+            .collect()
+    }
+
+    /// Iterates over `filter` and then `aggregate_filters`.
+    pub fn list_filters(&self) -> impl Iterator<Item = &Predicate<QueryColumn>> {
+        [&self.filter].into_iter().chain(&self.aggregate_filters)
+    }
+
+    /// Returns the result columns.
+    pub fn list_columns(&self, schema: &[Attribute]) -> Vec<ResultColumn> {
+        let columns = self.outputs.iter().map(|Output { name, term }| ResultColumn {
+            name: name.clone(),
+            term: match *term {
+                Term::Formula(index)
+                    if let Operation::Filter { aggregate, .. } = self.formulas[index].operation =>
+                {
+                    aggregate
+                }
+                term => term,
+            },
+            cell_type: self.get_cell_type(*term, schema),
+        });
+        columns.collect()
+    }
+
+    /// Returns the type of the values of `term`.
+    pub fn get_cell_type(&self, term: Term, schema: &[Attribute]) -> CellType {
+        match term {
+            Term::Key(index) => self.groups[index].get_cell_type(schema),
+            Term::Formula(index) => self.formulas[index].cell_type,
+            Term::Sum(id) => (&schema[id.index()].value_type).into(),
+            Term::CountRows | Term::Count(_) | Term::OwnerIdSum => CellType::Integer,
+            Term::Constant { scale: 0, .. } => CellType::Integer,
+            Term::Constant { scale, .. } => CellType::Decimal { scale },
+            Term::Average(_) | Term::OwnerIdAverage => CellType::Float,
+        }
+    }
+}
+
+/// A query without outputs or clauses.
+impl Default for Query {
+    fn default() -> Self {
+        Self {
+            outputs: Vec::new(),
+            filter: Predicate::TRUE,
+            owner_filter: Predicate::TRUE,
+            owner_literals: BTreeSet::new(),
+            announced_attributes: BTreeSet::new(),
+            groups: Vec::new(),
+            aggregate_filters: Vec::new(),
+            formulas: Vec::new(),
+            having: Predicate::TRUE,
+            order: Vec::new(),
+            offset: 0,
+            limit: None,
+        }
     }
 }
 
@@ -207,49 +286,27 @@ impl OwnerColumn {
     }
 }
 
-impl GroupExpression {
-    /// Returns the coarsest dimension that determines the expression. An owner column has none.
-    pub fn to_dimension(self, schema: &[Attribute]) -> Option<Dimension> {
-        let is_valid = self.level.is_valid_for(self.column.get_type(schema));
-        Some(Dimension::new(
-            self.column.attribute()?,
-            if is_valid { self.level } else { Level::Exact },
-        ))
-    }
-
-    /// Returns the SQL value of the expression for `raw`: the least raw value of its group.
-    pub fn evaluate(self, raw: &Value) -> Value {
-        match (raw, self.level) {
-            (Value::Text(text), Level::Prefix(length)) => {
-                Value::Text(text.chars().take(length.into()).collect())
-            }
-            (_, level) => level.find_start(&level.apply(raw)),
-        }
-    }
-}
-
 impl Term {
-    /// Returns the attribute that the term aggregates.
+    /// Returns the attribute that the term counts, sums or averages.
     pub fn attribute(self) -> Option<AttributeId> {
         match self {
             Self::Count(id) | Self::Sum(id) | Self::Average(id) => Some(id),
-            Self::Key(_)
-            | Self::CountRows
-            | Self::OwnerIdSum
-            | Self::OwnerIdAverage
-            | Self::Constant { .. } => None,
+            _ => None,
         }
     }
 
-    /// Returns the type of the term's values in a query with `groups`.
-    pub fn get_cell_type(self, groups: &[GroupExpression], schema: &[Attribute]) -> CellType {
+    /// Returns whether the term is a count, a sum or an average.
+    pub fn is_aggregate(self) -> bool {
+        !matches!(self, Self::Key(_) | Self::Constant { .. } | Self::Formula(_))
+    }
+}
+
+impl HavingColumn {
+    /// Returns the terms that the column reads.
+    pub fn terms(self) -> [Term; 2] {
         match self {
-            Self::Key(index) => groups[index].column.get_type(schema).into(),
-            Self::Sum(id) => (&schema[id.index()].value_type).into(),
-            Self::CountRows | Self::Count(_) | Self::OwnerIdSum => CellType::Integer,
-            Self::Constant { scale: 0, .. } => CellType::Integer,
-            Self::Constant { scale, .. } => CellType::Decimal { scale },
-            Self::Average(_) | Self::OwnerIdAverage => CellType::Float,
+            Self::Value(term) => [term; 2],
+            Self::Difference(left, right) => [left, right],
         }
     }
 }

@@ -1,0 +1,76 @@
+//! Relates the groups of a query's scans to its result groups.
+
+use super::grouping::{Groupings, choose_groupings, choose_histogram_grouping};
+use super::histogram::{Histogram, Resolution};
+use super::{PlanError, Quantity, Source};
+use crate::query::{Query, QueryColumn};
+use crate::row_scan::RowGrouping;
+use crate::schema::Attribute;
+
+/// The groupings of each scan of a query.
+#[derive(Debug, Clone)]
+pub(super) struct KeyMapping {
+    /// The groupings of every scan that is not a histogram.
+    pub groupings: Groupings,
+    /// One for each of [`Query::list_histograms`].
+    pub histograms: Vec<Histogram>,
+}
+
+impl KeyMapping {
+    /// Gives the histograms `resolutions`, or else those with which a search starts.
+    pub fn new(
+        query: &Query,
+        schema: &[Attribute],
+        resolutions: Option<&[Resolution]>,
+    ) -> Result<Self, PlanError> {
+        let (groupings, sources) = (choose_groupings(query, schema), query.list_histograms());
+        if resolutions.is_some_and(|resolutions| {
+            resolutions.len() != sources.len() || !resolutions.iter().all(Resolution::is_valid)
+        }) {
+            return Err(PlanError::InvalidResolutions);
+        }
+        let histograms =
+            sources.into_iter().enumerate().map(|(index, (filter_index, attribute))| {
+                let value_type = &schema[attribute.index()].value_type;
+                let resolution = resolutions.map_or_else(
+                    || Resolution::new(value_type),
+                    |resolutions| resolutions[index].clone(),
+                );
+                let mut groupings = groupings.clone();
+                let grouping = choose_histogram_grouping(query, schema, attribute, &resolution);
+                groupings.insert(QueryColumn::Attribute(attribute), grouping);
+                Histogram {
+                    filter_index,
+                    attribute,
+                    domain: value_type.domain(),
+                    resolution,
+                    groupings,
+                }
+            });
+        Ok(Self { histograms: histograms.collect(), groupings })
+    }
+
+    /// Returns the index of the histogram that `source` names, if any.
+    pub fn find_histogram(&self, source: Source) -> Option<usize> {
+        (self.histograms.iter()).position(|histogram| {
+            (histogram.filter_index, Quantity::Histogram(histogram.attribute)) == source
+        })
+    }
+
+    /// Returns the groupings of the scans that total `source`.
+    pub fn get_groupings(&self, source: Source) -> &Groupings {
+        self.find_histogram(source)
+            .map_or(&self.groupings, |index| &self.histograms[index].groupings)
+    }
+
+    /// Returns those of [`Self::get_groupings`] that owners apply.
+    pub fn list_row_groupings(&self, source: Source) -> Vec<RowGrouping> {
+        let groupings = self.get_groupings(source).iter().filter_map(|(column, grouping)| {
+            Some(RowGrouping {
+                attribute: column.attribute()?,
+                partition: grouping.partition.clone(),
+            })
+        });
+        groupings.collect()
+    }
+}

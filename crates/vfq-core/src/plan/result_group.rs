@@ -1,0 +1,238 @@
+//! Evaluates terms and conditions in one result group.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+
+use super::arithmetic::{apply_operator, cast_cell, round_cell};
+use super::histogram::ValueRange;
+use super::{BoundPlan, Quantity, Source};
+use crate::aggregate::MeasureTotal;
+use crate::predicate::Predicate;
+use crate::query::{Formula, HavingColumn, Operation, Operator, Rank, Term};
+use crate::table::Cell;
+use crate::value::Value;
+
+/// The totals of one result group.
+#[derive(Default)]
+pub(super) struct Totals<'a> {
+    /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it. Any other
+    /// quantity that only counts has a sum of 0.
+    pub measures: BTreeMap<Source, MeasureTotal>,
+    /// For each [`Quantity::Histogram`], the count of each key of its attribute.
+    pub histograms: BTreeMap<Source, BTreeMap<&'a Value, u64>>,
+}
+
+/// The reason that a term has no value in a group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum TermError {
+    /// A number is outside the range of its type.
+    Overflow,
+    /// An order statistic lies in one of [`ResultGroup::coarse_ranges`].
+    CoarseHistogram,
+}
+
+/// The result of a formula in one group.
+struct FormulaResult {
+    /// An error counts only once the value is used, because `CASE` may guard the formula.
+    cell: Result<Cell, TermError>,
+    record_count: u64,
+    /// Whether the formula is a count, or a sum or difference of counts.
+    is_count: bool,
+}
+
+/// One result group, with the value of each formula.
+pub(super) struct ResultGroup<'a> {
+    plan: &'a BoundPlan,
+    pub keys: &'a [Value],
+    totals: Totals<'a>,
+    formulas: Vec<FormulaResult>,
+    /// The ranges with several values that hold an order statistic, each with its histogram's index.
+    pub coarse_ranges: Vec<(usize, ValueRange)>,
+}
+
+impl<'a> ResultGroup<'a> {
+    pub fn new(plan: &'a BoundPlan, keys: &'a [Value], totals: Totals<'a>) -> Self {
+        let mut group =
+            Self { plan, keys, totals, formulas: Vec::new(), coarse_ranges: Vec::new() };
+        for formula in &plan.query.formulas {
+            let cell = group.evaluate_formula(formula);
+            let is_count = match formula.operation {
+                Operation::Filter { aggregate, .. } => group.is_count(aggregate),
+                Operation::Arithmetic(Operator::Add | Operator::Subtract, left, right) => {
+                    group.is_count(left) && group.is_count(right)
+                }
+                _ => false,
+            };
+            // The difference of two large counts can be a small count.
+            let own_count = match cell {
+                Ok(Cell::Integer(count)) if is_count => count.unsigned_abs().try_into().ok(),
+                _ => None,
+            };
+            let counts = group.list_record_counts(&formula.operation).into_iter().chain(own_count);
+            let record_count = counts.filter(|&count| count > 0).min().unwrap_or(0);
+            group.formulas.push(FormulaResult { cell, record_count, is_count });
+        }
+        group
+    }
+
+    pub fn evaluate_term(&self, term: Term) -> Result<Cell, TermError> {
+        self.evaluate_filtered_term(term, None)
+    }
+
+    pub fn evaluate_condition(
+        &self,
+        condition: &Predicate<HavingColumn>,
+    ) -> Result<bool, TermError> {
+        let evaluate_column = |column| match column {
+            HavingColumn::Value(term) => {
+                self.evaluate_term(term)?.to_value().ok_or(TermError::Overflow)
+            }
+            HavingColumn::Difference(left, right) => {
+                let ordering = self.evaluate_term(left)?.compare(&self.evaluate_term(right)?);
+                Ok(ordering.map_or(Value::Null, |sign| Value::Integer(sign as i64)))
+            }
+        };
+        let first_error = OnceCell::new();
+        let evaluate_assuming = |default| {
+            condition.evaluate(&|column, set| {
+                let value = evaluate_column(column).map_err(|error| first_error.set(error));
+                value.map_or(default, |value| set.contains(&value))
+            })
+        };
+        // A predicate has no negation, so an error is irrelevant if both defaults give one result.
+        let holds = evaluate_assuming(false);
+        match first_error.get() {
+            Some(&error) if evaluate_assuming(true) != holds => Err(error),
+            _ => Ok(holds),
+        }
+    }
+
+    /// Returns the number of records that decides whether the value of `term` is masked.
+    pub fn count_records(&self, term: Term) -> u64 {
+        match term {
+            Term::Formula(index) => self.formulas[index].record_count,
+            _ => self.get_total(term, None).non_null_count,
+        }
+    }
+
+    /// Iterates over the histogram and the key of each minimum (false) and maximum (true).
+    pub fn list_extremes(&self) -> impl Iterator<Item = (Source, &'a Value, bool)> {
+        self.plan.query.formulas.iter().filter_map(|formula| match formula.operation {
+            Operation::OrderStatistic {
+                attribute,
+                rank: rank @ (Rank::MIN | Rank::MAX),
+                filter_index,
+            } => {
+                let (source, is_maximum) =
+                    ((filter_index, Quantity::Histogram(attribute)), rank == Rank::MAX);
+                let mut keys = self.totals.histograms.get(&source)?.keys();
+                let key = if is_maximum { keys.next_back() } else { keys.next() };
+                Some((source, *key?, is_maximum))
+            }
+            _ => None,
+        })
+    }
+
+    fn evaluate_filtered_term(
+        &self,
+        term: Term,
+        filter_index: Option<usize>,
+    ) -> Result<Cell, TermError> {
+        let schema = self.plan.catalog.attributes();
+        let MeasureTotal { non_null_count, sum } = self.get_total(term, filter_index);
+        let cell_type = self.plan.query.get_cell_type(term, schema);
+        Ok(match term {
+            Term::Formula(index) => self.formulas[index].cell.clone()?,
+            Term::Key(index) => cell_type.convert_value(&self.keys[index]),
+            Term::Constant { unscaled, .. } => cell_type.build_cell(unscaled),
+            Term::CountRows | Term::Count(_) => Cell::Integer(non_null_count.into()),
+            _ if non_null_count == 0 => Cell::Null,
+            Term::Sum(_) | Term::OwnerIdSum => cell_type.build_cell(sum),
+            Term::OwnerIdAverage => Cell::Float(sum as f64 / non_null_count as f64),
+            Term::Average(id) => {
+                let scale = schema[id.index()].value_type.numeric_scale().unwrap_or(0);
+                Cell::Float(sum as f64 / (non_null_count as f64 * 10f64.powi(scale.into())))
+            }
+        })
+    }
+
+    fn evaluate_formula(&mut self, formula: &Formula) -> Result<Cell, TermError> {
+        let cell_type = formula.cell_type;
+        let cell = match formula.operation {
+            Operation::Literal(ref value) => Some(cell_type.convert_value(value)),
+            Operation::Filter { aggregate, filter_index } => {
+                Some(self.evaluate_filtered_term(aggregate, Some(filter_index))?)
+            }
+            Operation::OrderStatistic { attribute, rank, filter_index } => {
+                let source = (filter_index, Quantity::Histogram(attribute));
+                let Some(counts) = self.totals.histograms.get(&source) else {
+                    return Ok(Cell::Null);
+                };
+                let index =
+                    self.plan.keys.find_histogram(source).expect("the counts have a histogram");
+                let value =
+                    self.plan.keys.histograms[index].find_value(counts, rank).map_err(|range| {
+                        self.coarse_ranges.push((index, range));
+                        TermError::CoarseHistogram
+                    })?;
+                Some(cell_type.convert_value(&value))
+            }
+            Operation::Arithmetic(operator, left, right) => {
+                let (left, right) = (self.evaluate_term(left)?, self.evaluate_term(right)?);
+                apply_operator(operator, &left, &right, cell_type)
+            }
+            Operation::Cast(operand, ref range) => {
+                cast_cell(&self.evaluate_term(operand)?, cell_type).filter(|cell| {
+                    cell.to_decimal().is_none_or(|(stored, _)| range.contains(&stored))
+                })
+            }
+            Operation::Round(operand, digits) => {
+                round_cell(&self.evaluate_term(operand)?, digits.into(), cell_type)
+            }
+            Operation::Case(ref branches) => cast_cell(&self.select_branch(branches)?, cell_type),
+        };
+        cell.ok_or(TermError::Overflow)
+    }
+
+    fn select_branch(
+        &self,
+        branches: &[(Predicate<HavingColumn>, Term)],
+    ) -> Result<Cell, TermError> {
+        for (condition, result) in branches {
+            if self.evaluate_condition(condition)? {
+                return self.evaluate_term(*result);
+            }
+        }
+        Ok(Cell::Null)
+    }
+
+    /// Returns the record count of each aggregated value that `operation` reads.
+    fn list_record_counts(&self, operation: &Operation) -> Vec<u64> {
+        match *operation {
+            Operation::Filter { aggregate, filter_index } => {
+                vec![self.get_total(aggregate, Some(filter_index)).non_null_count]
+            }
+            Operation::OrderStatistic { attribute, filter_index, .. } => {
+                let counts =
+                    self.totals.histograms.get(&(filter_index, Quantity::Histogram(attribute)));
+                Vec::from_iter(counts.map(|counts| counts.values().sum()))
+            }
+            _ => (operation.list_operands().into_iter())
+                .filter(|term| !matches!(term, Term::Key(_) | Term::Constant { .. }))
+                .map(|term| self.count_records(term))
+                .collect(),
+        }
+    }
+
+    fn is_count(&self, term: Term) -> bool {
+        match term {
+            Term::Formula(index) => self.formulas[index].is_count,
+            _ => matches!(term, Term::CountRows | Term::Count(_)),
+        }
+    }
+
+    fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
+        let quantity = Quantity::for_term(term, self.plan.catalog.attributes());
+        self.totals.measures.get(&(filter_index, quantity)).copied().unwrap_or_default()
+    }
+}

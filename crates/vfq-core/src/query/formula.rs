@@ -1,0 +1,101 @@
+//! Values of a result group other than its keys and its plain aggregates.
+
+use std::ops::RangeInclusive;
+
+use super::{HavingColumn, Term};
+use crate::ids::AttributeId;
+use crate::predicate::Predicate;
+use crate::table::CellType;
+use crate::value::Value;
+
+/// One step of a computation. Its operands can be earlier formulas of the query, but no later ones.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Formula {
+    /// What is computed.
+    pub operation: Operation,
+    /// The type of the result.
+    pub cell_type: CellType,
+}
+
+/// What a [`Formula`] computes. A `filter_index` is an index into `Query::aggregate_filters`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the variants' descriptions name their fields")]
+pub enum Operation {
+    /// A stored value of the formula's type.
+    Literal(Value),
+    /// A count, sum or average `aggregate` over the rows that satisfy a filter.
+    Filter { aggregate: Term, filter_index: usize },
+    /// The value with `rank` among the non-NULL values of `attribute`.
+    OrderStatistic { attribute: AttributeId, rank: Rank, filter_index: Option<usize> },
+    /// An operator on two numbers.
+    Arithmetic(Operator, Term, Term),
+    /// A number in the formula's type. The stored integer of an exact type must be in the range.
+    Cast(Term, RangeInclusive<i128>),
+    /// A number rounded to this many fractional digits, with ties away from zero.
+    Round(Term, i8),
+    /// The result of the first branch whose condition holds, in the formula's type, or NULL.
+    Case(Vec<(Predicate<HavingColumn>, Term)>),
+}
+
+/// An operator on two numbers. Its result is NULL if either is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Operator {
+    /// `+`.
+    Add,
+    /// `-`.
+    Subtract,
+    /// `*`.
+    Multiply,
+    /// `/`, always in floating point.
+    Divide,
+    /// Half of the sum. An exact result is rounded toward zero.
+    Midpoint,
+}
+
+/// A position among sorted values.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    /// The first value at or below which this many of [`Rank::PARTS`] parts of the values are.
+    Quantile(u64),
+    /// The middle value, or the greater of the two middle values.
+    UpperMedian,
+}
+
+impl Operation {
+    /// Returns the terms whose values the operation reads.
+    pub fn list_operands(&self) -> Vec<Term> {
+        match self {
+            Self::Literal(_) | Self::Filter { .. } | Self::OrderStatistic { .. } => Vec::new(),
+            Self::Arithmetic(_, left, right) => vec![*left, *right],
+            Self::Cast(operand, _) | Self::Round(operand, _) => vec![*operand],
+            Self::Case(branches) => {
+                let tests = branches.iter().flat_map(|(condition, _)| condition.columns());
+                let results = branches.iter().map(|&(_, result)| result);
+                tests.flat_map(HavingColumn::terms).chain(results).collect()
+            }
+        }
+    }
+}
+
+impl Rank {
+    /// The denominator of a quantile.
+    pub const PARTS: u64 = 10u64.pow(18);
+    /// The least value.
+    pub const MIN: Self = Self::Quantile(0);
+    /// The middle value, or the smaller of the two middle values.
+    pub const LOWER_MEDIAN: Self = Self::Quantile(Self::PARTS / 2);
+    /// The greatest value.
+    pub const MAX: Self = Self::Quantile(Self::PARTS);
+
+    /// Returns the index of the position among `value_count` ascending values.
+    pub fn find_index(self, value_count: u64) -> u64 {
+        match self {
+            Self::Quantile(parts) => {
+                let count =
+                    (u128::from(value_count) * u128::from(parts)).div_ceil(Self::PARTS.into());
+                (count as u64).saturating_sub(1)
+            }
+            Self::UpperMedian => value_count / 2,
+        }
+    }
+}

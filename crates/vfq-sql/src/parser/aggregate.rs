@@ -1,0 +1,115 @@
+//! Resolves aggregates and their `FILTER` clauses.
+
+use rust_decimal::Decimal;
+use sqlparser::ast::{Expr, Function};
+use vfq_core::query::{Operation, Operator, Rank, Term};
+use vfq_core::table::CellType;
+
+use super::call::Call;
+use super::error::{Diagnostic, Translation};
+use super::formula::TERM_FORMS;
+use super::literal::Literal;
+use super::term::{GroupScope, intern_item};
+
+/// The most distinct `FILTER` conditions of a statement. Each needs a scan.
+const MAX_AGGREGATE_FILTERS: usize = 32;
+
+impl GroupScope<'_> {
+    pub fn resolve_aggregate(&self, function: &Function) -> Translation<Term> {
+        let Call { name, arguments, filter } = Call::parse(function)?;
+        let filter_index = filter.map(|condition| self.add_filter(condition)).transpose()?;
+        let select_rank = |column, rank| self.resolve_order_statistic(column, rank, filter_index);
+        let aggregate = match (name.as_str(), &arguments[..]) {
+            ("count", [] | [None]) => Term::CountRows,
+            ("count", [Some(argument)])
+                if Literal::parse(argument)?.is_some_and(|literal| literal != Literal::Null) =>
+            {
+                Term::CountRows
+            }
+            ("count", [Some(argument)]) => {
+                let column = self.names.resolve_column(argument, "a column or *", |_| true)?;
+                column.attribute().map_or(Term::CountRows, Term::Count)
+            }
+            ("sum" | "avg", [Some(argument)]) => {
+                match (self.names.resolve_numeric_column(argument)?.attribute(), name.as_str()) {
+                    (Some(id), "sum") => Term::Sum(id),
+                    (Some(id), _) => Term::Average(id),
+                    (None, "sum") => Term::OwnerIdSum,
+                    (None, _) => Term::OwnerIdAverage,
+                }
+            }
+            ("min", [Some(column)]) => return select_rank(column, Rank::MIN),
+            ("max", [Some(column)]) => return select_rank(column, Rank::MAX),
+            ("median", [Some(column)]) => return self.resolve_median(column, filter_index),
+            ("quantile_disc", [Some(column), Some(fraction)]) => {
+                return select_rank(column, self.parse_quantile(fraction)?);
+            }
+            _ => return Err(Diagnostic::unsupported(function, TERM_FORMS)),
+        };
+        filter_index.map_or(Ok(aggregate), |filter_index| {
+            self.add_formula(
+                Operation::Filter { aggregate, filter_index },
+                self.get_cell_type(aggregate),
+            )
+        })
+    }
+
+    /// Returns the index of `condition` among the aggregate filters.
+    fn add_filter(&self, condition: &Expr) -> Translation<usize> {
+        let filter = self.names.translate_filter(condition)?;
+        let index = intern_item(&mut self.query.borrow_mut().aggregate_filters, filter);
+        if index >= MAX_AGGREGATE_FILTERS {
+            let message = format!(
+                "a statement has at most {MAX_AGGREGATE_FILTERS} distinct FILTER conditions: group by CASE instead"
+            );
+            return Err(Diagnostic::at(condition, message));
+        }
+        Ok(index)
+    }
+
+    fn resolve_order_statistic(
+        &self,
+        syntax: &Expr,
+        rank: Rank,
+        filter_index: Option<usize>,
+    ) -> Translation<Term> {
+        let column = self.names.resolve_column(syntax, "a column", |_| true)?;
+        let attribute = (column.attribute())
+            .ok_or_else(|| Diagnostic::unsupported(syntax, "an attribute, not an owner column"))?;
+        let operation = Operation::OrderStatistic { attribute, rank, filter_index };
+        self.add_formula(operation, column.get_type(self.names.schema).into())
+    }
+
+    fn resolve_median(&self, column: &Expr, filter_index: Option<usize>) -> Translation<Term> {
+        let lower = self.resolve_order_statistic(column, Rank::LOWER_MEDIAN, filter_index)?;
+        let cell_type = match self.get_cell_type(lower) {
+            CellType::Text | CellType::Boolean => return Ok(lower),
+            CellType::Integer | CellType::Float => CellType::Float,
+            decimal @ CellType::Decimal { .. } => decimal,
+            CellType::Date => {
+                let message = format!(
+                    "the MEDIAN of dates can lie between two days: write QUANTILE_DISC({column}, 0.5)"
+                );
+                return Err(Diagnostic::at(column, message));
+            }
+        };
+        let upper = self.resolve_order_statistic(column, Rank::UpperMedian, filter_index)?;
+        self.add_formula(Operation::Arithmetic(Operator::Midpoint, lower, upper), cell_type)
+    }
+
+    fn parse_quantile(&self, syntax: &Expr) -> Translation<Rank> {
+        if let Some(Literal::Number(fraction)) =
+            self.names.parse_argument(syntax, CellType::Float)?
+            && (Decimal::ZERO..=Decimal::ONE).contains(&fraction)
+            && let parts = fraction * Decimal::from(Rank::PARTS)
+            && parts.is_integer()
+            && let Ok(parts) = parts.try_into()
+        {
+            return Ok(Rank::Quantile(parts));
+        }
+        Err(Diagnostic::unsupported(
+            syntax,
+            "a number from 0 to 1 with at most 18 fractional digits",
+        ))
+    }
+}

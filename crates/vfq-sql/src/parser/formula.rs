@@ -1,0 +1,219 @@
+//! Resolves operators and functions on aggregates, and gives them the types that DuckDB does.
+
+use sqlparser::ast::{
+    BinaryOperator, CaseWhen, CastKind, DataType, ExactNumberInfo, Expr, Function, UnaryOperator,
+};
+use vfq_core::predicate::Predicate;
+use vfq_core::query::{HavingColumn, Operation, Operator, Term};
+use vfq_core::table::CellType;
+use vfq_core::value::Value;
+
+use super::call::Call;
+use super::condition::{ConditionScope, Test, is_condition};
+use super::error::{Diagnostic, Translation};
+use super::group_expression::unify_types;
+use super::literal::Literal;
+use super::term::{GroupScope, build_constant};
+
+pub(super) const TERM_FORMS: &str = "a GROUP BY expression, COUNT, SUM, AVG, MIN, MAX, MEDIAN or \
+    QUANTILE_DISC, or +, -, *, /, CAST, ROUND, NULLIF, COALESCE or CASE on those";
+/// The most digits of a decimal.
+const MAX_PRECISION: u8 = 38;
+
+impl GroupScope<'_> {
+    pub fn resolve_literal(&self, syntax: &Expr, literal: &Literal) -> Translation<Term> {
+        match *literal {
+            Literal::Number(number) if syntax.to_string().contains(['e', 'E']) => {
+                self.add_formula(Operation::Cast(build_constant(number), 0..=0), CellType::Float)
+            }
+            Literal::Number(number) => Ok(build_constant(number)),
+            _ => {
+                let (value, cell_type) =
+                    literal.to_value().expect("only a number can be too large");
+                self.add_formula(Operation::Literal(value), cell_type)
+            }
+        }
+    }
+
+    /// Resolves `syntax`, which is neither a literal nor a key.
+    pub fn resolve_formula(&self, syntax: &Expr) -> Translation<Term> {
+        match syntax {
+            _ if is_condition(syntax) => {
+                let build_branch = |truth| {
+                    let result = self.resolve_literal(syntax, &Literal::Boolean(truth))?;
+                    Ok((self.translate_condition(syntax, truth)?, result))
+                };
+                self.add_case(syntax, [true, false].into_iter().map(build_branch))
+            }
+            Expr::Case { operand, conditions, else_result, .. } => {
+                let branches = conditions.iter().map(|CaseWhen { condition, result }| {
+                    Ok((
+                        self.translate_when(operand.as_deref(), condition)?,
+                        self.resolve_term(result)?,
+                    ))
+                });
+                let otherwise = else_result
+                    .iter()
+                    .map(|result| Ok((Predicate::TRUE, self.resolve_term(result)?)));
+                self.add_case(syntax, branches.chain(otherwise))
+            }
+            Expr::BinaryOp { left, op, right } => {
+                let operator = match op {
+                    BinaryOperator::Plus => Operator::Add,
+                    BinaryOperator::Minus => Operator::Subtract,
+                    BinaryOperator::Multiply => Operator::Multiply,
+                    BinaryOperator::Divide => Operator::Divide,
+                    _ => {
+                        return Err(Diagnostic::at(
+                            syntax,
+                            format!("the operator {op} is not supported"),
+                        ));
+                    }
+                };
+                self.add_arithmetic(
+                    syntax,
+                    operator,
+                    self.resolve_number(left)?,
+                    self.resolve_number(right)?,
+                )
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+                let factor = Term::Constant { unscaled: -1, scale: 0 };
+                self.add_arithmetic(syntax, Operator::Multiply, factor, self.resolve_number(expr)?)
+            }
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => self.resolve_cast(syntax, expr, data_type),
+            Expr::Function(function) => self.resolve_call(syntax, function),
+            _ => Err(Diagnostic::unsupported(syntax, TERM_FORMS)),
+        }
+    }
+
+    fn resolve_call(&self, syntax: &Expr, function: &Function) -> Translation<Term> {
+        let Call { name, arguments, filter } = Call::parse(function)?;
+        match (name.as_str(), &arguments[..], filter) {
+            ("round", [Some(number)], None) => self.resolve_round(number, None),
+            ("round", [Some(number), digits @ Some(_)], None) => {
+                self.resolve_round(number, *digits)
+            }
+            ("nullif", [Some(value), Some(other)], None) => {
+                let condition = self.translate_when(Some(value), other)?.complement();
+                self.add_case(syntax, [Ok((condition, self.resolve_term(value)?))])
+            }
+            ("coalesce", [_, ..], None) if arguments.iter().all(Option::is_some) => {
+                let branches = arguments.iter().flatten().map(|argument| {
+                    Ok((
+                        self.translate_test(argument, Test::IsNull, false)?,
+                        self.resolve_term(argument)?,
+                    ))
+                });
+                self.add_case(syntax, branches)
+            }
+            _ => self.resolve_aggregate(function),
+        }
+    }
+
+    fn resolve_round(&self, number: &Expr, digits: Option<&Expr>) -> Translation<Term> {
+        let parse_digits = |syntax| match Literal::parse(syntax)? {
+            Some(Literal::Number(digits))
+                if digits.scale() == 0 && digits.abs() <= MAX_PRECISION.into() =>
+            {
+                Ok(digits.mantissa() as i8)
+            }
+            _ => Err(Diagnostic::unsupported(
+                syntax,
+                &format!("a whole number within ±{MAX_PRECISION}"),
+            )),
+        };
+        let (operand, digits) = (self.resolve_number(number)?, digits.map_or(Ok(0), parse_digits)?);
+        let cell_type = match self.get_cell_type(operand) {
+            CellType::Decimal { scale } => {
+                CellType::Decimal { scale: scale.min(digits.max(0) as u8) }
+            }
+            other => other,
+        };
+        self.add_formula(Operation::Round(operand, digits), cell_type)
+    }
+
+    fn resolve_cast(
+        &self,
+        syntax: &Expr,
+        operand: &Expr,
+        data_type: &DataType,
+    ) -> Translation<Term> {
+        let (cell_type, max) = parse_number_type(data_type).ok_or_else(|| {
+            Diagnostic::unsupported(
+                syntax,
+                "a cast to DOUBLE, DECIMAL(precision, scale), INTEGER or BIGINT",
+            )
+        })?;
+        // The cast fixes the type of a placeholder, which a description needs.
+        let operand = match self.names.parse_argument(operand, cell_type)? {
+            Some(Literal::Number(number)) => build_constant(number),
+            _ => self.resolve_number(operand)?,
+        };
+        let min = -max - i128::from(cell_type == CellType::Integer);
+        self.add_formula(Operation::Cast(operand, min..=max), cell_type)
+    }
+
+    fn add_arithmetic(
+        &self,
+        syntax: &Expr,
+        operator: Operator,
+        left: Term,
+        right: Term,
+    ) -> Translation<Term> {
+        let types = [left, right].map(|operand| self.get_cell_type(operand));
+        let cell_type = match (operator, unify_types(syntax, types.into_iter())?) {
+            (Operator::Divide, _) => CellType::Float,
+            (Operator::Multiply, CellType::Decimal { .. }) => CellType::Decimal {
+                scale: types.into_iter().filter_map(CellType::exact_scale).sum(),
+            },
+            (_, common) => common,
+        };
+        if cell_type.exact_scale() > Some(MAX_PRECISION) {
+            return Err(Diagnostic::at(
+                syntax,
+                format!("the product has more than {MAX_PRECISION} fractional digits"),
+            ));
+        }
+        self.add_formula(Operation::Arithmetic(operator, left, right), cell_type)
+    }
+
+    fn add_case(
+        &self,
+        syntax: &Expr,
+        branches: impl IntoIterator<Item = Translation<(Predicate<HavingColumn>, Term)>>,
+    ) -> Translation<Term> {
+        let branches = branches.into_iter().collect::<Translation<Vec<_>>>()?;
+        let is_null = |term| matches!(term, Term::Formula(index) if self.query.borrow().formulas[index].operation == Operation::Literal(Value::Null));
+        let typed = branches.iter().map(|&(_, result)| result).filter(|&result| !is_null(result));
+        let cell_type = unify_types(syntax, typed.map(|result| self.get_cell_type(result)))?;
+        self.add_formula(Operation::Case(branches), cell_type)
+    }
+}
+
+/// Returns the type of a cast to `data_type`, and its greatest stored integer.
+fn parse_number_type(data_type: &DataType) -> Option<(CellType, i128)> {
+    use DataType::{BigInt, Decimal, Double, DoublePrecision, Float8, Int, Integer, Numeric};
+    let (precision, scale) = match *data_type {
+        Double(ExactNumberInfo::None) | DoublePrecision | Float8 => {
+            return Some((CellType::Float, 0));
+        }
+        Int(None) | Integer(None) => return Some((CellType::Integer, i32::MAX.into())),
+        BigInt(None) => return Some((CellType::Integer, i64::MAX.into())),
+        Decimal(digits) | Numeric(digits) => match digits {
+            ExactNumberInfo::None => (18, 3),
+            ExactNumberInfo::Precision(precision) => (precision, 0),
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => {
+                (precision, scale.try_into().ok()?)
+            }
+        },
+        _ => return None,
+    };
+    let is_valid = (u64::from(scale).max(1)..=MAX_PRECISION.into()).contains(&precision);
+    is_valid.then(|| (CellType::Decimal { scale }, 10i128.pow(precision as u32) - 1))
+}

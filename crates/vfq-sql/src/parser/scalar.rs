@@ -1,0 +1,318 @@
+//! Resolves columns and functions of one column.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use rust_decimal::Decimal;
+use sqlparser::ast::{
+    BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, Function, Ident,
+};
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::query::{
+    DatePart, GroupExpression, OwnerLiteral, QueryColumn, Scalar, ScalarFunction,
+};
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::table::CellType;
+
+use super::call::Call;
+use super::clauses::is_table_name;
+use super::date::{DATE_PART_NAMES, find_date_part};
+use super::description::ParameterTypes;
+use super::error::{Diagnostic, Translation};
+use super::literal::{Literal, scale_number};
+use super::spelling::LiteralRules;
+use super::suggestion::describe_unknown_column;
+
+const SCALAR_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), EXTRACT(field FROM \
+    date) or FLOOR(column / width) * width; a condition on an aggregate belongs in HAVING";
+
+/// The name of an output.
+pub(super) struct Alias {
+    pub name: String,
+    pub output_index: usize,
+    /// The output, if it is a function of one row.
+    pub expression: Option<GroupExpression>,
+}
+
+/// The names that a statement can use.
+pub(super) struct Scope<'a> {
+    pub schema: &'a [Attribute],
+    pub table_name: &'a str,
+    /// Whether the statement defines a view.
+    pub is_view: bool,
+    /// The aliases of the outputs resolved so far.
+    pub aliases: Vec<Alias>,
+    /// The number of tests so far of a function that is not monotonic.
+    pub recurring_field_tests: Cell<usize>,
+    /// The announced attributes whose names were resolved so far.
+    pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
+    /// What literals mean.
+    pub literal_rules: LiteralRules,
+    /// The literals that were compared with owner columns so far.
+    pub owner_literals: RefCell<BTreeSet<OwnerLiteral>>,
+    /// Present only while a statement with placeholders is described.
+    pub parameter_types: Option<&'a ParameterTypes>,
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(schema: &'a [Attribute]) -> Self {
+        Self {
+            schema,
+            table_name: "",
+            is_view: false,
+            aliases: Vec::new(),
+            recurring_field_tests: Cell::default(),
+            announced_attributes: RefCell::default(),
+            literal_rules: LiteralRules::Normalized,
+            owner_literals: RefCell::default(),
+            parameter_types: None,
+        }
+    }
+
+    /// Resolves `syntax`. A column takes precedence over an alias with its name.
+    pub fn resolve_scalar(&self, syntax: &Expr) -> Translation<Scalar> {
+        let reject_form = || Diagnostic::unsupported(syntax, SCALAR_FORMS).outside_rows();
+        match syntax {
+            Expr::Nested(inner) => self.resolve_scalar(inner),
+            Expr::Identifier(name) => self.resolve_name(name).or_else(|error| {
+                let output = self.find_alias(syntax).ok_or(error)?;
+                output.and_then(GroupExpression::as_scalar).ok_or_else(reject_form)
+            }),
+            Expr::CompoundIdentifier(parts)
+                if let [table @ .., name] = &parts[..]
+                    && is_table_name(table, self.table_name) =>
+            {
+                self.resolve_name(name)
+            }
+            Expr::Function(function) => self.resolve_function(function)?.ok_or_else(reject_form),
+            Expr::Extract { field, syntax: _, expr } => {
+                let part = find_date_part(field.to_string().trim_matches('\''));
+                self.resolve_field(
+                    part.ok_or_else(|| Diagnostic::unsupported(syntax, DATE_PART_NAMES))?,
+                    expr,
+                )
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => self
+                .resolve_bucket(left, right)?
+                .or(self.resolve_bucket(right, left)?)
+                .ok_or_else(reject_form),
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: DataType::Date,
+                format: None,
+            } => {
+                let is_date = |scalar: &Scalar| scalar.get_cell_type(self.schema) == CellType::Date;
+                Some(self.resolve_scalar(expr)?).filter(is_date).ok_or_else(reject_form)
+            }
+            Expr::Subquery(_) | Expr::Exists { .. } => {
+                Err(Diagnostic::at(syntax, "a subquery is not supported"))
+            }
+            _ => Err(reject_form()),
+        }
+    }
+
+    /// Returns the [`Alias::expression`] of the last output whose alias is `syntax`.
+    pub fn find_alias(&self, syntax: &Expr) -> Option<Option<&GroupExpression>> {
+        self.list_aliases(syntax).next().map(|alias| alias.expression.as_ref())
+    }
+
+    /// Iterates over the aliases that `syntax` names, last first.
+    pub fn list_aliases(&self, syntax: &Expr) -> impl Iterator<Item = &Alias> {
+        self.aliases.iter().rev().filter(move |alias| {
+            matches!(strip_parentheses(syntax), Expr::Identifier(name) if alias.name.eq_ignore_ascii_case(&name.value))
+        })
+    }
+
+    fn resolve_name(&self, identifier: &Ident) -> Translation<Scalar> {
+        let name = identifier.value.to_ascii_lowercase();
+        if let Some(column) = QueryColumn::find(self.schema, &name) {
+            let announced = column.attribute().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+            self.announced_attributes.borrow_mut().extend(announced);
+            return Ok(Scalar::new(column, Level::Exact));
+        }
+        Err(Diagnostic::with_span(identifier.span, describe_unknown_column(&name, self.schema)))
+    }
+
+    /// Resolves `syntax` as a column of a type that `accepts`, which `expected` describes.
+    pub fn resolve_column(
+        &self,
+        syntax: &Expr,
+        expected: &str,
+        accepts: fn(&ValueType) -> bool,
+    ) -> Translation<QueryColumn> {
+        match self.resolve_scalar(syntax) {
+            Err(error) if !error.is_outside_rows => Err(error),
+            Err(_) if matches!(strip_parentheses(syntax), Expr::Case { .. }) => {
+                Err(Diagnostic::unsupported(
+                    syntax,
+                    &format!(
+                        "{expected}; select an aggregate's rows with FILTER (WHERE condition)"
+                    ),
+                ))
+            }
+            Ok(Scalar { column, function: ScalarFunction::IDENTITY })
+                if accepts(column.get_type(self.schema)) =>
+            {
+                Ok(column)
+            }
+            _ => Err(Diagnostic::unsupported(syntax, expected)),
+        }
+    }
+
+    pub fn resolve_numeric_column(&self, syntax: &Expr) -> Translation<QueryColumn> {
+        self.resolve_column(syntax, "an integer or decimal column", |value_type| {
+            value_type.numeric_scale().is_some()
+        })
+    }
+
+    /// Returns `None` if `function` is not a function of one column.
+    fn resolve_function(&self, function: &Function) -> Translation<Option<Scalar>> {
+        let Call { name, arguments, filter: None } = Call::parse(function)? else {
+            return Ok(None);
+        };
+        let scalar = match (name.as_str(), &arguments[..]) {
+            ("left", [Some(text), Some(length)]) => self.resolve_prefix(text, length),
+            ("date_trunc", [Some(unit), Some(date)]) => self.resolve_period(unit, date),
+            ("date_part", [Some(name), Some(date)]) => {
+                let part = self.parse_date_part(name)?;
+                self.resolve_field(
+                    part.ok_or_else(|| Diagnostic::unsupported(*name, DATE_PART_NAMES))?,
+                    date,
+                )
+            }
+            (name, [Some(date)]) if let Some(part) = find_date_part(name) => {
+                self.resolve_field(part, date)
+            }
+            ("log_bucket", [Some(number), Some(start)]) if self.is_view => {
+                self.resolve_logarithmic_bucket(number, start)
+            }
+            _ => return Ok(None),
+        };
+        scalar.map(Some)
+    }
+
+    /// Parses a function's literal argument. In a description, a placeholder gets `cell_type` and
+    /// stands for an argument that is always valid.
+    pub fn parse_argument(
+        &self,
+        syntax: &Expr,
+        cell_type: CellType,
+    ) -> Translation<Option<Literal>> {
+        if !self.parameter_types.is_some_and(|types| types.record_type(syntax, cell_type)) {
+            return Literal::parse(syntax);
+        }
+        Ok(Some(match cell_type {
+            CellType::Text => Literal::Text("day".to_owned()),
+            _ => Literal::Number(Decimal::ONE),
+        }))
+    }
+
+    fn resolve_prefix(&self, text: &Expr, length_syntax: &Expr) -> Translation<Scalar> {
+        let column = self.resolve_column(text, "a code or category column", ValueType::is_text)?;
+        let length = match self.parse_argument(length_syntax, CellType::Integer)? {
+            Some(Literal::Number(length)) if length.is_integer() && length >= Decimal::ONE => {
+                length.try_into().unwrap_or(u8::MAX)
+            }
+            _ => return Err(Diagnostic::unsupported(length_syntax, "a positive whole number")),
+        };
+        Ok(Scalar::new(column, Level::Prefix(length)))
+    }
+
+    fn resolve_period(&self, unit: &Expr, date: &Expr) -> Translation<Scalar> {
+        let function = match self.parse_date_part(unit)? {
+            Some(DatePart::Year) => ScalarFunction::Truncate(Level::Year),
+            Some(DatePart::Quarter) => ScalarFunction::Truncate(Level::Quarter),
+            Some(DatePart::Month) => ScalarFunction::Truncate(Level::Month),
+            Some(DatePart::IsoWeek) => ScalarFunction::TruncateToWeek,
+            Some(DatePart::Day) => ScalarFunction::IDENTITY,
+            _ => {
+                return Err(Diagnostic::unsupported(
+                    unit,
+                    "'year', 'quarter', 'month', 'week' or 'day'",
+                ));
+            }
+        };
+        Ok(Scalar { column: self.resolve_date_column(date)?, function })
+    }
+
+    fn resolve_field(&self, part: DatePart, date: &Expr) -> Translation<Scalar> {
+        Ok(Scalar {
+            column: self.resolve_date_column(date)?,
+            function: ScalarFunction::Extract(part),
+        })
+    }
+
+    fn resolve_date_column(&self, syntax: &Expr) -> Translation<QueryColumn> {
+        self.resolve_column(syntax, "a date column", |value_type| *value_type == ValueType::Date)
+    }
+
+    fn parse_date_part(&self, syntax: &Expr) -> Translation<Option<DatePart>> {
+        let Some(Literal::Text(name)) = self.parse_argument(syntax, CellType::Text)? else {
+            return Ok(None);
+        };
+        Ok(find_date_part(&name))
+    }
+
+    fn resolve_logarithmic_bucket(&self, number: &Expr, start: &Expr) -> Translation<Scalar> {
+        let column = self.resolve_numeric_column(number)?;
+        let value_type = column.get_type(self.schema);
+        if let Literal::Number(start) = Literal::require(start)?
+            && let stored_start = scale_number(start, value_type.numeric_scale().unwrap_or(0))
+            && stored_start.is_integer()
+            && let Ok(level) = stored_start.try_into().map(Level::Logarithmic)
+            && level.is_valid_for(value_type)
+        {
+            return Ok(Scalar::new(column, level));
+        }
+        Err(Diagnostic::unsupported(start, "a positive value of the column's type"))
+    }
+
+    /// Resolves `floor * factor`, or returns `None` unless it is `FLOOR(column / factor) * factor`.
+    fn resolve_bucket(&self, floor: &Expr, factor: &Expr) -> Translation<Option<Scalar>> {
+        let Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } =
+            strip_parentheses(floor)
+        else {
+            return Ok(None);
+        };
+        let Expr::BinaryOp { left, op: BinaryOperator::Divide, right } = strip_parentheses(expr)
+        else {
+            return Ok(None);
+        };
+        let parse_width = |syntax| self.parse_argument(syntax, CellType::Decimal { scale: 0 });
+        let width = match (parse_width(right)?, parse_width(factor)?) {
+            (Some(Literal::Number(divisor)), Some(Literal::Number(factor)))
+                if divisor == factor =>
+            {
+                divisor
+            }
+            _ => return Ok(None),
+        };
+        let column = self.resolve_numeric_column(left)?;
+        let value_type = column.get_type(self.schema);
+        let stored_width = scale_number(width, value_type.numeric_scale().unwrap_or(0));
+        let level = match stored_width.try_into() {
+            Ok(1) => Level::Exact,
+            stored_width => Level::Bucket(stored_width.unwrap_or(0)),
+        };
+        if !stored_width.is_integer() || !level.is_valid_for(value_type) {
+            let unit = value_type.format_value(&1.into());
+            return Err(Diagnostic::at(
+                factor,
+                format!(
+                    "width {width} is not a positive multiple of {unit} within the range of numbers"
+                ),
+            ));
+        }
+        Ok(Some(Scalar::new(column, level)))
+    }
+}
+
+pub(super) fn strip_parentheses(mut syntax: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = syntax {
+        syntax = inner;
+    }
+    syntax
+}

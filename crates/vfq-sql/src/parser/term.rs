@@ -1,0 +1,251 @@
+//! Resolves the expressions that have a value for each group, and conditions on them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeSet, HashMap};
+
+use rust_decimal::Decimal;
+use sqlparser::ast::Expr;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::query::{
+    Formula, GroupExpression, HavingColumn, Operation, Query, QueryColumn, Scalar, ScalarFunction,
+    Term,
+};
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_core::table::CellType;
+use vfq_core::value::Value;
+
+use super::condition::{ConditionScope, Test};
+use super::error::{Diagnostic, Translation};
+use super::group_expression::unify_types;
+use super::literal::{Literal, Position};
+use super::scalar::{Scope, strip_parentheses};
+use super::value_test::{Subject, select_nulls, select_orderings};
+
+/// The deepest nesting of operators and calls around an aggregate.
+const MAX_TERM_DEPTH: usize = 64;
+/// The most formulas of a statement. Each is evaluated in every group.
+const MAX_FORMULAS: usize = 1_000;
+
+/// The names that the outputs and the clauses after `GROUP BY` can use.
+pub(super) struct GroupScope<'a> {
+    pub names: &'a Scope<'a>,
+    /// Has the outputs, groups, aggregate filters and formulas that were resolved so far.
+    pub query: RefCell<Query>,
+    /// The term of each syntax node, by address. `IN` and `BETWEEN` resolve their subject repeatedly.
+    terms: RefCell<HashMap<*const Expr, Term>>,
+    depth: Cell<usize>,
+}
+
+impl<'a> GroupScope<'a> {
+    pub fn new(names: &'a Scope<'a>, groups: Vec<GroupExpression>) -> Self {
+        let query = Query { groups, ..Query::default() }.into();
+        Self { names, query, terms: RefCell::default(), depth: Cell::default() }
+    }
+
+    /// Resolves `syntax`, where only a grouped column takes precedence over an alias.
+    pub fn resolve_term(&self, syntax: &Expr) -> Translation<Term> {
+        let syntax = strip_parentheses(syntax);
+        if let Some(&term) = self.terms.borrow().get(&std::ptr::from_ref(syntax)) {
+            return Ok(term);
+        } else if self.depth.get() == MAX_TERM_DEPTH {
+            return Err(Diagnostic::new(format!(
+                "an expression has more than {MAX_TERM_DEPTH} levels"
+            )));
+        }
+        self.depth.update(|depth| depth + 1);
+        let result =
+            self.resolve_new_term(syntax).or_else(|error| self.find_alias(syntax).ok_or(error));
+        self.depth.update(|depth| depth - 1);
+        result.inspect(|&term| self.terms.borrow_mut().extend([(std::ptr::from_ref(syntax), term)]))
+    }
+
+    /// Returns the term of the last resolved output whose alias is `syntax`.
+    pub fn find_alias(&self, syntax: &Expr) -> Option<Term> {
+        let mut aliases = self.names.list_aliases(syntax);
+        aliases.find_map(|alias| Some(self.query.borrow().outputs.get(alias.output_index)?.term))
+    }
+
+    /// Returns the term of the formula, which is added unless the query has it.
+    pub fn add_formula(&self, operation: Operation, cell_type: CellType) -> Translation<Term> {
+        match intern_item(&mut self.query.borrow_mut().formulas, Formula { operation, cell_type }) {
+            MAX_FORMULAS.. => Err(Diagnostic::new(format!(
+                "the statement computes more than {MAX_FORMULAS} values for each group"
+            ))),
+            index => Ok(Term::Formula(index)),
+        }
+    }
+
+    pub fn get_cell_type(&self, term: Term) -> CellType {
+        self.query.borrow().get_cell_type(term, self.names.schema)
+    }
+
+    /// Resolves `syntax`, which must be a number.
+    pub fn resolve_number(&self, syntax: &Expr) -> Translation<Term> {
+        let term =
+            Some(self.resolve_term(syntax)?).filter(|&term| self.get_cell_type(term).is_number());
+        term.ok_or_else(|| Diagnostic::unsupported(syntax, "a number"))
+    }
+
+    fn resolve_new_term(&self, syntax: &Expr) -> Translation<Term> {
+        if let Some(literal) = Literal::parse(syntax)? {
+            return self.resolve_literal(syntax, &literal);
+        }
+        match self.names.resolve_group_expression(syntax) {
+            Ok(expression) if let Some(key) = self.find_key(&expression) => Ok(key),
+            Ok(expression)
+                if expression.as_scalar().is_some() || matches!(syntax, Expr::Identifier(_)) =>
+            {
+                let advice = "must be in GROUP BY or inside an aggregate";
+                Err(Diagnostic::at(
+                    syntax,
+                    format!("row selection is not supported: `{syntax}` {advice}"),
+                ))
+            }
+            Err(error) if !error.is_outside_rows => Err(error),
+            _ => self.resolve_formula(syntax),
+        }
+    }
+
+    /// A function of a grouped column becomes a key at its first use, which divides no group.
+    pub fn find_key(&self, expression: &GroupExpression) -> Option<Term> {
+        let groups = &mut self.query.borrow_mut().groups;
+        let is_determined = groups.contains(expression)
+            || expression.as_scalar().is_some_and(|scalar| {
+                groups.contains(&GroupExpression::Scalar(Scalar::new(scalar.column, Level::Exact)))
+            });
+        is_determined.then(|| Term::Key(intern_item(groups, expression.clone())))
+    }
+
+    /// Returns the scalar whose results `term` has: a key, or the column of an order statistic.
+    fn find_scalar(&self, term: Term) -> Option<Scalar> {
+        let query = self.query.borrow();
+        match term {
+            Term::Key(index) => query.groups[index].as_scalar(),
+            Term::Formula(index)
+                if let Operation::OrderStatistic { attribute, .. } =
+                    query.formulas[index].operation =>
+            {
+                Some(Scalar::new(QueryColumn::Attribute(attribute), Level::Exact))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns a column type that has the values of `term`, unless they are numbers.
+    fn find_value_type(&self, term: Term) -> Option<ValueType> {
+        match (self.get_cell_type(term), term) {
+            (CellType::Text, Term::Key(index)) => {
+                let results = list_results(&self.query.borrow().groups[index], self.names.schema);
+                let list_texts = |results: BTreeSet<Value>| {
+                    results.iter().filter_map(Value::as_text).map(Into::into).collect()
+                };
+                Some(ValueType::Category { values: results.map(list_texts) })
+            }
+            (CellType::Text, _) => Some(ValueType::Category { values: None }),
+            (CellType::Date, _) => Some(ValueType::Date),
+            (CellType::Boolean, _) => Some(ValueType::Boolean),
+            _ => None,
+        }
+    }
+
+    /// Translates a test of a number, or a comparison of two terms.
+    fn compare_terms(
+        &self,
+        subject: &Expr,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<HavingColumn>> {
+        let left = self.resolve_term(subject)?;
+        let (right, signs) = match test {
+            Test::IsNull => (left, select_nulls(truth)),
+            Test::Compare(orderings, other) => {
+                let right = match Literal::parse(other)? {
+                    Some(Literal::Null) => return Ok(Predicate::FALSE),
+                    Some(Literal::Number(number)) => build_constant(number),
+                    _ => self.resolve_term(other)?,
+                };
+                unify_types(other, [left, right].into_iter().map(|term| self.get_cell_type(term)))?;
+                (
+                    right,
+                    select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),
+                )
+            }
+            Test::Like(..) | Test::IsTrue => {
+                return Err(Diagnostic::unsupported(subject, "a comparison"));
+            }
+        };
+        Ok(Predicate::in_set(HavingColumn::Difference(left, right), signs))
+    }
+}
+
+/// `HAVING`, and conditions on aggregates within an expression.
+impl ConditionScope for GroupScope<'_> {
+    type Column = HavingColumn;
+
+    fn names(&self) -> &Scope<'_> {
+        self.names
+    }
+
+    fn translate_test(
+        &self,
+        syntax: &Expr,
+        test: Test,
+        truth: bool,
+    ) -> Translation<Predicate<HavingColumn>> {
+        let find_type = |operand: &Expr| Ok(self.get_cell_type(self.resolve_term(operand)?));
+        if self.names.record_placeholder_test(syntax, test, find_type)? {
+            return Ok(Predicate::TRUE);
+        } else if let Test::Compare(_, other) = test
+            && Literal::parse(other)?.is_none()
+        {
+            return self.compare_terms(syntax, test, truth);
+        }
+        let term = self.resolve_term(syntax)?;
+        let scalar = self.find_scalar(term);
+        let value_type = scalar.is_none().then(|| self.find_value_type(term)).flatten();
+        let subject = match (scalar, &value_type) {
+            (Some(scalar), _) => Subject::new(syntax, scalar, self.names.schema),
+            (None, Some(argument_type)) => Subject {
+                syntax,
+                argument_type,
+                function: ScalarFunction::IDENTITY,
+                owner_column: None,
+            },
+            (None, None) => return self.compare_terms(syntax, test, truth),
+        };
+        Ok(Predicate::in_set(
+            HavingColumn::Value(term),
+            subject.select_results(test, truth, self.names)?,
+        ))
+    }
+}
+
+pub(super) fn build_constant(number: Decimal) -> Term {
+    Term::Constant { unscaled: number.mantissa(), scale: number.scale() as u8 }
+}
+
+/// Returns the index of `item` in `items`, to which it is appended if it is new.
+pub(super) fn intern_item<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+    items.iter().position(|other| *other == item).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
+    })
+}
+
+/// Returns every result that `expression` can have, if they are constants or listed values.
+fn list_results(expression: &GroupExpression, schema: &[Attribute]) -> Option<BTreeSet<Value>> {
+    match expression {
+        GroupExpression::Constant(value, _) => Some([value.clone()].into()),
+        GroupExpression::Scalar(Scalar { column, function }) => {
+            let ValueType::Category { values: Some(values) } = column.get_type(schema) else {
+                return None;
+            };
+            Some(values.iter().map(|value| function.evaluate(&value.as_str().into())).collect())
+        }
+        GroupExpression::Case(branches, _) => {
+            let results = branches.iter().map(|(_, result)| list_results(result, schema));
+            Some(results.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Results from row scans: what they depend on, what masks them, and what a plan cannot change.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT};
+use vfq_core::plan::{
+    BoundRowScan, Evaluation, EvaluationError, MAX_HISTOGRAM_BOUNDARIES, Plan, PlanError,
+    Resolution, bind_plan,
+};
+use vfq_core::row_scan::Cells;
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::scan::{GroupKey, GroupTotals};
+
+use crate::network::Network;
+
+/// One owner and its rows.
+struct Owner {
+    network: Network,
+    rows: RowBatch,
+}
+
+impl Owner {
+    /// Each row has an age and an amount in cents.
+    fn new(rows: impl IntoIterator<Item = (i64, i64)>) -> Self {
+        let (ages, amounts): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        let row_count = ages.len();
+        let columns = [(AGE, Column::Integers(ages)), (DISPENSE_AMOUNT, Column::Integers(amounts))];
+        Self { network: Network::new(1), rows: RowBatch { row_count, columns: columns.into() } }
+    }
+
+    fn evaluate_plan(&self, sql: &str, plan: &Plan) -> Result<Evaluation, EvaluationError> {
+        let bound =
+            bind_plan(&self.network.parse_query(sql), plan, self.network.registry.state()).unwrap();
+        let compute_totals = |BoundRowScan { scan, .. }: &BoundRowScan| -> GroupTotals {
+            scan.validate(self.network.schema()).unwrap();
+            let mut cells = Cells::new();
+            scan.add_rows(&self.rows, &mut cells);
+            cells
+                .into_iter()
+                .map(|(values, cell)| (GroupKey { partition: 0, values }, cell))
+                .collect()
+        };
+        bound.evaluate(&Vec::from_iter(bound.row_scans.iter().map(compute_totals)))
+    }
+
+    /// Refines `plan` until it has a result. Returns that and the number of plans tried.
+    fn search_result(&self, sql: &str, mut plan: Plan) -> (Evaluation, usize) {
+        for plan_count in 1..20 {
+            match self.evaluate_plan(sql, &plan) {
+                Err(EvaluationError::NeedsRefinement(refined)) => plan = refined,
+                result => return (result.unwrap(), plan_count),
+            }
+        }
+        panic!("the search for the result of {sql} does not end");
+    }
+
+    fn evaluate(&self, sql: &str) -> Evaluation {
+        self.search_result(sql, Plan::OnDemand).0
+    }
+}
+
+fn format_rows(evaluation: &Evaluation) -> Vec<String> {
+    let rows = evaluation.table.rows.iter();
+    rows.map(|row| Vec::from_iter(row.cells.iter().map(ToString::to_string)).join(" ")).collect()
+}
+
+#[test]
+fn no_resolution_changes_an_order_statistic() {
+    let sql = "SELECT MIN(dispense_amount) * 100, QUANTILE_DISC(dispense_amount, 0.3) * 100, \
+               MAX(dispense_amount) * 100 FROM records";
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..200 {
+        let center = rng.random_range(-1..=1) * 99_999_990;
+        let mut amounts: Vec<i64> = (0..10).map(|_| center + rng.random_range(-10..=10)).collect();
+        let owner = Owner::new(amounts.iter().map(|&amount| (0, amount)));
+        let boundaries =
+            (center - 15..center + 15).chain([i64::MIN, i64::MAX]).filter(|_| rng.random_bool(0.8));
+        let plan = Plan::Refined(vec![Resolution::Ranges(boundaries.collect())]);
+        amounts.sort();
+        let expected = format!("{}.00 {}.00 {}.00", amounts[0], amounts[2], amounts[9]);
+        assert_eq!(format_rows(&owner.search_result(sql, plan).0), [expected]);
+    }
+}
+
+#[test]
+fn rejects_resolutions_that_do_not_match_the_histograms() {
+    let network = Network::new(1);
+    let query = network.parse_query("SELECT MIN(days_supply), MAX(days_supply) FROM records");
+    let too_fine = Resolution::Ranges((0..=MAX_HISTOGRAM_BOUNDARIES as i64).collect());
+    for resolutions in [vec![], vec![Resolution::Exact; 2], vec![too_fine]] {
+        let result = bind_plan(&query, &Plan::Refined(resolutions), network.registry.state());
+        assert_eq!(result.unwrap_err(), PlanError::InvalidResolutions);
+    }
+}
+
+#[test]
+fn finds_a_median_among_many_distinct_values_with_few_cells() {
+    let owner = Owner::new((0..100_000).map(|index| (index % 91, index * 7)));
+    let (evaluation, plan_count) =
+        owner.search_result("SELECT MEDIAN(dispense_amount) FROM records", Plan::OnDemand);
+    assert_eq!(format_rows(&evaluation), ["3499.96"]);
+    assert!(plan_count <= 5 && evaluation.cell_indexes[0].len() < 200);
+    assert_eq!(owner.search_result("SELECT MEDIAN(age) FROM records", Plan::OnDemand).1, 1);
+}
+
+#[test]
+fn a_derived_cell_has_the_least_record_count_of_its_operands() {
+    let owner = Owner::new((0..100).map(|age| (age, age)));
+    for (output, expected) in [
+        ("100.0 * COUNT(*) FILTER (WHERE age < 3) / COUNT(*)", 3),
+        ("COUNT(*) FILTER (WHERE age > 105) / COUNT(*)", 100),
+        ("COALESCE(SUM(age) FILTER (WHERE age > 105), 0)", 0),
+        ("MIN(dispense_amount) FILTER (WHERE age < 4)", 4),
+        ("ROUND(MEDIAN(age) FILTER (WHERE age < 5))::INTEGER", 5),
+        ("MAX(age) - MIN(age)", 100),
+        ("COUNT(*) - COUNT(*) FILTER (WHERE age > 1)", 2),
+        ("COUNT(*) - COUNT(*) FILTER (WHERE age > 50) - COUNT(*) FILTER (WHERE age < 50)", 1),
+        ("CASE WHEN COUNT(*) FILTER (WHERE age = 7) = 1 THEN 'one' END", 1),
+    ] {
+        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table;
+        assert_eq!(table.rows[0].record_counts, [expected], "{output}");
+    }
+}
+
+#[test]
+fn a_returned_row_depends_on_its_groups_in_every_scan() {
+    let owner = Owner::new([(10, 1), (30, 1), (70, 1), (80, 100), (90, 10_000)]);
+    let evaluation = owner.evaluate(
+        "SELECT CASE WHEN age < 18 THEN 'a' WHEN age < 65 THEN 'b' ELSE 'a' END, MAX(dispense_amount), \
+         COUNT(*) FILTER (WHERE age > 20) FROM records GROUP BY 1 ORDER BY COUNT(*) DESC LIMIT 1",
+    );
+    assert_eq!(format_rows(&evaluation), ["a 100.00 3"]);
+    let (returned, other) = (Some(0), None);
+    let expected: [&[_]; 3] = [
+        &[returned, returned, other, returned, returned],
+        &[returned, returned, other],
+        &[returned, other],
+    ];
+    assert_eq!(evaluation.cell_indexes, expected);
+    let expected: [&[_]; 3] = [&[None, None, None, None, Some(1)], &[], &[]];
+    assert_eq!(evaluation.extreme_indexes, expected);
+}
+
+#[test]
+fn reports_an_overflow_only_if_the_value_is_used() {
+    let owner = Owner::new([(1, 0)]);
+    let quotient = "(COUNT(*) / SUM(dispense_amount))::INTEGER";
+    for output in [
+        quotient,
+        "(COUNT(*) * 100)::DECIMAL(3, 1)",
+        "COUNT(*) * 1e20::DECIMAL(38) * 1e20::DECIMAL(38)",
+    ] {
+        let result = owner.evaluate_plan(&format!("SELECT {output} FROM records"), &Plan::OnDemand);
+        assert_eq!(result.unwrap_err(), EvaluationError::Overflow, "{output}");
+    }
+    let guarded = format!(
+        "SELECT CASE WHEN SUM(dispense_amount) <> 0 THEN {quotient} END FROM records HAVING COUNT(*) = 1 OR {quotient} > 0"
+    );
+    assert_eq!(format_rows(&owner.evaluate(&guarded)), ["NULL"]);
+}
