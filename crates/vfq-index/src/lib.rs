@@ -26,6 +26,8 @@ const MAX_SEGMENT_ROWS: u64 = 1 << 23;
 const MAX_TAIL_ROWS: u64 = 4_096;
 /// Up to this size a segment is cheap to rebuild, so it absorbs much smaller ones.
 const MAX_SMALL_SEGMENT_ROWS: u64 = 131_072;
+/// The most cells of a result. It bounds the memory of an evaluation, and no analyst accepts more.
+pub const MAX_RESULT_CELLS: usize = 1 << 20;
 /// A cell takes at least two bits.
 const MAX_CELLS_PER_BYTE: usize = 4;
 
@@ -42,8 +44,8 @@ pub enum EvaluationError {
     /// The scan does not apply to the schema.
     #[error(transparent)]
     InvalidScan(#[from] RowScanError),
-    /// The encoded cells exceed the caller's limit.
-    #[error("the result exceeds max_result_bytes")]
+    /// The encoded cells exceed the caller's limit, or there are too many.
+    #[error("the result exceeds max_result_bytes or {MAX_RESULT_CELLS} cells")]
     TooLarge,
 }
 
@@ -83,8 +85,8 @@ impl RowIndex {
         Ok(Self { segments })
     }
 
-    /// Appends the encoded cells of `scan` to `output`, unless they exceed `max_result_bytes`.
-    /// After an error `output` is unchanged.
+    /// Appends the encoded cells of `scan` to `output`, unless they exceed `max_result_bytes` or
+    /// [`MAX_RESULT_CELLS`]. After an error `output` is unchanged.
     ///
     /// The outcome depends on the rows, but neither on the appends that brought them nor on the
     /// processor.
@@ -97,7 +99,8 @@ impl RowIndex {
         output: &mut Vec<u8>,
     ) -> Result<(), EvaluationError> {
         let codec = CellCodec::new(scan, schema)?;
-        let max_cell_count = max_result_bytes.saturating_mul(MAX_CELLS_PER_BYTE);
+        let max_cell_count =
+            max_result_bytes.saturating_mul(MAX_CELLS_PER_BYTE).min(MAX_RESULT_CELLS);
         let records = scratch.compute_records(&self.segments, scan, &codec, max_cell_count)?;
         let start = output.len();
         codec.encode_records(records, output);

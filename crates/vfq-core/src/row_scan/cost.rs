@@ -17,6 +17,14 @@ use crate::view::Dimension;
 /// The share that stands for every row.
 const WHOLE: u64 = 1 << 16;
 const HISTORY_DAYS: u64 = 3_650;
+/// One in this many rows has a rare code, and is read whatever the dates of the scan.
+const ROWS_PER_RARE_CODE_ROW: u64 = 8;
+/// The cube leaves about one month of rows to read.
+const ROWS_PER_UNCOUNTED_ROW: u64 = 120;
+/// With more conditions inside disjunctions, an owner does not divide a filter into conjunctions.
+pub const MAX_SPLIT_CONDITIONS: usize = 4;
+/// With more possible keys, an owner looks up each row in a hash table.
+pub const MAX_DENSE_KEYS: usize = 1 << 22;
 
 /// The expected cost of one scan at one owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,42 +46,64 @@ impl RowScan {
     /// Estimates the cost at an owner with `row_count` rows. The scan must be valid for `schema`.
     pub fn estimate_cost(&self, schema: &[Attribute], row_count: u64) -> ScanCost {
         let scale = |count: u64, share: u64| count.saturating_mul(share) / WHOLE;
-        let [date_share, diagnosis_share, drug_share] =
-            [SERVICE_DATE, DIAGNOSIS_CODE, DRUG_CODE].map(|id| estimate_share(&self.filter, id));
-        let selected_row_count =
-            scale(scale(row_count, date_share), diagnosis_share.min(drug_share));
+        let date_share = estimate_share(&self.filter, &[SERVICE_DATE]);
+        let coded_row_count =
+            scale(row_count, estimate_share(&self.filter, &[DIAGNOSIS_CODE, DRUG_CODE]));
+        let selected_row_count = scale(coded_row_count, date_share);
         let key_count = self.groups.iter().fold(1, |product: u64, grouping| {
-            let share = estimate_share(&self.filter, grouping.attribute);
-            product.saturating_mul(scale(estimate_group_count(grouping, schema), share) + 1)
+            let share = estimate_share(&self.filter, &[grouping.attribute]);
+            product.saturating_mul(scale(estimate_group_count(grouping, schema), share).max(1))
         });
-        let cell_count = key_count.min(selected_row_count);
+        let cell_count = key_count.min(selected_row_count).div_ceil(2);
         let (mut set_count, mut boundary_count) = (0, 0);
         self.filter.visit_sets(&mut |_, set| {
             set_count += 1;
             boundary_count += set.boundaries().len() as u64;
         });
-        let is_population = |id| [SERVICE_DATE, AGE, SEX, CARE_SETTING, PAYER].contains(id);
-        let read_row_count =
-            match self.measures.is_empty() && self.attributes().iter().all(is_population) {
-                true => selected_row_count / 50,
-                false => selected_row_count,
-            };
+        for grouping in &self.groups {
+            if let Partition::Classes(classes) = &grouping.partition {
+                boundary_count += classes.boundaries.len() as u64;
+            }
+        }
+        let read_row_count = match self.uses_cube(set_count) {
+            true => selected_row_count.min(row_count / ROWS_PER_UNCOUNTED_ROW),
+            false => selected_row_count.max(coded_row_count / ROWS_PER_RARE_CODE_ROW),
+        };
         let measure_count = self.measures.len() as u64;
-        let row_ps = 200 + 100 * set_count + 300 * (self.groups.len() as u64 + measure_count);
-        let evaluation_ns =
-            (read_row_count.saturating_mul(row_ps) / 1_000) + cell_count * 10 + boundary_count * 60;
+        let row_ps = 150 * set_count + 250 * self.groups.len() as u64 + 700 * measure_count;
+        let hashed_row_count =
+            if key_count > MAX_DENSE_KEYS as u64 { selected_row_count } else { 0 };
+        let evaluation_ns = read_row_count.saturating_mul(row_ps) / 1_000
+            + hashed_row_count * 80
+            + cell_count * 40
+            + boundary_count * 80;
         ScanCost {
             evaluation_us: 3 + evaluation_ns / 1_000,
             result_bytes: 4 + cell_count * (2 + 4 * measure_count),
         }
     }
+
+    /// Returns whether the cube counts nearly all rows. The filter has `set_count` sets.
+    fn uses_cube(&self, set_count: u64) -> bool {
+        let conjuncts = self.filter.conjuncts().iter();
+        let plain_count =
+            conjuncts.filter(|conjunct| matches!(conjunct, Predicate::In(..))).count();
+        let keeps_months = |RowGrouping { attribute, partition }: &RowGrouping| {
+            *attribute != SERVICE_DATE
+                || matches!(partition, Partition::Level(level) if Level::Month.refines(*level))
+        };
+        self.counts_population()
+            && set_count <= (plain_count + MAX_SPLIT_CONDITIONS) as u64
+            && self.groups.iter().all(keeps_months)
+            && self.filter.project(SERVICE_DATE).ranges().len() <= 2
+    }
 }
 
-/// Estimates the share of rows that the conditions on `attribute` leave.
-fn estimate_share(filter: &Predicate<AttributeId>, attribute: AttributeId) -> u64 {
-    let estimate = |operand| estimate_share(operand, attribute);
+/// Estimates the share of rows that the conditions on `attributes` leave.
+fn estimate_share(filter: &Predicate<AttributeId>, attributes: &[AttributeId]) -> u64 {
+    let estimate = |operand| estimate_share(operand, attributes);
     match filter {
-        Predicate::In(id, set) if *id == attribute => estimate_set_share(attribute, set),
+        Predicate::In(id, set) if attributes.contains(id) => estimate_set_share(*id, set),
         Predicate::In(..) => WHOLE,
         Predicate::And(operands) => operands.iter().map(estimate).min().unwrap_or(WHOLE),
         Predicate::Or(operands) => operands.iter().map(estimate).sum(),

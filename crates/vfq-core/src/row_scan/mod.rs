@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::accumulator::{CellAccumulator, GroupSummary, MeasureMagnitude};
 pub use self::cells::{CellCodec, CellError};
-pub use self::cost::ScanCost;
+pub use self::cost::{MAX_DENSE_KEYS, MAX_SPLIT_CONDITIONS, ScanCost};
 pub use self::keys::KeyLayout;
 pub use self::partition::{Classes, Partition};
 use crate::aggregate::Aggregate;

@@ -5,19 +5,18 @@ use std::borrow::Cow;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{MAX_SPLIT_CONDITIONS, RowScan};
 
 use crate::segment::CODE_ATTRIBUTES;
-
-/// A filter is split on at most this many conditions.
-const MAX_SPLIT_CONDITIONS: usize = 4;
 
 type Filter = Predicate<AttributeId>;
 
 /// Returns filters of which exactly one holds for each row that `scan` selects, and none for any
 /// other row. Each states what it implies about the date and the codes in conjuncts.
 pub fn list_disjoint_filters(scan: &RowScan) -> Cow<'_, [Filter]> {
-    if !scan.filter.conjuncts().iter().any(is_nested) {
+    let conjuncts = scan.filter.conjuncts();
+    let repeats_attribute = |pair: &[Filter]| matches!(pair, [Predicate::In(left, _), Predicate::In(right, _)] if left >= right);
+    if !conjuncts.iter().any(is_nested) && !conjuncts.windows(2).any(repeats_attribute) {
         return std::slice::from_ref(&scan.filter).into();
     }
     let uses_cube = scan.counts_population();
@@ -33,10 +32,7 @@ fn split_filter(filter: &Filter, is_indexed: &impl Fn(AttributeId) -> bool) -> V
     if !(1..=MAX_SPLIT_CONDITIONS).contains(&conditions.len()) {
         let bounds = (CODE_ATTRIBUTES.into_iter().chain([SERVICE_DATE]))
             .map(|attribute| Predicate::in_set(attribute, filter.project(attribute)));
-        return vec![match filter.conjuncts().iter().any(is_nested) {
-            true => Predicate::and(bounds.chain([filter.clone()])),
-            false => filter.clone(),
-        }];
+        return vec![Predicate::and(bounds.chain([filter.clone()]))];
     }
     // Each case lacks this condition in its disjunctions, which ends the recursion.
     let (attribute, set) = conditions[0];

@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{CellCodec, RowScan};
+use vfq_core::row_scan::{CellCodec, MAX_DENSE_KEYS, RowScan};
 use vfq_core::view::MAX_MEASURES;
 
 use super::axis::{Axis, Piece};
@@ -21,7 +21,7 @@ use crate::simd::Simd;
 
 /// The bounds on the number of cells for which totals are kept in an array. Within them the limit
 /// is `DENSE_CELLS_PER_ROW` for each row that can match.
-const DENSE_CELL_LIMITS: [usize; 2] = [1 << 12, 1 << 22];
+const DENSE_CELL_LIMITS: [usize; 2] = [1 << 12, MAX_DENSE_KEYS];
 const DENSE_CELLS_PER_ROW: usize = 128;
 
 /// The dictionary of an attribute without a column.

@@ -31,7 +31,7 @@ impl Generator {
         let schema = build_schema();
         let pools = schema.iter().map(|attribute| generate_pool(&mut rng, &attribute.value_type));
         let pools = pools.collect();
-        let shares = [0.0, 0.0, 0.0, 0.02, 0.02, 0.6, 0.995, 1.0];
+        let shares = [0.0, 0.0, 0.0, 0.02, 0.02, 0.6, 0.997, 1.0];
         let null_shares = schema.iter().map(|_| *shares.choose(&mut rng).unwrap()).collect();
         let indexes = (0..schema.len()).chain(0..BASE_ATTRIBUTE_COUNT).chain([0, 0, 0, 1, 1, 2]);
         let scanned_attributes = indexes.map(|index| AttributeId(index as _)).collect();

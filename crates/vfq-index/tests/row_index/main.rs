@@ -8,10 +8,13 @@ use vfq_core::base_schema::*;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan, RowScanError};
-use vfq_core::rows::RowBatch;
+use vfq_core::row_scan::{
+    CellAccumulator, CellCodec, Cells, Partition, RowGrouping, RowScan, RowScanError,
+};
+use vfq_core::rows::{Column, RowBatch};
 use vfq_core::value::{MAX_DATE, MIN_DATE, Value};
-use vfq_index::{EvaluationError, RowIndex, Scratch, Simd};
+use vfq_core::value_set::ValueSet;
+use vfq_index::{EvaluationError, MAX_RESULT_CELLS, RowIndex, Scratch, Simd};
 
 use self::generator::Generator;
 
@@ -167,4 +170,28 @@ fn rejects_a_scan_outside_the_schema() {
     let result =
         RowIndex::default().evaluate(&scan, &build_base_schema(), 1, scratch, &mut Vec::new());
     assert_eq!(result, Err(RowScanError::UnknownAttribute(AttributeId(9)).into()));
+}
+
+#[test]
+fn spans_several_segments_and_limits_the_cells() {
+    let (row_count, value_count) = (8_400_000, MAX_RESULT_CELLS as u64 + 1);
+    let Ok(index) = RowIndex::default().extend(row_count, |rows, visit| {
+        assert!(rows.end - rows.start < row_count);
+        let amounts = Vec::from_iter(rows.map(|row| (row / 8).min(value_count - 1) as i64));
+        visit(&RowBatch {
+            row_count: amounts.len(),
+            columns: [(DISPENSE_AMOUNT, Column::Integers(amounts))].into(),
+        });
+        Ok::<_, Infallible>(())
+    });
+    let count_rows = |first_amount: i64| {
+        let filter = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(first_amount.into(), None));
+        let scan = RowScan { filter, ..group_by(DISPENSE_AMOUNT, Level::Exact) };
+        let (schema, mut output) = (build_base_schema(), Vec::new());
+        index.evaluate(&scan, &schema, usize::MAX, &mut Scratch::default(), &mut output)?;
+        let mut accumulator = CellAccumulator::new(CellCodec::new(&scan, &schema)?);
+        Ok(accumulator.add_cells(0, &output, row_count).unwrap())
+    };
+    assert_eq!(count_rows(0), Err(EvaluationError::TooLarge));
+    assert_eq!(count_rows(1), Ok(row_count - 8));
 }
