@@ -13,7 +13,6 @@ mod coordinators;
 mod downlink;
 mod error;
 mod failover;
-mod limiter;
 mod proof_cache;
 mod query;
 pub mod report;
@@ -32,7 +31,6 @@ pub use answer_file::{
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
-pub use limiter::ConcurrencyLimiter;
 pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
 pub use report::Report;
 pub use rounds::AuditedRound;

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::keys::SecretKey;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::{Link, LinkOptions, LinkShape};
 use vfq_verify::round::RoundTables;
@@ -21,20 +21,17 @@ use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::proof_cache::ProofCache;
+use crate::rounds::ResultWindow;
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
-use crate::{ClientConfig, ConcurrencyLimiter, QueryError};
+use crate::{ClientConfig, QueryError};
 
 /// An operation that finds the state older than this syncs before it starts.
 const MAX_INITIAL_AGE: Duration = Duration::from_secs(5);
 /// The time without a receipt after which a write is also sent to another coordinator.
 const SUBMIT_HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// The estimated size of the results that a session awaits at once. Further queries wait before
-/// they join a round, so that its checkpoint does not age while they wait for the link.
-const MAX_AWAITED_RESULT_BYTES: u32 = 16 << 20;
-/// A query counts as at least this, which keeps a batch within the analyst's share of a round.
-const MIN_AWAITED_RESULT_BYTES: u32 = MAX_AWAITED_RESULT_BYTES / 32;
-/// That share is a cost at each owner, so a smaller network counts as one of this size.
-const REFERENCE_OWNER_COUNT: usize = 4_096;
+/// The most queries that continue after their checkpoints have expired. If all did, all would
+/// expire again.
+const MAX_CONCURRENT_REFETCHES: usize = 12;
 
 /// The settings of a [`Session`].
 #[derive(Clone)]
@@ -50,8 +47,6 @@ pub struct SessionOptions {
     /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
     /// need not receive again. With 0, every query asks every owner for its whole proof.
     pub proof_cache_bytes: usize,
-    /// Refuses queries that arrive faster than they finish. With `None`, they queue.
-    pub limiter: Option<ConcurrencyLimiter>,
 }
 
 impl Default for SessionOptions {
@@ -62,7 +57,6 @@ impl Default for SessionOptions {
             clock: Arc::new(BootClock),
             link_shape: None,
             proof_cache_bytes: 32 << 20,
-            limiter: Some(ConcurrencyLimiter::default()),
         }
     }
 }
@@ -83,8 +77,8 @@ struct Shared {
     proof_cache: ProofCache,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
-    limiter: Option<ConcurrencyLimiter>,
-    free_result_bytes: Semaphore,
+    refetch_permits: Semaphore,
+    result_window: ResultWindow,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
 
@@ -120,8 +114,8 @@ impl Session {
             round_tables: Mutex::default(),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
-            limiter: options.limiter,
-            free_result_bytes: Semaphore::new(MAX_AWAITED_RESULT_BYTES as usize),
+            refetch_permits: Semaphore::new(MAX_CONCURRENT_REFETCHES),
+            result_window: ResultWindow::default(),
             _background_sync: background_sync,
         })))
     }
@@ -185,12 +179,7 @@ impl Session {
 
     /// Waits until the session's link has room for results of `size_bytes`.
     pub(crate) async fn reserve_results(&self, size_bytes: u64) -> SemaphorePermit<'_> {
-        let owner_count = self.state().owners().len().clamp(1, REFERENCE_OWNER_COUNT);
-        let size_bytes = size_bytes * REFERENCE_OWNER_COUNT as u64 / owner_count as u64;
-        let range = [MIN_AWAITED_RESULT_BYTES, MAX_AWAITED_RESULT_BYTES * 3 / 4].map(u64::from);
-        let permit =
-            self.0.free_result_bytes.acquire_many(size_bytes.clamp(range[0], range[1]) as u32);
-        permit.await.expect("the semaphore stays open")
+        self.0.result_window.reserve_share(size_bytes, self.state().owners().len()).await
     }
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
@@ -201,9 +190,9 @@ impl Session {
         &self.0.proof_cache
     }
 
-    /// Returns the limiter, and the key by which it identifies the session.
-    pub(crate) fn limiter(&self) -> Option<(&ConcurrencyLimiter, PublicKey)> {
-        Some((self.0.limiter.as_ref()?, self.0.key.public_key()))
+    /// Waits for the turn of a query whose checkpoint has expired during its fetch.
+    pub(crate) async fn acquire_refetch_permit(&self) -> SemaphorePermit<'_> {
+        self.0.refetch_permits.acquire().await.expect("the semaphore stays open")
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

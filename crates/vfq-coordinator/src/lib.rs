@@ -88,7 +88,7 @@ pub struct CoordinatorStatus {
     pub serving_owner_count: usize,
     /// The number of admitted targets that have no final outcome yet.
     pub pending_target_count: usize,
-    /// The time for which requests queue at owners. See [`limits::TARGET_BACKLOG`].
+    /// The time for which requests queue at owners. See [`limits::SHEDDING_BACKLOG`].
     pub backlog: Duration,
 }
 

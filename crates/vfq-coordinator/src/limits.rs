@@ -21,11 +21,7 @@ pub const RECORDS_PER_REQUEST: usize = 50;
 pub const MAX_PENDING_TARGETS: usize = 1 << 18;
 /// An analyst is refused once its pending targets, times this factor, reach the free capacity.
 pub const FAIR_SHARE_FACTOR: usize = 4;
-/// A coordinator is congested when its backlog stays above this and its queue does not shrink.
-pub const CONGESTION_BACKLOG: Duration = Duration::from_millis(120);
-/// A congested coordinator admits as many queries as keep the backlog at this value.
-pub const TARGET_BACKLOG: Duration = Duration::from_millis(60);
-/// Above this backlog, requests for proofs are refused too, since clients can skip admission.
+/// Above this backlog, some requests for proofs are refused.
 pub const SHEDDING_BACKLOG: Duration = Duration::from_millis(700);
 /// Their refused fraction grows linearly. It is 1 at this backlog, from which clients would
 /// request every proof a second time.

@@ -18,7 +18,6 @@ impl RequestTimer {
             Request::Prove(_) => "prove",
             Request::JoinRound { .. } => "join_round",
             Request::GetResults(_) => "get_results",
-            Request::Admit => "admit",
             Request::ProveRows(_) => "prove_rows",
             Request::Sync(_) => "sync",
             Request::Submit(_) => "submit",

@@ -176,10 +176,6 @@ impl RequestHandler {
                 })??;
                 Response::Done
             }
-            (Request::Admit, Principal::Analyst(analyst)) => {
-                backend.fan_out.admit_query(analyst)?;
-                Response::Done
-            }
             (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
                 Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
             }

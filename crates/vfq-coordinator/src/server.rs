@@ -1,13 +1,11 @@
 //! Accepts connections, and serves each one until it closes or its key is revoked.
 
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::stream::{BoxStream, StreamExt};
 use tokio::task::JoinSet;
 use vfq_core::state::Principal;
-use vfq_net::protocol::{Request, ServerMessage};
+use vfq_net::protocol::Request;
 use vfq_net::{Connection, Listener, Responder, Service, serve_connection};
 
 use crate::admission::Peer;
@@ -27,8 +25,7 @@ pub async fn accept_connections(mut listener: Listener<Peer>, backend: Arc<Backe
                         if let Principal::Owner(owner) = principal {
                             backend.fan_out.add_connection(owner, connection, handler);
                         } else {
-                            let congestion = backend.fan_out.watch_congestion();
-        let service = MemberService { handler: handler.clone(), congestion };
+        let service = MemberService { handler: handler.clone() };
         connections.spawn(serve_until_revoked(connection, service, handler));
                         }
                     }
@@ -60,7 +57,6 @@ pub async fn serve_until_revoked(
 /// Serves a connection of an analyst or of the steward.
 struct MemberService {
     handler: RequestHandler,
-    congestion: BoxStream<'static, bool>,
 }
 
 impl Service for MemberService {
@@ -70,12 +66,5 @@ impl Service for MemberService {
 
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
         self.handler.start_request(request, responder)
-    }
-
-    fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<ServerMessage> {
-        match self.congestion.poll_next_unpin(context) {
-            Poll::Ready(Some(value)) => Poll::Ready(ServerMessage::SetCongested(value)),
-            _ => Poll::Pending,
-        }
     }
 }

@@ -65,8 +65,6 @@ pub enum ServerMessage {
     /// To an owner: the catalog, the coordinators or its own record changed. Every checkpoint of at
     /// least this size includes the change.
     StateChanged(u64),
-    /// To an analyst: whether to send [`Request::Admit`] before each query. Initially false.
-    SetCongested(bool),
     /// To an owner: a batch of [`LaneRequest`](crate::rounds::LaneRequest) items.
     LaneRequests(Lane, Bytes),
 }
@@ -101,9 +99,6 @@ pub enum Request {
     FollowFrom(u64),
     /// To a coordinator. The result is [`Response::Members`].
     ListMembers,
-    /// To a coordinator: asks whether the analyst should start a query now. The result is
-    /// [`Response::Done`] or [`RequestError::Overloaded`]. It reserves nothing.
-    Admit,
     /// To a coordinator. Yields [`Response::RowProof`] until every target has a final outcome, and
     /// then [`Response::Done`].
     ProveRows(RowProofRequest),

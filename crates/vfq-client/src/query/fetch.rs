@@ -26,7 +26,6 @@ use super::pacer::Pacer;
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
 use crate::coordinators::{Preference, RoutingTable};
-use crate::limiter::FetchGuard;
 use crate::proof_cache::KnownProofs;
 use crate::{AnswerStats, QueryError, Session};
 
@@ -106,7 +105,6 @@ pub(super) async fn fetch_contributions(
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
         encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
-        guard: session.limiter().map(|(limiter, key)| limiter.start_fetch(key)),
         table: &table,
         lanes,
         fork: None,
@@ -152,7 +150,6 @@ struct Fetch<'a> {
     start: Instant,
     scatter: Scatter<'a>,
     pacer: Pacer<'a>,
-    guard: Option<FetchGuard<'a>>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
     /// In order of arrival. `scatter` still awaits these proofs.
@@ -444,9 +441,6 @@ impl Fetch<'_> {
             if let Some(latency) = self.scatter.record_verified(request, owner, now) {
                 self.pacer.record_latency(request, latency, self.start + now);
             }
-        }
-        if let Some(guard) = self.guard.as_mut().filter(|_| self.scatter.is_half_served()) {
-            guard.record_latency(now);
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Runs a query: plans it, fetches its contributions at a recent checkpoint or at that of a new
 //! round, adds the row proofs that it needs, and accepts it if that checkpoint is still fresh.
 
-mod admission;
 mod fetch;
 mod lane_fetch;
 mod options;
@@ -20,7 +19,6 @@ use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
 };
 
-use self::admission::request_admission;
 use self::fetch::{FetchLimits, fetch_contributions};
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
@@ -118,7 +116,7 @@ impl Session {
         let synchronizer = self.synchronizer();
         // Holds an attempt's proofs for the next attempt, however large they are.
         let mut carried_proofs = ProofCache::new(0);
-        let (mut admission, mut refetch_permit) = (None, None);
+        let mut refetch_permit = None;
         let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
         loop {
             let mut snapshot = self.get_recent_snapshot().await?;
@@ -136,11 +134,6 @@ impl Session {
                 let round = self.join_round(list_scans(&verifier, &snapshot.state)).await?;
                 snapshot = joined.insert(round).snapshot.clone();
                 stats.round_count += 1;
-            } else if admission.is_none() {
-                // A round admits its own queries. Others are judged once, before they cost anything.
-                let guard = self.limiter().map(|(limiter, key)| limiter.admit_query(key));
-                admission = Some(guard.transpose()?);
-                request_admission(&synchronizer.coordinators.get_table()).await?;
             }
             let adoption = async {
                 let Some(JoinedRound { snapshot, known, .. }) = &joined else { return Ok(()) };
@@ -194,8 +187,8 @@ impl Session {
                              round: use fewer or coarser groups"
                         )));
                     }
-                } else if let (None, Some((limiter, _))) = (&refetch_permit, self.limiter()) {
-                    refetch_permit = Some(limiter.acquire_refetch_permit().await);
+                } else if refetch_permit.is_none() {
+                    refetch_permit = Some(self.acquire_refetch_permit().await);
                 }
                 continue;
             }

@@ -1,6 +1,7 @@
 //! Gets row scans into a round, and the session to that round's checkpoint.
 
 mod sampling;
+mod window;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use vfq_verify::VerifiedState;
 use vfq_verify::round::VerifiedRound;
 
 pub use self::sampling::AuditedRound;
+pub(crate) use self::window::ResultWindow;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};

@@ -1,6 +1,6 @@
 //! Dishonest, silent and dead coordinators and owners.
 
-use vfq_client::{ErrorKind, QueryError};
+use vfq_client::ErrorKind;
 
 use crate::network::*;
 
@@ -59,18 +59,4 @@ async fn reports_overload_as_unavailable_rather_than_as_low_coverage() {
     network.lock().behaviors = [Behavior::Overloaded; 2];
     let error = session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
-}
-
-#[tokio::test]
-async fn admission_is_refused_only_while_two_coordinators_refuse_it() {
-    let network = MockNetwork::start();
-    network.lock().behaviors = [Behavior::Congested; 2];
-    let (session, options) = (network.connect().await, require_coverage(0.1));
-    // Queries succeed until both links have connected.
-    let wait_for_refusal = async {
-        while !matches!(session.query(COUNT_ALL, &options).await, Err(QueryError::Overloaded(_))) {}
-    };
-    tokio::time::timeout(options.timeout, wait_for_refusal).await.unwrap();
-    network.lock().behaviors[0] = Behavior::Honest;
-    session.query(COUNT_ALL, &options).await.unwrap();
 }

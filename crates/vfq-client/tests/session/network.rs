@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{Either, Pending, Ready, pending, ready};
@@ -30,7 +29,7 @@ use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, RequestError, Response, ServerMessage, SyncRequest};
+use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
 use vfq_row_proof::{
@@ -52,8 +51,6 @@ pub enum Behavior {
     /// Answers pings but no request.
     Silent,
     Overloaded,
-    /// Reports congestion to each new connection and admits no query, but serves every other request.
-    Congested,
     ClaimsOffline,
     ClaimsLate,
     DropsProofs,
@@ -355,8 +352,7 @@ async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Bac
     let mut connections = JoinSet::new();
     loop {
         let (connection, ()) = listener.accept().await;
-        let reports_congestion = backend.lock().behaviors[index as usize] == Behavior::Congested;
-        let service = MockService { backend: backend.clone(), index, reports_congestion };
+        let service = MockService { backend: backend.clone(), index };
         connections.spawn(serve_connection(connection, service));
     }
 }
@@ -364,7 +360,6 @@ async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Bac
 struct MockService {
     backend: Arc<Mutex<Backend>>,
     index: u32,
-    reports_congestion: bool,
 }
 
 type RequestResult = Result<Response, RequestError>;
@@ -375,13 +370,6 @@ impl Service for MockService {
     fn handle_request(&mut self, request: Request, responder: Responder) -> Self::Future {
         let result = handle_request(&mut self.backend.lock(), self.index, request, &responder);
         result.map_or(Either::Right(pending()), |result| Either::Left(ready(result)))
-    }
-
-    fn poll_message(&mut self, _: &mut Context<'_>) -> Poll<ServerMessage> {
-        match std::mem::take(&mut self.reports_congestion) {
-            true => Poll::Ready(ServerMessage::SetCongested(true)),
-            false => Poll::Pending,
-        }
     }
 }
 
@@ -395,8 +383,6 @@ fn handle_request(
     match (backend.behaviors[coordinator_index as usize], request) {
         (Behavior::Silent, _) => None,
         (Behavior::Overloaded, _) => Some(Err(RequestError::Overloaded("mock".into()))),
-        (Behavior::Congested, Request::Admit) => Some(Err(RequestError::Overloaded("mock".into()))),
-        (_, Request::Admit) => Some(Ok(Response::Done)),
         (behavior, Request::Sync(request)) => Some(Ok(backend.handle_sync(behavior, request))),
         (behavior, Request::Prove(request)) => {
             responder.send(Response::Proofs(backend.handle_prove(behavior, &request)));

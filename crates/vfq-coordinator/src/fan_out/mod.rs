@@ -11,7 +11,6 @@
 
 mod availability;
 mod collector;
-mod congestion;
 mod dispatcher;
 mod query;
 mod router;
@@ -25,7 +24,6 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::BoxStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -38,7 +36,6 @@ use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
 use vfq_net::protocol::RequestError;
 
 use self::availability::AvailabilityTable;
-use self::congestion::AdmittedFractions;
 use self::query::Query;
 pub use self::query::{ChunkSink, Job};
 use self::router::Router;
@@ -61,7 +58,6 @@ pub struct FanOut {
     availability: Arc<AvailabilityTable>,
     /// One for each shard.
     backlogs: Vec<Backlog>,
-    admitted_fractions: AdmittedFractions,
     mirror: Arc<Mirror>,
     load: Load,
     /// Bounded by `load`, since every job holds a reservation.
@@ -85,11 +81,10 @@ impl FanOut {
         let availability = Arc::<AvailabilityTable>::default();
         let queueing_delay = QueueingDelay::default();
         let backlogs: Vec<_> = (0..shard_count).map(|_| Backlog::default()).collect();
-        let admitted_fractions = AdmittedFractions::default();
         let build_router = |index: usize| {
             Router::new(availability.clone(), queueing_delay.clone(), backlogs[index].clone())
         };
-        let shards = Shards::start(shard_count, build_router, &admitted_fractions, mirror, tasks)?;
+        let shards = Shards::start(shard_count, build_router, mirror, tasks)?;
         let (jobs, job_receiver) = mpsc::unbounded_channel();
         let min_interval = Duration::from_millis(interval_ms.into());
         tasks.spawn(dispatcher::dispatch_jobs(
@@ -102,7 +97,6 @@ impl FanOut {
         Ok(Self {
             availability,
             backlogs,
-            admitted_fractions,
             mirror: mirror.clone(),
             load: Load::default(),
             jobs,
@@ -133,19 +127,6 @@ impl FanOut {
         self.load.get()
     }
 
-    /// See [`congestion::watch_congestion`].
-    pub fn watch_congestion(&self) -> BoxStream<'static, bool> {
-        congestion::watch_congestion(&self.admitted_fractions)
-    }
-
-    /// Fails if `analyst` should not start a query now.
-    pub fn admit_query(&self, analyst: MemberId) -> Result<(), RequestError> {
-        let served = compute_served_fraction(self.get_backlog());
-        let admitted =
-            self.admitted_fractions.borrow().iter().flatten().copied().fold(served, f64::min);
-        self.admit_analyst(analyst, admitted)
-    }
-
     /// Sends one final outcome for each target to `sink`. Dropping the future cancels the query.
     pub async fn collect_proofs(
         &self,
@@ -156,7 +137,7 @@ impl FanOut {
     ) -> Result<(), RequestError> {
         check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
         check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
-        self.admit_analyst(analyst, compute_served_fraction(self.get_backlog()))?;
+        self.admit_analyst(analyst)?;
         let unavailable = self.availability.remove_unavailable(&mut request.targets);
         let reservation = (!request.targets.is_empty())
             .then(|| self.load.reserve_targets(account, request.targets.len()))
@@ -180,10 +161,10 @@ impl FanOut {
         })
     }
 
-    fn admit_analyst(&self, analyst: MemberId, admitted_fraction: f64) -> Result<(), RequestError> {
+    fn admit_analyst(&self, analyst: MemberId) -> Result<(), RequestError> {
         let timestamp_ms =
             self.mirror.get_latest().map_or(0, |sealed| sealed.checkpoint.seal.timestamp_ms);
-        shedding::admit_analyst(analyst, admitted_fraction, timestamp_ms)
+        shedding::admit_analyst(analyst, compute_served_fraction(self.get_backlog()), timestamp_ms)
     }
 }
 

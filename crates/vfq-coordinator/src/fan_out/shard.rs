@@ -21,7 +21,6 @@ use vfq_net::proofs::ProofTarget;
 use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
-use super::congestion::{AdmittedFractions, CongestionControl};
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
 use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
@@ -52,7 +51,6 @@ impl Shards {
     pub fn start(
         shard_count: usize,
         build_router: impl Fn(usize) -> Router,
-        admitted_fractions: &AdmittedFractions,
         mirror: &Arc<Mirror>,
         tasks: &mut JoinSet<()>,
     ) -> io::Result<Self> {
@@ -66,11 +64,10 @@ impl Shards {
         let start_shard = |index| {
             let (sender, inbox) = mpsc::unbounded_channel();
             let (router, mirror) = (build_router(index), mirror.clone());
-            let congestion_control = CongestionControl::new(admitted_fractions.clone());
             let shutdown = shutdown.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             std::thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
-                let shard = run_shard(router, congestion_control, inbox, mirror, notice_limit);
+                let shard = run_shard(router, inbox, mirror, notice_limit);
                 LocalSet::new().block_on(&runtime, shutdown.run_until_cancelled(shard));
             })?;
             Ok(sender)
@@ -144,13 +141,11 @@ impl Shard {
 
 async fn run_shard(
     router: Router,
-    mut congestion_control: CongestionControl,
     mut inbox: mpsc::UnboundedReceiver<ShardMessage>,
     mirror: Arc<Mirror>,
     notice_limit: usize,
 ) {
-    let start_time = Instant::now();
-    let clock = ShardClock::new(start_time);
+    let clock = ShardClock::new(Instant::now());
     let lane_routers =
         Lane::ALL.map(|_| Router::new(Arc::default(), Default::default(), Default::default()));
     let shard =
@@ -160,35 +155,33 @@ async fn run_shard(
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-                    Some(message) = inbox.recv() => match message {
-                        ShardMessage::Connection(owner, connection, handler) => {
-                            start_connection(&shard, owner, connection, handler);
-                        }
-                        ShardMessage::Lane(lane, assignment) => {
-                            let shard = &mut *shard.borrow_mut();
-                            let now = shard.read_clock();
-                            shard.lane_routers[lane.index()].dispatch_assignment(assignment, now);
-                        }
-                        ShardMessage::Batch(assignments) => {
-                            let shard = &mut *shard.borrow_mut();
-                            let now = shard.read_clock();
-                            for assignment in assignments {
-                                shard.router.dispatch_assignment(assignment, now);
-                            }
-                        }
-                    },
-                    _ = sweeps.tick() => {
-                        let shard = &mut *shard.borrow_mut();
-                        let now = shard.read_clock();
-                        shard.router.sweep(now);
-                shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
-        let load = shard.router.measure_load(now, shard.clock.measure_slowdown());
-        congestion_control.add_sample(load, start_time.elapsed());
-                        if let Some(sealed) = mirror.get_latest() {
-                            notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
-                        }
+            Some(message) = inbox.recv() => match message {
+                ShardMessage::Connection(owner, connection, handler) => {
+                    start_connection(&shard, owner, connection, handler);
+                }
+                ShardMessage::Lane(lane, assignment) => {
+                    let shard = &mut *shard.borrow_mut();
+                    let now = shard.read_clock();
+                    shard.lane_routers[lane.index()].dispatch_assignment(assignment, now);
+                }
+                ShardMessage::Batch(assignments) => {
+                    let shard = &mut *shard.borrow_mut();
+                    let now = shard.read_clock();
+                    for assignment in assignments {
+                        shard.router.dispatch_assignment(assignment, now);
                     }
                 }
+            },
+            _ = sweeps.tick() => {
+                let shard = &mut *shard.borrow_mut();
+                let now = shard.read_clock();
+                shard.router.sweep(now);
+        shard.lane_routers.iter_mut().for_each(|router| router.sweep(now));
+                if let Some(sealed) = mirror.get_latest() {
+                    notices.send_notices(&sealed.state, &mut shard.router, notice_limit);
+                }
+            }
+        }
     }
 }
 

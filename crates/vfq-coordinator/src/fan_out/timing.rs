@@ -12,12 +12,6 @@ use crate::limits::{
 /// The most that a [`ShardClock`] advances between two readings.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(20);
 
-/// The time over which a [`ShardClock`] is compared with real time.
-const SLOWDOWN_PERIOD: Duration = Duration::from_millis(60);
-
-/// A greater ratio of the two shows a pause rather than load.
-const MAX_SLOWDOWN: f64 = 8.0;
-
 /// The number of replies over which the queueing delay is averaged.
 const QUEUEING_SAMPLE_COUNT: u32 = 128;
 
@@ -29,35 +23,16 @@ const MAX_QUEUEING_SAMPLE: Duration = Duration::from_millis(100);
 pub struct ShardClock {
     read_at: Instant,
     time: Duration,
-    /// The values of `read_at` and `time` at the last [`Self::measure_slowdown`].
-    measured_at: (Instant, Duration),
-    slowdown: f64,
 }
 
 impl ShardClock {
     pub fn new(now: Instant) -> Self {
-        Self {
-            read_at: now,
-            time: Duration::ZERO,
-            measured_at: (now, Duration::ZERO),
-            slowdown: 1.0,
-        }
+        Self { read_at: now, time: Duration::ZERO }
     }
 
     pub fn advance_to(&mut self, now: Instant) -> Duration {
         self.time += (now - std::mem::replace(&mut self.read_at, now)).min(MAX_CLOCK_STEP);
         self.time
-    }
-
-    /// Returns the ratio of real time to the clock's time, over the latest [`SLOWDOWN_PERIOD`] of
-    /// the latter. It exceeds 1 while the thread gets too little CPU.
-    pub fn measure_slowdown(&mut self) -> f64 {
-        let (instant, time) = self.measured_at;
-        if self.time >= time + SLOWDOWN_PERIOD {
-            self.slowdown = (self.read_at - instant).div_duration_f64(self.time - time);
-            self.measured_at = (self.read_at, self.time);
-        }
-        self.slowdown.min(MAX_SLOWDOWN)
     }
 }
 
@@ -150,18 +125,5 @@ mod tests {
             clock.advance_to(start_time + Duration::from_millis(time_ms)).as_millis()
         });
         assert_eq!(readings_ms, [5, 25, 30]);
-    }
-
-    #[test]
-    fn slowdown_follows_the_delay_between_readings() {
-        let mut now = Instant::now();
-        let mut clock = ShardClock::new(now);
-        for (delay_ms, expected) in [(10, 1.0), (80, 4.0), (60_000, MAX_SLOWDOWN), (10, 1.0)] {
-            for _ in 0..6 {
-                now += Duration::from_millis(delay_ms);
-                clock.advance_to(now);
-            }
-            assert_eq!(clock.measure_slowdown(), expected);
-        }
     }
 }

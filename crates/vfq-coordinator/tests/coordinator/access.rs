@@ -4,10 +4,13 @@ use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::SyncScope;
 use vfq_core::testing::derive_key;
 use vfq_net::limits::MAX_SCAN_BYTES;
 use vfq_net::protocol::{Request, RequestError, SyncRequest};
+use vfq_net::rounds::ResultsRequest;
 use vfq_net::{LinkError, LinkStatus, Refusal};
 
 use crate::fixture::{build_request, collect_outcomes, start_network, wait_until};
@@ -31,12 +34,20 @@ async fn refuses_unknown_keys_and_keys_of_servers() {
 async fn forbids_requests_outside_the_role() {
     let (_network, host, _coordinator) = start_network(2).await;
     let prove = Request::Prove(build_request(b"scan", [1], 0));
+    let results = Request::GetResults(ResultsRequest {
+        lane: LaneId { round: RoundId(0), lane: Lane::Fast },
+        positions: vec![0],
+        owners: OwnerSet::all(),
+        max_opening_bytes: 1_000,
+    });
     for (role, request) in [
         ("owner", prove.clone()),
         ("owner", build_sync(SyncScope::Full)),
         ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
         ("owner", Request::GetChallengeAnswer(OwnerId(1))),
-        ("owner", Request::Admit),
+        ("owner", Request::GetRound { first: RoundId(0), known_size: 0 }),
+        ("owner", results.clone()),
+        ("steward", results),
         ("steward", prove),
         ("analyst", Request::Follow),
         ("analyst", Request::SealNonces(Hash::ZERO)),

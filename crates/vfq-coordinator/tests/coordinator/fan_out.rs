@@ -243,7 +243,6 @@ async fn refuses_queries_while_owners_have_a_backlog_and_answers_the_admitted_on
     assert!(results.iter().all(|result| is_refused(result) || *result == expected));
     assert!(results.iter().filter(|result| result.is_ok()).count() >= MIN_BACKLOG_REQUESTS);
     wait_until(|| coordinator.get_status().backlog.is_zero()).await;
-    run_with_timeout(async { while analyst.call(Request::Admit).await.is_err() {} }).await;
     assert_eq!(run_query().await, expected);
 }
 

@@ -33,7 +33,6 @@ pub struct Driver {
     pub state_changes: watch::Sender<u64>,
     pub additional_keys: watch::Sender<Vec<PublicKey>>,
     pub is_receiving: watch::Sender<bool>,
-    pub is_congested: watch::Sender<bool>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -55,7 +54,6 @@ impl Driver {
             state_changes: watch::Sender::new(0),
             additional_keys: watch::Sender::default(),
             is_receiving: watch::Sender::default(),
-            is_congested: watch::Sender::default(),
             endpoint,
             options,
             commands,
@@ -87,7 +85,6 @@ impl Driver {
                     let Err(error) = self.run_connection(connection).await;
                     self.slow_lane = SlowLane::default();
                     self.is_receiving.send_replace(false);
-                    self.is_congested.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
                     }
@@ -219,7 +216,6 @@ impl Driver {
         match decode(frame)? {
             ServerMessage::Pong => {}
             ServerMessage::StateChanged(size) => _ = self.state_changes.send_replace(size),
-            ServerMessage::SetCongested(value) => _ = self.is_congested.send_replace(value),
             ServerMessage::Partial(id, response) => {
                 if let Some((sink, _)) = self.open_requests.get(&id)
                     && let Err(error) = sink.push(response, frame.len())

@@ -98,7 +98,6 @@ struct Shared {
     state_changes: watch::Sender<u64>,
     additional_keys: watch::Sender<Vec<PublicKey>>,
     is_receiving: watch::Receiver<bool>,
-    is_congested: watch::Receiver<bool>,
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
 }
@@ -118,7 +117,6 @@ impl Link {
             state_changes: driver.state_changes.clone(),
             additional_keys: driver.additional_keys.clone(),
             is_receiving: driver.is_receiving.subscribe(),
-            is_congested: driver.is_congested.subscribe(),
             is_stalled,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver.run(key, stall_receiver))),
         }))
@@ -137,11 +135,6 @@ impl Link {
     /// Returns whether bytes of an incomplete frame were arriving at the latest heartbeat.
     pub fn is_receiving(&self) -> bool {
         *self.0.is_receiving.borrow()
-    }
-
-    /// Returns whether the coordinator asks for a [`Request::Admit`] before each query.
-    pub fn is_congested(&self) -> bool {
-        *self.0.is_congested.borrow()
     }
 
     /// Returns a receiver of the connection's state.

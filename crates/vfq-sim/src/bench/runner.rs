@@ -8,7 +8,7 @@ use anyhow::ensure;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
-use vfq_client::{Answer, ConcurrencyLimiter, QueryError, QueryOptions, Session, SessionOptions};
+use vfq_client::{Answer, QueryError, QueryOptions, Session, SessionOptions};
 use vfq_core::ids::OwnerId;
 use vfq_net::LinkShape;
 
@@ -35,8 +35,6 @@ pub struct BenchOptions {
     pub start_at: Option<u64>,
     /// Whether each session has a proof cache.
     pub has_proof_cache: bool,
-    /// The limiter that all sessions share, as they share the machine.
-    pub limiter: Option<ConcurrencyLimiter>,
     /// The options of every query. A query's own `min_coverage` takes precedence.
     pub query: QueryOptions,
 }
@@ -67,9 +65,7 @@ impl Bench {
                 .0
                 .is_wan
                 .then(|| LinkShape::new(WAN_ROUND_TRIP_TIME, rate, rate));
-            let limiter = options.limiter.clone();
-            let options =
-                SessionOptions { link_shape, proof_cache_bytes, limiter, ..Default::default() };
+            let options = SessionOptions { link_shape, proof_cache_bytes, ..Default::default() };
             let config = cluster.get_analyst_config(analyst % analyst_count);
             let session =
                 tokio::spawn(async move { Session::connect_with(&config, options).await });

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use vfq_client::{ConcurrencyLimiter, DEFAULT_MAX_UNPROVED_SHARE, QueryOptions};
+use vfq_client::{DEFAULT_MAX_UNPROVED_SHARE, QueryOptions};
 use vfq_sim::bench::{Bench, BenchOptions, RECORD_FORMAT, RateSearch, Report, RunRecord};
 use vfq_sim::cluster::ClusterDirectory;
 use vfq_sim::workload::{
@@ -54,8 +54,8 @@ pub struct BenchCommand {
     /// Receive every proof whole, instead of reusing what the session has verified before
     #[arg(long)]
     no_proof_cache: bool,
-    /// Queue the queries that exceed this generator's capacity, instead of refusing them
-    #[arg(long)]
+    /// Has no effect: sessions share no limit
+    #[arg(long, hide = true)]
     no_concurrency_limit: bool,
     /// As for `vfq query`
     #[arg(long, value_name = "FRACTION", default_value_t = DEFAULT_MAX_UNPROVED_SHARE)]
@@ -142,7 +142,6 @@ impl BenchCommand {
             checks_per_class: self.checks,
             start_at,
             has_proof_cache: !self.no_proof_cache,
-            limiter: (!self.no_concurrency_limit).then(ConcurrencyLimiter::default),
             query: QueryOptions {
                 standing_only: self.standing_only,
                 max_unproved_share: self.max_unproved_share,

@@ -165,12 +165,6 @@ impl<'a> Scatter<'a> {
         self.in_flight.iter().map(|id| self.requests[id.index()].pending_count).sum()
     }
 
-    /// Returns whether half of the coordinators have served a request. The time until then depends
-    /// on the load, but little on the answer's size or on a few faulty owners and coordinators.
-    pub fn is_half_served(&self) -> bool {
-        self.latencies.iter().any(|scan| scan.median.is_some())
-    }
-
     /// Returns whether request `id` asked for `owner`, has given no final reply for it, and the
     /// contribution is still missing. Any other reply is dropped before verification.
     pub fn is_awaited(&self, id: RequestId, owner: OwnerId) -> bool {

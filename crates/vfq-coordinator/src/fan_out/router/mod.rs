@@ -23,7 +23,6 @@ use vfq_net::protocol::ServerMessage;
 
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
-use super::congestion::LoadSample;
 use super::query::{Job, Query};
 use super::shedding::{Backlog, find_trimmed_max};
 use super::timing::{
@@ -56,8 +55,6 @@ pub struct Router<J = Query> {
     collectors: Collectors<J>,
     queueing_delay: QueueingDelay,
     backlog: Backlog,
-    /// The requests that were added to connections since the last sweep.
-    dispatched_count: usize,
     /// The estimate over all connections, for those that have not replied yet.
     round_trip: Option<RoundTripEstimate>,
 }
@@ -83,7 +80,6 @@ struct OwnerConnection {
     /// answered all of them.
     abandoned_count: usize,
     min_round_trip: Duration,
-    latest_round_trip: Duration,
     round_trip: Option<RoundTripEstimate>,
 }
 
@@ -109,7 +105,6 @@ impl<J: Job> Router<J> {
             collectors: Collectors(Slab::new()),
             queueing_delay,
             backlog,
-            dispatched_count: 0,
             round_trip: None,
         }
     }
@@ -125,7 +120,6 @@ impl<J: Job> Router<J> {
             is_late: false,
             abandoned_count: 0,
             min_round_trip: Duration::MAX,
-            latest_round_trip: Duration::ZERO,
             round_trip: None,
         }));
         let offline =
@@ -211,7 +205,6 @@ impl<J: Job> Router<J> {
                         self.collectors.report_late(&mut request, owner, now);
                     }
                     connection.pending.push_back(request);
-                    self.dispatched_count += 1;
                     query.append_request(&target, &mut connection.batch);
                     connection.wake_task();
                 }
@@ -240,7 +233,6 @@ impl<J: Job> Router<J> {
         let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
         if let Some(oldest) = connection.pending.front() {
             let sample = now - oldest.sent_at;
-            connection.latest_round_trip = sample;
             connection.min_round_trip = connection.min_round_trip.min(sample);
             // The time for a large proof says nothing about later small ones.
             let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
@@ -272,6 +264,9 @@ impl<J: Job> Router<J> {
 
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
+        if self.collectors.0.is_empty() {
+            return self.backlog.add_sample(Duration::ZERO);
+        }
         let backlogs = self.connections.iter().map(|(_, other)| other.measure_backlog(now));
         self.backlog.add_sample(find_trimmed_max(backlogs));
         let queueing_delay = self.queueing_delay.get();
@@ -309,19 +304,6 @@ impl<J: Job> Router<J> {
         self.collectors.0.iter_mut().for_each(|(_, collector)| collector.send_due_chunk(now));
     }
 
-    /// Samples the queues. Real time has recently passed `slowdown` times as fast as `now`.
-    pub fn measure_load(&mut self, now: Duration, slowdown: f64) -> LoadSample {
-        let connections = self.connections.iter().map(|(_, connection)| connection);
-        let queue_lengths = connections.clone().map(|other| other.pending.len());
-        let backlogs = connections.map(|other| other.measure_standing_backlog(now, slowdown));
-        LoadSample {
-            standing_backlog: find_trimmed_max(backlogs),
-            queue_length: find_trimmed_max(queue_lengths.clone()),
-            pending_count: queue_lengths.sum(),
-            dispatched_count: take(&mut self.dispatched_count),
-        }
-    }
-
     fn get_route(&mut self, owner: OwnerId) -> &mut OwnerRoute {
         self.owners.get_mut(&owner).expect("a route outlives its connections")
     }
@@ -351,13 +333,6 @@ impl OwnerConnection {
             return Duration::ZERO;
         }
         (now - self.pending[0].sent_at).saturating_sub(self.min_round_trip)
-    }
-
-    /// Returns the queueing time that both the latest reply and the oldest request have. A stall or
-    /// a lost packet raises only one of the two at a time.
-    fn measure_standing_backlog(&self, now: Duration, slowdown: f64) -> Duration {
-        let age = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
-        age.min(self.latest_round_trip).saturating_sub(self.min_round_trip).mul_f64(slowdown)
     }
 
     fn wake_task(&mut self) {

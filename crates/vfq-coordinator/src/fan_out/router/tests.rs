@@ -191,18 +191,6 @@ fn backlog_is_the_wait_of_many_requests_beyond_the_round_trip() {
 }
 
 #[test]
-fn standing_backlog_needs_both_slow_replies_and_old_requests() {
-    let mut simulation = Simulation::new(|_| 40);
-    for (age_ms, expected_ms) in [(500, 0), (300, 260), (40, 0), (300, 0)] {
-        simulation.start_query(b"scan");
-        simulation.advance_time(age_ms);
-        let sample = simulation.router.measure_load(simulation.now, 1.0);
-        assert_eq!(sample.standing_backlog.as_millis(), expected_ms);
-        (0..8).for_each(|index| simulation.answer_requests(index));
-    }
-}
-
-#[test]
 fn replies_that_are_spread_over_many_sweeps_share_one_chunk() {
     let mut simulation = Simulation::new(|_| 100);
     let query = simulation.start_query(b"scan");
