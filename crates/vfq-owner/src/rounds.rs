@@ -178,7 +178,7 @@ fn log_scan(
 
 /// Derives the secret from which the salts of one result tree follow.
 fn derive_salt_key(identity: &Identity, lane: LaneId, owner_root: &Hash) -> [u8; 32] {
-    let mut material = SmallVec::<[u8; 80]>::new();
+    let mut material = SmallVec::<[u8; 96]>::new();
     for part in [&identity.key.to_seed()[..], &owner_root.0, &lane.round.0.to_le_bytes()] {
         material.extend_from_slice(part);
     }

@@ -3,7 +3,7 @@
 //! The checks need no exclusive access to the state, so they run off the consensus thread.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -51,7 +51,8 @@ pub(crate) struct RecentRound {
     state: RegistryState,
     order: LogOrder,
     /// Shared by all rounds, so that each owner's key is decompressed once.
-    keys: Arc<Mutex<KeyTable>>,
+    shared_keys: Arc<Mutex<KeyTable>>,
+    keys: OnceLock<KeyTable>,
     /// The trees of the entries that this node has proposed, by root.
     trees: Mutex<BTreeMap<Hash, Arc<(LeafIndexes, PrunedTree)>>>,
 }
@@ -88,7 +89,8 @@ impl RecentRounds {
             manifest,
             state: state.clone(),
             order: self.order.clone(),
-            keys: self.keys.clone(),
+            shared_keys: self.keys.clone(),
+            keys: OnceLock::new(),
             trees: Mutex::default(),
         }));
     }
@@ -136,7 +138,7 @@ impl RecentRound {
             let digest = root.compute_digest(self.state.network());
             checks.push(SignatureCheck { owner, digest, signature });
         }
-        let keys = self.keys.lock().update(&self.state);
+        let keys = self.keys.get_or_init(|| self.shared_keys.lock().update(&self.state));
         let mut digests = Vec::with_capacity(checks.len());
         for (is_valid, check) in keys.verify_signatures(&checks).into_iter().zip(checks) {
             if is_valid {

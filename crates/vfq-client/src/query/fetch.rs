@@ -47,6 +47,8 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 const MAX_TIMER_LAG: Duration = Duration::from_millis(3);
 /// The longest extra wait for replies that arrived while the client was not running.
 const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
+/// A round is not repeated for the lost results of one in this many owners, if coverage is met.
+const TOLERATED_LOSS_DIVISOR: usize = 1_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct FetchLimits {
@@ -74,6 +76,7 @@ impl FetchLimits {
 }
 
 /// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
+/// Returns whether the round has lost results that another round should recover.
 pub(super) async fn fetch_contributions(
     session: &Session,
     verifier: &mut AnswerVerifier,
@@ -81,7 +84,7 @@ pub(super) async fn fetch_contributions(
     known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
-) -> Result<(), QueryError> {
+) -> Result<bool, QueryError> {
     let coordinators = &session.synchronizer().coordinators;
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
@@ -124,7 +127,8 @@ pub(super) async fn fetch_contributions(
     let synchronizer = session.synchronizer();
     let checkpoints = fetch.lanes.iter().flat_map(|lane| lane.verifier.list_checkpoints());
     checkpoints.for_each(|checkpoint| synchronizer.note_checkpoint(checkpoint));
-    fetch.fork.map_or(Ok(()), |evidence| Err(synchronizer.stop_session(evidence)))
+    let has_lost_results = fetch.count_lost_results() > routes.len() / TOLERATED_LOSS_DIVISOR;
+    fetch.fork.map_or(Ok(has_lost_results), |evidence| Err(synchronizer.stop_session(evidence)))
 }
 
 /// A response with its size in bytes, or the reason that the request will yield no more.
@@ -216,6 +220,21 @@ impl Fetch<'_> {
                 None => self.verifier.report_failure(scan_index, owner, reason),
             }
         }
+    }
+
+    /// Counts the results that are missing through no fault of their owners, although one of their
+    /// coordinators is connected. The usual cause is a change of the registry's leader.
+    fn count_lost_results(&self) -> usize {
+        let routes = self.table.get_routes(Preference::Primary);
+        let is_connected =
+            |&index: &u16| !self.table.peers[usize::from(index)].link.is_disconnected();
+        let counts = self.verifier.round_scans().iter().map(|scan| {
+            let failures =
+                scan.slots().list_missing().filter(|(_, reason)| reason.is_coordinator_failure());
+            let routes = failures.filter_map(|(owner, _)| routes.get(owner.index()));
+            routes.filter(|route| route.iter().any(is_connected)).count()
+        });
+        counts.max().unwrap_or(0)
     }
 
     /// Passes what the fetch has found about coordinators and owners on to later fetches.

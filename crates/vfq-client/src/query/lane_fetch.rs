@@ -91,6 +91,7 @@ impl LaneFetch {
                     {
                         entry.insert(None);
                         opening_count += 1;
+                        scatter.record_unlogged(request, owner, now);
                         let opening = chunk.outcomes.0.slice_ref(opening);
                         match self.verifier.hash_result(owner, chunk.assignment, opening) {
                             Ok(result) => self.unchecked.push(((request, owner), result)),

@@ -161,18 +161,20 @@ impl Session {
             }
             let round = joined.as_ref().map(|joined| &joined.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
-            tokio::try_join!(fetch, adoption)?;
+            let (has_lost_results, ()) = tokio::try_join!(fetch, adoption)?;
             drop(reservation);
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
 
             let mut refetch_delay = None;
             if !verifier.is_coverage_met(|_| false) {
-                if verifier.is_coverage_met(is_transient) {
+                if has_lost_results || verifier.is_coverage_met(is_transient) {
                     refetch_delay = refetch_delays.split_off_first();
                 }
                 if refetch_delay.is_none() {
                     check_coordinator_failures(&verifier)?;
                 }
+            } else if has_lost_results {
+                refetch_delay = refetch_delays.split_off_first();
             }
             if refetch_delay.is_some() || !is_fresh() {
                 carried_proofs = ProofCache::new(usize::MAX);

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
@@ -26,6 +26,10 @@ use vfq_net::rounds::SubmittedRoot;
 use super::plan::{LaneJob, LanePlan};
 use super::{LoggedEntry, RESUBMIT_DELAY};
 use crate::requests::Backend;
+
+/// The longest that one shard's outcomes wait for the others'. Together they take one message to
+/// each analyst and one batch of signature checks at the leader.
+const MAX_MERGE_DELAY: Duration = Duration::from_millis(5);
 
 /// A handle to the task of one lane, which stops when the handle is dropped.
 pub struct LaneRun {
@@ -70,6 +74,8 @@ struct Collector {
     events: watch::Sender<Vec<Arc<Event>>>,
     /// The owners that were asked, each with the digest of its assignment.
     assignments: FxHashMap<OwnerId, Hash>,
+    /// Those of them that have no outcome yet, not even that they are late.
+    silent_owners: FxHashSet<OwnerId>,
     /// The roots that no known entry lists, each with its digest.
     unlogged: FxHashMap<OwnerId, (SubmittedRoot, Hash)>,
     calls: FuturesUnordered<BoxFuture<'static, CallResult>>,
@@ -96,6 +102,7 @@ impl LaneRun {
             chunks,
             events: event_sender,
             assignments: FxHashMap::default(),
+            silent_owners: FxHashSet::default(),
             unlogged: FxHashMap::default(),
             calls: FuturesUnordered::new(),
         };
@@ -129,7 +136,7 @@ impl Collector {
         mut chunks: mpsc::UnboundedReceiver<ProofChunk>,
     ) {
         let mut entries = self.plan.round.lanes[self.plan.lane.lane.index()].entries.subscribe();
-        let (mut received, mut resubmission) = (Vec::new(), pin!(sleep(RESUBMIT_DELAY)));
+        let mut resubmission = pin!(sleep(RESUBMIT_DELAY));
         loop {
             let was_idle = self.unlogged.is_empty();
             let mut unsubmitted = tokio::select! {
@@ -141,9 +148,7 @@ impl Collector {
                     self.finish_call(result);
                     continue;
                 }
-                _ = chunks.recv_many(&mut received, usize::MAX) => {
-                    self.add_outcomes(std::mem::take(&mut received))
-                }
+                Some(chunk) = chunks.recv() => self.add_outcomes(chunk, &mut chunks).await,
                 Ok(()) = entries.changed() => Vec::new(),
                 () = &mut resubmission, if !was_idle && self.calls.is_empty() => {
                     self.backend.mirror.report_lag();
@@ -176,6 +181,7 @@ impl Collector {
                     assignment = task.assignment;
                     targets.push(ProofTarget::new(owner, version));
                     tasks.insert(owner, task);
+                    self.silent_owners.insert(owner);
                 }
                 None => unasked.push((owner, OwnerOutcome::Missing(MissingReason::NotInRound))),
             }
@@ -189,11 +195,18 @@ impl Collector {
         }
     }
 
-    /// Publishes the outcomes in `chunks`, and returns the roots of the results among them.
-    fn add_outcomes(&mut self, chunks: Vec<ProofChunk>) -> Vec<SubmittedRoot> {
+    /// Publishes the outcomes in `first` and in the chunks that closely follow it, and returns the
+    /// roots of the results among them.
+    async fn add_outcomes(
+        &mut self,
+        first: ProofChunk,
+        chunks: &mut mpsc::UnboundedReceiver<ProofChunk>,
+    ) -> Vec<SubmittedRoot> {
         let (mut outcomes, mut roots) = (Vec::new(), Vec::new());
-        for chunk in &chunks {
+        let (mut next_chunk, deadline) = (Some(first), Instant::now() + MAX_MERGE_DELAY);
+        while let Some(chunk) = next_chunk.take() {
             for (owner, outcome) in chunk.iter().map_while(Result::ok) {
+                self.silent_owners.remove(&owner);
                 let outcome = match outcome {
                     Outcome::Late => OwnerOutcome::Late,
                     Outcome::Missing(reason) => OwnerOutcome::Missing(reason),
@@ -207,6 +220,9 @@ impl Collector {
                     },
                 };
                 outcomes.push((owner, outcome));
+            }
+            if !self.silent_owners.is_empty() {
+                next_chunk = timeout_at(deadline, chunks.recv()).await.unwrap_or_default();
             }
         }
         self.publish_event(Event::Outcomes(outcomes));

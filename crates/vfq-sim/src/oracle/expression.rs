@@ -185,6 +185,7 @@ impl Operator {
                     "year" => 12,
                     "quarter" => 3,
                     "month" => 1,
+                    "day" => return Some(Text(date.clone())),
                     _ => return None,
                 };
                 let month: u32 = date.get(5..7)?.parse().ok()?;

@@ -1,12 +1,17 @@
 //! Failures within a round, and statements that compete.
 
+use std::sync::{Arc, OnceLock};
+
 use futures::future::try_join_all;
+use vfq_coordinator::{CoordinatorOptions, FaultHook, Interception};
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::Lane;
+use vfq_core::round::{Lane, RoundId};
+use vfq_net::protocol::{Request, Response};
 use vfq_owner::Availability;
 use vfq_registry::NodeRole;
-use vfq_sim::cluster::ClusterSettings;
+use vfq_sim::cluster::{ClusterSettings, InProcessCluster};
+use vfq_sim::hooks::Hooks;
 
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
@@ -81,4 +86,38 @@ async fn a_large_batch_is_answered_and_the_session_passes_every_round() {
         anyhow::Ok(())
     };
     try_join_all((1..300).map(run_query)).await.unwrap();
+}
+
+/// Drops the log proofs of the first round, as the loss of the leader's trees would.
+#[derive(Default)]
+struct LostPaths(OnceLock<RoundId>);
+
+impl FaultHook for LostPaths {
+    fn intercept_request(&self, _: &mut Request) -> Interception {
+        Interception::Forward
+    }
+
+    fn alter_response(&self, response: &mut Response) {
+        if let Response::LogProof(proof) = response
+            && let round = proof.entry.entry.lane.round
+            && *self.0.get_or_init(|| round) == round
+        {
+            *response = Response::Results(Vec::new());
+        }
+    }
+}
+
+impl Hooks for LostPaths {
+    fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
+        options.fault_hook = Some(Arc::<Self>::default());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn results_without_a_path_are_not_accepted_but_requested_in_a_new_round() {
+    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::<LostPaths>::default());
+    let cluster = InProcessCluster::start_with(settings, Default::default(), hooks).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    let answer = session.query(SQL, &require_coverage(0.0)).await.unwrap();
+    assert_eq!((answer.stats.round_count, answer.included().count()), (2, 3));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
-use vfq_client::{Answer, QueryOptions, Session};
+use vfq_client::{Answer, PROVE_NONE, QueryOptions, Session};
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
@@ -76,9 +76,14 @@ impl Network {
     }
 }
 
-/// The grace period is long enough that a loaded machine excludes no late owner.
+/// Asks for no row proofs. The grace period is long enough for a loaded machine.
 fn require_coverage(min_coverage: f64) -> QueryOptions {
-    QueryOptions { min_coverage, grace_period: Duration::from_secs(3), ..Default::default() }
+    QueryOptions {
+        min_coverage,
+        max_unproved_share: PROVE_NONE,
+        grace_period: Duration::from_secs(3),
+        ..Default::default()
+    }
 }
 
 /// Returns each exclusion of the first statement as `"OWNER REASON"`.

@@ -49,6 +49,7 @@ struct Request {
     /// Whether 90% of the proofs are verified.
     is_served: bool,
     is_hedged: bool,
+    has_extended_wait: bool,
     /// Missing contributions about which the coordinator has sent nothing.
     pending_count: usize,
     /// Contributions that the other coordinator delivered while this one was silent.
@@ -215,6 +216,21 @@ impl<'a> Scatter<'a> {
         }
     }
 
+    /// Records that request `id` has delivered a result of `owner` that is not logged yet. If the
+    /// owner was late, only the coordinator is awaited from now on.
+    pub fn record_unlogged(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
+        let is_late = |target: &Target| target.attempts.contains(&Attempt::Late(id));
+        if self.find_awaited_target(id, owner).is_some_and(is_late) {
+            self.replace_attempt(id, owner, Attempt::Sent(id));
+            let request = &mut self.requests[id.index()];
+            request.pending_count += 1;
+            // The result is not verified, so a coordinator can extend the wait only once.
+            if !std::mem::replace(&mut request.has_extended_wait, true) {
+                self.last_progress = now;
+            }
+        }
+    }
+
     /// Records that request `id` will deliver no valid proof from `owner`.
     pub fn record_failure(&mut self, id: RequestId, owner: OwnerId, reason: ReportedReason) {
         self.retry_after(id, owner, Attempt::Failed(reason));
@@ -304,6 +320,7 @@ impl<'a> Scatter<'a> {
             is_retry,
             is_served: false,
             is_hedged: false,
+            has_extended_wait: false,
             superseded_count: 0,
             verified_count: 0,
         });

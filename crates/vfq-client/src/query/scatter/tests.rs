@@ -315,3 +315,17 @@ fn every_owner_is_verified_or_asked_twice_under_random_replies() {
         }
     }
 }
+
+#[test]
+fn waits_beyond_the_grace_period_for_the_log_proof_of_a_late_result() {
+    let routes = build_routes(4_000);
+    let (mut scatter, request) = start_fetch_with_late_owner(&routes);
+    assert_eq!(scatter.poll(ms(130), || true), Step::WaitUntil(ms(80) + GRACE_PERIOD));
+    for now in [ms(130), ms(400)] {
+        scatter.record_late(request, OwnerId(0), now);
+        scatter.record_unlogged(request, OwnerId(0), now);
+        assert_eq!(scatter.poll(now, || true), Step::WaitUntil(ms(430)));
+    }
+    scatter.record_verified(request, OwnerId(0), ms(410));
+    assert_eq!((scatter.poll(ms(410), || true), scatter.list_failures()), (Step::Finish, vec![]));
+}

@@ -18,7 +18,7 @@ use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
 const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
-    LaneLimits { window_us: 50_000, burst_capacity_us: 200_000, standing_capacity_us: 30_000 },
+    LaneLimits { window_us: 40_000, burst_capacity_us: 200_000, standing_capacity_us: 30_000 },
     LaneLimits {
         window_us: 300_000,
         burst_capacity_us: 2_000_000,
@@ -29,13 +29,13 @@ const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
 const TICK_BUDGET_US: i64 = TICK_INTERVAL.as_micros() as i64 / 2;
 /// The most that one request counts against a budget, which bounds the wait of the next.
 const MAX_CHARGE_US: u64 = 250_000;
-/// The share of a window that a lane takes whatever its scans: a message and a signature for each
-/// owner. It makes rounds fewer and larger when the network is slow.
-const LANE_OVERHEAD_US: u64 = 5_000;
+/// The most lanes in a window. Whatever its scans, a lane costs each owner a message and a
+/// signature, so rounds become fewer and larger when the network is slow.
+const MAX_UNANSWERED_LANES: f64 = 4.0;
 /// A queue that has not been empty for this long holds excess load, not a burst.
 const STANDING_QUEUE_TICKS: u64 = count_ticks(1_000);
 /// A lane leaves the window after this time, even if most of its owners have not answered.
-const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(1_000);
+const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
 
 struct LaneLimits {
     window_us: u64,
@@ -69,6 +69,8 @@ struct UnansweredLane {
     /// Identifies the round, whose log index is not known yet.
     first_request: Hash,
     cost_us: u64,
+    /// The weight in the window, so that requests to a few offline owners cannot fill it.
+    owner_share: f64,
     /// The result roots that are still needed for half of the lane's owners.
     missing_count: usize,
     timeout_tick: u64,
@@ -152,9 +154,8 @@ impl RoundQueue {
             let (asked_count, active_count) = count_owners(scans, state);
             self.lanes[index].unanswered.push(UnansweredLane {
                 first_request: round.requests[0],
-                // Requests to a few offline owners must not be able to fill the window.
-                cost_us: (costs_us[index] + LANE_OVERHEAD_US) * asked_count as u64
-                    / active_count.max(1) as u64,
+                cost_us: costs_us[index],
+                owner_share: asked_count as f64 / active_count.max(1) as f64,
                 missing_count: asked_count.div_ceil(2),
                 timeout_tick: self.tick_count + WINDOW_TIMEOUT_TICKS,
             });
@@ -174,10 +175,11 @@ impl RoundQueue {
 
     fn is_ready(&self, lane: Lane) -> bool {
         let LaneQueue { requests, debt_us, unanswered, .. } = &self.lanes[lane.index()];
-        let unanswered_us: u64 = unanswered.iter().map(|other| other.cost_us).sum();
+        let costs_us = unanswered.iter().map(|other| other.cost_us as f64 * other.owner_share);
         !requests.is_empty()
             && *debt_us < TICK_BUDGET_US
-            && unanswered_us < LANE_LIMITS[lane.index()].window_us
+            && costs_us.sum::<f64>() < LANE_LIMITS[lane.index()].window_us as f64
+            && unanswered.iter().map(|other| other.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
     }
 }
 
