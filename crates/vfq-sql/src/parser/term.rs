@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 
 use rust_decimal::Decimal;
-use sqlparser::ast::Expr;
+use sqlparser::ast::{BinaryOperator, Expr};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::query::{
@@ -48,7 +48,7 @@ impl<'a> GroupScope<'a> {
         let syntax = strip_parentheses(syntax);
         if let Some(&term) = self.terms.borrow().get(&std::ptr::from_ref(syntax)) {
             return Ok(term);
-        } else if self.depth.get() == MAX_TERM_DEPTH {
+        } else if self.depth.get() + count_chained_operators(syntax) >= MAX_TERM_DEPTH {
             return Err(Diagnostic::new(format!(
                 "an expression has more than {MAX_TERM_DEPTH} levels"
             )));
@@ -231,6 +231,19 @@ pub(super) fn intern_item<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
         items.push(item);
         items.len() - 1
     })
+}
+
+/// Counts the operators along the left edge of `syntax`, which the parser's nesting limit ignores.
+fn count_chained_operators(syntax: &Expr) -> usize {
+    let operands = std::iter::successors(Some(syntax), |operand| match operand {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => None,
+        Expr::BinaryOp { left: inner, .. }
+        | Expr::Cast { expr: inner, .. }
+        | Expr::IsNull(inner)
+        | Expr::IsNotNull(inner) => Some(inner),
+        _ => None,
+    });
+    operands.skip(1).count()
 }
 
 /// Returns every result that `expression` can have, if they are constants or listed values.
