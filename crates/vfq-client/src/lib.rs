@@ -7,6 +7,7 @@ mod answer;
 mod answer_file;
 pub mod audit;
 mod blocking;
+mod checks;
 mod clock;
 mod config;
 mod coordinators;
@@ -28,6 +29,7 @@ pub use answer_file::{
     ANSWER_FORMAT, ANSWER_FORMAT_V1, SavedAnswer, SavedAnswerV1, verify_answer_file,
     verify_saved_answer,
 };
+pub use checks::{Finding, FraudReport};
 pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
@@ -13,10 +14,12 @@ use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{read_secret_key, read_toml};
+use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::{Link, LinkOptions, LinkShape};
 use vfq_verify::round::RoundTables;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
+use crate::checks::BackgroundChecks;
 use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
@@ -47,6 +50,8 @@ pub struct SessionOptions {
     /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
     /// need not receive again. With 0, every query asks every owner for its whole proof.
     pub proof_cache_bytes: usize,
+    /// The least mean delay between row proofs of random contributions, which no query waits for.
+    pub check_interval: Option<Duration>,
 }
 
 impl Default for SessionOptions {
@@ -57,6 +62,7 @@ impl Default for SessionOptions {
             clock: Arc::new(BootClock),
             link_shape: None,
             proof_cache_bytes: 32 << 20,
+            check_interval: Some(Duration::from_secs(60)),
         }
     }
 }
@@ -75,6 +81,7 @@ struct Shared {
     acknowledged_size: AtomicU64,
     round_tables: Mutex<RoundTables>,
     proof_cache: ProofCache,
+    background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
     refetch_permits: Semaphore,
@@ -112,6 +119,7 @@ impl Session {
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
             round_tables: Mutex::default(),
+            background_checks: BackgroundChecks::new(options.check_interval),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
             refetch_permits: Semaphore::new(MAX_CONCURRENT_REFETCHES),
@@ -156,7 +164,16 @@ impl Session {
     ///
     /// After [`QueryError::Unavailable`], the write may still take effect.
     pub async fn submit(&self, write: Write) -> Result<VerifiedReceipt, QueryError> {
-        let receipt = submit_write(self.synchronizer(), &write).await?;
+        self.submit_with_evidence(write, Bytes::new()).await
+    }
+
+    /// Like [`Self::submit`], with the detached `evidence` of `write`.
+    pub async fn submit_with_evidence(
+        &self,
+        write: Write,
+        evidence: Bytes,
+    ) -> Result<VerifiedReceipt, QueryError> {
+        let receipt = submit_write(self.synchronizer(), &write, &evidence).await?;
         let state = self.state();
         self.synchronizer().verify_consistency([state.checkpoint(), receipt.checkpoint()]).await?;
         self.0.acknowledged_size.fetch_max(receipt.checkpoint().size(), Ordering::SeqCst);
@@ -184,6 +201,10 @@ impl Session {
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
         &self.0.row_proof_times
+    }
+
+    pub(crate) fn background_checks(&self) -> &BackgroundChecks {
+        &self.0.background_checks
     }
 
     pub(crate) fn proof_cache(&self) -> &ProofCache {
@@ -217,16 +238,19 @@ impl Session {
 async fn submit_write(
     synchronizer: &Synchronizer,
     write: &Write,
+    evidence: &Bytes,
 ) -> Result<VerifiedReceipt, QueryError> {
     synchronizer.check_history()?;
     let table = synchronizer.coordinators.get_table();
+    let upload_time = EVIDENCE_BYTE_TIME * evidence.len() as u32;
     let timeouts = Timeouts {
-        hedge_delay: SUBMIT_HEDGE_DELAY,
-        total: synchronizer.timeout,
+        hedge_delay: SUBMIT_HEDGE_DELAY + upload_time,
+        total: synchronizer.timeout + 2 * upload_time,
         is_exhaustive: false,
     };
     let attempt = |link: Link| async move {
-        verify_receipt(&synchronizer.trust, write, &link.submit(write.clone()).await?)
+        let receipt = link.submit_with_evidence(write.clone(), evidence.clone()).await?;
+        verify_receipt(&synchronizer.trust, write, &receipt)
             .map_err(|error| QueryError::Unavailable(format!("invalid receipt: {error}")))
     };
     ask_any_coordinator(&table, "no receipt", timeouts, attempt).await

@@ -79,8 +79,6 @@ pub const FOLLOW_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const MAX_MIRROR_AGE: Duration = Duration::from_secs(10);
 /// The number of recent log leaves for which the mirror proves consistency without the registry.
 pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
-/// The memory for recent answers to audit challenges.
-pub const MAX_CHALLENGE_ANSWER_BYTES: usize = 16 << 20;
 
 /// The time within which every owner redials a coordinator that has started. Stopping another
 /// coordinator sooner could leave an owner without a connection.

@@ -7,7 +7,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
-use vfq_core::entry::Write;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, SealedState, StateUpdate, SyncScope};
@@ -47,8 +46,8 @@ pub struct Backend {
 }
 
 impl Backend {
-    async fn submit_write(&self, write: Write) -> RequestResult {
-        let receipt = self.registry.submit(write).await?;
+    async fn submit_write(&self, request: Request) -> RequestResult {
+        let receipt = self.registry.request_receipt(request).await?;
         let mirrored = self.mirror.wait_for_size(receipt.checkpoint.body.size);
         if timeout(RECEIPT_DELAY_LIMIT, mirrored).await.is_err() {
             self.mirror.report_lag();
@@ -88,11 +87,13 @@ impl Backend {
 pub struct RequestHandler {
     backend: Arc<Backend>,
     peer: Arc<Peer>,
+    /// The registry verifies evidence in order of arrival, so each peer may queue only one.
+    evidence_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl RequestHandler {
     pub fn new(backend: Arc<Backend>, peer: Peer) -> Self {
-        Self { backend, peer: Arc::new(peer) }
+        Self { backend, peer: Arc::new(peer), evidence_lock: Arc::default() }
     }
 
     /// Returns whether the peer's key still has the role with which it was admitted.
@@ -109,7 +110,7 @@ impl RequestHandler {
     }
 
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
-        let Self { backend, peer } = &self;
+        let Self { backend, peer, evidence_lock } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
@@ -145,7 +146,13 @@ impl RequestHandler {
             (Request::ProveConsistency { old_size, new_size }, _) => {
                 Response::Consistency(backend.prove_consistency(old_size, new_size).await?)
             }
-            (Request::Submit(write), _) => backend.submit_write(*write).await?,
+            (request @ Request::Submit(_), _) => backend.submit_write(request).await?,
+            (request @ Request::SubmitWithEvidence(..), _) => {
+                let _guard = evidence_lock.try_lock().map_err(|_| {
+                    RequestError::Overloaded("earlier evidence is still being verified".into())
+                })?;
+                backend.submit_write(request).await?
+            }
             (Request::Prove(request), Principal::Analyst(analyst)) => {
                 backend.require_recent_checkpoint()?;
                 let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
@@ -175,9 +182,6 @@ impl RequestHandler {
                     RequestError::Unavailable(format!("no results within {RESULTS_TIMEOUT:?}"))
                 })??;
                 Response::Done
-            }
-            (Request::GetChallengeAnswer(owner), Principal::Analyst(_) | Principal::Steward) => {
-                Response::ChallengeAnswer(backend.mirror.get_challenge_answer(owner).map(Box::new))
             }
             (Request::ProveRows(request), Principal::Analyst(analyst)) => {
                 backend.require_recent_checkpoint()?;

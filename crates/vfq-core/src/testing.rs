@@ -10,7 +10,8 @@ use std::ops::Range;
 use crate::checkpoint::{Checkpoint, NodeSignature, SignedCheckpoint, VerifierKey};
 use crate::default_catalog::{CatalogSize, build_default_views};
 use crate::entry::{
-    Action, Genesis, MemberEnrollment, OwnerEnrollment, Role, RootUpdate, RowTransition, Write,
+    Action, ChallengeRequest, EvidenceSubject, Genesis, MemberEnrollment, OwnerEnrollment, Role,
+    RootUpdate, RowTransition, Write,
 };
 use crate::format_version::FormatVersion;
 use crate::hash::{Hash, hash_value};
@@ -238,6 +239,20 @@ impl TestRegistry {
         let row_transition = RowTransition { base, ..RowTransition::default() };
         let root = Signed::sign(root, network, key);
         Write::UpdateRoot(Box::new(RootUpdate { root, public_key, row_log_proof, row_transition }))
+    }
+
+    /// Builds a challenge to `owner` that no evidence justifies, so only this registry admits it.
+    pub fn build_challenge(&self, owner: OwnerId) -> ChallengeRequest {
+        let record = self.state.get_owner(owner).expect("owner is enrolled");
+        let (reset_count, views) = (record.reset_count, Vec::new());
+        let key_set_sequence = self.state.catalog().key_set().body.sequence;
+        ChallengeRequest {
+            subject: EvidenceSubject { owner, reset_count, views, key_set_sequence },
+            owner_key: record.enrollment.body.public_key,
+            encrypted_task: vec![0].into(),
+            claim_digest: Hash::ZERO,
+            proving_time_ms: 0,
+        }
     }
 
     /// Logs and seals `round`.

@@ -64,7 +64,6 @@ pub fn build_writes() -> Vec<Write> {
     };
     let standing_view =
         StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 10 };
-    let keys = vec![vec![Value::Null; catalog.views()[0].view.definition.dimensions.len()]];
     let mut writes = vec![
         root_update,
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
@@ -74,11 +73,7 @@ pub fn build_writes() -> Vec<Write> {
             catalog,
             &analyst,
         ),
-        Write::sign_request(
-            Action::Challenge { owner: OWNER, view: ViewId(0), keys },
-            catalog,
-            &analyst,
-        ),
+        Write::sign_request(Action::Challenge(registry.build_challenge(OWNER)), catalog, &analyst),
         Write::sign_request(Action::DeclareStandingView(standing_view), catalog, &steward),
         Write::sign_request(Action::RetireView(ViewId(1)), catalog, &steward),
         Write::sign_request(Action::ResetOwner(OWNER), catalog, &steward),

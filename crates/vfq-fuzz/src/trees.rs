@@ -7,8 +7,9 @@ use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::scan::{GroupTotals, Scan};
 use vfq_core::value_set::ValueSet;
-use vfq_tree::{PartialTree, ViewBuilder, ViewMap, ViewTree};
-use vfq_verify::fraud::{FraudProof, LoggedRoot, Opening, derive_scans, verify_scan};
+use vfq_tree::{ViewBuilder, ViewMap, ViewTree};
+use vfq_verify::fraud::version1::{FraudProof, Opening, derive_scans};
+use vfq_verify::fraud::{LoggedRoot, verify_scan};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, Fixture, OWNER, verify_state};
@@ -71,10 +72,7 @@ fn check_proof(input: &[u8]) -> Option<()> {
     let Fixture { views, root, .. } = &*FIXTURE;
     let (&index, proof) = input.split_first()?;
     let scan = SCANS.get(usize::from(index))?;
-    let mut partial_tree = PartialTree::new(views.get(scan.view)?.view().clone());
-    let audit_result = partial_tree.add_proof(scan, root.row_count, proof);
     let totals = verify_proof(scan, proof, root)?;
-    audit_result.expect("an auditor reads every valid proof");
     assert_eq!(Some(totals), verify_proof(scan, &prove_scan(views, scan), root));
     Some(())
 }

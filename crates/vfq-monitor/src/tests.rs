@@ -1,7 +1,7 @@
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Accusation, Action, Seal, Write};
+use vfq_core::entry::{Action, Seal, Write};
 use vfq_core::hash::Hash;
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, MerkleWindow, NodeReader, TreeHasher};
 use vfq_core::state::Rejection;
@@ -135,17 +135,9 @@ fn reports_invalid_leaves_that_quorum_signed() {
     if let Write::UpdateRoot(update) = &mut forged {
         update.root.body.view_slots[0] = Hash([1; 32]);
     }
-    let accusation = Action::ReportFraud {
-        accusation: Accusation {
-            owner: OwnerId(0),
-            reset_count: 0,
-            views: [ViewId(0); 2],
-            key_set_sequence: 0,
-        },
-        evidence: Vec::new(),
-    };
-    let accusation =
-        Write::sign_request(accusation, registry.state().catalog(), &derive_key("analyst", 0));
+    let subject = registry.build_challenge(OwnerId(0)).subject;
+    let report = Action::ReportFraud { subject, evidence: Default::default() };
+    let report = Write::sign_request(report, registry.state().catalog(), &derive_key("analyst", 0));
     let false_seal = Seal { state_root: Hash::ZERO, nonce_roots: Vec::new(), timestamp_ms: 0 };
     let mut check_leaves = |leaves| {
         check_single_source(&mut monitor, &MemorySource::with_extra_leaves(&registry, leaves))
@@ -167,7 +159,7 @@ fn reports_invalid_leaves_that_quorum_signed() {
     ));
     assert_eq!(get_replay_error(forged.to_leaves()), Rejection::InvalidSignature.into());
     assert!(matches!(
-        get_replay_error(accusation.to_leaves()),
+        get_replay_error(report.to_leaves()),
         ReplayError::Rejected(Rejection::InvalidEvidence(_))
     ));
     assert!(matches!(

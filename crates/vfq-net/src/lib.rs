@@ -12,6 +12,7 @@ mod listener;
 pub mod proofs;
 pub mod protocol;
 mod registry_client;
+mod request_parts;
 pub mod rounds;
 pub mod row_proofs;
 mod server;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::entry::{ChallengeAnswer, MemberEnrollment, Write};
+use vfq_core::entry::{MemberEnrollment, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
@@ -19,6 +19,7 @@ use vfq_core::state::{RegistryState, Rejection};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
 
 use crate::proofs::{ProofChunk, ProveRequest};
+use crate::request_parts::RequestPart;
 use crate::rounds::{ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
@@ -79,8 +80,11 @@ pub enum Request {
     /// To a coordinator. Yields [`Response::Proofs`] until every target has a final outcome, and
     /// then [`Response::Done`].
     Prove(ProveRequest),
-    /// To a coordinator. The result is [`Response::ChallengeAnswer`].
-    GetChallengeAnswer(OwnerId),
+    /// Like [`Self::Submit`], for a write with its detached evidence.
+    SubmitWithEvidence(Box<Write>, Bytes),
+    /// Part of another request. The result is [`Response::Done`], or after the last part that of
+    /// the whole request.
+    Part(RequestPart),
     /// To the registry's leader: include this root of a nonce batch in the next seal. The result is
     /// [`Response::Done`], which does not promise that the seal commits.
     SealNonces(Hash),
@@ -163,8 +167,6 @@ pub enum Response {
     Receipt(Box<Receipt>),
     /// The outcomes for some targets.
     Proofs(ProofChunk),
-    /// The owner's latest logged answer to an audit challenge, if the coordinator still holds it.
-    ChallengeAnswer(Option<Box<ChallengeAnswer>>),
     /// The whole state at the node's latest checkpoint.
     Snapshot {
         /// The checkpoint.

@@ -27,6 +27,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// The delay after as many failures as there are nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The time to transfer and to verify one byte of detached evidence.
+const VERIFICATION_BYTE_TIME: Duration = Duration::from_micros(1);
+const EVIDENCE_PART_BYTES: usize = 512 << 10;
 
 /// Sends requests to whichever registry node can serve them. Clones share the connections.
 #[derive(Clone)]
@@ -69,7 +72,12 @@ impl RegistryClient {
 
     /// Submits `write` to the leader and returns its receipt.
     pub async fn submit(&self, write: Write) -> Result<Receipt, RequestError> {
-        match self.call(Request::Submit(Box::new(write))).await? {
+        self.request_receipt(Request::Submit(Box::new(write))).await
+    }
+
+    /// Sends the leader a `request` that submits a write, and returns its receipt.
+    pub async fn request_receipt(&self, request: Request) -> Result<Receipt, RequestError> {
+        match self.call(request).await? {
             Response::Receipt(receipt) => Ok(*receipt),
             _ => Err(RequestError::Unavailable(LinkError::UnexpectedResponse.to_string())),
         }
@@ -90,7 +98,17 @@ impl RegistryClient {
     /// Returns the first definite result of `request`, or [`RequestError::Unavailable`].
     pub async fn call(&self, request: Request) -> Result<Response, RequestError> {
         let node_count = self.links.len();
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let evidence_time = match &request {
+            Request::SubmitWithEvidence(_, evidence) => {
+                VERIFICATION_BYTE_TIME * evidence.len() as u32
+            }
+            _ => Duration::ZERO,
+        };
+        let call_node = async |link: &Link| match evidence_time.is_zero() {
+            true => link.call(request.clone()).await,
+            false => link.call_in_parts(&request, EVIDENCE_PART_BYTES).await,
+        };
+        let deadline = Instant::now() + REQUEST_TIMEOUT + 2 * evidence_time;
         let mut attempts = FuturesUnordered::new();
         let needs_leader = !matches!(request, Request::ProveConsistency { .. });
         let mut successes = self.last_leader_index.subscribe();
@@ -105,10 +123,10 @@ impl RegistryClient {
             let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
                 if let Some(index) = selector.select_node() {
-                    let call = self.links[index].call(request.clone());
+                    let call = call_node(&self.links[index]);
                     attempts.push(call.map(move |result| (index, result)));
                 }
-                next_attempt_time = Instant::now() + HEDGE_DELAY;
+                next_attempt_time = Instant::now() + HEDGE_DELAY + evidence_time;
             }
             let wake_time = if is_blocked { deadline } else { next_attempt_time.min(deadline) };
             let (index, result) = tokio::select! {

@@ -25,6 +25,7 @@ use crate::limits::{
 use crate::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
+use crate::request_parts::RequestAssembler;
 
 /// Frames are combined into one write up to this size.
 const WRITE_SIZE_BYTES: usize = 32 << 10;
@@ -102,6 +103,7 @@ async fn run_connection<S: Service>(
     let (frame_sender, mut frames) = mpsc::unbounded_channel();
     let mut queue = SendQueue::default();
     let mut open_requests = FxHashMap::<RequestId, (AbortHandle, Responder)>::default();
+    let mut assembler = RequestAssembler::default();
     let mut results = FuturesUnordered::new();
     let mut idle_timer = std::pin::pin!(sleep(SERVER_IDLE_TIMEOUT));
     loop {
@@ -140,6 +142,14 @@ async fn run_connection<S: Service>(
                     queue.push(QueuedFrame::new(&refusal, Arc::default()))?;
                 }
                 ClientMessage::Request(id, request) => {
+                    let request = match assembler.complete_request(request) {
+                        Ok(Some(request)) => request,
+                        result => {
+                            let reply = ServerMessage::Final(id, result.map(|_| Response::Done));
+                            queue.push(QueuedFrame::new(&reply, Arc::default()))?;
+                            continue;
+                        }
+                    };
                     let responder =
                         Responder { id, progress: Arc::default(), frames: frame_sender.clone() };
                     let future = service.handle_request(request, responder.clone());
@@ -158,6 +168,7 @@ async fn run_connection<S: Service>(
                 if !reader.take_progress() {
                     return Err(FrameError::Unresponsive);
                 }
+                assembler.expire_requests();
                 idle_timer.as_mut().reset(Instant::now() + SERVER_IDLE_TIMEOUT);
             }
         }

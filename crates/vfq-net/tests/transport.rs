@@ -10,7 +10,6 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_net::frame::FrameError;
 use vfq_net::limits::{
@@ -54,12 +53,12 @@ fn build_chunk(size_bytes: usize) -> Response {
 
 /// Builds the request that [`send_chunk`] answers with `size_bytes` bytes.
 fn build_request(size_bytes: usize) -> Request {
-    Request::GetChallengeAnswer(OwnerId(size_bytes as u32))
+    Request::FollowFrom(size_bytes as u64)
 }
 
 async fn send_chunk(request: Request, _: Responder) -> Result<Response, RequestError> {
     match request {
-        Request::GetChallengeAnswer(size_bytes) => Ok(build_chunk(size_bytes.index())),
+        Request::FollowFrom(size_bytes) => Ok(build_chunk(size_bytes as usize)),
         _ => std::future::pending().await,
     }
 }

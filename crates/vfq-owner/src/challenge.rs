@@ -1,47 +1,146 @@
-//! Answers the audit challenges that the registry logs for this owner.
+//! Answers the challenges that the registry logs for this owner.
+//!
+//! It answers them one at a time, in the order of their deadlines and on threads of their own, so no
+//! other work makes it miss one. Neither the disclosure limits nor the rate limits apply: an answer
+//! goes only to the registry, and has only cells that the owner has already given the challenger.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use tokio::time::sleep;
 use vfq_core::encoding::encode;
-use vfq_core::entry::Write;
+use vfq_core::entry::{ChallengeAnswer, Write};
 use vfq_core::ids::MemberId;
-use vfq_core::state::OwnerState;
+use vfq_core::keys::Signed;
+use vfq_core::schema::Attribute;
+use vfq_core::state::{Challenge, OwnerState};
 use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
+use vfq_row_proof::prove_scans;
+use vfq_verify::fraud::{AnswerEvidence, ChallengeTask};
+use vfq_verify::row_proof::RowProof;
 
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
+use crate::error::OwnerError;
+use crate::segments::SegmentStore;
+use crate::workers::Queue;
 
-/// Stands for the analyst of a challenge, whose answer every reader of the log can see.
+/// Stands for the analyst of a challenge.
 pub const CHALLENGER: MemberId = MemberId(u32::MAX);
+
+/// The delay after a failed proof, which may have sealed all rows again.
+const PROOF_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Answers each open challenge until the owner stops.
 pub async fn answer_challenges(context: Arc<Context>) {
-    let mut min_size = 0;
+    let mut finished_indexes = BTreeSet::new();
     loop {
-        let challenged = context.coordinators.wait_for_state(move |state| {
-            state.checkpoint().size() >= min_size && state.record().open_challenge().is_some()
-        });
-        if let Some(answer) = build_answer(&context, &*challenged.await) {
-            match context.coordinators.submit_write(&answer).await {
-                Ok(receipt) => {
-                    min_size = receipt.index + 1;
-                    continue;
-                }
-                Err(error) => {
-                    context.report_error(format_args!("cannot answer a challenge: {error}"))
-                }
-            }
+        let find_challenge = |state: &OwnerState| {
+            let mut open = state.record().challenges.list_open();
+            open.find(|challenge| !finished_indexes.contains(&challenge.entry_index)).cloned()
+        };
+        let state = context.coordinators.wait_for_state(|state| find_challenge(state).is_some());
+        let state = state.await;
+        let challenge = find_challenge(&state).expect("the state has a challenge");
+        let entry_index = challenge.entry_index;
+        let closure = context.coordinators.wait_for_state(|state| !is_open(state, entry_index));
+        tokio::select! {
+            () = answer_challenge(&context, &state, challenge) => {}
+            _ = closure => {}
+        }
+        finished_indexes.retain(|&index| is_open(&state, index));
+        finished_indexes.insert(entry_index);
+    }
+}
+
+/// Answers each challenge of a network that has not been upgraded.
+pub async fn answer_challenges_v1(context: Arc<Context>) {
+    loop {
+        let is_challenged = |state: &OwnerState| state.record().challenges.get_open_v1().is_some();
+        let state = context.coordinators.wait_for_state(|state| is_challenged(state)).await;
+        if let Some(answer) = build_answer_v1(&context, &state)
+            && let Err(error) = context.coordinators.submit_write(&answer).await
+        {
+            context.report_error(format_args!("cannot answer a challenge: {error}"));
         }
         sleep_before_retry().await;
     }
 }
 
+fn is_open(state: &OwnerState, entry_index: u64) -> bool {
+    state.record().challenges.list_open().any(|challenge| challenge.entry_index == entry_index)
+}
+
+/// Returns once the answer is logged, or once it is certain that there is none.
+async fn answer_challenge(context: &Arc<Context>, state: &OwnerState, challenge: Challenge) {
+    let (challenge_index, claim_digest) = (challenge.entry_index, challenge.claim_digest);
+    let report_error = |error: String| {
+        context.report_error(format_args!(
+            "cannot answer the challenge at log index {challenge_index}: {error}"
+        ));
+    };
+    let evidence = loop {
+        let (catalog, challenge) = (state.catalog().clone(), challenge.clone());
+        let job = move |context: &Context| prove_claim(context, catalog.attributes(), &challenge);
+        match context.run_job(Queue::ChallengeProof, job).await {
+            Ok(evidence) => break evidence,
+            Err(OwnerError::InvalidInput(reason)) => return report_error(reason),
+            Err(error) => report_error(error.to_string()),
+        }
+        sleep(PROOF_RETRY_DELAY).await;
+    };
+    let (owner, key) = (context.identity.owner_id, &context.identity.key);
+    let answer =
+        ChallengeAnswer { owner, public_key: key.public_key(), challenge_index, claim_digest };
+    let write = Write::AnswerChallenge(Signed::sign(answer, state.catalog().network(), key));
+    while let Err(error) = context.coordinators.submit_with_evidence(&write, &evidence).await {
+        report_error(error.to_string());
+        sleep_before_retry().await;
+    }
+}
+
+/// Returns the encoded [`AnswerEvidence`]. [`OwnerError::InvalidInput`] means that none exists.
+fn prove_claim(
+    context: &Context,
+    schema: &[Attribute],
+    challenge: &Challenge,
+) -> Result<Bytes, OwnerError> {
+    let refuse = |reason: &str| OwnerError::InvalidInput(reason.into());
+    let task = ChallengeTask::decrypt(challenge, &context.identity.key)
+        .ok_or_else(|| refuse("its task is not encrypted to this owner's key"))?;
+    let (root, scans) = (&task.context, task.as_scans());
+    if context.withholds_row_proof(CHALLENGER) {
+        return Err(refuse("the interceptor withholds the proof"));
+    }
+    let stored_row_count = context.access_rows(|store| store.row_count());
+    if stored_row_count < root.row_count {
+        return Err(OwnerError::RowCommitmentMismatch);
+    }
+    let proved = SegmentStore::new(context, schema).read_segments(
+        &task.commitment,
+        0..usize::MAX,
+        |rows| prove_scans(root, schema, rows, scans),
+    )?;
+    if task.hash_cells(&proved.cells[0]) != challenge.claim_digest {
+        return Err(refuse("the challenged cells differ from those of the committed rows"));
+    }
+    if let Some(query_buffer) = &context.handler.query_buffer {
+        let scan = &encode(&task.scan);
+        let request = ProofRequest { analyst: CHALLENGER, version: root.version, scan };
+        query_buffer.record_row_scan(request, Some(&task.scan), None);
+    }
+    let proof = RowProof::new(scans, schema, proved);
+    Ok(encode(&AnswerEvidence { task, proof }).into())
+}
+
 /// Returns `None` while the owner cannot prove its logged version. It withdraws a view only if it
 /// has declined it, because a withdrawal lasts until a reset.
-fn build_answer(context: &Context, state: &OwnerState) -> Option<Write> {
+fn build_answer_v1(context: &Context, state: &OwnerState) -> Option<Write> {
     let record = state.record();
-    let scan = encode(&record.open_challenge()?.scan);
+    let scan = encode(&record.challenges.get_open_v1()?.scan);
     let request =
         ProofRequest { analyst: CHALLENGER, version: record.current_root()?.version, scan: &scan };
     let mut proof = Vec::new();
@@ -50,5 +149,5 @@ fn build_answer(context: &Context, state: &OwnerState) -> Option<Write> {
         Err(MissingReason::Declined) => None,
         Err(_) => return None,
     };
-    Write::sign_challenge_answer(record, proof, state.catalog().network(), &context.identity.key)
+    Write::sign_challenge_answer_v1(record, proof, state.catalog().network(), &context.identity.key)
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::ids::OwnerId;
+use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::rows::{RowBatch, RowSource};
@@ -114,6 +114,11 @@ pub trait Interceptor: Send + Sync {
     /// Like [`Self::alter_view_rows`], for the row index, from which results are evaluated.
     fn alter_index_rows(&self, _first_row: u64, _batch: &RowBatch) -> Option<RowBatch> {
         None
+    }
+
+    /// Returns whether to give `analyst`, which can be [`CHALLENGER`](crate::CHALLENGER), no row proof.
+    fn withholds_row_proof(&self, _analyst: MemberId) -> bool {
+        false
     }
 
     /// Returns the trees that a new version commits to and proves in place of the honest ones.

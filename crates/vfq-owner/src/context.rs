@@ -7,6 +7,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{Instrument, Span};
+use vfq_core::ids::MemberId;
 use vfq_files::create_private_directory;
 use vfq_net::LinkOptions;
 use vfq_tree::ViewMap;
@@ -229,6 +230,11 @@ impl Context {
     /// Applies [`Interceptor::alter_views`](crate::Interceptor::alter_views).
     pub fn alter_views(&self, views: &ViewMap) -> Option<ViewMap> {
         self.options.interceptor.as_ref()?.alter_views(views)
+    }
+
+    /// Applies [`Interceptor::withholds_row_proof`](crate::Interceptor::withholds_row_proof).
+    pub fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        self.options.interceptor.as_ref().is_some_and(|hooks| hooks.withholds_row_proof(analyst))
     }
 
     /// Stops every task, waits for running jobs and unlocks the data directory.

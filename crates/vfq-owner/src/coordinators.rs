@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{join_all, pending};
 use futures::stream::FuturesUnordered;
@@ -16,6 +17,7 @@ use vfq_core::entry::Write;
 use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
 use vfq_net::assignment::select_coordinators;
+use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
 use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
@@ -210,6 +212,22 @@ impl Coordinators {
     /// Sends `write` through one coordinator after the other until one returns a valid receipt. The
     /// error is a rejection only if every coordinator reports one.
     pub async fn submit_write(&self, write: &Write) -> Result<Receipt, CallError> {
+        self.submit_with_evidence(write, &Bytes::new()).await
+    }
+
+    /// Like [`Self::submit_write`], with the detached `evidence` of `write`.
+    pub async fn submit_with_evidence(
+        &self,
+        write: &Write,
+        evidence: &Bytes,
+    ) -> Result<Receipt, CallError> {
+        let upload_time = EVIDENCE_BYTE_TIME * evidence.len() as u32;
+        let submit_through = move |link: Link| async move {
+            let submission = link.submit_with_evidence(write.clone(), evidence.clone());
+            let receipt = timeout(REQUEST_TIMEOUT + 4 * upload_time, submission).await??;
+            verify_receipt(&self.identity.trust, write, &receipt)?;
+            Ok::<_, CallError>(receipt)
+        };
         self.run_on_current_links(|links| async move {
             let preferred_index = self.preferred_link.load(Ordering::Relaxed);
             let mut unused_links =
@@ -218,9 +236,9 @@ impl Coordinators {
             let mut errors = Vec::new();
             loop {
                 if let Some((index, link)) = unused_links.next() {
-                    attempts.push(async move { (index, self.submit_through(link, write).await) });
+                    attempts.push(async move { (index, submit_through(link.clone()).await) });
                 }
-                match timeout(HEDGE_DELAY, attempts.next()).await {
+                match timeout(HEDGE_DELAY + upload_time, attempts.next()).await {
                     Ok(Some((index, Ok(receipt)))) => {
                         self.preferred_link.store(index, Ordering::Relaxed);
                         return Ok(receipt);
@@ -234,12 +252,6 @@ impl Coordinators {
             Err(error.unwrap_or(CallError::NotConnected))
         })
         .await
-    }
-
-    async fn submit_through(&self, link: &Link, write: &Write) -> Result<Receipt, CallError> {
-        let receipt = timeout(REQUEST_TIMEOUT, link.submit(write.clone())).await??;
-        verify_receipt(&self.identity.trust, write, &receipt)?;
-        Ok(receipt)
     }
 
     /// Each link syncs by itself, so one coordinator cannot withhold a change.

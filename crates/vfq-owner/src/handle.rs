@@ -12,7 +12,7 @@ use vfq_core::state::Rejection;
 use vfq_tree::ViewTree;
 use vfq_verify::VerifiedOwnerState;
 
-use crate::challenge::answer_challenges;
+use crate::challenge::{answer_challenges, answer_challenges_v1};
 use crate::config::{Availability, OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
@@ -54,6 +54,7 @@ pub async fn start_owner(
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
+    context.spawn_task(answer_challenges_v1(context.clone()));
     context.spawn_to_completion(write_query_log(context.clone()));
     Ok(OwnerHandle { _stop_on_drop: Arc::new(context.cancellation.clone().drop_guard()), context })
 }

@@ -16,6 +16,8 @@ const BACKGROUND_NICENESS: i32 = 3;
 const BULK_PROOF_NICENESS: i32 = 10;
 /// One analyst occupies at most one thread of a proof queue, so a second one serves the others.
 const MIN_PROOF_THREAD_COUNT: usize = 2;
+/// An owner answers one challenge at a time. The other threads serve the owners that share a pool.
+const CHALLENGE_THREAD_COUNT: usize = 4;
 
 thread_local! {
     static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -28,6 +30,7 @@ pub struct WorkerPool {
     disk: JobQueue,
     urgent_proof: JobQueue,
     bulk_proof: JobQueue,
+    challenge_proof: JobQueue,
 }
 
 /// Selects the threads that run a job.
@@ -43,6 +46,8 @@ pub(crate) enum Queue {
     UrgentProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
+    /// The row proofs that answer challenges. No request of an analyst occupies these threads.
+    ChallengeProof,
 }
 
 impl WorkerPool {
@@ -59,6 +64,11 @@ impl WorkerPool {
             bulk_proof: JobQueue::new("owner-bulk", proof_thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
+            challenge_proof: JobQueue::new(
+                "owner-challenge",
+                CHALLENGE_THREAD_COUNT,
+                enter_background,
+            ),
             disk: JobQueue::new("owner-disk", DISK_THREAD_COUNT, || {}),
         })
     }
@@ -76,6 +86,7 @@ impl WorkerPool {
             Queue::Disk => &self.disk,
             Queue::UrgentProof => &self.urgent_proof,
             Queue::BulkProof => &self.bulk_proof,
+            Queue::ChallengeProof => &self.challenge_proof,
         };
         let permit = permits.clone().acquire_owned().await.expect("the semaphore stays open");
         let (sender, receiver) = oneshot::channel();

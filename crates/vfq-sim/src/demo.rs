@@ -1,4 +1,4 @@
-//! The small network of `vfq demo`, in which one owner can be made to forge its contributions.
+//! The small network of `vfq demo`, with one owner that lies and one that can forge proofs.
 
 use std::sync::Arc;
 
@@ -16,7 +16,9 @@ pub const OFFLINE_OWNER: OwnerId = OwnerId(41);
 pub const FORGING_OWNER: OwnerId = OwnerId(7);
 /// The number of rows by which that owner inflates its contributions.
 pub const FORGED_ROW_COUNT: usize = 1_000;
-/// Two owners of the largest size are still under 5% of the rows.
+/// The owner whose committed views and results misreport [`FORGED_ROW_COUNT`] of its rows.
+pub const LYING_OWNER: OwnerId = OwnerId(23);
+/// Three owners of the largest size are still under 5% of the rows.
 const OWNER_COUNT: u32 = 100;
 
 /// A running network. Dropping it stops it and deletes its files.
@@ -33,7 +35,14 @@ impl DemoNetwork {
     pub fn build_settings() -> ClusterSettings {
         let defaults = ClusterSettings::default();
         let dataset = DatasetConfig { min_rows: 5_000, max_rows: 15_000, ..defaults.dataset };
-        ClusterSettings { owner_count: OWNER_COUNT, analyst_count: 1, dataset, ..defaults }
+        let false_rows = vec![(LYING_OWNER, FORGED_ROW_COUNT as u64)];
+        ClusterSettings {
+            owner_count: OWNER_COUNT,
+            analyst_count: 1,
+            dataset,
+            false_rows,
+            ..defaults
+        }
     }
 
     /// Starts honest parties, and disconnects [`OFFLINE_OWNER`] once it has committed its rows.

@@ -18,14 +18,12 @@ mod node_builder;
 mod node_writer;
 mod packing;
 mod page;
-mod partial_tree;
 mod prover;
 mod snapshot;
 mod view_map;
 mod view_tree;
 
 pub use builder::{BuildError, BuildPass, BuildTask, ViewBuilder};
-pub use partial_tree::{CellBatch, CellKeys, Gap, PartialTree, PartialTreeError};
 pub use prover::ProveError;
 pub use snapshot::SnapshotError;
 pub use view_map::ViewMap;

@@ -5,15 +5,17 @@
 //! `apply_write` checks what can change, such as whether that challenge is still open.
 
 use vfq_core::encoding::decode;
-use vfq_core::entry::{Accusation, Action, ChallengeAnswer, Request, RootUpdate, Write};
+use vfq_core::entry::{Action, ChallengeAnswerV1, Request, RootUpdate, Write};
 use vfq_core::ids::NetworkId;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
-use vfq_core::state::{RegistryState, Rejection};
+use vfq_core::state::{Catalog, RegistryState, Rejection};
 use vfq_row_proof::{RootContext, verify_transition};
 
 use crate::Trust;
-use crate::fraud::{FraudProof, get_view, verify_scan};
+use crate::fraud::{
+    AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, get_view, verify_scan, version1,
+};
 
 /// Verifies the signature of `write` and any evidence that it carries.
 pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
@@ -28,12 +30,36 @@ pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Re
 pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
     match write {
         Write::UpdateRoot(update) => verify_row_transition(state, update),
-        Write::AnswerChallenge(answer) => verify_challenge_answer(state, &answer.body),
-        Write::Request(Signed {
-            body: Request { action: Action::ReportFraud { accusation, evidence }, .. },
-            ..
-        }) => verify_fraud_report(state, accusation, evidence),
+        Write::AnswerChallengeV1(answer) => verify_challenge_answer_v1(state, &answer.body),
+        Write::Request(request) => verify_fraud_report(state.catalog(), &request.body.action),
         _ => Ok(()),
+    }
+}
+
+/// Verifies the `evidence` of a `write` for which `Write::needs_detached_evidence` holds.
+pub fn verify_detached_evidence(
+    state: &RegistryState,
+    write: &Write,
+    evidence: &[u8],
+) -> Result<(), Rejection> {
+    // Evidence costs much more to verify than the signature and the admission rules.
+    authenticate_write(state, write)?;
+    state.clone().apply_write(write)?;
+    let catalog = state.catalog();
+    match write {
+        Write::Request(Signed {
+            body: Request { action: Action::Challenge(request), .. }, ..
+        }) => {
+            let evidence: ChallengeEvidence = decode(evidence).map_err(reject_evidence)?;
+            let derived =
+                evidence.derive_request(&Trust::from_catalog(catalog), catalog, request.owner_key);
+            check_match(derived.map(|derived| derived == *request))
+        }
+        Write::AnswerChallenge(answer) => {
+            let evidence: AnswerEvidence = decode(evidence).map_err(reject_evidence)?;
+            evidence.verify(&answer.body, catalog).map_err(reject_evidence)
+        }
+        _ => Err(reject_evidence("the write has no detached evidence")),
     }
 }
 
@@ -62,11 +88,11 @@ fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(
     }
 }
 
-fn verify_challenge_answer(
+fn verify_challenge_answer_v1(
     state: &RegistryState,
-    answer: &ChallengeAnswer,
+    answer: &ChallengeAnswerV1,
 ) -> Result<(), Rejection> {
-    let challenge = (state.get_owner(answer.owner).and_then(|record| record.challenge.as_deref()))
+    let challenge = (state.get_owner(answer.owner).and_then(|record| record.challenges.as_v1()))
         .filter(|challenge| challenge.entry_index == answer.challenge_index)
         .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
     if let Some(proof) = &answer.proof {
@@ -76,19 +102,27 @@ fn verify_challenge_answer(
     Ok(())
 }
 
-fn verify_fraud_report(
-    state: &RegistryState,
-    accusation: &Accusation,
-    evidence: &[u8],
-) -> Result<(), Rejection> {
-    let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
-    if proof.to_accusation() != *accusation {
-        return Err(reject_evidence("the fraud proof does not match its accusation"));
+fn verify_fraud_report(catalog: &Catalog, action: &Action) -> Result<(), Rejection> {
+    let trust = &Trust::from_catalog(catalog);
+    check_match(match action {
+        Action::ReportFraud { subject, evidence } => {
+            let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
+            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
+        }
+        Action::ReportFraudV1 { subject, evidence } => {
+            let proof: version1::FraudProof = decode(evidence).map_err(reject_evidence)?;
+            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
+        }
+        _ => return Ok(()),
+    })
+}
+
+/// Fails unless evidence is valid and matches its write.
+fn check_match(is_match: Result<bool, EvidenceError>) -> Result<(), Rejection> {
+    match is_match.map_err(reject_evidence)? {
+        true => Ok(()),
+        false => Err(reject_evidence(EvidenceError::UnrelatedWrite)),
     }
-    proof
-        .verify(&Trust::from_catalog(state.catalog()), state.catalog())
-        .map(drop)
-        .map_err(reject_evidence)
 }
 
 fn reject_evidence(reason: impl ToString) -> Rejection {

@@ -29,7 +29,7 @@
 //! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format` without `prefix`, `batch_hash`, `interner` |
 //! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
 //! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
-//! | [`fraud`], `admission` | Logged roots contradict each other; a write is authentic | No others |
+//! | [`fraud`], `admission` | An owner has contradicted or proved its claim; a write is authentic | No others |
 //!
 //! No verified result depends on the remaining modules: `cardinality`, `default_catalog`,
 //! `disclosure`, `rows` and `testing`.
@@ -47,7 +47,9 @@ pub mod row_proof;
 mod state;
 mod trust;
 
-pub use admission::{authenticate_write, build_root_context, verify_evidence};
+pub use admission::{
+    authenticate_write, build_root_context, verify_detached_evidence, verify_evidence,
+};
 pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };

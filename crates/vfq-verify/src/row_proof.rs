@@ -9,7 +9,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellCodec, CellError, Cells, RowScan, RowScanError};
 use vfq_core::schema::{Attribute, Domain};
 use vfq_core::state::RegistryState;
-use vfq_row_proof::{RootContext, ScanClaim, VerifyError, verify_scan_batch};
+use vfq_row_proof::{
+    ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
+};
 
 use crate::{VerifiedState, build_root_context};
 
@@ -80,6 +82,28 @@ pub fn verify_row_proofs(
 }
 
 impl RowProof {
+    /// Encodes the prover's result for the valid `scans`.
+    pub fn new(scans: &[RowScan], schema: &[Attribute], proved: ProvedCells) -> Self {
+        let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
+            CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()
+        });
+        Self { cells: cells.collect(), argument: proved.proof.into() }
+    }
+
+    /// Verifies the proof by itself, and returns the cells of each of `scans`.
+    pub(crate) fn verify(
+        &self,
+        context: RootContext,
+        scans: &[RowScan],
+        schema: &[Attribute],
+    ) -> Result<Vec<Cells>, RowProofError> {
+        let input =
+            RowProofInput { owner: context.owner, scans: scans.into(), proof: self.clone() };
+        let cells = decode_cells(&input, schema, context.row_count)?;
+        verify_scans(schema, &ScanClaim { context, scans, cells: &cells, proof: &self.argument })?;
+        Ok(cells)
+    }
+
     /// Returns the size of the cells and the argument.
     pub fn size_bytes(&self) -> usize {
         self.cells.iter().chain([&self.argument]).map(Bytes::len).sum()
@@ -90,6 +114,12 @@ impl VerifiedRowProof {
     /// Returns the owner, the scans and the proof.
     pub fn input(&self) -> &RowProofInput {
         &self.input
+    }
+
+    /// Returns the proved cells of each scan. `schema` must be that of the proof's network.
+    pub fn read_cells(&self, schema: &[Attribute]) -> Vec<Cells> {
+        let cells = decode_cells(&self.input, schema, self.context.row_count);
+        cells.expect("the same cells were accepted before")
     }
 
     /// Returns whether the proof is of the root that its owner has in `state`.
@@ -107,8 +137,7 @@ impl VerifiedRowProof {
             .and_then(|(root, _)| root.row_count.checked_sub(self.context.row_count));
         let Some(appended_row_count) = appended_row_count else { return false };
         let schema = state.catalog().attributes();
-        let proved = decode_cells(&self.input, schema, self.context.row_count);
-        let pairs = proved.expect("the same cells were accepted before").into_iter().zip(claimed);
+        let pairs = self.read_cells(schema).into_iter().zip(claimed);
         claimed.len() == self.input.scans.len()
             && self.input.scans.iter().zip(pairs).all(|(scan, (proved, claimed))| {
                 count_added_rows(scan, schema, &proved, claimed)
@@ -142,8 +171,17 @@ fn decode_cells(
         return Err(RowProofError::ScanCount { expected: scans.len(), actual: proof.cells.len() });
     }
     (scans.iter().zip(&proof.cells))
-        .map(|(scan, bytes)| Ok(CellCodec::new(scan, schema)?.decode_cells(bytes, row_count)?))
+        .map(|(scan, bytes)| decode_scan_cells(scan, bytes, schema, row_count))
         .collect()
+}
+
+pub(crate) fn decode_scan_cells(
+    scan: &RowScan,
+    bytes: &[u8],
+    schema: &[Attribute],
+    row_count: u64,
+) -> Result<Cells, RowProofError> {
+    Ok(CellCodec::new(scan, schema)?.decode_cells(bytes, row_count)?)
 }
 
 /// Returns the number of valid rows that turn the cells `earlier` into `later`, if any rows can.

@@ -1,55 +1,45 @@
-//! Remote audits: comparing an owner's views with each other and with their earlier versions.
+//! Remote audits: row proofs of samples of each owner's views and results.
 //!
 //! An auditor is an ordinary analyst, and nobody trusts it. It can only submit fraud proofs, which
 //! the registry verifies, and challenges, which an honest owner can always answer.
 //! `docs/audit.md` describes what audits detect.
 
-mod baseline;
-mod comparison;
-mod download;
-mod fingerprint;
-mod investigation;
-mod marginals;
-mod plan;
-mod schedule;
-#[cfg(test)]
-mod tests;
+mod owner_audit;
+mod round_audit;
+mod scans;
 mod throttle;
 
 use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
-use parking_lot::Mutex;
-use tokio::time::sleep;
-use vfq_core::ids::{OwnerId, ViewId};
-use vfq_core::state::OwnerStatus;
-use vfq_net::proofs::MissingReason;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, sleep_until};
+use vfq_core::encoding::count_encoded_bytes;
+use vfq_core::ids::OwnerId;
+use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
+use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
-use vfq_verify::fraud::FraudProof;
+use vfq_verify::fraud::Claim;
 
-pub use self::baseline::Baselines;
-use self::investigation::Investigation;
-use self::schedule::{Schedule, Task, list_owner_tasks};
 use self::throttle::Throttle;
-use crate::{QueryError, Session};
+use crate::{AnswerStats, Finding, QueryError, Session};
 
-/// The most audits in progress. All but two wait, for their turn or for a challenge's answer.
-const MAX_CONCURRENT_AUDITS: usize = 8;
-/// The delay before looking again for an owner to audit.
-const IDLE_DELAY: Duration = Duration::from_secs(1);
+/// The most audits in progress. Half of them can be waiting for the answer to a challenge.
+const MAX_CONCURRENT_AUDITS: usize = 16;
+/// The least time between the starts of two sweeps over all owners.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+/// The delay between samples of other analysts' rounds.
+const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The settings of an [`Auditor`].
 #[derive(Debug, Clone)]
 pub struct AuditOptions {
     /// The mean download rate.
     pub bytes_per_second: NonZeroU64,
-    /// The mean CPU use, in percent of one core.
+    /// The mean CPU use of the auditor and, as estimated, of the owners, in percent of one core.
     pub cpu_percent: NonZeroU32,
-    /// The memory for [`Baselines`], which is divided equally among the owners.
-    pub baseline_bytes: usize,
-    /// The time that an owner has for one proof through one coordinator.
-    pub request_timeout: Duration,
 }
 
 impl Default for AuditOptions {
@@ -57,8 +47,6 @@ impl Default for AuditOptions {
         Self {
             bytes_per_second: NonZeroU64::new(1_000_000).expect("the literal is positive"),
             cpu_percent: NonZeroU32::new(20).expect("the literal is positive"),
-            baseline_bytes: 80_000_000,
-            request_timeout: Duration::from_secs(3),
         }
     }
 }
@@ -69,7 +57,6 @@ impl AuditOptions {
         Self {
             bytes_per_second: NonZeroU64::new(10_000_000).expect("the literal is positive"),
             cpu_percent: NonZeroU32::new(200).expect("the literal is positive"),
-            ..Self::default()
         }
     }
 }
@@ -77,8 +64,6 @@ impl AuditOptions {
 /// Audits owners through one session.
 pub struct Auditor {
     session: Session,
-    options: AuditOptions,
-    baselines: Mutex<Baselines>,
     throttle: Throttle,
 }
 
@@ -88,78 +73,94 @@ pub struct AuditReport {
     /// The owner.
     pub owner: OwnerId,
     /// What the audit found.
-    pub verdict: Verdict,
-    /// The size of the proofs received.
+    pub outcome: AuditOutcome,
+    /// The size of the claims and proofs received.
     pub downloaded_bytes: u64,
-    /// The number of challenges that the audit logged.
-    pub challenge_count: u32,
 }
 
-/// What an audit found.
+/// How an audit has ended.
 #[derive(Debug)]
-pub enum Verdict {
-    /// The views agree with each other and with their baselines.
-    Consistent,
-    /// The owner's logged roots contradict each other.
-    Fraud {
-        /// The verified evidence.
-        proof: Box<FraudProof>,
-        /// A state whose catalog holds the views of `proof`.
-        state: VerifiedState,
-        /// The log index of the report that suspended the owner, or why there is none.
-        submission: Result<u64, QueryError>,
-    },
-    /// The owner did not answer the challenge at this log index in time.
-    ChallengeIgnored(u64),
-    /// The owner stopped answering, for this reported reason.
-    Unreachable(MissingReason),
-    /// This view could not be opened completely. What was opened shows no contradiction.
-    Incomplete(ViewId),
+pub enum AuditOutcome {
+    /// The owner's claims were checked. [`Finding::Withheld`] with a log index means that the owner
+    /// has missed the deadline of that challenge.
+    Checked(Finding),
+    /// The owner gave no row proof, but answered the challenge at this log index.
+    ChallengeAnswered(u64),
+    /// The owner made no claim.
+    Unreachable,
     /// Answers already exclude the owner.
     Excluded(OwnerStatus),
 }
 
 impl Auditor {
-    /// Creates an auditor. `baselines` is empty, or comes from [`Self::get_baselines`].
-    pub fn new(session: Session, options: AuditOptions, baselines: Baselines) -> Self {
-        Self { session, throttle: Throttle::new(&options), options, baselines: baselines.into() }
+    /// Creates an auditor.
+    pub fn new(session: Session, options: AuditOptions) -> Self {
+        Self { session, throttle: Throttle::new(options) }
     }
 
-    /// Returns what a later auditor needs in order to detect counts that fall from now on.
-    pub fn get_baselines(&self) -> Baselines {
-        self.baselines.lock().clone()
-    }
-
-    /// Audits every view of each of `owners` once.
+    /// Audits each of `owners` once.
     pub fn audit_owners(
         &self,
-        owners: Vec<OwnerId>,
+        owners: impl Stream<Item = OwnerId>,
     ) -> impl Stream<Item = Result<AuditReport, QueryError>> {
-        stream::iter(owners)
-            .map(|owner| self.audit_owner(owner))
-            .buffer_unordered(MAX_CONCURRENT_AUDITS)
+        owners.map(|owner| self.audit_owner(owner)).buffer_unordered(MAX_CONCURRENT_AUDITS)
     }
 
-    /// Audits every view of `owner`.
-    pub async fn audit_owner(&self, owner: OwnerId) -> Result<AuditReport, QueryError> {
-        let tasks = list_owner_tasks(self.session.sync().await?.state(), owner, &mut rand::rng());
-        Investigation::run_tasks(self, owner, tasks).await
-    }
-
-    /// Audits without end: new on-demand views first, and all owners in random order.
+    /// Audits without end: all owners in random order, and samples of other analysts' rounds.
     pub fn audit_continuously(&self) -> impl Stream<Item = Result<AuditReport, QueryError>> {
-        let tasks = stream::unfold(Schedule::default(), |mut schedule| async {
-            loop {
-                // The task is selected after the wait, so that it reflects the latest views.
-                drop(self.throttle.acquire_permit(0).await);
-                let task = schedule.select_task(&self.session.state(), &mut rand::rng());
-                match task {
-                    Some(task) => return Some((task, schedule)),
-                    None => sleep(IDLE_DELAY).await,
-                }
-            }
+        let sweeps = stream::unfold(Instant::now(), move |start_time| async move {
+            sleep_until(start_time).await;
+            let mut owners = Vec::from_iter(self.session.state().owners().map(OwnerRecord::id));
+            owners.shuffle(&mut rand::rng());
+            Some((stream::iter(owners), Instant::now() + MIN_SWEEP_INTERVAL))
         });
-        let audits = tasks.map(|task: Task| Investigation::run_tasks(self, task.owner, vec![task]));
-        audits.buffer_unordered(MAX_CONCURRENT_AUDITS)
+        let rounds = stream::repeat(()).filter_map(move |()| async move {
+            sleep(ROUND_SAMPLE_INTERVAL).await;
+            self.audit_next_round().await.transpose()
+        });
+        stream::select(self.audit_owners(sweeps.flatten()), rounds)
+    }
+
+    /// Checks `claims`, which one owner has made at its root in `state`. `reserved_cost` is the
+    /// part of the owner's cost that the throttle has been charged.
+    async fn audit_claims(
+        &self,
+        state: &VerifiedState,
+        claims: &[Claim],
+        reserved_cost: Duration,
+    ) -> Result<AuditReport, QueryError> {
+        let (owner, mut stats) = (claims[0].owner(), AnswerStats::default());
+        let finding = self.session.check_claims(state, claims, &mut stats).await;
+        let scans = Vec::from_iter(claims.iter().map(|claim| claim.scan().clone()));
+        let cost_us = estimate_proving_cost_us(&scans, claims[0].root.signed.body.row_count);
+        let cost = Duration::from_micros(cost_us).saturating_sub(reserved_cost);
+        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.opening));
+        let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
+        self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
+        let outcome = match finding {
+            Finding::Withheld(Ok(index)) => self.wait_for_challenge(owner, index).await?,
+            finding => AuditOutcome::Checked(finding),
+        };
+        Ok(AuditReport { owner, outcome, downloaded_bytes })
+    }
+
+    async fn wait_for_challenge(
+        &self,
+        owner: OwnerId,
+        index: u64,
+    ) -> Result<AuditOutcome, QueryError> {
+        loop {
+            let state = self.session.sync().await?;
+            let record = state.get_owner(owner).expect("an audited owner is enrolled");
+            let mut challenges = record.challenges.list_open();
+            let challenge = challenges.find(|challenge| challenge.entry_index == index);
+            match (challenge.map(|challenge| challenge.status), record.get_status()) {
+                (Some(ChallengeStatus::Pending), _) => {}
+                (Some(_), _) => return Ok(AuditOutcome::Checked(Finding::Withheld(Ok(index)))),
+                (None, OwnerStatus::Active) => return Ok(AuditOutcome::ChallengeAnswered(index)),
+                (None, status) => return Ok(AuditOutcome::Excluded(status)),
+            }
+            sleep(CHALLENGE_POLL_INTERVAL).await;
+        }
     }
 }

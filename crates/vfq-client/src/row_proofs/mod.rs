@@ -11,7 +11,8 @@ use vfq_net::row_proofs::Priority;
 use vfq_verify::answer::{AnswerError, CommittedAnswer, PROVE_ALL, ReportedReason};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-use self::fetch::ProofFetch;
+pub(crate) use self::fetch::ProofFetch;
+use crate::checks::PendingProofs;
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
 
@@ -64,10 +65,13 @@ impl<'a> RowProofs<'a> {
                     answer.report_exclusion(owner, ReportedReason::NoRowProof);
                 }
                 answer.list_missing_proofs()
-            })?;
+            });
+            session.report_contradictions(answer, &self.verified[added_count..]).await;
+            let missing = missing?;
             added_count = self.verified.len();
             let proof_count = missing.iter().map(|missing| missing.owners.len()).sum();
             if proof_count == 0 {
+                session.sample_contribution(answer);
                 return Ok(());
             }
             stats.row_proof_count += proof_count;
@@ -76,10 +80,12 @@ impl<'a> RowProofs<'a> {
                     *last_progress.lock().insert(Progress { finished_count, proof_count });
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
+            let pending = PendingProofs::new(session, answer, &missing);
             let fetched = ProofFetch::new(session, &state, missing, priority)
                 .run(stats, report_progress)
                 .await;
             *last_progress.lock() = None;
+            pending.challenge_owners(&fetched.missing_owners).await;
             self.verified.extend(fetched.proofs);
             self.missing_owners.extend(fetched.missing_owners);
         }

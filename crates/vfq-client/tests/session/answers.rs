@@ -1,8 +1,8 @@
 //! Exclusions, coverage and groups of statements.
 
 use vfq_client::{CoverageScope, ErrorKind, QueryError, QueryOptions};
-use vfq_core::entry::{Accusation, Action};
-use vfq_core::ids::{OwnerId, ViewId};
+use vfq_core::entry::Action;
+use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::testing::derive_key;
 
@@ -101,15 +101,8 @@ async fn excludes_a_suspended_owner_and_finds_it_in_an_earlier_answer() {
     let earlier = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
     assert_eq!(earlier.list_discredited_owners(&session.state()), []);
 
-    let report = Action::ReportFraud {
-        accusation: Accusation {
-            owner: OwnerId(4),
-            reset_count: 0,
-            views: [ViewId(0); 2],
-            key_set_sequence: 0,
-        },
-        evidence: Vec::new(),
-    };
+    let subject = network.lock().registry.build_challenge(OwnerId(4)).subject;
+    let report = Action::ReportFraud { subject, evidence: Default::default() };
     let entry_index = session.submit_action(report).await.unwrap().index();
     let later = session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
     assert_eq!(list_exclusions(&later), ["4 suspended"]);

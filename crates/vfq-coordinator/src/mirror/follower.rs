@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::entry::{Entry, Write};
+use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
 use vfq_core::round::{Manifest, Round, RoundId};
@@ -224,12 +224,6 @@ impl Replica<'_> {
             return Err(FollowError::LogMismatch(checkpoint.body.size));
         };
         let checkpoint = SealedCheckpoint::build(&self.log, checkpoint, seal)?;
-        // An auditor asks for an answer as soon as a checkpoint shows it, and verifies it itself.
-        for entry in entries {
-            if let Entry::Write(Write::AnswerChallenge(answer)) = entry {
-                self.mirror.record_challenge_answer(answer.body);
-            }
-        }
         self.publish_checkpoint(checkpoint, &frontier, &leaf_hashes, round_entries)
     }
 

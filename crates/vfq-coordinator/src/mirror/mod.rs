@@ -2,7 +2,6 @@
 
 mod follower;
 
-use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -10,15 +9,13 @@ pub use follower::{follow_key_set, follow_registry};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use vfq_core::entry::ChallengeAnswer;
 use vfq_core::hash::Hash;
-use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
 use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{PrefixProof, SealedState};
 
-use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MAX_CHALLENGE_ANSWER_BYTES};
+use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES};
 
 /// The number of checkpoints by which a subscriber may fall behind without missing one.
 const SUBSCRIPTION_CAPACITY: usize = 16;
@@ -30,7 +27,6 @@ pub struct Mirror {
     first_update_time: OnceLock<Instant>,
     updated_at: Mutex<Instant>,
     log: RwLock<MerkleWindow<LogHasher>>,
-    challenge_answers: Mutex<ChallengeAnswers>,
     lag_reports: Notify,
     /// Cancelled when a new epoch has abandoned the mirror's history.
     pub abandonment: CancellationToken,
@@ -57,13 +53,6 @@ pub enum RoundEntry {
     },
 }
 
-/// Recent answers with their sizes in bytes, oldest first.
-#[derive(Default)]
-struct ChallengeAnswers {
-    answers: VecDeque<(ChallengeAnswer, usize)>,
-    size_bytes: usize,
-}
-
 impl Mirror {
     /// Also returns the receiver of every checkpoint's entries about rounds.
     pub fn new() -> (Arc<Self>, mpsc::UnboundedReceiver<RoundEvents>) {
@@ -74,7 +63,6 @@ impl Mirror {
             first_update_time: OnceLock::new(),
             updated_at: Mutex::new(Instant::now()),
             log: RwLock::default(),
-            challenge_answers: Mutex::default(),
             lag_reports: Notify::new(),
             abandonment: CancellationToken::new(),
             round_events,
@@ -144,16 +132,6 @@ impl Mirror {
         EntryProof::build(&*self.log.read(), sealed.checkpoint.signed.clone(), index, entry).ok()
     }
 
-    pub fn get_challenge_answer(&self, owner: OwnerId) -> Option<ChallengeAnswer> {
-        let recent = self.challenge_answers.lock();
-        recent
-            .answers
-            .iter()
-            .map(|(answer, _)| answer)
-            .rfind(|answer| answer.owner == owner)
-            .cloned()
-    }
-
     /// Reports that the leader seems to be ahead of the followed node, so that another is tried.
     pub fn report_lag(&self) {
         self.lag_reports.notify_waiters();
@@ -198,17 +176,5 @@ impl Mirror {
         // Sending fails if no nonce batch is waiting.
         let _ = self.checkpoints.send(sealed);
         true
-    }
-
-    fn record_challenge_answer(&self, answer: ChallengeAnswer) {
-        let size_bytes = size_of::<ChallengeAnswer>() + vfq_core::encoding::encode(&answer).len();
-        let mut recent = self.challenge_answers.lock();
-        recent.answers.push_back((answer, size_bytes));
-        recent.size_bytes += size_bytes;
-        while recent.size_bytes > MAX_CHALLENGE_ANSWER_BYTES
-            && let Some((_, evicted_bytes)) = recent.answers.pop_front()
-        {
-            recent.size_bytes -= evicted_bytes;
-        }
     }
 }

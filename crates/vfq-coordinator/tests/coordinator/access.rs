@@ -44,7 +44,6 @@ async fn forbids_requests_outside_the_role() {
         ("owner", prove.clone()),
         ("owner", build_sync(SyncScope::Full)),
         ("owner", build_sync(SyncScope::Owner(OwnerId(1)))),
-        ("owner", Request::GetChallengeAnswer(OwnerId(1))),
         ("owner", Request::GetRound { first: RoundId(0), known_size: 0 }),
         ("owner", results.clone()),
         ("steward", results),

@@ -4,6 +4,7 @@
 //! is a format version, a continuation flag and a part of the encoded entry.
 
 mod enrollment;
+mod evidence;
 mod genesis;
 mod write;
 
@@ -14,10 +15,9 @@ use crate::hash::Hash;
 use crate::keys::Signed;
 use crate::round::ResultRoots;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
+pub use evidence::{ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject};
 pub use genesis::{Genesis, Limits};
-pub use write::{
-    Accusation, Action, Announcement, ChallengeAnswer, Request, RootUpdate, RowTransition, Write,
-};
+pub use write::{Action, Announcement, Request, RootUpdate, RowTransition, Write};
 
 /// The version of the leaf format. The network's format version selects the admission rules.
 pub const LOG_FORMAT_VERSION: u8 = 1;

@@ -6,7 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, MemberEnrollment, OwnerEnrollment};
+use super::{
+    ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, MemberEnrollment,
+    OwnerEnrollment,
+};
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
@@ -33,10 +36,12 @@ pub enum Write {
     UpdateRoot(Box<RootUpdate>),
     /// An owner defines or adopts an attribute.
     AnnounceAttribute(Signed<Announcement>),
-    /// An owner opens the cells that a challenge names.
-    AnswerChallenge(Signed<ChallengeAnswer>),
+    /// Format version 1 only: an owner opens the cells that a challenge names.
+    AnswerChallengeV1(Signed<ChallengeAnswerV1>),
     /// An analyst or the steward asks for an [`Action`].
     Request(Signed<Request>),
+    /// An owner has proved a challenged claim.
+    AnswerChallenge(Signed<ChallengeAnswer>),
 }
 
 /// An owner's next root.
@@ -77,22 +82,6 @@ pub struct Announcement {
     pub attribute: Attribute,
 }
 
-/// An owner's answer to a [`Challenge`](crate::state::Challenge).
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChallengeAnswer {
-    /// The owner.
-    pub owner: OwnerId,
-    /// The owner's key.
-    pub public_key: PublicKey,
-    /// The log index of the challenge.
-    pub challenge_index: u64,
-    /// The owner's current root.
-    pub root: Box<Signed<OwnerRoot>>,
-    /// The proof of the challenge's scan against `root`. `None` withdraws the view instead, after
-    /// which no answer from that view includes the owner.
-    pub proof: Option<Vec<u8>>,
-}
-
 /// An action with its author. It expires after [`REQUEST_LIFETIME_MS`], which bounds the time
 /// for which the registry must remember it to detect a replay.
 ///
@@ -126,8 +115,8 @@ pub enum Action {
         /// Whether every included owner passed.
         has_passed: bool,
     },
-    /// Requires an owner to open some cells of a view in the log.
-    Challenge {
+    /// Format version 1 only: requires an owner to open some cells of a view in the log.
+    ChallengeV1 {
         /// The owner.
         owner: OwnerId,
         /// The view.
@@ -135,11 +124,11 @@ pub enum Action {
         /// The keys of the cells, each with one value for every dimension.
         keys: Vec<Vec<Value>>,
     },
-    /// Suspends an owner whose logged roots contradict each other.
-    ReportFraud {
+    /// Format version 1 only: suspends an owner whose views contradict each other.
+    ReportFraudV1 {
         /// What `evidence` proves.
-        accusation: Accusation,
-        /// An encoded `vfq_verify::fraud::FraudProof`.
+        subject: EvidenceSubject<[ViewId; 2]>,
+        /// An encoded `vfq_verify::fraud::version1::FraudProof`.
         evidence: Vec<u8>,
     },
     /// Steward only: creates a standing view, or makes the view with this definition standing.
@@ -150,21 +139,15 @@ pub enum Action {
     ResetOwner(OwnerId),
     /// Steward only: raises the network's format version by one, to this one.
     Upgrade(FormatVersion),
-}
-
-/// The facts of a fraud proof that must still hold when its report is applied.
-///
-/// The proof is verified earlier, so these keep a logged report verifiable at its log position.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Accusation {
-    /// The owner.
-    pub owner: OwnerId,
-    /// The owner's number of resets before the contradicting roots.
-    pub reset_count: u32,
-    /// The contradicting views.
-    pub views: [ViewId; 2],
-    /// The earliest key set that signed one of the proof's checkpoints.
-    pub key_set_sequence: u32,
+    /// Requires an owner to prove one of its claims, or be excluded.
+    Challenge(ChallengeRequest),
+    /// Suspends an owner that has contradicted one of its claims.
+    ReportFraud {
+        /// What `evidence` is about.
+        subject: EvidenceSubject,
+        /// An encoded `vfq_verify::fraud::FraudProof`.
+        evidence: Bytes,
+    },
 }
 
 impl Write {
@@ -195,20 +178,20 @@ impl Write {
     ///
     /// `proof` is the proof of the challenge's scan at the root in `record`, or `None` if that
     /// root lacks the view.
-    pub fn sign_challenge_answer(
+    pub fn sign_challenge_answer_v1(
         record: &OwnerRecord,
         proof: Option<Vec<u8>>,
         network: NetworkId,
         key: &SecretKey,
     ) -> Option<Self> {
-        let answer = ChallengeAnswer {
+        let answer = ChallengeAnswerV1 {
             owner: record.id(),
             public_key: key.public_key(),
-            challenge_index: record.open_challenge()?.entry_index,
+            challenge_index: record.challenges.get_open_v1()?.entry_index,
             root: Box::new(record.root.clone()?),
             proof,
         };
-        Some(Self::AnswerChallenge(Signed::sign(answer, network, key)))
+        Some(Self::AnswerChallengeV1(Signed::sign(answer, network, key)))
     }
 
     /// Signs a request for `action`. It expires relative to the clock of `catalog`.
@@ -227,6 +210,14 @@ impl Write {
                 body.keys.iter().map(|key| key.public_key).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// Returns whether the registry admits the write only with evidence that it does not log.
+    pub fn needs_detached_evidence(&self) -> bool {
+        match self {
+            Self::Request(request) => matches!(request.body.action, Action::Challenge(_)),
+            _ => matches!(self, Self::AnswerChallenge(_)),
         }
     }
 
@@ -272,6 +263,9 @@ impl Write {
             Self::AnnounceAttribute(signed) => {
                 (split_signed(signed, network), signed.body.public_key)
             }
+            Self::AnswerChallengeV1(signed) => {
+                (split_signed(signed, network), signed.body.public_key)
+            }
             Self::AnswerChallenge(signed) => {
                 (split_signed(signed, network), signed.body.public_key)
             }
@@ -302,10 +296,6 @@ impl From<EncodedRootUpdate> for RootUpdate {
 
 impl Signable for Announcement {
     const DOMAIN: &'static str = "vfq/announcement/v1";
-}
-
-impl Signable for ChallengeAnswer {
-    const DOMAIN: &'static str = "vfq/challenge-answer/v1";
 }
 
 impl Signable for Request {

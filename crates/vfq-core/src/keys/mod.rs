@@ -5,6 +5,7 @@
 //! by clients.
 
 mod batch;
+mod encryption;
 
 use std::fmt;
 use std::str::FromStr;

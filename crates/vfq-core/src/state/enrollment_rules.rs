@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::error::{check_limit, check_sequence};
-use super::{Admission, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Rejection};
+use super::{
+    Admission, Challenges, KeyHolder, MemberRecord, OwnerRecord, RegistryState, Rejection,
+};
 use crate::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
 use crate::keys::{PublicKey, Signed};
@@ -40,6 +42,12 @@ impl RegistryState {
             Some(mut record) => {
                 let replaced = std::mem::replace(&mut record.enrollment, enrollment.clone());
                 record.enrollment_index = self.tree_size();
+                // Their tasks are encrypted to the replaced key.
+                if replaced.body.public_key != body.public_key
+                    && record.challenges.as_v1().is_none()
+                {
+                    record.challenges = Challenges::None;
+                }
                 if record.root.is_some() {
                     record.root_enrollment.get_or_insert(Box::new(replaced));
                 }

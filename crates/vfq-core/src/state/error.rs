@@ -69,6 +69,8 @@ pub enum Rejection {
     RoundNotOpen(RoundId),
     #[error("owner {owner} already has a result root in this lane of round {round}")]
     SecondResultRoot { owner: OwnerId, round: RoundId },
+    #[error("this key's challenge to owner {owner} at log index {entry_index} has not expired")]
+    RecentChallenge { owner: OwnerId, entry_index: u64 },
 }
 
 impl Rejection {

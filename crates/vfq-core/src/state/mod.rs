@@ -9,6 +9,9 @@
 mod attribute_views;
 mod catalog;
 mod catalog_rules;
+mod challenge_rules;
+mod challenge_rules_v1;
+mod challenges;
 mod delta;
 mod enrollment_rules;
 mod error;
@@ -31,13 +34,15 @@ pub use catalog::{
 pub use catalog_rules::{
     ATTRIBUTE_VIEW_SLOT, MAX_ATTRIBUTES, MAX_DEFINITION_BYTES, MAX_VIEWS, ON_DEMAND_SLOTS,
 };
+pub use challenge_rules::CHALLENGES_PER_MINUTE;
+pub use challenges::{Challenge, ChallengeStatus, ChallengeStatusV1, ChallengeV1, Challenges};
 pub use delta::{OwnerState, RecordProof, RecordsDelta, StateDelta};
 pub use enrollment_rules::{MAX_ADDRESS_BYTES, MAX_ENROLLMENTS};
 pub use error::{DeltaError, Rejection, ReplayError};
-pub use owner_rules::{MAX_ATTRIBUTES_PER_AUTHOR, MAX_CHALLENGE_KEYS};
+pub use owner_rules::MAX_ATTRIBUTES_PER_AUTHOR;
 pub use records::{
-    AnnouncedAttribute, Challenge, ChallengeStatus, MemberRecord, NextRoot, OwnerRecord,
-    OwnerStatus, Principal, RootState, Suspension,
+    AnnouncedAttribute, MemberRecord, NextRoot, OwnerRecord, OwnerStatus, Principal, RootState,
+    Suspension,
 };
 pub use request_rules::REQUEST_LIFETIME_MS;
 pub use root_patch::RootPatch;
@@ -231,6 +236,7 @@ impl RegistryState {
             Write::InstallKeySet(key_set) => self.install_key_set(key_set),
             Write::UpdateRoot(update) => self.update_root(update),
             Write::AnnounceAttribute(announcement) => self.announce_attribute(&announcement.body),
+            Write::AnswerChallengeV1(answer) => self.answer_challenge_v1(&answer.body),
             Write::AnswerChallenge(answer) => self.answer_challenge(&answer.body),
             Write::Request(request) => self.apply_request(&request.body),
         }?;

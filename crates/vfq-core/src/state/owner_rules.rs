@@ -1,36 +1,23 @@
 //! The admission rules for roots, announcements, resets, suspensions and challenges.
 
-use super::error::{check_limit, check_sequence};
+use super::error::check_limit;
 use super::owner_entry::OwnerEntry;
 use super::{
-    Admission, AnnouncedAttribute, Challenge, ChallengeStatus, NextRoot, OwnerRecord,
-    RegistryState, Rejection, RootState, Suspension,
+    Admission, AnnouncedAttribute, Challenges, NextRoot, OwnerRecord, RegistryState, Rejection,
+    RootState, Suspension,
 };
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
-use crate::encoding::encode;
-use crate::entry::{Accusation, Announcement, ChallengeAnswer, RootUpdate};
+use crate::entry::{Announcement, RootUpdate};
 use crate::format_version::FormatVersion;
-use crate::ids::{OwnerId, ViewId};
-use crate::keys::{PublicKey, Signable};
+use crate::ids::OwnerId;
+use crate::keys::PublicKey;
 use crate::merkle::{Blake3Hasher, verify_consistency};
 use crate::root::MAX_SEGMENT_COUNT;
-use crate::scan::Scan;
 use crate::schema::find_attribute;
-use crate::value::Value;
 
 /// The most attributes that one owner can define. Attributes are never removed, so without this
 /// limit one owner could use up those of the whole network. Adopting an attribute does not count.
 pub const MAX_ATTRIBUTES_PER_AUTHOR: u64 = 256;
-
-/// The most cells in a challenge. Each costs one leaf and its path, whatever the size of the view,
-/// so the answer of an honest owner always fits a write.
-pub const MAX_CHALLENGE_KEYS: usize = 16;
-/// The longest encoding of a challenge's keys, which every session downloads.
-const MAX_CHALLENGE_BYTES: u64 = 8_192;
-
-/// An owner that publishes nothing may be offline, so its challenge becomes overdue only after
-/// this many timeouts. Without that bound, an owner could avoid exclusion by not publishing.
-const SILENT_OWNER_TIMEOUT_FACTOR: u64 = 10;
 
 impl RegistryState {
     pub(super) fn update_root(&mut self, update: &RootUpdate) -> Result<Admission, Rejection> {
@@ -75,11 +62,7 @@ impl RegistryState {
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
             uncommitted.first_row_index = row_count;
         }
-        if let Some(challenge) =
-            record.challenge.as_mut().filter(|challenge| self.has_timed_out(challenge, 1))
-        {
-            challenge.status = ChallengeStatus::Overdue;
-        }
+        record.challenges = self.apply_timeout_v1(record.challenges, 1);
         self.set_owner(record);
         Ok(Admission::New)
     }
@@ -116,6 +99,7 @@ impl RegistryState {
             if record.current_root().is_some() {
                 self.set_owner(OwnerRecord {
                     root_state: RootState::LacksRowCommitment,
+                    challenges: Challenges::None,
                     ..record.clone()
                 });
             }
@@ -166,131 +150,21 @@ impl RegistryState {
         record.reset_count += 1;
         record.root_state = RootState::Reset;
         record.withdrawn_views.clear();
-        record.challenge = None;
+        record.challenges = Challenges::None;
         record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
         self.set_owner(record);
         Ok(())
     }
 
-    pub(super) fn suspend_owner(&mut self, accusation: Accusation) -> Result<(), Rejection> {
-        let Accusation { owner, reset_count, views, key_set_sequence } = accusation;
-        let mut record = self.require_owner(owner)?.clone();
-        check_not_suspended(&record)?;
-        check_sequence("reset_count", reset_count.into(), record.reset_count.into())?;
-        // Whoever obtains replaced registry keys could sign a state with a root that was never logged.
-        check_sequence(
-            "key_set_sequence",
-            key_set_sequence.into(),
-            self.catalog.key_set().body.sequence.into(),
-        )?;
-        views.iter().try_for_each(|&id| self.catalog.require_view(id).map(drop))?;
-        record.suspensions.push(Suspension { entry_index: self.tree_size(), reset_count });
-        record.challenge = None;
-        self.set_owner(record);
-        Ok(())
-    }
-
-    /// An owner has one open challenge at a time, which bounds the work that analysts can demand.
-    pub(super) fn challenge_owner(
-        &mut self,
-        owner: OwnerId,
-        view_id: ViewId,
-        keys: &[Vec<Value>],
-    ) -> Result<(), Rejection> {
-        let mut record = self.require_owner(owner)?.clone();
-        check_not_suspended(&record)?;
-        if let Some(challenge) = record.open_challenge() {
-            return Err(Rejection::ChallengeOpen { owner, entry_index: challenge.entry_index });
-        }
-        let view = &self.catalog.require_view(view_id)?.view;
-        if !record.has_view(view) {
-            return Err(Rejection::ViewNotCommitted { owner, view: view_id });
-        }
-        check_limit("key count", keys.len() as u64, MAX_CHALLENGE_KEYS as u64)?;
-        check_limit("key size in bytes", encode(keys).len() as u64, MAX_CHALLENGE_BYTES)?;
-        let is_valid_key = |key: &Vec<Value>| {
-            key.len() == view.domains.len()
-                && view.domains.iter().zip(key).all(|(domain, value)| domain.contains(value))
-        };
-        if !keys.iter().all(is_valid_key) {
-            return Err(Rejection::Malformed(format!(
-                "a challenged key is not a key of view {view_id}"
-            )));
-        }
-        record.challenge = Some(Box::new(Challenge {
-            entry_index: self.tree_size(),
-            scan: Scan::select_keys(view, keys),
-            issued_at_ms: self.catalog.clock_ms(),
-            status: ChallengeStatus::Pending,
-        }));
-        self.set_owner(record);
-        Ok(())
-    }
-
-    pub(super) fn answer_challenge(
-        &mut self,
-        answer: &ChallengeAnswer,
-    ) -> Result<Admission, Rejection> {
-        let mut record = self.require_owner(answer.owner)?.clone();
-        let digest = answer.compute_digest(self.network());
-        if let Some(&Challenge {
-            status: ChallengeStatus::Answered { entry_index, answer_digest, .. },
-            ..
-        }) = record.challenge.as_deref()
-            && answer_digest == digest
-        {
-            return Ok(Admission::Repeated(entry_index));
-        }
-        authorize_owner(&record, &answer.public_key)?;
-        let mut challenge = (record.open_challenge().cloned())
-            .filter(|challenge| challenge.entry_index == answer.challenge_index)
-            .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
-        self.catalog.require_view(challenge.scan.view)?;
-        let next = record.build_next_root(self.get_root_digest(answer.owner));
-        if record.root.as_ref() != Some(&answer.root) {
-            return Err(build_root_conflict(&next));
-        }
-        if answer.proof.is_none() {
-            record.withdrawn_views.retain(|&id| self.catalog.get_view(id).is_some());
-            record.withdrawn_views.push(challenge.scan.view);
-        }
-        challenge.status = ChallengeStatus::Answered {
-            entry_index: self.tree_size(),
-            answer_digest: digest,
-            root_digest: next.previous_root,
-        };
-        record.challenge = Some(Box::new(challenge));
-        self.set_owner(record);
-        Ok(Admission::New)
-    }
-
-    /// Drops the open challenges whose view was removed, and marks silent owners' as overdue.
-    pub(super) fn expire_challenges(&mut self) {
-        for record in self.owners.clone().iter().map(OwnerEntry::record) {
-            let Some(challenge) = record.open_challenge() else { continue };
-            let challenge = if self.catalog.get_view(challenge.scan.view).is_none() {
-                None
-            } else if self.has_timed_out(challenge, SILENT_OWNER_TIMEOUT_FACTOR) {
-                Some(Box::new(Challenge { status: ChallengeStatus::Overdue, ..challenge.clone() }))
-            } else {
-                continue;
-            };
-            self.set_owner(OwnerRecord { challenge, ..record.clone() });
-        }
-    }
-
-    fn has_timed_out(&self, challenge: &Challenge, timeout_factor: u64) -> bool {
-        let timeout_ms = self.catalog.limits().challenge_timeout_ms.saturating_mul(timeout_factor);
-        challenge.status == ChallengeStatus::Pending
-            && self.catalog.clock_ms().saturating_sub(challenge.issued_at_ms) > timeout_ms
-    }
-
-    fn require_owner(&self, owner: OwnerId) -> Result<&OwnerRecord, Rejection> {
+    pub(super) fn require_owner(&self, owner: OwnerId) -> Result<&OwnerRecord, Rejection> {
         self.get_owner(owner).ok_or(Rejection::UnknownOwner(owner))
     }
 }
 
-fn authorize_owner(record: &OwnerRecord, public_key: &PublicKey) -> Result<(), Rejection> {
+pub(super) fn authorize_owner(
+    record: &OwnerRecord,
+    public_key: &PublicKey,
+) -> Result<(), Rejection> {
     let enrollment = &record.enrollment.body;
     if enrollment.is_revoked || enrollment.public_key != *public_key {
         return Err(Rejection::Unauthorized(*public_key));
@@ -298,11 +172,11 @@ fn authorize_owner(record: &OwnerRecord, public_key: &PublicKey) -> Result<(), R
     check_not_suspended(record)
 }
 
-fn build_root_conflict(next: &NextRoot) -> Rejection {
+pub(super) fn build_root_conflict(next: &NextRoot) -> Rejection {
     Rejection::RootConflict { current_version: next.version - 1, current_root: next.previous_root }
 }
 
-fn check_not_suspended(record: &OwnerRecord) -> Result<(), Rejection> {
+pub(super) fn check_not_suspended(record: &OwnerRecord) -> Result<(), Rejection> {
     match record.find_suspension(record.reset_count) {
         Some(&Suspension { entry_index, .. }) => {
             Err(Rejection::OwnerSuspended { owner: record.id(), entry_index })

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Challenges;
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::entry::{MemberEnrollment, OwnerEnrollment};
 use crate::hash::Hash;
@@ -9,7 +10,6 @@ use crate::ids::{AttributeId, MemberId, NetworkId, OwnerId, ViewId};
 use crate::keys::{Signable, Signed};
 use crate::merkle::{Blake3Hasher, TreeHasher};
 use crate::root::{OwnerRoot, RowCommitment};
-use crate::scan::Scan;
 use crate::view::View;
 
 /// The holder of a key that is currently valid.
@@ -57,8 +57,8 @@ pub struct OwnerRecord {
     pub root_state: RootState,
     /// Every fraud proof against the owner, oldest first. A reset does not erase them.
     pub suspensions: Vec<Suspension>,
-    /// The latest challenge.
-    pub challenge: Option<Box<Challenge>>,
+    /// The open and the recent challenges.
+    pub challenges: Challenges,
     /// The views that the owner has withdrawn in answer to challenges since its last reset.
     pub withdrawn_views: Vec<ViewId>,
 }
@@ -92,37 +92,6 @@ pub struct Suspension {
     pub entry_index: u64,
     /// The owner's `reset_count` at that time. The proof discredits the roots with this count.
     pub reset_count: u32,
-}
-
-/// A logged demand that an owner open some cells of a view.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Challenge {
-    /// The log index of the challenge.
-    pub entry_index: u64,
-    /// The scan to prove.
-    pub scan: Scan,
-    /// The registry clock when the challenge was logged.
-    pub issued_at_ms: u64,
-    /// Whether the owner has answered.
-    pub status: ChallengeStatus,
-}
-
-/// The progress of a [`Challenge`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ChallengeStatus {
-    /// The owner still has time to answer.
-    Pending,
-    /// The owner is excluded until it answers.
-    Overdue,
-    /// The owner has opened the cells or withdrawn the view.
-    Answered {
-        /// The log index of the answer.
-        entry_index: u64,
-        /// The digest of the answer.
-        answer_digest: Hash,
-        /// The digest of the root that the answer opens. It shows that this root was logged.
-        root_digest: Hash,
-    },
 }
 
 /// Whether answers can include an owner. Only `Active` owners contribute.
@@ -188,7 +157,7 @@ impl OwnerRecord {
             reset_count: 0,
             root_state: RootState::Usable,
             suspensions: Vec::new(),
-            challenge: None,
+            challenges: Challenges::None,
             withdrawn_views: Vec::new(),
         }
     }
@@ -204,10 +173,7 @@ impl OwnerRecord {
             OwnerStatus::Revoked
         } else if self.find_suspension(self.reset_count).is_some() {
             OwnerStatus::Suspended
-        } else if self
-            .open_challenge()
-            .is_some_and(|challenge| challenge.status == ChallengeStatus::Overdue)
-        {
+        } else if self.challenges.is_overdue() {
             OwnerStatus::ChallengeOverdue
         } else if self.current_root().is_none() {
             OwnerStatus::NoRoot
@@ -273,13 +239,6 @@ impl OwnerRecord {
     /// Returns the fraud proof that discredits the roots published after `reset_count` resets.
     pub fn find_suspension(&self, reset_count: u32) -> Option<&Suspension> {
         self.suspensions.iter().find(|suspension| suspension.reset_count == reset_count)
-    }
-
-    /// Returns the challenge that the owner has to answer.
-    pub fn open_challenge(&self) -> Option<&Challenge> {
-        self.challenge
-            .as_deref()
-            .filter(|challenge| !matches!(challenge.status, ChallengeStatus::Answered { .. }))
     }
 
     /// Returns what the next root must continue from. Versions keep rising across a reset.

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::error::check_sequence;
 use super::{Admission, Principal, RegistryState, Rejection};
 use crate::entry::{Action, Request};
+use crate::format_version::FormatVersion;
 use crate::hash::Hash;
 use crate::keys::{PublicKey, Signable};
 
@@ -61,7 +63,7 @@ impl RegistryState {
             }
             _ => return Err(Rejection::Unauthorized(author)),
         }
-        self.apply_action(action)?;
+        self.apply_action(author, action)?;
 
         let expires_at_ms = clock_ms + REQUEST_LIFETIME_MS;
         let admitted =
@@ -86,7 +88,11 @@ impl RegistryState {
         Err(Rejection::QuotaExceeded { limit, retry_after_ms })
     }
 
-    fn apply_action(&mut self, action: &Action) -> Result<(), Rejection> {
+    fn apply_action(&mut self, author: PublicKey, action: &Action) -> Result<(), Rejection> {
+        if let Some(required) = get_required_version(action) {
+            let [actual, required] = [self.catalog.format_version(), required].map(u8::from);
+            check_sequence("the network's format version", actual.into(), required.into())?;
+        }
         let catalog = &mut self.catalog;
         match action {
             Action::DeclareView { definition, estimated_cell_count } => {
@@ -103,10 +109,22 @@ impl RegistryState {
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
             Action::Upgrade(version) => self.upgrade_format(*version)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
-            Action::Challenge { owner, view, keys } => self.challenge_owner(*owner, *view, keys)?,
-            Action::ReportFraud { accusation, .. } => self.suspend_owner(*accusation)?,
+            Action::ChallengeV1 { owner, view, keys } => {
+                self.challenge_owner_v1(*owner, *view, keys)?
+            }
+            Action::ReportFraudV1 { subject, .. } => self.suspend_owner(subject)?,
+            Action::Challenge(request) => self.challenge_owner(author, request)?,
+            Action::ReportFraud { subject, .. } => self.suspend_owner(subject)?,
         }
         Ok(())
+    }
+}
+
+fn get_required_version(action: &Action) -> Option<FormatVersion> {
+    match action {
+        Action::ChallengeV1 { .. } | Action::ReportFraudV1 { .. } => Some(FormatVersion::V1),
+        Action::Challenge(_) | Action::ReportFraud { .. } => Some(FormatVersion::V2),
+        _ => None,
     }
 }
 
@@ -119,7 +137,9 @@ fn requires_steward(action: &Action) -> bool {
         Action::DeclareView { .. }
         | Action::RenewView(_)
         | Action::ReportCrossCheck { .. }
-        | Action::Challenge { .. }
+        | Action::ChallengeV1 { .. }
+        | Action::ReportFraudV1 { .. }
+        | Action::Challenge(_)
         | Action::ReportFraud { .. } => false,
     }
 }

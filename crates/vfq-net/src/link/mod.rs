@@ -10,10 +10,10 @@ mod stream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
-use vfq_core::entry::{ChallengeAnswer, Write};
-use vfq_core::ids::OwnerId;
+use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{Receipt, StateUpdate};
 
@@ -24,6 +24,7 @@ use crate::limits::{MAX_OPEN_REQUESTS, MAX_UNREAD_BYTES};
 use crate::proofs::{MissingReason, ProofRequest, ProveRequest};
 use crate::protocol::{Request, RequestError, RequestId, Response, SyncRequest};
 use crate::rounds::LaneRequest;
+use crate::row_proofs::PART_BYTES;
 use crate::shape::LinkShape;
 
 /// Answers the proof requests that arrive on an owner's link.
@@ -177,7 +178,22 @@ impl Link {
 
     /// Submits `write` and returns its receipt.
     pub async fn submit(&self, write: Write) -> Result<Receipt, LinkError> {
-        match self.call(Request::Submit(Box::new(write))).await? {
+        self.submit_with_evidence(write, Bytes::new()).await
+    }
+
+    /// Like [`Self::submit`], with the detached `evidence` of `write`, which can be empty.
+    pub async fn submit_with_evidence(
+        &self,
+        write: Write,
+        evidence: Bytes,
+    ) -> Result<Receipt, LinkError> {
+        let response = if evidence.is_empty() {
+            self.call(Request::Submit(write.into())).await
+        } else {
+            self.call_in_parts(&Request::SubmitWithEvidence(write.into(), evidence), PART_BYTES)
+                .await
+        };
+        match response? {
             Response::Receipt(receipt) => Ok(*receipt),
             _ => Err(LinkError::UnexpectedResponse),
         }
@@ -186,17 +202,6 @@ impl Link {
     /// Sends `request` without waiting. Dropping the stream cancels it.
     pub fn prove(&self, request: ProveRequest) -> ProofStream {
         ProofStream(self.send_request(Request::Prove(request)))
-    }
-
-    /// Returns the latest logged answer of `owner` to an audit challenge, if the server holds it.
-    pub async fn get_challenge_answer(
-        &self,
-        owner: OwnerId,
-    ) -> Result<Option<ChallengeAnswer>, LinkError> {
-        match self.call(Request::GetChallengeAnswer(owner)).await? {
-            Response::ChallengeAnswer(answer) => Ok(answer.map(|answer| *answer)),
-            _ => Err(LinkError::UnexpectedResponse),
-        }
     }
 
     /// Sends `request` and returns its first response. A server that answers pings can delay the

@@ -135,7 +135,8 @@ impl Publisher {
             self.context.report_error("the registry has suspended this owner for a fraud proof");
             return Ok(None);
         }
-        let challenge_index = record.open_challenge().map(|challenge| challenge.entry_index);
+        let challenge_index =
+            record.challenges.get_open_v1().map(|challenge| challenge.entry_index);
         if challenge_index > self.last_challenge_index {
             self.last_challenge_index = challenge_index;
             self.delay_next_version(CHALLENGE_DELAY);

@@ -66,6 +66,9 @@ impl RowProofService {
         let scans = decode::<Arc<[RowScan]>>(&task.scans).ok();
         let scans = scans.filter(|scans| (1..=MAX_PROVED_SCANS).contains(&scans.len()));
         let scans = scans.ok_or(MissingReason::InvalidScan)?;
+        if self.context.withholds_row_proof(task.analyst) {
+            return pending().await;
+        }
         let result = self.prove_within_limits(task, &scans).await;
         if let Some(query_buffer) =
             self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))

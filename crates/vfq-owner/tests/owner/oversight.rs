@@ -5,6 +5,7 @@ use std::sync::Arc;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX};
 use vfq_core::encoding::encode;
 use vfq_core::entry::Action;
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -54,13 +55,13 @@ pub fn list_queries(network: &Network) -> Vec<LoggedQuery> {
 }
 
 #[tokio::test]
-async fn answers_challenges_and_withdraws_only_declined_views() {
-    let mut network = Network::start();
+async fn answers_challenges_of_version_1_and_withdraws_only_declined_views() {
+    let mut network = Network::with_format_version(FormatVersion::V1);
     network.config.disclosure.max_dimensions = 1;
     let _owner = network.start_loaded_owner(&generate_batches::<2>()).await;
     for (view, key) in [(SEX_VIEW, vec!["F".into()]), (ViewId(2), vec![50.into(), "F".into()])] {
-        network.submit_action(Action::Challenge { owner: OWNER, view, keys: vec![key] });
-        wait_until(|| network.get_record().open_challenge().is_none()).await;
+        network.submit_action(Action::ChallengeV1 { owner: OWNER, view, keys: vec![key] });
+        wait_until(|| network.get_record().challenges.get_open_v1().is_none()).await;
     }
     assert_eq!(network.get_record().withdrawn_views, [ViewId(2)]);
 }

@@ -10,13 +10,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
-use vfq_core::encoding::encode;
+use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SignatureBatch;
 use vfq_core::state::{Principal, RegistryState, Rejection};
+use vfq_net::limits::MAX_EVIDENCE_BYTES;
 use vfq_net::protocol::RequestError;
-use vfq_verify::{authenticate_write, verify_evidence};
+use vfq_verify::{authenticate_write, verify_detached_evidence, verify_evidence};
 
 use super::driver::{DriverHandle, Input};
 use crate::node::sequencer::{AuthenticatedWrite, WriteReply};
@@ -51,6 +52,10 @@ struct MergeChecker {
 pub(super) struct Authenticator {
     queue: mpsc::UnboundedSender<QueuedWrite>,
     free_bytes: Arc<Semaphore>,
+    /// The quota for detached evidence that is not yet verified.
+    free_evidence_bytes: Arc<Semaphore>,
+    /// Held while one thread verifies the client's detached evidence.
+    evidence_lock: Arc<Mutex<()>>,
 }
 
 struct QueuedWrite {
@@ -86,14 +91,39 @@ impl Authenticator {
                 }
             }
         };
-        (Self { queue, free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)) }, task)
+        (Self::with_new_quota(queue), task)
     }
 
     pub fn clone_with_new_quota(&self) -> Self {
+        Self::with_new_quota(self.queue.clone())
+    }
+
+    fn with_new_quota(queue: mpsc::UnboundedSender<QueuedWrite>) -> Self {
         Self {
-            queue: self.queue.clone(),
+            queue,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)),
+            free_evidence_bytes: Arc::new(Semaphore::new(4 * MAX_EVIDENCE_BYTES)),
+            evidence_lock: Arc::default(),
         }
+    }
+
+    /// This can take a second, so it does not pass through the queue of all writes.
+    pub async fn verify_detached_evidence(
+        &self,
+        state: RegistryState,
+        write: Write,
+        evidence: Bytes,
+    ) -> Result<(), RequestError> {
+        let size_bytes = (evidence.len() + count_encoded_bytes(&write)) as u32;
+        let _permit = self.free_evidence_bytes.try_acquire_many(size_bytes).map_err(|_| {
+            RequestError::Overloaded("too much of this key's evidence is queued".into())
+        })?;
+        let guard = self.evidence_lock.clone().lock_owned().await;
+        let verification = tokio::task::spawn_blocking(move || {
+            let _guard = guard;
+            verify_detached_evidence(&state, &write, &evidence).map_err(RequestError::Rejected)
+        });
+        verification.await.map_err(|error| RequestError::Unavailable(error.to_string()))?
     }
 
     pub fn queue_write(&self, write: Write, reply: WriteReply) -> Result<(), RequestError> {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Instant;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use metrics::{counter, histogram};
@@ -74,7 +75,13 @@ async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connec
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
     let rounds = RoundService::new(driver.clone());
     let handle_request = |request, responder| match request {
+        Request::Submit(write) if write.needs_detached_evidence() => {
+            ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()
+        }
         Request::Submit(write) => submit_write(&driver, &authenticator, *write),
+        Request::SubmitWithEvidence(write, evidence) => {
+            submit_with_evidence(&driver, &authenticator, *write, evidence).boxed()
+        }
         Request::SealNonces(root) => submit_nonce_root(&driver, client_key, root).boxed(),
         Request::QueueScans(request) => rounds.queue_scans(request).boxed(),
         Request::SubmitResultRoots(lane, roots) => rounds.submit_roots(lane, roots).boxed(),
@@ -115,6 +122,19 @@ fn submit_write<'a>(
         let outcome = result.as_ref().map_or_else(RequestError::get_label, |_| "ok");
         counter!("vfq_registry_writes_total", "outcome" => outcome).increment(1);
     }))
+}
+
+async fn submit_with_evidence(
+    driver: &DriverHandle,
+    authenticator: &Authenticator,
+    write: Write,
+    evidence: Bytes,
+) -> RequestResult {
+    check_leadership(driver)?;
+    let state =
+        driver.get_latest_log().ok_or_else(build_out_of_service_error)?.sealed.state.clone();
+    authenticator.verify_detached_evidence(state, write.clone(), evidence).await?;
+    submit_write(driver, authenticator, write).await
 }
 
 /// Spares a follower the signature check of a write that it would redirect.

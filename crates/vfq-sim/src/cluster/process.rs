@@ -103,8 +103,7 @@ impl ClusterDirectory {
             ProcessKind::StandaloneOwner { .. } => command.args(["owner", "run"]),
             ProcessKind::Auditor => {
                 let data_directory = self.get_data_directory(&process.name);
-                command.args(["audit", "--state"]).arg(data_directory.join("baselines"));
-                command.arg("--evidence-dir").arg(data_directory)
+                command.args(["audit", "--evidence-dir"]).arg(data_directory)
             }
             _ => {
                 command.args(["cluster", "run", "--dir"]).arg(&self.path).arg(&process.name);

@@ -1,17 +1,15 @@
-//! The properties of trees on which audits rest.
+//! The properties of trees on which the fraud proofs of format version 1 rest.
 
 use std::sync::Arc;
 
 use rand::Rng;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::bounds::is_valid_subset;
-use vfq_core::entry::MAX_WRITE_BYTES;
-use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
-use vfq_core::state::MAX_CHALLENGE_KEYS;
 use vfq_core::view::View;
-use vfq_tree::{PartialTree, PartialTreeError, ViewMap};
-use vfq_verify::fraud::{AttributeRange, derive_scans, verify_scan};
+use vfq_tree::ViewMap;
+use vfq_verify::fraud::verify_scan;
+use vfq_verify::fraud::version1::{AttributeRange, derive_scans};
 
 use crate::generator::Generator;
 use crate::support::{build_root, build_tree};
@@ -31,46 +29,6 @@ fn verify_total(map: &ViewMap, row_count: u64, view: &Arc<View>, scan: &Scan) ->
         .into_values()
         .next()
         .unwrap_or(Aggregate::zero(view.measure_ranges.len()))
-}
-
-#[test]
-fn challenges_open_whole_tree_which_then_proves_like_its_owner() {
-    for seed in 0..150 {
-        let mut generator = Generator::new(seed);
-        let view = generator.generate_view(0);
-        let map = ViewMap::from_iter([build_tree(&view, &[generator.generate_rows(2_000)])]);
-        let all_cells = Scan::select_cells(&view, Predicate::TRUE);
-        let mut tree = PartialTree::new(view.clone());
-        let mut gaps = tree.list_gaps(&all_cells).unwrap();
-        while !gaps.is_empty() {
-            assert_eq!(tree.prove(&all_cells), Err(PartialTreeError::NotOpened), "seed {seed}");
-            let keys: Vec<_> =
-                gaps.iter().take(MAX_CHALLENGE_KEYS).map(|gap| gap.first_key.clone()).collect();
-            let challenge = Scan::select_keys(&view, &keys);
-            let answer = prove_scan(&map, &challenge);
-            assert!(answer.len() < MAX_WRITE_BYTES / 4, "seed {seed}");
-            tree.add_proof(&challenge, 2_000, &answer).unwrap();
-            let previous_gaps = std::mem::replace(&mut gaps, tree.list_gaps(&all_cells).unwrap());
-            assert_ne!(gaps, previous_gaps, "seed {seed}");
-        }
-
-        let mut cells = std::collections::BTreeMap::new();
-        tree.visit_cells(&all_cells, |key, total| {
-            assert_eq!(cells.insert(key.to_vec(), total.clone()), None)
-        })
-        .unwrap();
-        let root = build_root(2_000, map.slot_hashes());
-        let expected =
-            verify_scan(&view, &all_cells, &root, &prove_scan(&map, &all_cells)).unwrap().finish();
-        assert!(
-            expected.into_iter().map(|(key, total)| (key.values, total)).eq(cells),
-            "seed {seed}"
-        );
-        for _ in 0..10 {
-            let scan = generator.generate_scan(&view);
-            assert_eq!(tree.prove(&scan), Ok(prove_scan(&map, &scan)), "seed {seed}");
-        }
-    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use super::proof_rule::{PROVE_ALL, PROVE_NONE, ProofRule};
 use super::scan_summary::ScanSummary;
 use super::{AnswerError, RoundContributions, ScanContributions, Statement};
 use crate::VerifiedState;
+use crate::fraud::{Claim, ClaimOpening, LoggedRoot};
 use crate::proof::{ProofInput, ScanVerifier};
 use crate::row_proof::VerifiedRowProof;
 
@@ -72,6 +73,21 @@ impl AcceptedStatement {
         (groups.into_iter())
             .map(|(indexes, owners)| (indexes.into_iter().map(get_scan).collect(), owners))
             .collect()
+    }
+
+    /// Returns what `owner` has committed to each of its scans, as evidence.
+    pub fn list_claims(&self, owner: OwnerId) -> Vec<Claim> {
+        let build_claim = |index: usize| {
+            let scan = &self.plan.row_scans[index].scan;
+            let Some(bound) = self.plan.view_scans.get(index) else {
+                let mut results = self.round_scans[index].results().iter();
+                return Claim::from_result(results.find(|result| result.owner() == owner)?, scan);
+            };
+            let proof = self.find_contribution(index, owner)?.1.clone();
+            let opening = ClaimOpening::View { view: bound.view.id, scan: scan.clone(), proof };
+            Some(Claim { root: LoggedRoot::from_state(&self.state, owner)?, opening })
+        };
+        self.list_scan_indexes(owner).into_iter().filter_map(build_claim).collect()
     }
 
     /// Returns the cells that `owner` has committed to each of its scans, unless one is missing.

@@ -5,6 +5,7 @@
 //! does not show that the cells are true, which takes a row proof.
 
 mod lane;
+mod logged_result;
 mod saved;
 mod signatures;
 
@@ -18,6 +19,7 @@ use vfq_core::merkle::MerkleError;
 use vfq_core::round::{Lane, LogOrder, RoundId, RoundProof, RoundRequest};
 
 pub use self::lane::{HashedResult, LaneVerifier, SignedResult, VerifiedResult};
+pub use self::logged_result::LoggedResult;
 pub use self::saved::SavedResults;
 pub use self::signatures::{KeyTable, SignatureCheck};
 use crate::{SyncError, Trust, VerifiedCheckpoint, VerifiedState};

@@ -104,7 +104,7 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     let revocation = OwnerEnrollment { sequence: 1, is_revoked: true, ..enrollment };
     let revocation = Signed::sign(revocation, registry.state().network(), &steward_key);
     registry.submit(&Write::EnrollOwner(revocation)).unwrap();
-    let challenge = Action::Challenge { owner: OwnerId(2), view: ViewId(0), keys: Vec::new() };
+    let challenge = Action::Challenge(registry.build_challenge(OwnerId(2)));
     for action in [challenge, Action::ResetOwner(OwnerId(3))] {
         registry.submit_action(action, &steward_key).unwrap();
     }

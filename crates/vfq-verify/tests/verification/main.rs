@@ -3,7 +3,7 @@
 
 mod answers;
 mod checkpoints;
-mod fraud;
+mod fraud_v1;
 mod rounds;
 mod updates;
 
@@ -36,10 +36,14 @@ fn start_session() -> (TestRegistry, Trust, VerifiedState) {
 
 /// Returns a registry whose only view counts rows by `attribute`.
 fn start_registry(owner_count: u32, attribute: AttributeId) -> TestRegistry {
+    TestRegistry::from_genesis(build_single_view_genesis(owner_count, attribute))
+}
+
+fn build_single_view_genesis(owner_count: u32, attribute: AttributeId) -> Genesis {
     let dimensions = vec![Dimension::new(attribute, Level::Exact)];
     let definition = ViewDefinition { dimensions, measures: Vec::new(), filter: Predicate::TRUE };
     let views = vec![StandingView { definition, slot: 0, estimated_cell_count: 3 }];
-    TestRegistry::from_genesis(Genesis { views, ..build_genesis(owner_count) })
+    Genesis { views, ..build_genesis(owner_count) }
 }
 
 /// Publishes a root in a result of [`start_registry`], with one row for each of `values`.

@@ -8,26 +8,22 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::StreamExt;
-use tokio::time::{Instant, interval_at};
-use vfq_client::audit::{AuditOptions, AuditReport, Auditor, Baselines, Verdict};
-use vfq_client::{ClientConfig, QueryError, Session};
+use vfq_client::audit::{AuditOptions, AuditOutcome, AuditReport, Auditor};
+use vfq_client::{ClientConfig, Finding, FraudReport, QueryError, Session};
 use vfq_core::ids::OwnerId;
-use vfq_files::{FileError, FileFormat};
 
 use super::evidence::{describe_fraud, save_fraud_evidence};
 use super::session::ConfigArgument;
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::process::{block_on, wait_for_shutdown_signal};
 
-const BASELINES_FORMAT: FileFormat = FileFormat { magic: b"vfq-audit\n", version: 1 };
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const SAVE_INTERVAL: Duration = Duration::from_secs(900);
 
 #[derive(clap::Args)]
 pub struct AuditCommand {
     #[command(flatten)]
     config: ConfigArgument,
-    /// Audit every view of every owner once, instead of running until SIGINT or SIGTERM
+    /// Audit every owner once, instead of running until SIGINT or SIGTERM
     #[arg(long)]
     once: bool,
     /// Audit only this owner, once; can be repeated
@@ -36,15 +32,16 @@ pub struct AuditCommand {
     /// The mean download rate [default: 1000000, or 10000000 with --once or --owner]
     #[arg(long, value_name = "BYTES")]
     bytes_per_second: Option<NonZeroU64>,
-    /// The mean CPU use, in percent of one core [default: 20, or 200 with --once or --owner]
+    /// The mean CPU use of the auditor and the owners, in percent of one core [default: 20, or 200
+    /// with --once or --owner]
     #[arg(long, value_name = "PERCENT")]
     cpu_percent: Option<NonZeroU32>,
-    /// The memory for earlier proofs, against which no count may fall
-    #[arg(long, value_name = "BYTES", default_value_t = AuditOptions::default().baseline_bytes)]
-    baseline_bytes: usize,
-    /// Keep the earlier proofs in this file between runs
-    #[arg(long = "state", value_name = "FILE")]
-    state_file: Option<PathBuf>,
+    /// Has no effect; command lines of release 0.1.0 can have it
+    #[arg(long = "baseline-bytes", hide = true)]
+    _baseline_bytes: Option<u64>,
+    /// Has no effect; command lines of release 0.1.0 can have it
+    #[arg(long = "state", hide = true)]
+    _state_file: Option<PathBuf>,
     /// Where to write fraud proofs
     #[arg(long = "evidence-dir", value_name = "DIR", default_value = ".")]
     evidence_directory: PathBuf,
@@ -62,30 +59,21 @@ impl AuditCommand {
     pub fn run(self) -> CommandResult {
         let mut config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
         config.session_file = None;
-        let baselines = match self.state_file.as_deref().map(|path| BASELINES_FORMAT.read(path)) {
-            Some(Ok(baselines)) => baselines,
-            Some(Err(error)) if !error.is_not_found() => return Err(Failure::usage(error)),
-            _ => Baselines::default(),
-        };
         let defaults =
             if self.is_finite() { AuditOptions::for_foreground() } else { AuditOptions::default() };
         let options = AuditOptions {
             bytes_per_second: self.bytes_per_second.unwrap_or(defaults.bytes_per_second),
             cpu_percent: self.cpu_percent.unwrap_or(defaults.cpu_percent),
-            baseline_bytes: self.baseline_bytes,
-            ..defaults
         };
         block_on(async {
             let session = self.connect_session(&config).await?;
             session.require_analyst()?;
-            let auditor = Auditor::new(session.clone(), options, baselines);
+            let auditor = Auditor::new(session.clone(), options);
             let mut summary = Summary::default();
-            let result = tokio::select! {
-                result = self.run_audits(&session, &auditor, &mut summary) => result,
-                result = wait_for_shutdown_signal() => result.map_err(Failure::from),
-            };
-            self.save_baselines(&auditor)?;
-            result?;
+            tokio::select! {
+                result = self.run_audits(&session, &auditor, &mut summary) => result?,
+                result = wait_for_shutdown_signal() => result?,
+            }
             summary.report(self.is_finite())
         })
     }
@@ -103,7 +91,10 @@ impl AuditCommand {
     async fn connect_session(&self, config: &ClientConfig) -> CommandResult<Session> {
         loop {
             match Session::connect(config).await {
-                Err(error) if self.should_retry(&error) => wait_before_retry(&error).await,
+                Err(error) if self.should_retry(&error) => {
+                    tracing::warn!("{error}");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
                 result => return Ok(result?),
             }
         }
@@ -116,28 +107,18 @@ impl AuditCommand {
         summary: &mut Summary,
     ) -> CommandResult {
         let mut reports = pin!(if self.is_finite() {
-            auditor.audit_owners(self.select_owners(session)?).left_stream()
+            auditor.audit_owners(futures::stream::iter(self.select_owners(session)?)).left_stream()
         } else {
             auditor.audit_continuously().right_stream()
         });
-        let mut save_timer = interval_at(Instant::now() + SAVE_INTERVAL, SAVE_INTERVAL);
-        loop {
-            tokio::select! {
-                report = reports.next() => match report {
-                    None => return Ok(()),
-                    Some(Ok(report)) => self.handle_report(session, &report, summary)?,
-                    Some(Err(error)) if self.should_retry(&error) => wait_before_retry(&error).await,
-                    Some(Err(error)) => return Err(error.into()),
-                },
-                _ = save_timer.tick() => {
-                    tracing::info!(summary.audit_count, summary.violation_count, "audit progress");
-                    // An exit would lose the baselines in memory too.
-                    if let Err(error) = self.save_baselines(auditor) {
-                        tracing::warn!(%error, "cannot save the baselines");
-                    }
-                }
+        while let Some(report) = reports.next().await {
+            match report {
+                Ok(report) => self.handle_report(session, &report, summary)?,
+                Err(error) if self.should_retry(&error) => tracing::warn!("{error}"),
+                Err(error) => return Err(error.into()),
             }
         }
+        Ok(())
     }
 
     fn select_owners(&self, session: &Session) -> CommandResult<Vec<OwnerId>> {
@@ -159,36 +140,20 @@ impl AuditCommand {
         report: &AuditReport,
         summary: &mut Summary,
     ) -> CommandResult {
-        let verdict = &report.verdict;
+        use AuditOutcome::{Checked, Excluded, Unreachable};
+        let outcome = &report.outcome;
         summary.audit_count += 1;
         summary.downloaded_bytes += report.downloaded_bytes;
         summary.violation_count +=
-            u64::from(matches!(verdict, Verdict::Fraud { .. } | Verdict::ChallengeIgnored(_)));
+            u64::from(matches!(outcome, Checked(Finding::Fraud { .. } | Finding::Withheld(Ok(_)))));
         summary.unfinished_count +=
-            u64::from(matches!(verdict, Verdict::Unreachable(_) | Verdict::Incomplete(_)));
-        let mut line = describe_verdict(session, verdict, &self.evidence_directory)?;
-        if report.challenge_count > 0 {
-            line += &format!("; challenges: {}", report.challenge_count);
-        }
-        if let Some(record) = session
-            .state()
-            .get_owner(report.owner)
-            .filter(|record| !record.withdrawn_views.is_empty())
-        {
-            let ids: Vec<_> = record.withdrawn_views.iter().map(ToString::to_string).collect();
-            line += &format!("; withdrawn views: {}", ids.join(", "));
-        }
-        let is_routine = matches!(verdict, Verdict::Consistent | Verdict::Excluded(_))
-            && report.challenge_count == 0;
+            u64::from(matches!(outcome, Unreachable | Checked(Finding::Withheld(Err(_)))));
+        let line = describe_outcome(session, outcome, &self.evidence_directory)?;
+        let is_routine = matches!(outcome, Checked(Finding::Proved) | Excluded(_));
         if self.is_finite() || !is_routine {
             writeln!(stdout(), "owner {}: {line}", report.owner)?;
         }
         Ok(())
-    }
-
-    fn save_baselines(&self, auditor: &Auditor) -> Result<(), FileError> {
-        let Some(path) = &self.state_file else { return Ok(()) };
-        BASELINES_FORMAT.write(path, &auditor.get_baselines())
     }
 }
 
@@ -214,31 +179,35 @@ impl Summary {
     }
 }
 
-async fn wait_before_retry(error: &QueryError) {
-    tracing::warn!("{error}");
-    tokio::time::sleep(RETRY_DELAY).await;
-}
-
-/// Describes `verdict`, and saves its evidence in `evidence_directory`.
-fn describe_verdict(
+/// Describes `outcome`, and saves its evidence in `evidence_directory`.
+fn describe_outcome(
     session: &Session,
-    verdict: &Verdict,
+    outcome: &AuditOutcome,
     evidence_directory: &Path,
 ) -> CommandResult<String> {
-    Ok(match verdict {
-        Verdict::Consistent => "consistent".into(),
-        Verdict::Fraud { proof, state, submission } => {
+    use AuditOutcome::{ChallengeAnswered, Checked, Excluded, Unreachable};
+    Ok(match outcome {
+        Checked(Finding::Proved) => "consistent".into(),
+        Checked(Finding::Fraud { proof, state, report }) => {
             let evidence = save_fraud_evidence(evidence_directory, proof, state);
-            let outcome = match submission {
-                Ok(index) => format!("suspended at log index {index}"),
+            let report = match report {
+                Ok(FraudReport::Suspension(index)) => format!("suspended at log index {index}"),
+                Ok(FraudReport::Challenge(index)) => format!("challenged at log index {index}"),
                 Err(error) => format!("the report was not logged: {error}"),
             };
             let contradiction = describe_fraud(session.trust(), state.catalog(), proof)?;
-            format!("fraud: {contradiction}; {outcome}; {evidence}")
+            format!("fraud: {contradiction}; {report}; {evidence}")
         }
-        Verdict::ChallengeIgnored(index) => format!("ignored the challenge at log index {index}"),
-        Verdict::Unreachable(reason) => format!("unreachable (reported as {reason:?})"),
-        Verdict::Incomplete(view) => format!("view {view} could not be opened completely"),
-        Verdict::Excluded(status) => format!("already excluded ({status:?})"),
+        Checked(Finding::Withheld(Ok(index))) => {
+            format!("ignored the challenge at log index {index}")
+        }
+        Checked(Finding::Withheld(Err(error))) => {
+            format!("gave no row proof; the challenge was not logged: {error}")
+        }
+        ChallengeAnswered(index) => {
+            format!("gave no row proof, but answered the challenge at log index {index}")
+        }
+        Unreachable => "unreachable".into(),
+        Excluded(status) => format!("already excluded ({status:?})"),
     })
 }

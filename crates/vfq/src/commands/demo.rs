@@ -1,11 +1,13 @@
-//! `vfq demo`: starts a network, queries it, shows a forgery rejected and cleans up.
+//! `vfq demo`: starts a network, queries it, shows a lie and a forgery rejected, and cleans up.
 
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use vfq_client::{Answer, ErrorKind, ExclusionReason, QueryOptions, Session};
-use vfq_sim::demo::{DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, OFFLINE_OWNER};
+use vfq_core::ids::OwnerId;
+use vfq_sim::demo::{DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, LYING_OWNER, OFFLINE_OWNER};
+use vfq_sim::false_rows::FALSE_CODE;
 use vfq_verify::answer::ReportedReason;
 
 use crate::exit::CommandResult;
@@ -54,26 +56,45 @@ async fn run_queries(network: &DemoNetwork) -> CommandResult {
          offline.\n"
     )?;
 
-    print_heading("2. Verify a count, a sum and a histogram against those roots")?;
+    print_heading(format!(
+        "2. Owner {LYING_OWNER} has signed views that give {FORGED_ROW_COUNT} of its rows the diagnosis {FALSE_CODE}"
+    ))?;
+    let sql = format!("SELECT COUNT(*) AS n FROM records WHERE diagnosis_code = '{FALSE_CODE}'");
+    require_exclusion(
+        &print_answer(&session, &sql).await?,
+        LYING_OWNER,
+        ExclusionReason::CrossCheckFailed,
+    )?;
+    let state = session.sync().await?;
+    let suspension = state.get_owner(LYING_OWNER).and_then(|record| record.suspensions.first());
+    let log_index = suspension.context("the lying owner was not suspended")?.entry_index;
+    writeln!(
+        io::stdout(),
+        "A contribution of that size needs a row proof, and the owner's committed rows contradict it.\n\
+         The fraud proof at log index {log_index} has suspended the owner.\n"
+    )?;
+
+    print_heading("3. Verify a count, a sum and a histogram against those roots")?;
     for sql in [COUNT_SQL, SUM_SQL, HISTOGRAM_SQL] {
         print_answer(&session, sql).await?;
     }
 
     print_heading(format!(
-        "3. Owner {FORGING_OWNER} inflates its contribution by {FORGED_ROW_COUNT} rows"
+        "4. Owner {FORGING_OWNER} inflates its contribution by {FORGED_ROW_COUNT} rows"
     ))?;
     network.start_forging();
     let answer = print_answer(&session, COUNT_SQL).await?;
-    let expected = (FORGING_OWNER, ExclusionReason::Reported(ReportedReason::InvalidProof));
-    if !answer.excluded().iter().any(|excluded| (excluded.owner, excluded.reason) == expected) {
-        return Err(anyhow!("the forged contribution was not rejected as invalid").into());
-    }
+    require_exclusion(
+        &answer,
+        FORGING_OWNER,
+        ExclusionReason::Reported(ReportedReason::InvalidProof),
+    )?;
     writeln!(
         io::stdout(),
         "The forged contribution does not match the owner's logged root, so it is rejected.\n"
     )?;
 
-    print_heading("4. Ask again with --min-coverage 0.99")?;
+    print_heading("5. Ask again with --min-coverage 0.99")?;
     match session.query(COUNT_SQL, &QueryOptions { min_coverage: 0.99, ..Default::default() }).await
     {
         Err(error) if error.kind() == ErrorKind::Refused => Ok(writeln!(io::stdout(), "{error}")?),
@@ -90,6 +111,17 @@ async fn print_answer(session: &Session, sql: &str) -> CommandResult<Answer> {
     AnswerOutput::default().print_reports(&answer.build_reports(None))?;
     writeln!(io::stdout())?;
     Ok(answer)
+}
+
+fn require_exclusion(
+    answer: &Answer,
+    owner: OwnerId,
+    reason: ExclusionReason,
+) -> anyhow::Result<()> {
+    let is_excluded =
+        answer.excluded().iter().any(|other| (other.owner, other.reason) == (owner, reason));
+    anyhow::ensure!(is_excluded, "owner {owner} was not excluded as {reason}");
+    Ok(())
 }
 
 fn print_heading(text: impl std::fmt::Display) -> io::Result<()> {

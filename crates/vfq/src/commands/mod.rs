@@ -67,7 +67,7 @@ pub enum Command {
     /// Run a data owner and manage its rows
     #[command(subcommand)]
     Owner(owner::OwnerCommand),
-    /// Compare owners' views with each other and over time, and report fraud
+    /// Check samples of owners' views and results against row proofs, and report fraud
     Audit(audit::AuditCommand),
     /// Replay the registry log and look for forks
     Monitor(monitor::MonitorCommand),

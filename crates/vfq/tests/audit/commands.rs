@@ -5,7 +5,6 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use vfq_client::audit::AuditOptions;
 use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
@@ -13,7 +12,6 @@ use vfq_core::state::OwnerStatus;
 use vfq_core::testing::derive_key;
 use vfq_files::write_secret_key;
 
-use crate::dishonest::audit_owner;
 use crate::network::{CATEGORY_VIEW, Network, OWNER, wait_for};
 use crate::owners::Forger;
 
@@ -39,9 +37,9 @@ pub fn parse_report(output: &str) -> Value {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
+async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
     let mut network = Network::start(2).await;
-    let audit = "audit --config analyst.toml --once --state baselines";
+    let audit = "audit --config analyst.toml --once";
     assert!(run_command(&network, audit, 0).await.contains("owner 0: consistent"));
     run_command(&network, "audit --config analyst.toml --owner 2", 2).await;
     run_command(&network, QUERY, 0).await;
@@ -49,10 +47,9 @@ async fn audit_keeps_baselines_between_runs_and_writes_checkable_evidence() {
     run_command(&network, verify, 0).await;
 
     network.corrupt_owner(Forger::change_sex(None)).await;
-    audit_owner(&network.create_auditor(AuditOptions::default())).await;
     assert!(run_command(&network, audit, 4).await.contains("suspended at log index"));
     let evidence = "evidence --trust trust.toml owner-0-version-2.fraud";
-    assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed false views"));
+    assert!(run_command(&network, evidence, 0).await.contains("owner 0 committed to false cells"));
     assert!(run_command(&network, verify, 4).await.contains("includes owner 0"));
     let report = run_command(&network, &format!("{verify} --format json"), 4).await;
     let log_index = network.get_record().await.suspensions[0].entry_index;

@@ -1,133 +1,208 @@
-//! Honest owners are never accused, and a dishonest auditor cannot frame them.
+//! Audits report no honest owner, and a dishonest analyst cannot frame one.
 
-use std::cell::Cell;
-use std::pin::pin;
+use std::slice::from_ref;
 
-use futures::StreamExt;
-use vfq_client::QueryError;
-use vfq_client::audit::{AuditOptions, Verdict};
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
+use vfq_client::audit::AuditOutcome;
+use vfq_client::{Finding, QueryError};
+use vfq_core::base_schema::{AGE, PAYER};
 use vfq_core::default_catalog::{CatalogSize, build_default_views};
-use vfq_core::entry::{Action, Write};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::{Action, EvidenceSubject, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
-use vfq_core::level::Level;
+use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
+use vfq_core::round::ResultLeaf;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::state::{OwnerStatus, Rejection};
 use vfq_core::testing::derive_key;
 use vfq_core::value_set::ValueSet;
 use vfq_owner::Availability;
+use vfq_verify::fraud::{Claim, ClaimOpening, Contradiction, EvidenceError, FraudProof};
+use vfq_verify::round::RoundError;
 
-use crate::dishonest::audit_owner;
-use crate::network::{CATEGORY_VIEW, COHORT_VIEW, Network, OWNER, build_definition, wait_for};
-use crate::owners::ProofSizeLimit;
+use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, wait_for};
+use crate::owners::Forger;
+
+const VIEW_SQL: &str = "SELECT sex, SUM(dispense_amount) FROM records GROUP BY sex";
+const ROUND_SQL: &str = "SELECT payer, SUM(dispense_amount) FROM records GROUP BY payer";
+
+/// Returns why the registry rejects the fraud proof.
+async fn get_rejection(
+    network: &Network,
+    claim: &Claim,
+    contradiction: &Contradiction,
+) -> EvidenceError {
+    let (session, proof) = (
+        &network.session,
+        FraudProof { claim: claim.clone(), contradiction: contradiction.clone() },
+    );
+    let error = proof.verify(session.trust(), session.state().catalog()).unwrap_err();
+    let (result, expected) =
+        (session.report_fraud(&proof).await, Rejection::InvalidEvidence(error.to_string()));
+    assert!(
+        matches!(&result, Err(QueryError::Rejected(actual)) if *actual == expected),
+        "{result:?}"
+    );
+    error
+}
+
+async fn prove_rows(network: &Network, claim: &Claim) -> Contradiction {
+    Contradiction::RowProof(from_ref(claim.scan()).to_vec(), network.prove_claim(claim).await)
+}
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sweep_under_churn_accuses_no_owner() {
-    let network = Network::start_with_views(4, build_default_views(CatalogSize::Compact)).await;
-    // The small budget makes the auditor keep random subtrees instead of whole views.
-    let auditor =
-        network.create_auditor(AuditOptions { baseline_bytes: 600_000, ..Default::default() });
-    let consistent_counts = [const { Cell::new(0) }; 4];
-    let run_audits = async {
-        let mut reports = pin!(auditor.audit_continuously());
-        while let Some(report) = reports.next().await.transpose().unwrap() {
+async fn audits_under_churn_report_no_owner() {
+    let network = Network::start_with_views(3, build_default_views(CatalogSize::Compact)).await;
+    network.owners[1]
+        .announce_attribute(Attribute::new("smoker", ValueType::Boolean))
+        .await
+        .unwrap();
+    let auditor = &network.create_auditor();
+    let audit_owner = async |owner| {
+        let mut proved_count = 0;
+        while proved_count < 5 {
+            let outcome = auditor.audit_owner(OwnerId(owner)).await.unwrap().outcome;
             assert!(
-                !matches!(report.verdict, Verdict::Fraud { .. }),
-                "owner {} was accused",
-                report.owner
+                !matches!(outcome, AuditOutcome::Checked(Finding::Fraud { .. })),
+                "owner {owner}"
             );
-            let count = &consistent_counts[report.owner.index()];
-            count.set(count.get() + u32::from(matches!(report.verdict, Verdict::Consistent)));
+            proved_count += usize::from(matches!(outcome, AuditOutcome::Checked(Finding::Proved)));
         }
     };
     let run_churn = async {
-        let filter = Predicate::or([
-            Predicate::In(AGE, ValueSet::range(33.into(), Some(67.into()))),
-            Predicate::In(DIAGNOSIS_CODE, ValueSet::range("E11.2".into(), Some("J4".into()))),
-        ]);
-        let dimensions = [(SERVICE_DATE, Level::Quarter), (SEX, Level::Exact)];
-        network.declare_view(build_definition(&dimensions, &[DISPENSE_AMOUNT], filter)).await;
-        network.owners[1]
-            .announce_attribute(Attribute::new("smoker", ValueType::Boolean))
-            .await
-            .unwrap();
-        consistent_counts.iter().for_each(|count| count.set(0));
-        for step in (0..)
-            .take_while(|&step| step < 12 || consistent_counts.iter().any(|count| count.get() < 5))
-        {
-            let absent = &network.owners[step % 4];
-            absent.set_availability(if step % 3 == 0 {
-                Availability::Stalled
-            } else {
-                Availability::Offline
-            });
+        for step in 0..12 {
+            let absent = &network.owners[step % 3];
+            absent.set_availability([Availability::Stalled, Availability::Offline][step % 2]);
             for offset in 1..3 {
-                network.append_rows(OwnerId((step + offset) as u32 % 4), 50).await;
+                network.append_rows(OwnerId((step + offset) as u32 % 3), 50).await;
             }
             absent.set_availability(Availability::Online);
         }
     };
-    tokio::select! {
-        () = run_audits => panic!("the continuous audit ended"),
-        () = wait_for(run_churn) => {}
-    }
-    assert!(
-        network
-            .session
-            .sync()
-            .await
-            .unwrap()
-            .owners()
-            .all(|record| record.get_status() == OwnerStatus::Active)
-    );
+    wait_for(async { tokio::join!(audit_owner(0), audit_owner(1), audit_owner(2), run_churn) })
+        .await;
+    let state = network.session.sync().await.unwrap();
+    assert!(state.owners().all(|record| record.get_status() == OwnerStatus::Active));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn downloads_view_that_exceeds_one_proof_without_challenge() {
-    let mut network = Network::start(1).await;
-    network.corrupt_owner(ProofSizeLimit(2_000)).await;
-    let report = audit_owner(&network.create_auditor(AuditOptions::default())).await;
-    assert!(
-        matches!(report.verdict, Verdict::Consistent) && report.challenge_count == 0,
-        "{report:?}"
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn owner_that_declines_view_withdraws_it_and_stays_active() {
-    let mut network = Network::start(1).await;
-    network.restart_owner(|config, _| config.disclosure.max_dimensions = 3).await;
-    let report = audit_owner(&network.create_auditor(AuditOptions::default())).await;
-    assert!(matches!(report.verdict, Verdict::Consistent), "{report:?}");
-    let record = network.get_record().await;
-    assert_eq!(
-        (record.get_status(), record.withdrawn_views),
-        (OwnerStatus::Active, vec![COHORT_VIEW])
-    );
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn owner_answers_challenge_from_its_outage_and_only_valid_proof_counts() {
+async fn honest_claims_and_proofs_are_no_evidence_in_any_combination() {
     let network = Network::start(1).await;
-    network.owners[0].set_availability(Availability::Offline);
-    let keys = ["E11", " ", "~~~", "é"].map(|code| vec![code.into(), "U".into()]).into();
+    let mut claims = Vec::new();
+    for _ in 0..2 {
+        claims.extend([network.get_claim(VIEW_SQL).await, network.get_claim(ROUND_SQL).await]);
+        network.append_rows(OWNER, 50).await;
+    }
+    for other in &claims {
+        for contradiction in
+            [prove_rows(&network, other).await, Contradiction::Claim(other.clone().into())]
+        {
+            for claim in &claims {
+                let error = get_rejection(&network, claim, &contradiction).await;
+                assert_eq!(error == EvidenceError::NoContradiction, claim == other, "{error}");
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tree_proof_is_no_claim_about_a_scan_that_its_view_does_not_determine() {
+    let network = Network::start(1).await;
+    for is_filtered in [true, false] {
+        let mut claim = network.get_claim(VIEW_SQL).await;
+        match &mut claim.opening {
+            ClaimOpening::View { scan, .. } if is_filtered => {
+                scan.filter = Predicate::In(PAYER, ValueSet::single("other".into()));
+            }
+            ClaimOpening::View { scan, .. } => scan.measures = vec![AGE],
+            ClaimOpening::Result(_) => panic!("a view serves the statement"),
+        }
+        let error = get_rejection(&network, &claim, &prove_rows(&network, &claim).await).await;
+        assert!(matches!(error, EvidenceError::UnsuitableView(_)), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn holder_of_a_replaced_key_can_forge_neither_a_result_nor_a_root() {
+    let (network, key) = (Network::start(1).await, derive_key("owner", 0));
+    let (claim, id) = (network.get_claim(ROUND_SQL).await, network.genesis.network());
+    let contradiction = prove_rows(&network, &claim).await;
+    let public_key = derive_key("new", 0).public_key();
+    let rotation =
+        OwnerEnrollment { sequence: 1, public_key, ..network.get_record().await.enrollment.body };
     network
         .session
-        .submit_action(Action::Challenge { owner: OWNER, view: CATEGORY_VIEW, keys })
+        .submit(Write::EnrollOwner(Signed::sign(rotation, id, &derive_key("steward", 0))))
         .await
         .unwrap();
 
-    let (record, key) = (network.get_record().await, derive_key("owner", 0));
-    let invalid_answer =
-        Write::sign_challenge_answer(&record, Some(vec![0; 99]), network.genesis.network(), &key);
-    let result = network.session.submit(invalid_answer.unwrap()).await;
+    let mut forged = claim.clone();
+    let ClaimOpening::Result(logged) = &mut forged.opening else {
+        panic!("no view serves the statement")
+    };
+    let (result, mut root) = (&mut logged.result.clone(), logged.result.root.body);
+    (result.cells, result.position, result.scan_count, result.path) =
+        (Vec::new(), 0, 1, Vec::new());
+    root.tree_root = ResultLeaf::Cells(result.salt, &[])
+        .compute_hash(&result.scan.compute_digest(), &root.owner_root);
+    result.root = Signed::sign(root, id, &key);
+    assert_eq!(result.verify(id, &key.public_key()), Ok(()));
+    logged.result = result.clone();
+    let error = get_rejection(&network, &forged, &contradiction).await;
+    assert!(matches!(error, EvidenceError::Result(RoundError::NotLogged(_))), "{error}");
+
+    let mut forged = claim;
+    forged.root.signed.body.row_count += 1;
+    forged.root.signed = Signed::sign(forged.root.signed.body, id, &key);
+    assert_eq!(
+        get_rejection(&network, &forged, &contradiction).await,
+        EvidenceError::RootNotLogged(1)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn valid_fraud_proof_suspends_no_other_owner_and_none_that_was_reset() {
+    let mut network = Network::start(2).await;
+    network.corrupt_owner(Forger::recode_rows(1)).await;
+    let (session, claim) = (&network.session, network.get_claim(ON_DEMAND_SQL).await);
+    let proof = FraudProof { contradiction: prove_rows(&network, &claim).await, claim };
+    let subject = EvidenceSubject { owner: OwnerId(1), ..proof.to_subject() };
+    let result = session
+        .submit_action(Action::ReportFraud { subject, evidence: encode(&proof).into() })
+        .await;
     assert!(
         matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
         "{result:?}"
     );
 
-    network.owners[0].set_availability(Availability::Online);
-    network.wait_for_record(|record| record.open_challenge().is_none()).await;
-    assert_eq!(network.get_record().await.withdrawn_views, []);
+    let reset = Write::sign_request(
+        Action::ResetOwner(OWNER),
+        session.state().catalog(),
+        &derive_key("steward", 0),
+    );
+    session.submit(reset).await.unwrap();
+    let result = session.report_fraud(&proof).await;
+    assert!(
+        matches!(result, Err(QueryError::Rejected(Rejection::OutOfSequence { .. }))),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_altered_byte_changes_the_cells_of_a_claim() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(Forger::recode_rows(9)).await;
+    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+        let (claim, state) = (network.get_claim(sql).await, network.session.state());
+        let verify_claim = |claim: &Claim| claim.verify(network.session.trust(), state.catalog());
+        let (bytes, expected) = (encode(&claim.opening), verify_claim(&claim).unwrap());
+        for index in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[index] ^= 1 << (index % 8);
+            let Ok(opening) = decode(&altered) else { continue };
+            let altered = Claim { opening, root: claim.root.clone() };
+            let is_changed = verify_claim(&altered).is_ok_and(|actual| actual != expected);
+            assert!(!is_changed || altered.scan() != claim.scan(), "byte {index} for {sql}");
+        }
+    }
 }

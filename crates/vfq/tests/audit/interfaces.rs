@@ -5,10 +5,9 @@ use std::process::Stdio;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use vfq_client::audit::AuditOptions;
 
 use crate::commands::{QUERY, run_command};
-use crate::dishonest::{assert_suspended, audit_owner};
+use crate::detection::audit_until_suspended;
 use crate::network::{CATEGORY_VIEW, Network, wait_for};
 use crate::owners::Forger;
 
@@ -41,8 +40,7 @@ async fn package_and_console_reject_an_answer_once_its_owner_is_discredited() {
     assert_eq!(verify_answer(&network, &banner).await, [Value::Null, Value::Null]);
 
     network.corrupt_owner(Forger::change_sex(Some(CATEGORY_VIEW))).await;
-    let report = audit_owner(&network.create_auditor(AuditOptions::default())).await;
-    assert_suspended(&network, report).await;
+    audit_until_suspended(&network).await;
     for error in verify_answer(&network, &banner).await {
         assert!(error.as_str().is_some_and(|text| text.contains("includes owner 0")), "{error}");
     }

@@ -1,7 +1,9 @@
-//! Tests of audits and of the monitor on a running network.
+//! Tests of dishonest owners, challenges, audits and the monitor on a running network.
 
+mod challenges;
 mod commands;
-mod dishonest;
+mod detection;
+mod false_values;
 mod fixture;
 mod framing;
 mod interfaces;

@@ -5,12 +5,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tempfile::TempDir;
-use vfq_client::audit::{AuditOptions, Auditor, Baselines};
-use vfq_client::{ClientConfig, Session, SessionOptions};
+use vfq_client::audit::{AuditOptions, Auditor};
+use vfq_client::{
+    Answer, ClientConfig, PROVE_NONE, QueryError, QueryOptions, Session, SessionOptions,
+};
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
-use vfq_core::entry::{Action, Genesis, Role};
+use vfq_core::entry::{Genesis, Role};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
@@ -19,16 +22,22 @@ use vfq_core::state::{OwnerRecord, StandingView};
 use vfq_core::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_files::{write_secret_key, write_toml};
-use vfq_net::Endpoint;
-use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
+use vfq_net::protocol::{Request, Response};
+use vfq_net::row_proofs::{Priority, RowProofOutcome, RowProofRequest};
+use vfq_net::{Endpoint, Link};
+use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool, start_owner};
 use vfq_registry::{
     Registry, RegistryConfig, RegistryListeners, RegistryOptions, write_genesis_file,
 };
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::Trust;
+use vfq_verify::fraud::Claim;
+use vfq_verify::row_proof::RowProof;
 
 /// The rows that each owner starts with.
-pub const ROW_COUNT: u64 = 5_000;
+pub const ROW_COUNT: u64 = 2_000;
+/// With this many owners, none needs a row proof for its size, and coverage survives one's exclusion.
+pub const UNPROVED_OWNER_COUNT: u32 = 21;
 pub const OWNER: OwnerId = OwnerId(0);
 /// Diagnosis category by sex.
 pub const CATEGORY_VIEW: ViewId = ViewId(0);
@@ -36,6 +45,9 @@ pub const CATEGORY_VIEW: ViewId = ViewId(0);
 pub const AMOUNT_VIEW: ViewId = ViewId(1);
 /// Diagnosis category by year, sex and age decade.
 pub const COHORT_VIEW: ViewId = ViewId(2);
+pub const CODE_SQL: &str = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'A00.0'";
+pub const ON_DEMAND_SQL: &str =
+    "SELECT payer, COUNT(*) FROM records WHERE diagnosis_code = 'A00.0' GROUP BY payer";
 
 /// Only a failing test waits this long.
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -48,6 +60,7 @@ pub struct Network {
     pub directory: TempDir,
     dataset: Dataset,
     endpoints: Vec<Endpoint>,
+    workers: Arc<WorkerPool>,
     _servers: (Registry, Vec<Coordinator>),
 }
 
@@ -62,6 +75,22 @@ pub fn build_definition(
 
 pub async fn wait_for<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(TEST_TIMEOUT, future).await.expect("the test timed out")
+}
+
+/// Returns an answer of every owner, without row proofs.
+pub async fn query_unproved(session: &Session, sql: &str) -> Answer {
+    let options =
+        QueryOptions { min_coverage: 1.0, max_unproved_share: PROVE_NONE, ..Default::default() };
+    let query = async {
+        loop {
+            session.sync().await.unwrap();
+            match session.query(sql, &options).await {
+                Err(QueryError::Refused { .. }) => {}
+                result => return result.unwrap(),
+            }
+        }
+    };
+    wait_for(query).await
 }
 
 impl Network {
@@ -166,8 +195,7 @@ impl Network {
             session_file: None,
         };
         write_toml(&build_path("analyst.toml"), &config).unwrap();
-        let options = SessionOptions { proof_cache_bytes: 0, ..Default::default() };
-        let session = Session::connect_with(&config, options).await.unwrap();
+        let session = Session::connect_with(&config, Self::build_options()).await.unwrap();
         let dataset = Dataset::new(DatasetConfig {
             min_rows: ROW_COUNT,
             max_rows: ROW_COUNT,
@@ -183,11 +211,11 @@ impl Network {
             directory,
             dataset,
             endpoints,
+            workers: WorkerPool::new(4),
             _servers,
         };
-        for owner in (0..owner_count).map(OwnerId) {
-            network.owners.push(network.start_owner(owner, |_, _| ()).await);
-        }
+        let owners = (0..owner_count).map(|owner| network.start_owner(OwnerId(owner), |_, _| ()));
+        network.owners = join_all(owners).await;
         network
     }
 
@@ -199,6 +227,7 @@ impl Network {
     pub async fn restart_owner(&mut self, edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions)) {
         self.owners[OWNER.index()].shutdown().await;
         self.owners[OWNER.index()] = self.start_owner(OWNER, edit).await;
+        self.session.sync().await.unwrap();
     }
 
     pub async fn append_rows(&self, owner: OwnerId, row_count: usize) {
@@ -210,32 +239,48 @@ impl Network {
         wait_for(handle.append_rows(rows)).await.unwrap();
     }
 
-    /// Declares an on-demand view, and waits until `OWNER` has published it.
-    pub async fn declare_view(&self, definition: ViewDefinition) -> ViewId {
-        let action =
-            Action::DeclareView { definition: definition.clone(), estimated_cell_count: 100 };
-        self.session.submit_action(action).await.unwrap();
-        let view = self
-            .session
-            .sync()
-            .await
-            .unwrap()
-            .catalog()
-            .find_view(&definition)
-            .unwrap()
-            .view
-            .clone();
-        self.wait_for_record(|record| record.has_view(&view)).await;
-        view.id
+    /// Returns the options of a session that does nothing by itself, and caches nothing.
+    pub fn build_options() -> SessionOptions {
+        SessionOptions { proof_cache_bytes: 0, check_interval: None, ..Default::default() }
     }
 
-    pub fn create_auditor(&self, options: AuditOptions) -> Auditor {
-        let options = AuditOptions {
-            bytes_per_second: 100_000_000.try_into().unwrap(),
-            cpu_percent: 400.try_into().unwrap(),
-            ..options
+    pub async fn connect_analyst(&self, index: u32, options: SessionOptions) -> Session {
+        let mut config = ClientConfig::read(&self.directory.path().join("analyst.toml")).unwrap();
+        config.key_file = write_key(&self.directory, "analyst", index);
+        Session::connect_with(&config, options).await.unwrap()
+    }
+
+    /// Returns the claim of `OWNER` about the only scan of `sql`.
+    pub async fn get_claim(&self, sql: &str) -> Claim {
+        query_unproved(&self.session, sql).await.to_committed().statements()[0]
+            .list_claims(OWNER)
+            .remove(0)
+    }
+
+    /// Returns the owner's row proof for the root and the scan of `claim`.
+    pub async fn prove_claim(&self, claim: &Claim) -> RowProof {
+        let link =
+            Link::new(self.endpoints[0].clone(), derive_key("analyst", 1), Default::default());
+        let targets = vec![(claim.owner(), claim.root.signed.body.version)];
+        let request =
+            RowProofRequest::new(std::slice::from_ref(claim.scan()), targets, Priority::Save);
+        let fetch = async {
+            loop {
+                let mut responses = link.send_request(Request::ProveRows(request.clone()));
+                while let Response::RowProof(_, outcome) =
+                    responses.receive_response().await.unwrap()
+                {
+                    if let RowProofOutcome::Proof(reply) = outcome {
+                        return RowProof { cells: reply.cells, argument: reply.proof };
+                    }
+                }
+            }
         };
-        Auditor::new(self.session.clone(), options, Baselines::default())
+        wait_for(fetch).await
+    }
+
+    pub fn create_auditor(&self) -> Auditor {
+        Auditor::new(self.session.clone(), AuditOptions::for_foreground())
     }
 
     /// Returns the current record of `OWNER`.
@@ -263,8 +308,12 @@ impl Network {
             self.endpoints.clone(),
         );
         let history = Arc::new(self.dataset.owner(owner));
-        let mut options =
-            OwnerOptions { history: Some(history), control_socket: false, ..Default::default() };
+        let mut options = OwnerOptions {
+            history: Some(history),
+            workers: Some(self.workers.clone()),
+            control_socket: false,
+            ..Default::default()
+        };
         edit(&mut config, &mut options);
         let handle = start_owner(config, options).await.unwrap();
         wait_for(handle.wait_until_ready()).await.unwrap();

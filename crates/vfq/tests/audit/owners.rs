@@ -1,134 +1,88 @@
 //! Dishonest owners.
 
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use vfq_core::base_schema::{SEX, build_base_schema};
-use vfq_core::encoding::decode;
-use vfq_core::ids::{AttributeId, ViewId};
+use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
+use vfq_core::ids::{AttributeId, MemberId, ViewId};
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
 use vfq_core::rows::{Column, RowBatch};
-use vfq_core::scan::Scan;
+use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_core::view::View;
-use vfq_net::Prover;
-use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_owner::{CHALLENGER, Interceptor};
-use vfq_tree::PartialTree;
 
-use crate::network::ROW_COUNT;
-
-/// Changes one value of the first row, which moves a single count or alters a sum.
+/// Misreports one attribute of its first rows.
+#[derive(Clone, Copy)]
 pub struct Forger {
-    /// The view to falsify, or `None` for all views.
+    /// The view to falsify, or `None` for all views and results.
     pub view: Option<ViewId>,
+    pub row_count: u64,
     pub attribute: AttributeId,
     pub alter_value: fn(Value) -> Value,
+    /// Whether to give no row proof, which would show the true values.
+    pub withholds_proofs: bool,
 }
 
-/// A [`Forger`] that sends no proof that opens one of its two false cells.
-pub struct StallingForger {
-    forger: Forger,
-    answers_challenges: bool,
-    stall_duration: Duration,
-    false_cells: OnceLock<(Arc<View>, [Scan; 2])>,
+/// Has true values, but gives analysts no row proof.
+pub struct Withholder {
+    pub answers_challenges: bool,
 }
+
+/// Claims to have no matching rows in the rounds that it evaluates while the flag is set.
+#[derive(Clone, Default)]
+pub struct EmptyResults(pub Arc<AtomicBool>);
 
 impl Forger {
-    pub fn change_sex(view: Option<ViewId>) -> Self {
-        Self {
-            view,
-            attribute: SEX,
-            alter_value: |sex| if sex == "F".into() { "M" } else { "F" }.into(),
-        }
+    pub fn new(row_count: u64, attribute: AttributeId, alter_value: fn(Value) -> Value) -> Self {
+        Self { view: None, row_count, attribute, alter_value, withholds_proofs: false }
     }
-}
 
-impl Interceptor for Forger {
-    fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        if first_row > 0 || self.view.is_some_and(|id| id != view.id) {
-            return None;
-        }
-        let mut values: Vec<_> =
-            (0..batch.row_count).map(|index| batch.get_value(self.attribute, index)).collect();
-        values[0] = (self.alter_value)(values[0].clone());
-        let mut altered = batch.clone();
+    pub fn recode_rows(row_count: u64) -> Self {
+        Self::new(row_count, DIAGNOSIS_CODE, |_| "A00.0".into())
+    }
+
+    pub fn change_sex(view: Option<ViewId>) -> Self {
+        Self { view, ..Self::new(1, SEX, |sex| if sex == "F".into() { "M" } else { "F" }.into()) }
+    }
+
+    fn alter_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
+        let values = (first_row..).zip(0..batch.row_count).map(|(row, index)| {
+            let value = batch.get_value(self.attribute, index);
+            if row < self.row_count { (self.alter_value)(value) } else { value }
+        });
         let value_type = &build_base_schema()[self.attribute.index()].value_type;
+        let mut altered = (first_row < self.row_count).then(|| batch.clone())?;
         altered.columns.insert(self.attribute, Column::from_values(value_type, values));
         Some(altered)
     }
 }
 
-impl StallingForger {
-    pub fn new(view: ViewId, answers_challenges: bool, stall_duration: Duration) -> Self {
-        Self {
-            forger: Forger::change_sex(Some(view)),
-            answers_challenges,
-            stall_duration,
-            false_cells: OnceLock::new(),
-        }
-    }
-
-    fn opens_false_cell(&self, scan: &Scan, proof: &[u8]) -> bool {
-        let Some((view, cells)) = self.false_cells.get() else { return false };
-        let mut tree = PartialTree::new(view.clone());
-        tree.add_proof(scan, ROW_COUNT, proof).is_ok()
-            && cells.iter().any(|cell| tree.prove(cell).is_ok())
-    }
-}
-
-impl Interceptor for StallingForger {
+impl Interceptor for Forger {
     fn alter_view_rows(&self, view: &View, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
-        let altered = self.forger.alter_view_rows(view, first_row, batch)?;
-        let select_first_row = |rows: &RowBatch| {
-            let dimensions = view.definition.dimensions.iter();
-            Scan::select_keys(
-                view,
-                &[dimensions
-                    .map(|dimension| dimension.level.apply(&rows.get_value(dimension.attribute, 0)))
-                    .collect()],
-            )
-        };
-        self.false_cells
-            .get_or_init(|| (Arc::new(view.clone()), [batch, &altered].map(select_first_row)));
-        Some(altered)
+        self.view.is_none_or(|id| id == view.id).then(|| self.alter_rows(first_row, batch))?
     }
 
-    fn prove(
-        &self,
-        honest_prover: &dyn Prover,
-        request: ProofRequest<'_>,
-        proof: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        let start = proof.len();
-        honest_prover.prove(request, proof)?;
-        if (self.answers_challenges && request.analyst == CHALLENGER)
-            || !self.opens_false_cell(&decode(request.scan).unwrap(), &proof[start..])
-        {
-            return Ok(());
-        }
-        proof.truncate(start);
-        // The delay is the injected fault: it also blocks the requests behind this one.
-        tokio::task::block_in_place(|| std::thread::sleep(self.stall_duration));
-        Err(MissingReason::Stalled)
+    fn alter_index_rows(&self, first_row: u64, batch: &RowBatch) -> Option<RowBatch> {
+        self.view.is_none().then(|| self.alter_rows(first_row, batch))?
+    }
+
+    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        self.withholds_proofs && analyst != CHALLENGER
     }
 }
 
-/// Has true views, but sends no proof above this size, as if its views were very large.
-pub struct ProofSizeLimit(pub usize);
+impl Interceptor for Withholder {
+    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        !(self.answers_challenges && analyst == CHALLENGER)
+    }
+}
 
-impl Interceptor for ProofSizeLimit {
-    fn prove(
-        &self,
-        honest_prover: &dyn Prover,
-        request: ProofRequest<'_>,
-        proof: &mut Vec<u8>,
-    ) -> Result<(), MissingReason> {
-        let start = proof.len();
-        honest_prover.prove(request, proof)?;
-        if proof.len() - start > self.0 {
-            proof.truncate(start);
-            return Err(MissingReason::TooLarge);
+impl Interceptor for EmptyResults {
+    fn alter_cells(&self, _: &RowScan, _: &[Attribute], _: &OwnerRoot, cells: &mut Vec<u8>) {
+        if self.0.load(Ordering::SeqCst) {
+            cells.clear();
         }
-        Ok(())
     }
 }

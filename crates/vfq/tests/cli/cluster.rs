@@ -11,12 +11,26 @@ use crate::harness::{TestCluster, run_vfq, wait_until};
 const COUNT_SQL: &str = "SELECT COUNT(*) FROM records";
 
 #[test]
-fn demo_shows_answers_a_rejected_forgery_and_a_refusal() {
+fn demo_shows_answers_a_suspended_owner_a_rejected_forgery_and_a_refusal() {
     let output = run_vfq(["demo"]);
     let stdout = &output.assert_success().stdout;
-    for expected in ["checkpoint", "offline", "invalid_proof", "refused"] {
+    for expected in
+        ["checkpoint", "offline", "cross_check_failed", "suspended", "invalid_proof", "refused"]
+    {
         assert!(stdout.to_lowercase().contains(expected), "{stdout}");
     }
+}
+
+#[test]
+fn auditor_suspends_an_owner_with_one_false_row() {
+    let cluster = TestCluster::start("--owners 3 --false-rows 1:1 --no-audit");
+    let sql = "SELECT owner_id, COUNT(*) FROM records WHERE diagnosis_code = 'A00.0' GROUP BY 1";
+    let run_query = || cluster.run_query(&["--no-cross-check"], sql).parse_json();
+    assert_eq!(run_query()["rows"], json!([[1, 1]]));
+    cluster.run_cluster_command("up --false-rows 1:2").assert_failure(2, "other settings");
+    cluster.run_cluster_command("up --no-audit false").assert_success();
+    wait_until("the owner is suspended", || run_query()["excluded"][0]["reason"] == "suspended");
+    assert_eq!(run_query()["excluded"][0]["owner_id"], 1);
 }
 
 #[test]

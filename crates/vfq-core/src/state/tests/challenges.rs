@@ -1,110 +1,112 @@
 use super::*;
-use crate::value::Value;
+use crate::entry::{ChallengeAnswer, ChallengeRequest};
 
-fn sign_challenge(registry: &TestRegistry, keys: Vec<Vec<Value>>) -> Write {
-    registry.sign_action("analyst", Action::Challenge { owner: OWNER, view: ViewId(0), keys })
+fn sign_challenge(registry: &TestRegistry, analyst: u32, request: ChallengeRequest) -> Write {
+    let (action, key) = (Action::Challenge(request), derive_key("analyst", analyst));
+    Write::sign_request(action, registry.state().catalog(), &key)
 }
 
-fn sign_answer(registry: &TestRegistry, proof: Option<Vec<u8>>) -> Write {
-    let (network, key) = (registry.state().network(), derive_key("owner", 0));
-    Write::sign_challenge_answer(registry.get_record(), proof, network, &key).unwrap()
+fn sign_answer(registry: &TestRegistry, challenge_index: u64, claim_digest: Hash) -> Write {
+    let key = derive_key("owner", 0);
+    let answer = ChallengeAnswer {
+        owner: OWNER,
+        public_key: key.public_key(),
+        challenge_index,
+        claim_digest,
+    };
+    Write::AnswerChallenge(Signed::sign(answer, registry.state().network(), &key))
 }
 
-/// Returns a registry in which `OWNER` has a pending challenge.
-fn start_challenge() -> TestRegistry {
-    let mut registry =
-        TestRegistry::with_limits(Limits { challenge_timeout_ms: 5_000, ..Limits::default() });
-    assert_rejected!(
-        registry,
-        sign_challenge(&registry, Vec::new()),
-        Rejection::ViewNotCommitted { .. }
-    );
+fn assert_status_after(registry: &mut TestRegistry, duration_ms: u64, expected: OwnerStatus) {
+    registry.advance_clock(duration_ms);
+    assert_eq!(registry.get_record().get_status(), expected);
+}
+
+#[test]
+fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
+    let mut registry = TestRegistry::new(1);
     registry.publish_root(OWNER, 1, SLOTS).unwrap();
-    assert_rejected!(
-        registry,
-        sign_challenge(&registry, vec![vec![Value::Null; 9]]),
-        Rejection::Malformed(_)
-    );
-    let too_many_keys = vec![vec![Value::Null]; MAX_CHALLENGE_KEYS + 1];
-    assert_rejected!(
-        registry,
-        sign_challenge(&registry, too_many_keys),
-        Rejection::LimitExceeded { .. }
-    );
-    registry.submit_with_retry(sign_challenge(&registry, Vec::new()));
-    registry
-}
-
-#[test]
-fn publishing_after_timeout_excludes_owner_until_it_answers() {
-    let mut registry = start_challenge();
-    assert_rejected!(
-        registry,
-        sign_challenge(&registry, Vec::new()),
-        Rejection::ChallengeOpen { .. }
-    );
-    registry.publish_root(OWNER, 2, SLOTS).unwrap();
-    let stale_answer = sign_answer(&registry, Some(Vec::new()));
-    registry.advance_clock(6_000);
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
-    registry.publish_root(OWNER, 3, SLOTS).unwrap();
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::ChallengeOverdue);
-
-    assert_rejected!(registry, stale_answer.clone(), Rejection::RootConflict { .. });
-    registry.submit_with_retry(sign_answer(&registry, Some(Vec::new())));
-    assert_rejected!(registry, stale_answer, Rejection::UnknownChallenge(_));
-    registry.advance_clock(60_000);
-    registry.publish_root(OWNER, 4, SLOTS).unwrap();
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
-}
-
-#[test]
-fn silent_owner_is_excluded_later_and_released_when_view_is_retired() {
-    let mut registry = start_challenge();
-    registry.advance_clock(49_000);
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
-    registry.advance_clock(3_000);
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::ChallengeOverdue);
-    registry.submit(&registry.sign_action("steward", Action::RetireView(ViewId(0)))).unwrap();
+    let request = ChallengeRequest { proving_time_ms: 100_000, ..registry.build_challenge(OWNER) };
+    let indexes = [0, 1].map(|analyst| {
+        registry.submit_with_retry(sign_challenge(&registry, analyst, request.clone()))
+    });
+    for (index, duration_ms) in indexes.into_iter().zip([127_000, 94_000]) {
+        assert_status_after(&mut registry, duration_ms, OwnerStatus::Active);
+        assert_status_after(&mut registry, 6_000, OwnerStatus::ChallengeOverdue);
+        let other_claim = sign_answer(&registry, index, Hash([1; 32]));
+        assert_rejected!(registry, other_claim, Rejection::UnknownChallenge(_));
+        registry.submit(&sign_answer(&registry, index, Hash::ZERO)).unwrap();
+        assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
+    }
     registry.advance_clock(1_000);
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
+    assert_eq!(registry.get_record().challenges, Challenges::None);
 }
 
 #[test]
-fn suspension_lasts_until_reset_and_stays_on_record() {
-    let mut registry = start_challenge();
+fn quota_bounds_the_challenges_and_bytes_of_one_analyst_only() {
+    let mut registry = TestRegistry::new(CHALLENGES_PER_MINUTE + 1);
+    let sign_sized = |registry: &TestRegistry, analyst, owner, size_bytes| {
+        let (encrypted_task, base) = (vec![0; size_bytes].into(), registry.build_challenge(owner));
+        sign_challenge(registry, analyst, ChallengeRequest { encrypted_task, ..base })
+    };
+    let index = registry.submit(&sign_sized(&registry, 0, OWNER, 1)).unwrap().index;
+    registry.submit_with_retry(sign_answer(&registry, index, Hash::ZERO));
     assert_rejected!(
         registry,
-        registry.sign_action("analyst", build_fraud_report(ViewId(999), 0)),
-        Rejection::UnknownView(_)
+        sign_sized(&registry, 0, OWNER, 1),
+        Rejection::RecentChallenge { .. }
     );
-    let report = build_fraud_report(ViewId(0), 0);
-    let entry_index = registry.submit_with_retry(registry.sign_action("analyst", report.clone()));
+    for owner in (1..CHALLENGES_PER_MINUTE).map(OwnerId) {
+        registry.submit(&sign_sized(&registry, 0, owner, 1)).unwrap();
+    }
+    let last = OwnerId(CHALLENGES_PER_MINUTE);
+    assert_rejected!(registry, sign_sized(&registry, 0, last, 1), Rejection::QuotaExceeded { .. });
+    registry.submit(&sign_sized(&registry, 1, OWNER, 1)).unwrap();
+
+    registry.advance_clock(61_000);
+    let oversized = sign_sized(&registry, 0, OWNER, 600_000);
+    assert_rejected!(registry, oversized, Rejection::LimitExceeded { .. });
+    registry.submit(&sign_sized(&registry, 0, OWNER, 320 << 10)).unwrap();
+    registry.advance_clock(590_000);
+    assert_rejected!(registry, sign_sized(&registry, 0, last, 1), Rejection::QuotaExceeded { .. });
+    registry.advance_clock(10_000);
+    registry.submit(&sign_sized(&registry, 0, last, 1)).unwrap();
+}
+
+#[test]
+fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable() {
+    let mut registry = TestRegistry::new(1);
+    let request = registry.build_challenge(OWNER);
+    registry.submit(&sign_challenge(&registry, 0, request.clone())).unwrap();
     registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Suspended);
-    assert_rejected!(
-        registry,
-        registry.sign_root(2, &derive_key("owner", 0), |_| ()),
-        Rejection::OwnerSuspended { .. }
-    );
-
-    registry.submit(&registry.sign_action("steward", Action::ResetOwner(OWNER))).unwrap();
-    registry.publish_root(OWNER, 1, SLOTS).unwrap();
-    assert_rejected!(
-        registry,
-        registry.sign_action("analyst", report),
-        Rejection::OutOfSequence { .. }
-    );
-    assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
-    assert_eq!(registry.get_record().suspensions, [Suspension { entry_index, reset_count: 0 }]);
+    assert_status_after(&mut registry, 40_000, OwnerStatus::ChallengeOverdue);
+    for write in [
+        registry.sign_action("steward", Action::ResetOwner(OWNER)),
+        registry.sign_owner_change(|body| body.public_key = derive_key("new", 0).public_key()),
+    ] {
+        let mut registry = registry.clone();
+        registry.submit(&write).unwrap();
+        assert_eq!(registry.get_record().challenges, Challenges::None);
+        assert_rejected!(
+            registry,
+            sign_challenge(&registry, 1, request.clone()),
+            Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_)
+        );
+    }
 }
 
 #[test]
-fn withdrawn_view_stays_withdrawn_in_later_roots() {
-    let mut registry = start_challenge();
-    registry.submit_with_retry(sign_answer(&registry, None));
-    registry.publish_root(OWNER, 2, SLOTS).unwrap();
-    let (record, views) = (registry.get_record(), registry.state().catalog().views());
-    assert_eq!(record.get_status(), OwnerStatus::Active);
-    assert!(!record.has_view(&views[0].view) && record.has_view(&views[1].view));
+fn upgrade_ends_the_challenges_of_version_1_and_refuses_its_writes() {
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
+    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    let too_early = sign_challenge(&registry, 0, registry.build_challenge(OWNER));
+    assert_rejected!(registry, too_early, Rejection::OutOfSequence { .. });
+    let challenge = Action::ChallengeV1 { owner: OWNER, view: ViewId(0), keys: Vec::new() };
+    registry.submit(&registry.sign_action("analyst", challenge.clone())).unwrap();
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V2))).unwrap();
+    assert_eq!(registry.get_record().challenges, Challenges::None);
+    for action in [challenge, build_fraud_report(ViewId(0), 0)] {
+        let write = registry.sign_action("analyst", action);
+        assert_rejected!(registry, write, Rejection::OutOfSequence { .. });
+    }
 }

@@ -1,4 +1,5 @@
 mod challenges;
+mod challenges_v1;
 mod enrollments;
 mod replay;
 mod roots;
@@ -9,7 +10,7 @@ mod views;
 use super::*;
 use crate::base_schema::{AGE, DAYS_SUPPLY, SERVICE_DATE, SEX};
 use crate::encoding::{decode, encode};
-use crate::entry::{Accusation, Action, Limits, MemberEnrollment, OwnerEnrollment};
+use crate::entry::{Action, EvidenceSubject, Limits, MemberEnrollment, OwnerEnrollment};
 use crate::format_version::FormatVersion;
 use crate::ids::{AttributeId, ViewId};
 use crate::keys::{SecretKey, Signable};
@@ -106,9 +107,13 @@ fn build_declaration(variant: i64) -> Action {
 }
 
 fn build_fraud_report(view: ViewId, key_set_sequence: u32) -> Action {
-    let accusation =
-        Accusation { owner: OWNER, reset_count: 0, views: [ViewId(1), view], key_set_sequence };
-    Action::ReportFraud { accusation, evidence: Vec::new() }
+    let subject = EvidenceSubject {
+        owner: OWNER,
+        reset_count: 0,
+        views: [ViewId(1), view],
+        key_set_sequence,
+    };
+    Action::ReportFraudV1 { subject, evidence: Vec::new() }
 }
 
 fn build_attribute(name: &str, max: i64) -> Attribute {

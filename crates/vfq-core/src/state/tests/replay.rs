@@ -28,7 +28,7 @@ fn run_random_step(registry: &mut TestRegistry, rng: &mut ChaCha8Rng) {
         5 => registry.submit(&registry.sign_action("steward", Action::RetireView(view))),
         6 => registry.submit(&registry.sign_action("steward", Action::ResetOwner(owner))),
         7 => registry.submit(
-            &registry.sign_action("analyst", Action::Challenge { owner, view, keys: Vec::new() }),
+            &registry.sign_action("analyst", Action::Challenge(registry.build_challenge(owner))),
         ),
         8 | 9 => registry.submit(
             &registry.sign_member_change(rng.random_range(1..3), |body| body.public_key = new_key),
@@ -171,12 +171,12 @@ fn log_with_every_kind_of_write_matches_test_vector() {
         Write::InstallKeySet(registry.sign_as_steward(key_set)),
         registry.sign_action(
             "analyst",
-            Action::Challenge { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] },
+            Action::ChallengeV1 { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] },
         ),
     ] {
         registry.submit(&write).unwrap();
     }
-    let answer = Write::sign_challenge_answer(
+    let answer = Write::sign_challenge_answer_v1(
         registry.get_record(),
         None,
         registry.state().network(),

@@ -1,9 +1,9 @@
-//! Fraud proofs: evidence that no set of rows yields an owner's logged roots.
+//! The fraud proofs of format version 1: evidence that no set of rows yields an owner's logged roots.
 //!
 //! A proof opens two sets of cells, of which the first can only hold rows that the second also
 //! holds, and shows that their totals contradict this. That covers two views of one root whose
 //! marginals differ, and a count that falls between two roots. The verifier derives both scans, so
-//! the inclusion holds whatever `region` the accuser chooses, and an honest owner cannot be framed.
+//! the inclusion holds whatever `region` the prover chooses, and an honest owner cannot be framed.
 
 use std::sync::Arc;
 
@@ -11,22 +11,17 @@ use serde::{Deserialize, Serialize};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Accusation, Action};
-use vfq_core::hash::Hash;
+use vfq_core::entry::{Action, EvidenceSubject};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
-use vfq_core::keys::{Signable, Signed};
 use vfq_core::predicate::Predicate;
-use vfq_core::root::OwnerRoot;
-use vfq_core::scan::{Scan, ScanError};
-use vfq_core::state::{Catalog, ChallengeStatus, OwnerRecord, RecordProof};
-use vfq_core::sync::SealedCheckpoint;
+use vfq_core::scan::Scan;
+use vfq_core::state::Catalog;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{MAX_DIMENSIONS, View};
 
-use crate::proof::{ProofError, ProofInput, ScanVerifier};
-use crate::state::verify_sealed_checkpoint;
-use crate::{SyncError, Trust, VerifiedState};
+use super::{EvidenceError, LoggedRoot, get_view, verify_scan};
+use crate::Trust;
 
 /// Two openings of one owner's logged roots that contradict each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,53 +56,12 @@ pub struct Opening {
     pub proof: Vec<u8>,
 }
 
-/// An owner root with the proof that the registry admitted it.
-///
-/// A signature alone is no evidence, because an honest owner also signs roots that are rejected.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoggedRoot {
-    /// The root: the record's current one, or the one that answered the record's challenge.
-    pub signed: Signed<OwnerRoot>,
-    /// The owner's record in the state that `checkpoint` seals.
-    pub record_proof: RecordProof,
-    /// The root of the catalog in that state.
-    pub catalog_root: Hash,
-    /// The checkpoint.
-    pub checkpoint: SealedCheckpoint,
-}
-
 /// The contradiction that a valid [`FraudProof`] shows.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedFraud {
     owner: OwnerId,
     subset_total: Aggregate,
     superset_total: Aggregate,
-}
-
-/// The reason that a fraud proof or a challenge answer proves nothing.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
-pub enum EvidenceError {
-    #[error(transparent)]
-    Checkpoint(#[from] SyncError),
-    #[error("the checkpoint does not show that version {0} was logged")]
-    RootNotLogged(u64),
-    #[error("no enrolled key of the owner signed version {0}")]
-    InvalidSignature(u64),
-    #[error("the roots belong to different owners, or a reset lies between them")]
-    UnrelatedRoots,
-    #[error("the subset's version {subset_version} is above the superset's {superset_version}")]
-    VersionOrder { subset_version: u64, superset_version: u64 },
-    #[error("the region has {0} ranges, above the limit of {MAX_DIMENSIONS}")]
-    RegionTooLarge(usize),
-    #[error("view {0} is not in the catalog")]
-    UnknownView(ViewId),
-    #[error(transparent)]
-    Scan(#[from] ScanError),
-    #[error(transparent)]
-    Proof(#[from] ProofError),
-    #[error("the opened totals are consistent")]
-    NoContradiction,
 }
 
 impl FraudProof {
@@ -140,15 +94,15 @@ impl FraudProof {
 
     /// Returns the request that makes the registry suspend the owner.
     pub fn to_action(&self) -> Action {
-        Action::ReportFraud { accusation: self.to_accusation(), evidence: encode(self) }
+        Action::ReportFraudV1 { subject: self.to_subject(), evidence: encode(self) }
     }
 
     /// Returns what the proof claims, without verifying it.
-    pub fn to_accusation(&self) -> Accusation {
+    pub fn to_subject(&self) -> EvidenceSubject<[ViewId; 2]> {
         let (record, sides) =
             (self.subset.root.record_proof.record(), [&self.subset, &self.superset]);
         let [first, second] = sides.map(|side| side.root.checkpoint.signed.key_set.body.sequence);
-        Accusation {
+        EvidenceSubject {
             owner: record.id(),
             reset_count: record.reset_count,
             views: sides.map(|side| side.view),
@@ -184,43 +138,6 @@ impl Opening {
     }
 }
 
-impl LoggedRoot {
-    /// Proves the root of `owner` in `state`, or returns `None` if it has none.
-    pub fn from_state(state: &VerifiedState, owner: OwnerId) -> Option<Self> {
-        let record_proof = state.prove_owner(owner)?;
-        Some(Self {
-            signed: record_proof.record().root.clone()?,
-            record_proof,
-            catalog_root: state.catalog().root(),
-            checkpoint: state.sealed().checkpoint.clone(),
-        })
-    }
-
-    /// Verifies that the root was logged and that its owner signed it. Returns the owner's record.
-    pub fn verify(&self, trust: &Trust) -> Result<&OwnerRecord, EvidenceError> {
-        verify_sealed_checkpoint(trust, &self.checkpoint)?;
-        let (root, record, network) =
-            (&self.signed.body, self.record_proof.record(), trust.network());
-        let answered_challenge = record.challenge.as_ref().is_some_and(|challenge| {
-            matches!(challenge.status, ChallengeStatus::Answered { root_digest, .. }
-                if root_digest == root.compute_digest(network))
-        });
-        if self.record_proof.compute_state_root(&self.catalog_root, network)
-            != Ok(self.checkpoint.seal.state_root)
-            || !(record.current_root() == Some(root) || answered_challenge)
-        {
-            return Err(EvidenceError::RootNotLogged(root.version));
-        }
-        let mut enrollments =
-            record.root_enrollment.as_deref().into_iter().chain([&record.enrollment]);
-        let is_signed = enrollments.any(|enrollment| {
-            enrollment.verify(network, &trust.steward_key).is_ok()
-                && self.signed.verify(network, &enrollment.body.public_key).is_ok()
-        });
-        is_signed.then_some(record).ok_or(EvidenceError::InvalidSignature(root.version))
-    }
-}
-
 /// Returns a scan of each view, such that the second counts every row that the first counts.
 pub fn derive_scans(
     region: &[AttributeRange],
@@ -240,24 +157,4 @@ pub fn derive_scans(
         derive_scan(subset_view, superset_view, Bound::Lower),
         derive_scan(superset_view, subset_view, Bound::Upper),
     ]
-}
-
-/// Verifies one owner's `proof` of `scan` against `root`, and returns the verifier that holds
-/// its groups.
-pub fn verify_scan(
-    view: &Arc<View>,
-    scan: &Scan,
-    root: &OwnerRoot,
-    proof: &[u8],
-) -> Result<ScanVerifier, EvidenceError> {
-    let mut verifier = ScanVerifier::new(view, scan)?;
-    verifier
-        .verify_batch(&[ProofInput { root, partition: 0, proof }])
-        .into_iter()
-        .collect::<Result<(), _>>()?;
-    Ok(verifier)
-}
-
-pub(crate) fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
-    catalog.get_view(id).map(|record| &record.view).ok_or(EvidenceError::UnknownView(id))
 }

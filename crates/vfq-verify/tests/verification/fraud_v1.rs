@@ -1,18 +1,23 @@
 use vfq_core::base_schema::SEX;
 use vfq_core::encoding::{decode, encode};
-use vfq_core::entry::{Accusation, Action, OwnerEnrollment, Write};
+use vfq_core::entry::{Action, EvidenceSubject, Genesis, OwnerEnrollment, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::state::Rejection;
 use vfq_core::sync::SyncScope;
 use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_core::view::MAX_DIMENSIONS;
-use vfq_verify::fraud::{
-    AttributeRange, EvidenceError, FraudProof, LoggedRoot, Opening, derive_scans,
-};
+use vfq_verify::fraud::version1::{AttributeRange, FraudProof, Opening, derive_scans};
+use vfq_verify::fraud::{EvidenceError, LoggedRoot};
 use vfq_verify::{Trust, VerifiedState, authenticate_write};
 
-use crate::{OWNER, SLOTS, publish_values, start_registry, verify_state};
+use crate::{OWNER, SLOTS, build_single_view_genesis, publish_values, verify_state};
+
+fn start_registry(owner_count: u32) -> TestRegistry {
+    let genesis = build_single_view_genesis(owner_count, SEX);
+    TestRegistry::from_genesis(Genesis { format_version: FormatVersion::V1, ..genesis })
+}
 
 fn select_female_rows() -> Vec<AttributeRange> {
     vec![AttributeRange { attribute: SEX, start: "F".into(), end: Some("M".into()) }]
@@ -40,7 +45,7 @@ fn verify_counts(registry: &TestRegistry, proof: &FraudProof) -> Result<[u64; 2]
 
 /// Returns a registry in which `OWNER` has lowered a count from 2 to 1, and the proof of that.
 fn commit_fraud() -> (TestRegistry, FraudProof) {
-    let mut registry = start_registry(2, SEX);
+    let mut registry = start_registry(2);
     let [earlier, later] = ["FFM", "FMMM"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
     let proof = build_proof(&earlier, &later);
     assert_eq!(verify_counts(&registry, &proof), Ok([2, 1]));
@@ -49,7 +54,7 @@ fn commit_fraud() -> (TestRegistry, FraudProof) {
 
 #[test]
 fn honest_roots_are_no_evidence_in_any_combination() {
-    let mut registry = start_registry(2, SEX);
+    let mut registry = start_registry(2);
     let [earlier, later] = ["FFM", "FFMF"].map(|sexes| publish_rows(&mut registry, OWNER, sexes));
     let other_owner = ["M"; 3].map(|sexes| publish_rows(&mut registry, OwnerId(1), sexes));
     registry.submit_action(Action::ResetOwner(OWNER), &derive_key("steward", 0)).unwrap();
@@ -67,7 +72,7 @@ fn honest_roots_are_no_evidence_in_any_combination() {
 
 #[test]
 fn signed_root_that_was_never_logged_is_no_evidence() {
-    let mut registry = start_registry(2, SEX);
+    let mut registry = start_registry(2);
     let mut rejected = publish_rows(&mut registry.clone(), OWNER, "FF");
     let logged = publish_rows(&mut registry, OWNER, "FM");
     rejected.root = LoggedRoot { signed: rejected.root.signed, ..logged.root.clone() };
@@ -97,8 +102,8 @@ fn rejects_every_altered_byte_of_opening() {
 fn report_must_name_proved_owner_and_use_current_key_set() {
     let (mut registry, proof) = commit_fraud();
     let is_accepted = |registry: &TestRegistry, owner, reset_count| {
-        let accusation = Accusation { owner, reset_count, ..proof.to_accusation() };
-        let action = Action::ReportFraud { accusation, evidence: encode(&proof) };
+        let subject = EvidenceSubject { owner, reset_count, ..proof.to_subject() };
+        let action = Action::ReportFraudV1 { subject, evidence: encode(&proof) };
         let write =
             Write::sign_request(action, registry.state().catalog(), &derive_key("analyst", 0));
         authenticate_write(registry.state(), &write).is_ok()
@@ -127,7 +132,7 @@ fn bounds_the_ranges_of_a_region() {
 
 #[test]
 fn root_under_a_key_that_the_steward_did_not_enroll_is_no_evidence() {
-    let (mut registry, key) = (start_registry(1, SEX), derive_key("new", 0));
+    let (mut registry, key) = (start_registry(1), derive_key("new", 0));
     let trust = Trust::from_catalog(registry.state().catalog());
     let enrollment = registry.state().get_owner(OWNER).unwrap().enrollment.body.clone();
     let enrollment = OwnerEnrollment { sequence: 1, public_key: key.public_key(), ..enrollment };
@@ -145,17 +150,17 @@ fn root_under_a_key_that_the_steward_did_not_enroll_is_no_evidence() {
 
 #[test]
 fn challenge_answer_needs_a_valid_proof_and_shows_only_its_own_root_to_be_logged() {
-    let (mut registry, key) = (start_registry(1, SEX), derive_key("owner", 0));
+    let (mut registry, key) = (start_registry(1), derive_key("owner", 0));
     let trust = Trust::from_catalog(registry.state().catalog());
     let rejected_root = publish_rows(&mut registry.clone(), OWNER, "FF").root.signed;
     let views = publish_values(&mut registry, OWNER, ["F".into(), "M".into()].into_iter());
     let challenge =
-        Action::Challenge { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] };
+        Action::ChallengeV1 { owner: OWNER, view: ViewId(0), keys: vec![vec!["F".into()]] };
     registry.submit_action(challenge, &derive_key("analyst", 0)).unwrap();
     let (record, mut proof) = (registry.state().get_owner(OWNER).unwrap().clone(), Vec::new());
-    views.prove(&record.open_challenge().unwrap().scan, &mut proof).unwrap();
+    views.prove(&record.challenges.get_open_v1().unwrap().scan, &mut proof).unwrap();
     let [invalid, valid] = [&proof[1..], &proof].map(|proof| {
-        Write::sign_challenge_answer(&record, Some(proof.into()), trust.network(), &key).unwrap()
+        Write::sign_challenge_answer_v1(&record, Some(proof.into()), trust.network(), &key).unwrap()
     });
     let result = authenticate_write(registry.state(), &invalid);
     assert!(matches!(result, Err(Rejection::InvalidEvidence(_))));

@@ -1,23 +1,29 @@
 //! `vfq evidence`: checks a file that proves a fork of the registry or an owner's fraud.
 
+mod version1;
+
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use vfq_client::FORK_EVIDENCE_FORMAT;
 use vfq_core::aggregate::Aggregate;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::row_scan::{Partition, RowGrouping};
 use vfq_core::schema::Attribute;
 use vfq_core::state::Catalog;
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_core::value::{Value, format_decimal};
 use vfq_files::{FileError, FileFormat, create_private_directory, read_toml, write_atomically};
-use vfq_verify::fraud::{AttributeRange, EvidenceError, FraudProof, Opening};
+use vfq_verify::fraud::{ClaimOpening, Contradiction, EvidenceError, FraudProof};
 use vfq_verify::{ForkEvidence, Trust, VerifiedOwnerState, VerifiedState};
 
 use crate::exit::{CommandResult, Failure, FailureKind};
 
 /// Holds a fraud proof, and a state update with the catalog that defines its views.
-const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 1 };
+const FRAUD_EVIDENCE_FORMAT: FileFormat = FileFormat { magic: b"vfq-fraud\n", version: 2 };
+const FRAUD_EVIDENCE_FORMAT_V1: FileFormat = FileFormat { version: 1, ..FRAUD_EVIDENCE_FORMAT };
 
 #[derive(clap::Args)]
 pub struct EvidenceCommand {
@@ -53,7 +59,7 @@ impl EvidenceCommand {
 /// Writes `proof` to a file in `directory`, and describes the outcome. `state` must hold the
 /// proof's views.
 pub fn save_fraud_evidence(directory: &Path, proof: &FraudProof, state: &VerifiedState) -> String {
-    let root = &proof.superset.root.signed.body;
+    let root = &proof.claim.root.signed.body;
     let update = state
         .sealed()
         .build_update(SyncScope::Owner(root.owner), None, None)
@@ -68,20 +74,36 @@ pub fn save_fork_evidence(directory: &Path, evidence: &ForkEvidence) -> String {
     save_evidence(directory, &file_name, &FORK_EVIDENCE_FORMAT.encode(evidence))
 }
 
-/// Verifies `proof`, and describes its contradiction.
+/// Verifies `proof`, and describes the first group in which its cells differ.
 pub fn describe_fraud(
     trust: &Trust,
     catalog: &Catalog,
     proof: &FraudProof,
 ) -> Result<String, EvidenceError> {
-    let fraud = proof.verify(trust, catalog)?;
-    let ranges: Vec<_> =
-        proof.region.iter().filter_map(|range| describe_range(catalog, range)).collect();
+    let (fraud, scan) = (proof.verify(trust, catalog)?, proof.claim.scan());
+    let [claimed, other] = fraud.cells();
+    let key = claimed.keys().chain(other.keys()).find(|&key| claimed.get(key) != other.get(key));
+    let key = key.expect("the cells of a fraud proof differ");
+    let [claimed, other] = [claimed, other].map(|cells| {
+        describe_total(catalog, &scan.measures, &cells.get(key).cloned().unwrap_or_default())
+    });
+    let groups =
+        scan.groups.iter().zip(key).map(|(group, key)| describe_group(catalog, group, key));
+    let filter_columns = scan.filter.columns().into_iter();
+    let filters = filter_columns
+        .map(|id| format!("a condition on {}", catalog.attributes()[id.index()].name));
+    let source = match &proof.claim.opening {
+        ClaimOpening::View { view, .. } => format!("view {view}"),
+        ClaimOpening::Result(logged) => format!("round {}", logged.result.root.body.lane.round),
+    };
+    let other_source = match proof.contradiction {
+        Contradiction::RowProof(..) => "its row proof",
+        Contradiction::Claim(_) => "another of its results",
+    };
+    let (rows, version) =
+        (describe_rows(groups.chain(filters)), proof.claim.root.signed.body.version);
     Ok(format!(
-        "for {}, {} contradicts {}, which must include the same rows",
-        if ranges.is_empty() { "the total".into() } else { ranges.join(" and ") },
-        describe_opening(catalog, &proof.subset, fraud.subset_total()),
-        describe_opening(catalog, &proof.superset, fraud.superset_total())
+        "for {rows}, {source} at version {version} ({claimed}) contradicts {other_source} ({other})"
     ))
 }
 
@@ -94,44 +116,49 @@ fn save_evidence(directory: &Path, file_name: &str, bytes: &[u8]) -> String {
     }
 }
 
-fn describe_range(catalog: &Catalog, range: &AttributeRange) -> Option<String> {
-    let Attribute { name, value_type, .. } = catalog.attributes().get(range.attribute.index())?;
-    let format_value = |value: &Value| match value {
-        Value::Null => "NULL".into(),
-        _ if value_type.domain().contains(value) => value_type.format_value(value),
-        _ => format!("{value:?}"),
-    };
-    let start = format_value(&range.start);
-    Some(match &range.end {
-        end if *end == range.start.successor() => format!("{name} = {start}"),
-        Some(end) => format!("{start} <= {name} < {}", format_value(end)),
-        None => format!("{name} >= {start}"),
-    })
+fn describe_rows(conditions: impl Iterator<Item = String>) -> String {
+    conditions.reduce(|left, right| format!("{left} and {right}")).unwrap_or("the total".into())
 }
 
-fn describe_opening(catalog: &Catalog, opening: &Opening, total: &Aggregate) -> String {
-    let attributes = catalog
-        .get_view(opening.view)
-        .into_iter()
-        .flat_map(|record| &record.view.definition.measures);
-    let sums = attributes.zip(&total.measures).map(|(id, measure)| {
+fn describe_group(catalog: &Catalog, group: &RowGrouping, key: &Value) -> String {
+    let attribute = &catalog.attributes()[group.attribute.index()];
+    let (relation, value) = match group.partition {
+        Partition::Level(Level::Exact) => ("=", format_value(attribute, key)),
+        Partition::Level(level) => {
+            ("in the group of", format_value(attribute, &level.find_start(key)))
+        }
+        _ => ("in group", format!("{key:?}")),
+    };
+    format!("{} {relation} {value}", attribute.name)
+}
+
+fn describe_total(catalog: &Catalog, measures: &[AttributeId], total: &Aggregate) -> String {
+    let sums = measures.iter().zip(&total.measures).map(|(id, measure)| {
         let attribute = &catalog.attributes()[id.index()];
         let sum = format_decimal(measure.sum, attribute.value_type.numeric_scale().unwrap_or(0));
         format!(", {} sum {sum} of {} values", attribute.name, measure.non_null_count)
     });
-    let (view, version) = (opening.view, opening.root.signed.body.version);
-    format!("view {view} at version {version} (count {}{})", total.count, sums.collect::<String>())
+    format!("count {}{}", total.count, sums.collect::<String>())
+}
+
+fn format_value(Attribute { value_type, .. }: &Attribute, value: &Value) -> String {
+    match value {
+        Value::Null => "NULL".into(),
+        _ if value_type.domain().contains(value) => value_type.format_value(value),
+        _ => format!("{value:?}"),
+    }
 }
 
 fn verify_fraud(trust: &Trust, bytes: &[u8]) -> anyhow::Result<String> {
+    if let Ok(evidence) = FRAUD_EVIDENCE_FORMAT_V1.decode(bytes) {
+        return version1::verify_fraud(trust, evidence);
+    }
     let (proof, update): (FraudProof, StateUpdate) =
         FRAUD_EVIDENCE_FORMAT.decode(bytes).map_err(|reason| anyhow!(reason))?;
-    let owner = proof.subset.root.signed.body.owner;
+    let owner = proof.claim.owner();
     let state = VerifiedOwnerState::advance(trust, owner, None, &update)?;
-    Ok(format!(
-        "owner {owner} committed false views: {}",
-        describe_fraud(trust, state.catalog(), &proof)?
-    ))
+    let contradiction = describe_fraud(trust, state.catalog(), &proof)?;
+    Ok(format!("owner {owner} committed to false cells: {contradiction}"))
 }
 
 fn verify_fork(trust: &Trust, bytes: &[u8]) -> anyhow::Result<String> {

@@ -1,0 +1,152 @@
+//! Checks owners' claims against row proofs, and takes each failure to the registry.
+
+mod background;
+
+use std::sync::Arc;
+
+use rand::seq::IndexedRandom;
+use vfq_core::encoding::{count_encoded_bytes, encode};
+use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::Rejection;
+use vfq_net::row_proofs::Priority;
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::MissingProofs;
+use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, EvidenceError, FraudProof};
+use vfq_verify::row_proof::VerifiedRowProof;
+
+pub(crate) use self::background::{BackgroundChecks, PendingProofs};
+use crate::clock::measure_cpu_time;
+use crate::row_proofs::ProofFetch;
+use crate::{AnswerStats, QueryError, Session};
+
+/// The largest fraud proof whose report fits a write.
+const MAX_FRAUD_PROOF_BYTES: usize = MAX_WRITE_BYTES - 1_024;
+
+/// What the check of some claims of one owner has found.
+#[derive(Debug)]
+pub enum Finding {
+    /// The owner has proved every claim.
+    Proved,
+    /// The owner has contradicted a claim.
+    Fraud {
+        /// The evidence.
+        proof: Box<FraudProof>,
+        /// A state whose catalog holds the views of `proof`.
+        state: VerifiedState,
+        /// The log entry that reports it, or why there is none.
+        report: Result<FraudReport, QueryError>,
+    },
+    /// The owner gave no row proof. This is the log index of the challenge, or why there is none.
+    Withheld(Result<u64, QueryError>),
+}
+
+/// The log entry that reports a fraud.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FraudReport {
+    /// The fraud proof at this log index has suspended the owner.
+    Suspension(u64),
+    /// The fraud proof exceeds a write. The owner can never answer the challenge at this log index.
+    Challenge(u64),
+}
+
+impl Session {
+    /// Requires the owner of `claim` to prove it to the registry, and returns the log index.
+    pub async fn challenge_claim(&self, claim: Claim) -> Result<u64, QueryError> {
+        self.submit_challenge(claim, None).await
+    }
+
+    /// Sends the `contradiction` only if the registry would refuse the challenge without it.
+    async fn submit_challenge(
+        &self,
+        claim: Claim,
+        contradiction: Option<&Contradiction>,
+    ) -> Result<u64, QueryError> {
+        let (state, owner) = (self.get_recent_snapshot().await?.state, claim.owner());
+        let record = state.get_owner(owner).ok_or(Rejection::UnknownOwner(owner));
+        let owner_key = record.map_err(QueryError::Rejected)?.enrollment.body.public_key;
+        let mut evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction: None };
+        let mut request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
+        if let Err(EvidenceError::AnswerTooLarge(_)) = request {
+            evidence.contradiction = contradiction.cloned();
+            request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
+        }
+        let request = request
+            .map_err(|error| QueryError::Rejected(Rejection::InvalidEvidence(error.to_string())))?;
+        let write = Write::sign_request(Action::Challenge(request), state.catalog(), self.key());
+        Ok(self.submit_with_evidence(write, encode(&evidence).into()).await?.index())
+    }
+
+    /// Has the registry exclude the owner that `proof` is against.
+    pub async fn report_fraud(&self, proof: &FraudProof) -> Result<FraudReport, QueryError> {
+        if count_encoded_bytes(proof) > MAX_FRAUD_PROOF_BYTES {
+            let challenge = self.submit_challenge(proof.claim.clone(), Some(&proof.contradiction));
+            return challenge.await.map(FraudReport::Challenge);
+        }
+        Ok(FraudReport::Suspension(self.submit_action(proof.to_action()).await?.index()))
+    }
+
+    /// Asks for a row proof of `claims`, which one owner has made at its root in `state`.
+    pub(crate) async fn check_claims(
+        &self,
+        state: &VerifiedState,
+        claims: &[Claim],
+        stats: &mut AnswerStats,
+    ) -> Finding {
+        let mut proofs = self.fetch_claim_proofs(state, claims.chunks(claims.len()), stats).await;
+        if proofs.is_empty() && claims.len() > 1 {
+            // A challenge names one claim, so it must be one that the owner does not prove.
+            proofs = self.fetch_claim_proofs(state, claims.chunks(1), stats).await;
+        }
+        let find_fraud = |proof| self.find_fraud(state, claims, proof);
+        let fraud =
+            measure_cpu_time(&mut stats.verify_cpu_time, || proofs.iter().find_map(find_fraud));
+        if let Some(proof) = fraud {
+            return self.record_fraud(state, proof).await;
+        }
+        let proved_scans = Vec::from_iter(proofs.iter().flat_map(|proof| &*proof.input().scans));
+        let unproved =
+            Vec::from_iter(claims.iter().filter(|claim| !proved_scans.contains(&claim.scan())));
+        let Some(&claim) = unproved.choose(&mut rand::rng()) else { return Finding::Proved };
+        Finding::Withheld(self.challenge_claim(claim.clone()).await)
+    }
+
+    pub(crate) async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {
+        let report = self.report_fraud(&proof).await;
+        Finding::Fraud { proof: Box::new(proof), state: state.clone(), report }
+    }
+
+    /// Returns the valid proofs among those of each of the `groups` of claims.
+    async fn fetch_claim_proofs(
+        &self,
+        state: &VerifiedState,
+        groups: std::slice::Chunks<'_, Claim>,
+        stats: &mut AnswerStats,
+    ) -> Vec<VerifiedRowProof> {
+        let missing = groups.map(|claims| {
+            let scans: Arc<[RowScan]> = claims.iter().map(|claim| claim.scan().clone()).collect();
+            MissingProofs { scans, owners: vec![claims[0].owner()] }
+        });
+        let fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
+        fetch.run(stats, drop).await.proofs
+    }
+
+    /// Returns the fraud proof for the first of `claims` that `proof`, of the same root, contradicts.
+    fn find_fraud(
+        &self,
+        state: &VerifiedState,
+        claims: &[Claim],
+        proof: &VerifiedRowProof,
+    ) -> Option<FraudProof> {
+        let (input, catalog) = (proof.input(), state.catalog());
+        let proved = Vec::from_iter(input.scans.iter().zip(proof.read_cells(catalog.attributes())));
+        let claim = claims.iter().find(|claim| {
+            let cells = proved.iter().find(|(scan, _)| *scan == claim.scan());
+            cells.is_some_and(|(_, cells)| {
+                claim.verify(self.trust(), catalog).is_ok_and(|claim| claim.cells() != cells)
+            })
+        })?;
+        let contradiction = Contradiction::RowProof(input.scans.to_vec(), input.proof.clone());
+        Some(FraudProof { claim: claim.clone(), contradiction })
+    }
+}

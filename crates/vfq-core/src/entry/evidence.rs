@@ -1,0 +1,77 @@
+//! The content of challenges, their answers and fraud reports. `docs/audit.md` specifies them.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::Hash;
+use crate::ids::{OwnerId, ViewId};
+use crate::keys::{PublicKey, Signable, Signed};
+use crate::root::OwnerRoot;
+
+/// The facts of some evidence that must still hold when its write is applied.
+///
+/// Evidence is verified earlier, so these keep a logged write valid at its log position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvidenceSubject<Views = Vec<ViewId>> {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's number of resets before the cited roots.
+    pub reset_count: u32,
+    /// The views that a reader of the log needs to verify the evidence.
+    pub views: Views,
+    /// The earliest key set that signed one of the cited checkpoints.
+    pub key_set_sequence: u32,
+}
+
+/// Requires an owner to prove cells that it has committed to. It discloses neither them nor their
+/// scan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeRequest {
+    /// The owner.
+    pub subject: EvidenceSubject,
+    /// The owner's current key.
+    pub owner_key: PublicKey,
+    /// The root and the scan, encrypted to `owner_key`.
+    pub encrypted_task: Bytes,
+    /// The salted digest of the task and the committed cells.
+    pub claim_digest: Hash,
+    /// The time that the proof adds to the owner's deadline.
+    pub proving_time_ms: u64,
+}
+
+/// States that an owner has proved the claim of a [`Challenge`](crate::state::Challenge).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeAnswer {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's key.
+    pub public_key: PublicKey,
+    /// The log index of the challenge.
+    pub challenge_index: u64,
+    /// [`ChallengeRequest::claim_digest`].
+    pub claim_digest: Hash,
+}
+
+/// An owner's answer to a [`ChallengeV1`](crate::state::ChallengeV1).
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeAnswerV1 {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The owner's key.
+    pub public_key: PublicKey,
+    /// The log index of the challenge.
+    pub challenge_index: u64,
+    /// The owner's current root.
+    pub root: Box<Signed<OwnerRoot>>,
+    /// The proof of the challenge's scan against `root`. `None` withdraws the view instead, after
+    /// which no answer from that view includes the owner.
+    pub proof: Option<Vec<u8>>,
+}
+
+impl Signable for ChallengeAnswer {
+    const DOMAIN: &'static str = "vfq/challenge-answer/v2";
+}
+
+impl Signable for ChallengeAnswerV1 {
+    const DOMAIN: &'static str = "vfq/challenge-answer/v1";
+}

@@ -1,0 +1,61 @@
+//! Deterministic encryption to a party's signing key: X25519, and a BLAKE3 key stream.
+//!
+//! The ephemeral key derives from the plaintext. So whoever has the plaintext can check that a
+//! ciphertext decrypts to it, and the plaintext must hold enough random bytes not to be guessed.
+
+use curve25519_dalek::MontgomeryPoint;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest, Sha512};
+
+use super::{PublicKey, SecretKey};
+use crate::hash::hash_value;
+
+impl PublicKey {
+    /// Returns the ephemeral key followed by the masked `plaintext`, unless this key is no point.
+    pub fn encrypt_bytes(&self, plaintext: &[u8]) -> Option<Vec<u8>> {
+        let recipient = CompressedEdwardsY(self.0).decompress()?.to_montgomery();
+        let scalar = hash_value("vfq/ephemeral-key/v1", &(self, plaintext)).0;
+        let ephemeral_key = MontgomeryPoint::mul_base_clamped(scalar).0;
+        let masked = apply_key_stream(&ephemeral_key, recipient.mul_clamped(scalar), plaintext);
+        Some([&ephemeral_key[..], &masked].concat())
+    }
+}
+
+impl SecretKey {
+    /// Returns the plaintext for which [`PublicKey::encrypt_bytes`] yields `ciphertext`, if any.
+    pub fn decrypt_bytes(&self, ciphertext: &[u8]) -> Option<Vec<u8>> {
+        let (ephemeral_key, masked) = ciphertext.split_first_chunk()?;
+        let scalar = *Sha512::digest(self.to_seed()).first_chunk()?;
+        let shared_point = MontgomeryPoint(*ephemeral_key).mul_clamped(scalar);
+        let plaintext = apply_key_stream(ephemeral_key, shared_point, masked);
+        (self.public_key().encrypt_bytes(&plaintext)? == ciphertext).then_some(plaintext)
+    }
+}
+
+fn apply_key_stream(ephemeral_key: &[u8; 32], shared: MontgomeryPoint, bytes: &[u8]) -> Vec<u8> {
+    let mut hasher = blake3::Hasher::new_derive_key("vfq/key-stream/v1");
+    let mut output = vec![0; bytes.len()];
+    hasher.update(ephemeral_key).update(&shared.0).finalize_xof().fill(&mut output);
+    output.iter_mut().zip(bytes).for_each(|(mask, byte)| *mask ^= byte);
+    output
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_recipient_decrypts_and_only_unaltered_bytes() {
+        let [key, other_key] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
+        let ciphertext = key.public_key().encrypt_bytes(b"plaintext").unwrap();
+        assert!(!ciphertext.ends_with(b"plaintext"));
+        assert_eq!(key.decrypt_bytes(&ciphertext).unwrap(), b"plaintext");
+        assert_eq!(other_key.decrypt_bytes(&ciphertext), None);
+        for index in 0..ciphertext.len() {
+            let mut altered = ciphertext.clone();
+            altered[index] ^= 1;
+            assert_eq!(key.decrypt_bytes(&altered), None, "byte {index}");
+            assert_eq!(key.decrypt_bytes(&ciphertext[..index]), None, "length {index}");
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Sends a large request in acknowledged parts, between which other messages pass.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use vfq_core::encoding::{decode, encode};
+
+use crate::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
+use crate::protocol::{Request, RequestError, Response};
+use crate::{Link, LinkError};
+
+/// The memory for the incomplete requests of one connection.
+const MAX_BUFFERED_BYTES: usize = 2 * MAX_EVIDENCE_BYTES;
+const MAX_INCOMPLETE_REQUESTS: usize = 64;
+
+/// Some bytes of an encoded [`Request`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RequestPart {
+    transfer_id: u64,
+    offset: usize,
+    bytes: Bytes,
+    is_last: bool,
+}
+
+/// The incomplete requests of one connection, least recently extended first.
+#[derive(Default)]
+pub(crate) struct RequestAssembler(VecDeque<IncompleteRequest>);
+
+struct IncompleteRequest {
+    transfer_id: u64,
+    bytes: Vec<u8>,
+    extended_at: Instant,
+}
+
+impl Link {
+    /// Like [`Self::call`], but sends at most `part_bytes` of `request` at a time.
+    pub async fn call_in_parts(
+        &self,
+        request: &Request,
+        part_bytes: usize,
+    ) -> Result<Response, LinkError> {
+        let (mut remainder, transfer_id) = (Bytes::from(encode(request)), rand::random());
+        let size_bytes = remainder.len();
+        loop {
+            let offset = size_bytes - remainder.len();
+            let bytes = remainder.split_to(part_bytes.min(remainder.len()));
+            let is_last = remainder.is_empty();
+            let part = RequestPart { transfer_id, offset, bytes, is_last };
+            let response = self.call(Request::Part(part)).await?;
+            if is_last {
+                return Ok(response);
+            }
+        }
+    }
+}
+
+impl RequestAssembler {
+    /// Returns `request`, or if it is a part, the request that it completes.
+    pub fn complete_request(&mut self, request: Request) -> Result<Option<Request>, RequestError> {
+        let Request::Part(part) = request else { return Ok(Some(request)) };
+        let (transfer_id, offset) = (part.transfer_id, part.offset);
+        let index = self.0.iter().position(|other| other.transfer_id == transfer_id);
+        let earlier = index.and_then(|index| self.0.remove(index));
+        let mut bytes = earlier.map_or_else(Vec::new, |earlier| earlier.bytes);
+        if bytes.len() != offset {
+            return Err(RequestError::Unavailable(format!(
+                "a part before offset {offset} is lost"
+            )));
+        }
+        bytes.extend_from_slice(&part.bytes);
+        if part.is_last {
+            return decode(&bytes)
+                .map(Some)
+                .map_err(|error| RequestError::Invalid(error.to_string()));
+        }
+        self.0.push_back(IncompleteRequest { transfer_id, bytes, extended_at: Instant::now() });
+        while self.0.len() > MAX_INCOMPLETE_REQUESTS
+            || self.0.iter().map(|other| other.bytes.len()).sum::<usize>() > MAX_BUFFERED_BYTES
+        {
+            self.0.pop_front();
+        }
+        Ok(None)
+    }
+
+    /// Drops the requests that their sender has abandoned.
+    pub fn expire_requests(&mut self) {
+        self.0.retain(|request| request.extended_at.elapsed() < SERVER_IDLE_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_part(transfer_id: u64, offset: usize, bytes: &[u8], is_last: bool) -> Request {
+        Request::Part(RequestPart { transfer_id, offset, bytes: bytes.to_vec().into(), is_last })
+    }
+
+    #[test]
+    fn assembles_interleaved_requests_within_its_memory_limit() {
+        let mut assembler = RequestAssembler::default();
+        let requests = [7, 8].map(|id| (id, encode(&Request::FollowFrom(id))));
+        for (id, bytes) in &requests {
+            let result = assembler.complete_request(build_part(*id, 0, &bytes[..1], false));
+            assert!(matches!(result, Ok(None)));
+        }
+        for (id, bytes) in requests {
+            let result = assembler.complete_request(build_part(id, 1, &bytes[1..], true));
+            assert!(matches!(result, Ok(Some(Request::FollowFrom(size))) if size == id));
+        }
+        let half = vec![0; MAX_BUFFERED_BYTES / 2];
+        let results = [0, 1, 2, 3].map(|index| {
+            assembler.complete_request(build_part(9, index * half.len(), &half, false)).is_ok()
+        });
+        assert_eq!(results, [true, true, true, false]);
+    }
+}

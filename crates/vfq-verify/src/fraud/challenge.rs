@@ -1,0 +1,152 @@
+//! The evidence of a challenge and of its answer.
+//!
+//! Both hold cells, and an answer can exceed any write. So they are *detached*: the registry's
+//! leader verifies them, and the log receives only a salted digest and an encrypted task.
+
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
+use vfq_core::hash::{Hash, hash_value};
+use vfq_core::keys::{PublicKey, SecretKey};
+use vfq_core::root::RowCommitment;
+use vfq_core::row_scan::{CellCodec, Cells, RowScan};
+use vfq_core::schema::Attribute;
+use vfq_core::state::{Catalog, Challenge};
+use vfq_row_proof::{Layout, RootContext, bound_proof_bytes, estimate_proving_cost_us};
+
+use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
+use crate::Trust;
+use crate::row_proof::{RowProof, RowProofError};
+
+/// A processor without AVX-512 takes 10 times the estimated cost, and may be half occupied.
+const COST_TOLERANCE: u64 = 20;
+/// The time to seal a row again.
+const ROW_TIME_US: u64 = 3;
+/// The time to upload a byte at 1 Mbit/s.
+const BYTE_TIME_US: u64 = 8;
+/// The largest row proof that a challenge may require. With its task, it is within the
+/// transport's limit for detached evidence.
+const MAX_ANSWER_BYTES: u64 = 32 << 20;
+/// The time to log one answer and to learn of it.
+const ANSWER_TIME_MS: u64 = 2_000;
+
+/// Shows that the owner has committed to what a challenge asks it to prove.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeEvidence {
+    /// The commitment.
+    pub claim: Claim,
+    /// Random bytes, which keep readers of the log from guessing the scan or the cells.
+    pub salt: [u8; 32],
+    /// Shows that no answer exists. Then it does not matter how large one would be.
+    pub contradiction: Option<Contradiction>,
+}
+
+/// What a challenged owner must prove. Its rows and this suffice, however old the root is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChallengeTask {
+    /// [`ChallengeEvidence::salt`].
+    pub salt: [u8; 32],
+    /// The root.
+    pub context: RootContext,
+    /// The root's row commitment.
+    pub commitment: RowCommitment,
+    /// The scan.
+    pub scan: RowScan,
+}
+
+/// Shows that a challenged claim is true.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnswerEvidence {
+    /// The decrypted task.
+    pub task: ChallengeTask,
+    /// The row proof of its scan.
+    pub proof: RowProof,
+}
+
+impl ChallengeEvidence {
+    /// Verifies the claim, and returns the only challenge to `owner_key` that it justifies.
+    pub fn derive_request(
+        &self,
+        trust: &Trust,
+        catalog: &Catalog,
+        owner_key: PublicKey,
+    ) -> Result<ChallengeRequest, EvidenceError> {
+        let &Self { ref claim, salt, ref contradiction } = self;
+        let VerifiedClaim { context, cells } = claim.verify(trust, catalog)?;
+        let commitment = claim.root.signed.body.row_commitment.clone();
+        let commitment = commitment.ok_or(RowProofError::NoCommitment)?;
+        let task = ChallengeTask { salt, context, commitment, scan: claim.scan().clone() };
+        let encrypted_task = owner_key.encrypt_bytes(&encode(&task));
+        let proving_time_ms = match contradiction.clone() {
+            None => task.compute_proving_time_ms(&cells, catalog.attributes())?,
+            Some(contradiction) => {
+                FraudProof { claim: claim.clone(), contradiction }.verify(trust, catalog)?;
+                0
+            }
+        };
+        Ok(ChallengeRequest {
+            subject: EvidenceSubject { views: Vec::new(), ..claim.to_subject() },
+            owner_key,
+            encrypted_task: encrypted_task.ok_or(EvidenceError::InvalidOwnerKey)?.into(),
+            claim_digest: task.hash_cells(&cells),
+            proving_time_ms,
+        })
+    }
+}
+
+impl ChallengeTask {
+    /// Returns the task of `challenge`, if `key` is that of its owner.
+    pub fn decrypt(challenge: &Challenge, key: &SecretKey) -> Option<Self> {
+        decode(&key.decrypt_bytes(&challenge.encrypted_task)?).ok()
+    }
+
+    /// Returns the scans of the row proof.
+    pub fn as_scans(&self) -> &[RowScan] {
+        std::slice::from_ref(&self.scan)
+    }
+
+    /// Returns the digest of the claim that the task yields `cells`.
+    pub fn hash_cells(&self, cells: &Cells) -> Hash {
+        hash_value("vfq/challenged-claim/v1", &(self, cells))
+    }
+
+    /// Returns the time in which an honest owner can answer, or fails if it may be unable to.
+    fn compute_proving_time_ms(
+        &self,
+        cells: &Cells,
+        schema: &[Attribute],
+    ) -> Result<u64, EvidenceError> {
+        let (scans, row_count) = (self.as_scans(), self.context.row_count);
+        let mut segments =
+            Vec::from_iter(self.commitment.segment_row_counts.iter().copied().map(u64::from));
+        // Admission does not check these, so an owner could overstate them to gain time.
+        if segments.iter().sum::<u64>() != row_count {
+            let ranges = Layout::default().plan_append(row_count).into_iter();
+            segments = ranges.map(|rows| rows.end - rows.start).collect();
+        }
+        let argument_bytes = bound_proof_bytes(schema, scans, &segments, cells.len() as u32)
+            .map_err(RowProofError::from)?;
+        let cell_bytes = CellCodec::new(&self.scan, schema)
+            .map_err(RowProofError::from)?
+            .encode_cells(cells)
+            .len();
+        let size_bytes = argument_bytes.saturating_add(cell_bytes as u64);
+        if size_bytes > MAX_ANSWER_BYTES {
+            return Err(EvidenceError::AnswerTooLarge(size_bytes));
+        }
+        let cost_us = estimate_proving_cost_us(scans, row_count);
+        let time_us =
+            cost_us * COST_TOLERANCE + row_count * ROW_TIME_US + size_bytes * BYTE_TIME_US;
+        Ok(ANSWER_TIME_MS + time_us.div_ceil(1_000_000) * 1_000)
+    }
+}
+
+impl AnswerEvidence {
+    /// Verifies that the proved cells are those of the claim that `answer` names.
+    pub fn verify(&self, answer: &ChallengeAnswer, catalog: &Catalog) -> Result<(), EvidenceError> {
+        let Self { task, proof } = self;
+        let cells = proof.verify(task.context, task.as_scans(), catalog.attributes())?;
+        let is_claimed = task.hash_cells(&cells[0]) == answer.claim_digest;
+        is_claimed.then_some(()).ok_or(EvidenceError::UnrelatedWrite)
+    }
+}

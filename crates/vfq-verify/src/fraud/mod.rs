@@ -1,0 +1,159 @@
+//! Fraud proofs and challenges. `docs/audit.md` specifies them.
+//!
+//! A logged root fixes an owner's rows, and so the cells of every scan. A [`Claim`] is the owner's
+//! own commitment to such cells. A fraud proof shows that the owner has proved or claimed other
+//! cells for the same root and scan, which an honest owner never does.
+
+mod challenge;
+mod claim;
+mod logged_root;
+pub mod version1;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, EvidenceSubject};
+use vfq_core::ids::ViewId;
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::{Cells, RowScan};
+use vfq_core::scan::{Scan, ScanError};
+use vfq_core::state::Catalog;
+use vfq_core::view::{MAX_DIMENSIONS, View};
+
+pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask};
+pub use self::claim::{Claim, ClaimOpening, VerifiedClaim, derive_view_scan};
+pub use self::logged_root::LoggedRoot;
+use crate::proof::{ProofError, ProofInput, ScanVerifier};
+use crate::round::RoundError;
+use crate::row_proof::{RowProof, RowProofError};
+use crate::{SyncError, Trust};
+
+/// A claim, and other cells that its owner has given for the same root and scan.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FraudProof {
+    /// The claim.
+    pub claim: Claim,
+    /// The other cells.
+    pub contradiction: Contradiction,
+}
+
+/// What contradicts the claim of a [`FraudProof`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contradiction {
+    /// A row proof of these scans, which include that of the claim.
+    RowProof(Vec<RowScan>, RowProof),
+    /// A second claim.
+    Claim(Box<Claim>),
+}
+
+/// The contradiction that a valid [`FraudProof`] shows.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedFraud {
+    claim: VerifiedClaim,
+    other_cells: Cells,
+}
+
+/// The reason that a fraud proof, a challenge or its answer proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum EvidenceError {
+    #[error(transparent)]
+    Checkpoint(#[from] SyncError),
+    #[error("the checkpoint does not show that version {0} was logged")]
+    RootNotLogged(u64),
+    #[error("no enrolled key of the owner signed version {0}")]
+    InvalidSignature(u64),
+    #[error("the roots belong to different owners, or a reset lies between them")]
+    UnrelatedRoots,
+    #[error("the subset's version {subset_version} is above the superset's {superset_version}")]
+    VersionOrder { subset_version: u64, superset_version: u64 },
+    #[error("the region has {0} ranges, above the limit of {MAX_DIMENSIONS}")]
+    RegionTooLarge(usize),
+    #[error("view {0} is not in the catalog")]
+    UnknownView(ViewId),
+    #[error("view {0} does not determine the cells of the scan")]
+    UnsuitableView(ViewId),
+    #[error("the evidence combines different owner roots or scans")]
+    UnrelatedCells,
+    #[error("the evidence does not match its write")]
+    UnrelatedWrite,
+    #[error("the row proof can have {0} bytes, which is more than a challenge may require")]
+    AnswerTooLarge(u64),
+    #[error("the owner's key is not a curve point")]
+    InvalidOwnerKey,
+    #[error(transparent)]
+    Scan(#[from] ScanError),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Result(#[from] RoundError),
+    #[error(transparent)]
+    RowProof(#[from] RowProofError),
+    #[error("the totals are consistent")]
+    NoContradiction,
+}
+
+impl FraudProof {
+    /// Verifies the proof. `catalog` must be verified, and must still hold the proof's views.
+    pub fn verify(&self, trust: &Trust, catalog: &Catalog) -> Result<VerifiedFraud, EvidenceError> {
+        let (claim, scan) = (self.claim.verify(trust, catalog)?, self.claim.scan());
+        let other_cells = match &self.contradiction {
+            Contradiction::RowProof(scans, proof) => {
+                let index = scans.iter().position(|other| other == scan);
+                let index = index.ok_or(EvidenceError::UnrelatedCells)?;
+                proof.verify(claim.context, scans, catalog.attributes())?.swap_remove(index)
+            }
+            Contradiction::Claim(other) => {
+                if (&other.root.signed.body, other.scan()) != (&self.claim.root.signed.body, scan) {
+                    return Err(EvidenceError::UnrelatedCells);
+                }
+                other.verify(trust, catalog)?.cells
+            }
+        };
+        if other_cells == claim.cells {
+            return Err(EvidenceError::NoContradiction);
+        }
+        Ok(VerifiedFraud { claim, other_cells })
+    }
+
+    /// Returns the request that makes the registry suspend the owner.
+    pub fn to_action(&self) -> Action {
+        Action::ReportFraud { subject: self.to_subject(), evidence: encode(self).into() }
+    }
+
+    /// Returns what the proof is about, without verifying it.
+    pub fn to_subject(&self) -> EvidenceSubject {
+        let mut subject = self.claim.to_subject();
+        if let Contradiction::Claim(other) = &self.contradiction {
+            let other = other.to_subject();
+            subject.views.extend(other.views);
+            subject.key_set_sequence = subject.key_set_sequence.min(other.key_set_sequence);
+        }
+        subject
+    }
+}
+
+impl VerifiedFraud {
+    /// Returns the cells of the claim and those of the contradiction.
+    pub fn cells(&self) -> [&Cells; 2] {
+        [self.claim.cells(), &self.other_cells]
+    }
+}
+
+/// Verifies one owner's `proof` of `scan` against `root`, and returns the verifier that holds
+/// its groups.
+pub fn verify_scan(
+    view: &Arc<View>,
+    scan: &Scan,
+    root: &OwnerRoot,
+    proof: &[u8],
+) -> Result<ScanVerifier, EvidenceError> {
+    let mut verifier = ScanVerifier::new(view, scan)?;
+    verifier.verify_batch(&[ProofInput { root, partition: 0, proof }]).remove(0)?;
+    Ok(verifier)
+}
+
+pub(crate) fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
+    catalog.get_view(id).map(|record| &record.view).ok_or(EvidenceError::UnknownView(id))
+}

@@ -1,0 +1,209 @@
+//! Challenges exclude an owner that withholds row proofs, and no honest one.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use vfq_client::{ExclusionReason, FraudReport, PROVE_ALL, QueryError, QueryOptions};
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
+use vfq_core::hash::Hash;
+use vfq_core::keys::Signed;
+use vfq_core::state::{OwnerRecord, OwnerStatus, Rejection};
+use vfq_core::testing::derive_key;
+use vfq_owner::Availability;
+use vfq_verify::fraud::{
+    AnswerEvidence, ChallengeEvidence, ChallengeTask, Contradiction, EvidenceError, FraudProof,
+};
+use vfq_verify::row_proof::RowProof;
+
+use crate::commands::{parse_report, run_command};
+use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT};
+use crate::owners::{Forger, Withholder};
+
+fn is_overdue(record: &OwnerRecord) -> bool {
+    record.get_status() == OwnerStatus::ChallengeOverdue
+}
+
+fn is_answered(record: &OwnerRecord) -> bool {
+    !record.challenges.as_slice().is_empty() && record.challenges.list_open().count() == 0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owner_that_withholds_a_proof_is_challenged_and_then_delays_no_query() {
+    let mut network = Network::start(2).await;
+    network.corrupt_owner(Withholder { answers_challenges: false }).await;
+    let query = format!("query --config analyst.toml --format json -- {CODE_SQL}");
+    let report = parse_report(&run_command(&network, &query, 3).await);
+    assert_eq!(report["excluded"][0]["reason"], "no_row_proof");
+    assert_eq!(network.get_record().await.challenges.list_open().count(), 1);
+
+    network.wait_for_record(is_overdue).await;
+    let options = QueryOptions { min_coverage: 0.5, ..Default::default() };
+    let answer = network.session.query(CODE_SQL, &options).await.unwrap();
+    assert_eq!(answer.excluded()[0].reason, ExclusionReason::ChallengeOverdue);
+    assert_eq!(answer.stats.row_proof_count, 1);
+
+    network.restart_owner(|_, _| ()).await;
+    network.wait_for_record(|record| record.get_status() == OwnerStatus::Active).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(Forger { withholds_proofs: true, ..Forger::recode_rows(1) }).await;
+    network.get_claim(CODE_SQL).await;
+    let options = QueryOptions { timeout: Duration::from_secs(5), ..Default::default() };
+    let error = network.session.query(ON_DEMAND_SQL, &options).await.unwrap_err();
+    assert!(error.to_string().contains("row proofs"), "{error}");
+    network.wait_for_record(is_overdue).await;
+    let error = network.owners[0].get_status().last_error.unwrap();
+    assert!(error.contains("the challenged cells differ"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answers() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(Forger::recode_rows(1)).await;
+    let claim = network.get_claim(CODE_SQL).await;
+    let true_proof = network.prove_claim(&claim).await;
+    let large_proof = RowProof { argument: vec![0; MAX_WRITE_BYTES].into(), ..true_proof.clone() };
+    let contradiction = Contradiction::RowProof(vec![claim.scan().clone()], large_proof);
+    let report = network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
+
+    let (challenge, key) =
+        (network.get_record().await.challenges.as_slice()[0].clone(), derive_key("owner", 0));
+    assert_eq!(report, FraudReport::Challenge(challenge.entry_index));
+    let (challenge_index, claim_digest) = (challenge.entry_index, challenge.claim_digest);
+    let answer = ChallengeAnswer {
+        owner: OWNER,
+        public_key: key.public_key(),
+        challenge_index,
+        claim_digest,
+    };
+    let write = Write::AnswerChallenge(Signed::sign(answer, network.genesis.network(), &key));
+    let task = ChallengeTask::decrypt(&challenge, &key).unwrap();
+    let invalid_proof =
+        RowProof { argument: vec![0; 3 * MAX_WRITE_BYTES].into(), ..true_proof.clone() };
+    for proof in [true_proof, invalid_proof] {
+        let evidence = encode(&AnswerEvidence { task: task.clone(), proof }).into();
+        let result = network.session.submit_with_evidence(write.clone(), evidence).await;
+        assert!(
+            matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
+            "{result:?}"
+        );
+    }
+    network.session.submit(write).await.unwrap_err();
+    network.wait_for_record(is_overdue).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offline_owner_is_included_again_once_it_has_answered_for_an_old_root() {
+    let mut network = Network::start(1).await;
+    let claim = network.get_claim(ON_DEMAND_SQL).await;
+    network.append_rows(OWNER, ROW_COUNT as usize).await;
+    network.owners[0].set_availability(Availability::Offline);
+    network.session.challenge_claim(claim).await.unwrap();
+    network.wait_for_record(is_overdue).await;
+    network.restart_owner(|config, _| config.disclosure.max_attributes = Some(1)).await;
+    network.wait_for_record(|record| record.get_status() == OwnerStatus::Active).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flood_of_proof_requests_and_challenges_excludes_no_honest_owner() {
+    let network = Network::start(1).await;
+    let attacker = &network.connect_analyst(1, Network::build_options()).await;
+    let claim = network.get_claim(CODE_SQL).await;
+    let request_proofs = async |age: u32| {
+        let max_unproved_share = [PROVE_ALL, 0.05][age as usize % 2];
+        for supply in 0.. {
+            let sql = format!(
+                "SELECT COUNT(*) FROM records WHERE age > {age} AND days_supply <> {}",
+                supply % 300
+            );
+            attacker
+                .query(&sql, &QueryOptions { max_unproved_share, ..Default::default() })
+                .await
+                .ok();
+        }
+    };
+    let check_owner = async {
+        let mut logged_count = 0;
+        for _ in 0..20 {
+            logged_count += usize::from(attacker.challenge_claim(claim.clone()).await.is_ok());
+        }
+        assert_eq!(logged_count, 1);
+        let is_done = |record: &OwnerRecord| {
+            assert_eq!(record.get_status(), OwnerStatus::Active);
+            is_answered(record)
+        };
+        network.wait_for_record(is_done).await;
+        assert!(
+            network
+                .session
+                .query(ON_DEMAND_SQL, &QueryOptions::default())
+                .await
+                .unwrap()
+                .is_proved()
+        );
+    };
+    tokio::select! {
+        _ = join_all((0..48).map(request_proofs)) => unreachable!("the flood has no end"),
+        () = check_owner => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn challenge_must_equal_the_one_that_a_claim_justifies_and_discloses_no_scan() {
+    let network = Network::start(1).await;
+    let evidence = ChallengeEvidence {
+        claim: network.get_claim(CODE_SQL).await,
+        salt: [7; 32],
+        contradiction: None,
+    };
+    let (session, owner_key) = (&network.session, derive_key("owner", 0).public_key());
+    let valid =
+        evidence.derive_request(session.trust(), session.state().catalog(), owner_key).unwrap();
+    let contradiction = Some(Contradiction::Claim(evidence.claim.clone().into()));
+    let unfounded = ChallengeEvidence { contradiction, ..evidence.clone() };
+    let result = unfounded.derive_request(session.trust(), session.state().catalog(), owner_key);
+    assert_eq!(result, Err(EvidenceError::NoContradiction));
+    let sign_request = |request| {
+        Write::sign_request(
+            Action::Challenge(request),
+            session.state().catalog(),
+            &derive_key("analyst", 0),
+        )
+    };
+    for request in [
+        ChallengeRequest { proving_time_ms: 0, ..valid.clone() },
+        ChallengeRequest { claim_digest: Hash::ZERO, ..valid.clone() },
+        ChallengeRequest { encrypted_task: valid.encrypted_task.slice(1..), ..valid.clone() },
+    ] {
+        let result =
+            session.submit_with_evidence(sign_request(request), encode(&evidence).into()).await;
+        assert!(
+            matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))),
+            "{result:?}"
+        );
+    }
+    let (write, evidence) = (sign_request(valid), encode(&evidence));
+    session.submit(write.clone()).await.unwrap_err();
+    assert_eq!(network.get_record().await.challenges.as_slice(), []);
+
+    let has_code = |bytes: &[u8]| bytes.windows(5).any(|window| window == b"A00.0");
+    assert!(has_code(&evidence) && !has_code(&write.to_leaves().concat()));
+    session.submit_with_evidence(write, evidence.into()).await.unwrap();
+    network.wait_for_record(is_answered).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_reports_whether_the_owner_answered_its_challenge() {
+    let audit_owner = async |answers_challenges, exit_code, expected| {
+        let mut network = Network::start(1).await;
+        network.corrupt_owner(Withholder { answers_challenges }).await;
+        network.get_claim(CODE_SQL).await;
+        let output = run_command(&network, "audit --config analyst.toml --once", exit_code).await;
+        assert!(output.contains(&format!("{expected} the challenge at log index")), "{output}");
+    };
+    tokio::join!(audit_owner(true, 0, "answered"), audit_owner(false, 4, "ignored"));
+}

@@ -1,0 +1,95 @@
+//! Sessions and auditors find lies that no answer needs a row proof for.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use vfq_client::audit::{AuditOutcome, AuditReport};
+use vfq_client::{Finding, FraudReport, SessionOptions};
+use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, PAYER};
+use vfq_core::state::OwnerStatus;
+use vfq_verify::fraud::{Contradiction, FraudProof};
+
+use crate::commands::run_command;
+use crate::network::{
+    AMOUNT_VIEW, CODE_SQL, COHORT_VIEW, Network, ON_DEMAND_SQL, OWNER, query_unproved, wait_for,
+};
+use crate::owners::{EmptyResults, Forger};
+
+/// Audits `OWNER` until a sample holds its lie.
+pub async fn audit_until_suspended(network: &Network) {
+    let auditor = network.create_auditor();
+    let audit = async {
+        loop {
+            match auditor.audit_owner(OWNER).await.unwrap().outcome {
+                AuditOutcome::Checked(Finding::Proved) | AuditOutcome::Unreachable => {}
+                outcome => return outcome,
+            }
+        }
+    };
+    let outcome = wait_for(audit).await;
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended, "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_finds_one_false_value_in_one_view_or_only_in_results() {
+    let add_cent =
+        Forger::new(1, DISPENSE_AMOUNT, |cents| (cents.as_integer().unwrap_or(0) + 1).into());
+    let change_age = Forger::new(1, AGE, |age| ((age.as_integer().unwrap() + 10) % 100).into());
+    for forger in [
+        Forger { view: Some(AMOUNT_VIEW), ..add_cent },
+        Forger { view: Some(COHORT_VIEW), ..change_age },
+        Forger::new(1, PAYER, |payer| {
+            if payer == "other".into() { "medicare" } else { "other" }.into()
+        }),
+    ] {
+        let mut network = Network::start(1).await;
+        network.corrupt_owner(forger).await;
+        audit_until_suspended(&network).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn background_check_of_a_session_suspends_the_owner() {
+    for sql in [CODE_SQL, ON_DEMAND_SQL] {
+        let mut network = Network::start(1).await;
+        network.corrupt_owner(Forger::recode_rows(1)).await;
+        let options = SessionOptions { check_interval: Some(Duration::ZERO), ..Default::default() };
+        assert!(!query_unproved(&network.connect_analyst(1, options).await, sql).await.is_proved());
+        network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_of_a_round_finds_a_lie_to_another_analyst() {
+    let mut network = Network::start(1).await;
+    network.corrupt_owner(Forger::recode_rows(1)).await;
+    let (auditor, analyst) =
+        (network.create_auditor(), network.connect_analyst(1, Network::build_options()).await);
+    let audit = async {
+        loop {
+            let (report, _) =
+                tokio::join!(auditor.audit_next_round(), query_unproved(&analyst, ON_DEMAND_SQL));
+            if let Some(AuditReport { outcome, .. }) = report.unwrap() {
+                return outcome;
+            }
+        }
+    };
+    let outcome = wait_for(audit).await;
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended, "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_results_for_one_root_and_scan_suspend_the_owner() {
+    let (mut network, owner) = (Network::start(1).await, EmptyResults::default());
+    network.corrupt_owner(owner.clone()).await;
+    let sql = "SELECT payer, COUNT(*) FROM records GROUP BY payer";
+    let claim = network.get_claim(sql).await;
+    owner.0.store(true, Ordering::SeqCst);
+    let contradiction = Contradiction::Claim(network.get_claim(sql).await.into());
+    let report = network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
+    assert_eq!(
+        report,
+        FraudReport::Suspension(network.get_record().await.suspensions[0].entry_index)
+    );
+    run_command(&network, &format!("monitor --trust trust.toml {}", network.log_url), 0).await;
+}
