@@ -9,6 +9,7 @@ mod messages;
 mod registry;
 mod rounds;
 mod row_proofs;
+mod row_scans;
 mod stored_files;
 mod text;
 mod trees;
@@ -37,6 +38,7 @@ pub const TARGETS: &[Target] = &[
     trees::PROOF,
     trees::TREE_SNAPSHOT,
     trees::FRAUD_PROOF,
+    row_scans::ROW_SCAN,
     rounds::ROUND_RESULTS,
     answers::SAVED_ANSWER,
     row_proofs::SCAN_PROOF,
