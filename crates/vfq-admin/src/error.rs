@@ -38,6 +38,8 @@ pub enum AdminError {
         "the file does not list public key {0}; ask the steward for one written after the enrollment"
     )]
     NotEnrolled(PublicKey),
+    #[error("the network has no attribute {0:?}")]
+    UnknownAttribute(String),
     #[error("the steward has revoked {0:?}")]
     Revoked(String),
     #[error("only a registry node can change without the registry, and {0:?} is not one")]

@@ -41,7 +41,7 @@ define_id! {
 }
 define_id! {
     /// An attribute, numbered from 0: the base schema first, then in order of announcement.
-    AttributeId(u16)
+    AttributeId(u32)
 }
 define_id! {
     /// A view, numbered from 0 in order of declaration. Identifiers are never reused.

@@ -21,10 +21,13 @@ pub const MAX_NAME_BYTES: usize = 63;
 /// Column names that come from the registry and cannot name an attribute.
 pub const OWNER_COLUMN_NAMES: [&str; 3] = ["owner_id", "owner_kind", "owner_region"];
 
+/// Ends the name of a retired attribute. No valid name has it.
+const RETIRED_SUFFIX: &str = " (retired)";
+
 // Any sum within one owner fits an `i64`.
 const _: () = assert!(MAX_MAGNITUDE.checked_mul(MAX_ROW_COUNT as i64).is_some());
 
-/// A column of the `records` table. Definitions are immutable.
+/// A column of the `records` table. Only retirement changes a definition, and only its name.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attribute {
     /// The SQL column name: lowercase ASCII letters, digits and underscores.
@@ -112,9 +115,10 @@ pub struct AttributeError {
     pub reason: String,
 }
 
-/// Returns the identifier of the attribute called `name`.
+/// Returns the identifier of the attribute called `name`, unless it is retired.
 pub fn find_attribute(schema: &[Attribute], name: &str) -> Option<AttributeId> {
-    let index = schema.iter().position(|attribute| attribute.name == name)?;
+    let index =
+        schema.iter().position(|attribute| attribute.name == name && !attribute.is_retired())?;
     index.try_into().ok().map(AttributeId)
 }
 
@@ -122,6 +126,21 @@ impl Attribute {
     /// Creates an attribute without a unit.
     pub fn new(name: &str, value_type: ValueType) -> Self {
         Self { name: name.to_owned(), unit: String::new(), value_type }
+    }
+
+    /// Returns whether the steward has retired the attribute. It then keeps its identifier and its
+    /// type, because committed rows hold it, but no statement can name it.
+    pub fn is_retired(&self) -> bool {
+        self.name.ends_with(RETIRED_SUFFIX)
+    }
+
+    /// Returns the definition as it was announced.
+    pub fn to_announced(&self) -> Self {
+        Self { name: self.name.trim_end_matches(RETIRED_SUFFIX).into(), ..self.clone() }
+    }
+
+    pub(crate) fn to_retired(&self) -> Self {
+        Self { name: format!("{}{RETIRED_SUFFIX}", self.name), ..self.clone() }
     }
 
     /// Checks the name, the unit and the limits of the type.

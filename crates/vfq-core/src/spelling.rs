@@ -139,7 +139,7 @@ mod tests {
     use crate::ids::AttributeId;
 
     fn normalize_base_text(attribute: AttributeId, text: &str) -> Option<CompactString> {
-        normalize_text(&build_base_schema()[usize::from(attribute.0)].value_type, text).ok()
+        normalize_text(&build_base_schema()[attribute.index()].value_type, text).ok()
     }
 
     #[test]

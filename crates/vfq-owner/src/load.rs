@@ -166,10 +166,17 @@ impl Load {
         context.run_job(Queue::Disk, |context| context.access_rows(begin_load)).await
     }
 
-    /// Returns the attributes that the rows may hold.
+    /// Returns the attributes that the rows may hold. Retired ones are included until a later one
+    /// takes their name, so that a retirement never changes the rows that a file yields.
     pub fn get_attributes(&self) -> Vec<(AttributeId, Attribute)> {
         let schema = self.rules.state.catalog().attributes();
-        self.rules.attributes.iter().map(|&id| (id, schema[id.index()].clone())).collect()
+        let mut attributes = Vec::<(_, Attribute)>::new();
+        for &id in &self.rules.attributes {
+            let attribute = schema[id.index()].to_announced();
+            attributes.retain(|(_, earlier)| earlier.name != attribute.name);
+            attributes.push((id, attribute));
+        }
+        attributes
     }
 
     /// Validates and writes `batch`, with a fingerprint for each row or with none. An error aborts
@@ -265,7 +272,7 @@ pub(crate) async fn wait_until_published(
 /// file that is loaded again yield the same rows as the first time.
 fn list_attributes(state: &VerifiedOwnerState, row_index: u64) -> Vec<AttributeId> {
     let record = state.record();
-    let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u16).map(AttributeId);
+    let base_attributes = (0..BASE_ATTRIBUTE_COUNT as u32).map(AttributeId);
     let attributes =
         base_attributes.chain(record.attributes.iter().map(|announced| announced.attribute));
     attributes

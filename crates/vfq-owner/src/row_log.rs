@@ -30,8 +30,8 @@ const ROW_INDEX_BYTES: usize = size_of::<u32>();
 const WORD_BYTES: usize = size_of::<u128>();
 
 const _: () = assert!(MAX_ROW_COUNT <= u32::MAX as u64);
-// An integer's field fits a `u64`: 2 bytes of attribute, 1 of length and 5 of value.
-const _: () = assert!(MAX_ATTRIBUTES < 1 << 14 && MAX_MAGNITUDE < 1 << 39);
+// An integer's field has at most 3 bytes of attribute, 1 of length and 5 of value.
+const _: () = assert!(MAX_ATTRIBUTES < 1 << 21 && MAX_MAGNITUDE < 1 << 39);
 
 /// The hashes of consecutive rows, as the roots of their maximal complete subtrees.
 ///
@@ -218,7 +218,7 @@ impl<'a> ColumnEncoder<'a> {
 
     fn max_field_bytes(&self) -> usize {
         match self {
-            Self::Integers { .. } => size_of::<u64>(),
+            Self::Integers { tag, .. } => tag.len() + 6,
             Self::Texts { spans, .. } => {
                 spans.iter().map(|span| span.1).max().unwrap_or(0) as usize
             }
@@ -238,8 +238,9 @@ impl<'a> ColumnEncoder<'a> {
                     let mask = u64::from(value != NULL_INTEGER).wrapping_neg();
                     let zigzag = ((value << 1) ^ (value >> 63)) as u64;
                     let byte_count = u64::from((zigzag << 8 | 1).ilog2() / 8);
-                    let word = (zigzag << 8 | 0x80 | byte_count) << (8 * tag.len()) | tag_word;
-                    slot[*length..][..8].copy_from_slice(&(word & mask).to_le_bytes());
+                    let word = zigzag << 8 | 0x80 | byte_count;
+                    slot[*length..][..8].copy_from_slice(&(tag_word & mask).to_le_bytes());
+                    slot[*length + tag.len()..][..8].copy_from_slice(&(word & mask).to_le_bytes());
                     *length += (tag.len() + 1 + byte_count as usize) & mask as usize;
                 }
             }
@@ -304,10 +305,10 @@ mod tests {
 
     const HASHER: RowHasher = RowHasher(HashKey([7; 32]));
 
-    /// Has tags of one and two bytes, NULL, and rows of one to three blocks.
+    /// Has tags of one to three bytes, NULL, and rows of one to three blocks.
     fn generate_batch(row_count: usize) -> RowBatch {
         let mut random = ChaCha8Rng::seed_from_u64(1);
-        let columns = [0, 1, 126, 127, 4095].map(|id| {
+        let columns = [0, 1, 126, 127, 4095, 199_998, 199_999].map(|id| {
             let value_type =
                 if id % 2 == 0 { ValueType::Date } else { ValueType::Category { values: None } };
             let values = (0..row_count).map(|_| match random.random_range(0..80) {

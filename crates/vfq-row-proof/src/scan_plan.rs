@@ -63,6 +63,7 @@ impl<'a> ScanPlan<'a> {
         let attributes: BTreeSet<_> = scans.iter().flat_map(RowScan::attributes).collect();
         let mut plan =
             Self { scans, filters: Vec::new(), column_groups: Vec::new(), columns: Vec::new() };
+        let schema = &schema[..attributes.last().map_or(0, |last| last.index() + 1)];
         for format in list_formats(schema, |attribute| attributes.contains(&attribute)) {
             if plan.column_groups.last() != Some(&format.column_group) {
                 plan.column_groups.push(format.column_group);

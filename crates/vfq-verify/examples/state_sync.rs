@@ -1,6 +1,6 @@
 //! Measures the cost of admitting roots and of state sync at 4,000 owners, on one thread.
 //!
-//! Usage: `cargo run --release -p vfq-verify --example state_sync`
+//! Usage: `cargo run --release -p vfq-verify --example state_sync [ATTRIBUTE_COUNT]`
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use vfq_core::entry::Write;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::OwnerId;
 use vfq_core::root::VIEW_SLOT_COUNT;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::{StateUpdate, SyncScope};
 use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_verify::{Trust, VerifiedOwnerState, VerifiedState};
@@ -30,6 +31,8 @@ fn main() {
     let trust = Trust::from_catalog(registry.state().catalog());
     let mut owners =
         (0..OWNER_COUNT).map(|step| OwnerId(step * OWNER_STRIDE % OWNER_COUNT)).cycle();
+    let attribute_count = std::env::args().nth(1).map_or(0, |count| count.parse().unwrap());
+    owners.clone().take(attribute_count).for_each(|owner| add_attribute(&mut registry, owner));
     let mut known: Option<VerifiedState> = None;
     println!("{:28}{:>10}{:>12}{:>12}{:>12}", "update", "bytes", "build", "decode", "verify");
     for (name, append_count, view_count) in
@@ -46,6 +49,14 @@ fn main() {
             |update| VerifiedState::advance(&trust, known.as_ref(), update).unwrap(),
         ));
     }
+    let known = known.expect("UPDATES is not empty");
+    add_attribute(&mut registry, OwnerId(0));
+    registry.seal(Vec::new());
+    measure_update(
+        "a new attribute",
+        || registry.build_update(SyncScope::Full, known.tree_size()),
+        |update| VerifiedState::advance(&trust, Some(&known), update).unwrap(),
+    );
     measure_update(
         "the session's own file",
         || registry.build_update(SyncScope::Full, 0),
@@ -68,6 +79,13 @@ fn main() {
         state.seal(Vec::new(), 0)
     });
     println!("admitting {} roots and sealing: {duration:.2?}", writes.len());
+}
+
+fn add_attribute(registry: &mut TestRegistry, owner: OwnerId) {
+    let name = format!("score_{}", registry.state().catalog().attributes().len());
+    let attribute = Attribute::new(&name, ValueType::Integer { min: 0, max: 100 });
+    let (network, key) = (registry.state().network(), derive_key("owner", owner.0));
+    registry.apply_write(&Write::sign_announcement(owner, attribute, network, &key)).unwrap();
 }
 
 /// Signs the next root of `owner`. An append changes every slot, and a new view only the last.

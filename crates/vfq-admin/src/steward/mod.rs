@@ -2,12 +2,14 @@
 
 mod recovery;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use vfq_client::ClientConfig;
 use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::AttributeId;
 use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::state::RegistryState;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
@@ -112,6 +114,35 @@ impl Steward {
                 .await?;
         }
         Ok(version)
+    }
+
+    /// Retires all of the attributes with `names` or none, and returns how many were not yet retired.
+    pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
+        let mut session = RegistrySession::new(&self.network, &self.key);
+        let state = session.fetch_state().await?;
+        // Of the attributes with one name, only the last can be in use.
+        let attributes = (0..).map(AttributeId).zip(state.catalog().attributes());
+        let mut ids_by_name: HashMap<_, _> = attributes
+            .map(|(id, attribute)| {
+                (attribute.to_announced().name, (!attribute.is_retired()).then_some(id))
+            })
+            .collect();
+        let mut ids = Vec::new();
+        for name in names {
+            ids.extend(
+                ids_by_name
+                    .get_mut(name)
+                    .ok_or_else(|| AdminError::UnknownAttribute(name.clone()))?
+                    .take(),
+            );
+        }
+        let count = ids.len();
+        if count > 0 {
+            let write =
+                Write::sign_request(Action::RetireAttributes(ids), state.catalog(), &self.key);
+            session.submit_writes(&[write]).await?;
+        }
+        Ok(count)
     }
 
     /// Signs the changes of members and owners, and checks them against the registry's rules.

@@ -56,6 +56,7 @@ pub fn list_attributes(state: &RegistryState) -> Listing {
         ]
     };
     let attributes = (0..).map(AttributeId).zip(state.catalog().attributes());
+    let attributes = attributes.filter(|(_, attribute)| !attribute.is_retired());
     let mut rows: Vec<_> =
         attributes.map(|(id, attribute)| build_row(attribute, Some(id))).collect();
     let owner_rows = describe_owner_columns(state).map(|column| build_row(&column, None));

@@ -13,7 +13,7 @@ use super::{
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
 use crate::hash::Hash;
-use crate::ids::{NetworkId, OwnerId, ViewId};
+use crate::ids::{AttributeId, NetworkId, OwnerId, ViewId};
 use crate::keys::{
     PublicKey, SecretKey, Signable, Signature, SignatureBatch, SignatureError, Signed,
 };
@@ -148,6 +148,9 @@ pub enum Action {
         /// An encoded `vfq_verify::fraud::FraudProof`.
         evidence: Bytes,
     },
+    /// Steward only: removes announced attributes from statements, removes their views, and frees
+    /// their names.
+    RetireAttributes(Vec<AttributeId>),
 }
 
 impl Write {

@@ -194,9 +194,9 @@ impl Catalog {
         &self.attributes
     }
 
-    /// Returns the log index of the entry that defined the attribute `id`.
+    /// Returns the log index of the entry that defined or retired the attribute `id`.
     pub(super) fn get_definition_index(&self, id: AttributeId) -> Option<u64> {
-        self.attribute_table.get_row(id.0.into()).map(|row| row.changed_at)
+        self.attribute_table.get_row(id.0).map(|row| row.changed_at)
     }
 
     /// Returns the views that have not expired or been retired, by ascending identifier.
@@ -309,9 +309,13 @@ impl Catalog {
         catalog.renewal_table.apply_changes(&delta.renewals)?;
         catalog.coordinator_table.apply_changes(&delta.coordinators)?;
         catalog.network = compute_network_id(catalog.origin(), catalog.steward_key());
-        if !delta.attributes.is_empty() {
-            delta.attributes.iter().try_for_each(|row| row.value.validate())?;
-            catalog.attributes = Arc::new(catalog.attribute_table.iter().cloned().collect());
+        for row in &delta.attributes {
+            row.value.to_announced().validate()?;
+            let attributes = Arc::make_mut(&mut catalog.attributes);
+            match attributes.get_mut(row.index as usize) {
+                Some(attribute) => attribute.clone_from(&row.value),
+                None => attributes.push(row.value.clone()),
+            }
         }
         if !delta.views.is_empty() || !delta.renewals.is_empty() {
             catalog.resolve_views(&view_rows)?;
@@ -389,7 +393,13 @@ impl Catalog {
         let index = self.attribute_table.len();
         self.attribute_table.set(index, self.counters.tree_size, attribute.clone());
         Arc::make_mut(&mut self.attributes).push(attribute);
-        AttributeId(index as u16)
+        AttributeId(index)
+    }
+
+    pub(super) fn retire_attribute(&mut self, id: AttributeId) {
+        let attribute = &mut Arc::make_mut(&mut self.attributes)[id.index()];
+        *attribute = attribute.to_retired();
+        self.attribute_table.set(id.0, self.counters.tree_size, attribute.clone());
     }
 
     /// Adds `view`, or replaces the record with its identifier.

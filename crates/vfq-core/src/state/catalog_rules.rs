@@ -2,12 +2,14 @@
 //!
 //! A function that returns a [`Rejection`] leaves the catalog unchanged.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::attribute_views::build_attribute_views;
 use super::error::{check_limit, check_sequence};
 use super::{Catalog, Rejection, StandingView, ViewKind, ViewRecord};
+use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 use crate::default_catalog::is_code_set_view;
 use crate::encoding::encode;
 use crate::format_version::FormatVersion;
@@ -23,8 +25,12 @@ pub const ON_DEMAND_SLOTS: Range<u8> = ATTRIBUTE_VIEW_SLOT + 1..VIEW_SLOT_COUNT 
 /// The on-demand slots that hold only the views of code sets. Most other on-demand views are used
 /// once. Among those, a code set would have a longer path, and a slot hash that never stays the same.
 const CODE_SET_SLOTS: Range<u8> = ON_DEMAND_SLOTS.start + 1..ON_DEMAND_SLOTS.end;
-/// The most attributes of a network.
-pub const MAX_ATTRIBUTES: u64 = 4_096;
+/// The most attributes of a network, retired ones included.
+pub const MAX_ATTRIBUTES: u64 = 200_000;
+const V1_MAX_ATTRIBUTES: u64 = 4_096;
+/// From format version 2 on, an announcement adds no views once their slot has this many. Every
+/// plan considers every view, and rounds answer the statements that have none.
+const MAX_ATTRIBUTE_VIEWS: usize = 256;
 /// The most views in the catalog.
 pub const MAX_VIEWS: u64 = 32_768;
 /// The longest encoded view definition. It holds 5,000 literals of the greatest length.
@@ -54,7 +60,13 @@ impl Catalog {
             }
             return Ok(id);
         }
-        check_limit("attribute_count", self.attributes().len() as u64 + 1, MAX_ATTRIBUTES)?;
+        let is_v1 = self.format_version() == FormatVersion::V1;
+        let max_count = if is_v1 { V1_MAX_ATTRIBUTES } else { MAX_ATTRIBUTES };
+        check_limit("attribute_count", self.attributes().len() as u64 + 1, max_count)?;
+        let views = self.views().iter().filter(|record| record.view.slot == ATTRIBUTE_VIEW_SLOT);
+        if !is_v1 && views.count() >= MAX_ATTRIBUTE_VIEWS {
+            return Ok(self.push_attribute(attribute.clone()));
+        }
         let mut catalog = self.clone();
         let id = catalog.push_attribute(attribute.clone());
         for view in build_attribute_views(id, &attribute.value_type) {
@@ -62,6 +74,35 @@ impl Catalog {
         }
         *self = catalog;
         Ok(id)
+    }
+
+    pub(super) fn retire_attributes(&mut self, ids: &[AttributeId]) -> Result<(), Rejection> {
+        if self.format_version() == FormatVersion::V1 {
+            return Err(Rejection::Malformed(
+                "retiring an attribute needs format version 2".into(),
+            ));
+        }
+        let ids = BTreeSet::from_iter(ids.iter().copied());
+        for id in &ids {
+            match self.attributes().get(id.index()).filter(|attribute| !attribute.is_retired()) {
+                None => {
+                    return Err(Rejection::Malformed(format!(
+                        "attribute id {id} is unknown or retired"
+                    )));
+                }
+                Some(attribute) if id.index() < BASE_ATTRIBUTE_COUNT => {
+                    return Err(Rejection::BaseAttribute(attribute.name.clone()));
+                }
+                Some(_) => {}
+            }
+        }
+        let views = self.views().iter().map(|record| &record.view);
+        let readers = views.filter(|view| !view.definition.attributes().is_disjoint(&ids));
+        for view_id in Vec::from_iter(readers.map(|view| view.id)) {
+            self.remove_view(view_id);
+        }
+        ids.into_iter().for_each(|id| self.retire_attribute(id));
+        Ok(())
     }
 
     pub(super) fn declare_standing_view(

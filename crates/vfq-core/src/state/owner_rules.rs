@@ -15,8 +15,8 @@ use crate::merkle::{Blake3Hasher, verify_consistency};
 use crate::root::MAX_SEGMENT_COUNT;
 use crate::schema::find_attribute;
 
-/// The most attributes that one owner can define. Attributes are never removed, so without this
-/// limit one owner could use up those of the whole network. Adopting an attribute does not count.
+/// The most attributes that one owner can define, so that it cannot use up those of the whole
+/// network. Adopted and retired attributes do not count.
 pub const MAX_ATTRIBUTES_PER_AUTHOR: u64 = 256;
 
 impl RegistryState {

@@ -108,6 +108,7 @@ impl RegistryState {
             }
             Action::RetireView(id) => catalog.remove_view(catalog.require_view(*id)?.view.id),
             Action::Upgrade(version) => self.upgrade_format(*version)?,
+            Action::RetireAttributes(ids) => catalog.retire_attributes(ids)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
@@ -133,6 +134,7 @@ fn requires_steward(action: &Action) -> bool {
         Action::DeclareStandingView(_)
         | Action::RetireView(_)
         | Action::ResetOwner(_)
+        | Action::RetireAttributes(_)
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)

@@ -39,7 +39,7 @@ impl Publisher {
         let logged =
             Vec::from_iter(state.record().attributes.iter().map(|announced| HeldAttribute {
                 id: announced.attribute,
-                definition: schema[announced.attribute.index()].clone(),
+                definition: schema[announced.attribute.index()].to_announced(),
                 first_row_index: announced.first_row_index,
             }));
         let stored =

@@ -24,7 +24,7 @@ impl LoggedQuery {
         }
         let (scan, view) = (self.scan.as_ref()?, self.view.as_ref()?);
         let map_attribute =
-            |id| Some(AttributeId(view.attributes.keys().position(|&key| key == id)? as u16));
+            |id| Some(AttributeId(view.attributes.keys().position(|&key| key == id)? as u32));
         let map_dimension = |index: u8| {
             let dimension = view.definition.dimensions.get(usize::from(index))?;
             Some(Dimension::new(map_attribute(dimension.attribute)?, dimension.level))
@@ -73,7 +73,7 @@ fn restate_row_scan(
     scan: &RowScan,
     attributes: &BTreeMap<AttributeId, Attribute>,
 ) -> Option<(ViewDefinition, Vec<Attribute>)> {
-    let map_attribute = |id| AttributeId(attributes.range(..id).count() as u16);
+    let map_attribute = |id| AttributeId(attributes.range(..id).count() as u32);
     let mut scan = scan.clone();
     scan.filter = scan
         .filter

@@ -115,7 +115,10 @@ impl EncodedRows<'_> {
     }
 
     fn add_batch(&mut self, batch: &RowBatch) -> Option<()> {
-        let formats = list_formats(self.schema, |attribute| batch.columns.contains_key(&attribute));
+        let schema = self
+            .schema
+            .get(..batch.columns.keys().next_back().map_or(0, |last| last.index() + 1))?;
+        let formats = list_formats(schema, |attribute| batch.columns.contains_key(&attribute));
         let range = self.row_count..self.row_count + batch.row_count;
         for (index, column) in batch.columns.values().enumerate() {
             let format = formats.get(index)?;

@@ -103,7 +103,7 @@ fn proves_the_deepest_filter() {
     let mut sampler = Sampler::new(3, build_base_schema());
     let (rows, mut filter) = (sampler.sample_rows(300), Predicate::TRUE);
     for depth in 1..MAX_PREDICATE_DEPTH {
-        let attribute = AttributeId(depth as u16 % 9);
+        let attribute = AttributeId(depth as u32 % 9);
         let operands = vec![filter, Predicate::In(attribute, sampler.sample_set(attribute))];
         filter = if depth % 2 == 0 { Predicate::And(operands) } else { Predicate::Or(operands) };
     }

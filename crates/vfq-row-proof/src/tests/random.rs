@@ -136,7 +136,7 @@ impl Sampler {
     fn sample_attributes(&mut self, counts: &[usize]) -> Vec<AttributeId> {
         let count = *counts.choose(&mut self.rng).unwrap();
         let mut ids =
-            (0..self.schema.len() as u16).map(AttributeId).choose_multiple(&mut self.rng, count);
+            (0..self.schema.len() as u32).map(AttributeId).choose_multiple(&mut self.rng, count);
         ids.sort();
         ids
     }

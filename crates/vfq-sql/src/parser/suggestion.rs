@@ -11,7 +11,10 @@ const WORD_WEIGHT: f64 = 0.9;
 /// Names the nearest column, or the columns that every network has if none is near.
 pub(super) fn describe_unknown_column(name: &str, schema: &[Attribute]) -> String {
     let name = format!("{name:.80}");
-    let attribute_names = schema.iter().map(|attribute| attribute.name.as_str());
+    let attribute_names = schema
+        .iter()
+        .filter(|attribute| !attribute.is_retired())
+        .map(|attribute| attribute.name.as_str());
     let candidates = attribute_names.clone().chain(OWNER_COLUMN_NAMES).rev();
     let nearest = candidates
         .map(|known| (compute_similarity(known, &name), known))

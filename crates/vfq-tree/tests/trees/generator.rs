@@ -194,6 +194,6 @@ impl Generator {
     }
 
     fn list_attributes(&self) -> Vec<AttributeId> {
-        (0..self.schema.len() as u16).map(AttributeId).collect()
+        (0..self.schema.len() as u32).map(AttributeId).collect()
     }
 }

@@ -50,6 +50,15 @@ pub enum StewardCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
+    /// Remove announced attributes from statements, and free their names and views
+    Retire {
+        /// The steward's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The attributes, as `vfq attributes` names them
+        #[arg(required = true, value_name = "ATTRIBUTE")]
+        names: Vec<String>,
+    },
     /// Move the network to the current format version, once every server runs this release
     Upgrade {
         /// The steward's configuration
@@ -142,6 +151,14 @@ impl StewardCommand {
             Self::Revoke { change, names } => {
                 change.apply_plan(false, |membership| membership.plan_revocations(&names))
             }
+            Self::Retire { config, names } => block_on(async {
+                let count = Steward::open(&config)?.retire_attributes(&names).await?;
+                Ok(writeln!(
+                    stdout(),
+                    "Retired {count} attribute{}.",
+                    if count == 1 { "" } else { "s" }
+                )?)
+            }),
             Self::Upgrade { config } => block_on(upgrade_network(&config)),
             Self::Recover { config } => block_on(recover_network(&mut Steward::open(&config)?)),
             Self::List { config, format } => block_on(async {

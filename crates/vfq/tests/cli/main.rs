@@ -1,5 +1,6 @@
 //! End-to-end tests that drive the `vfq` binary as a user does, against real processes.
 
+mod attributes;
 mod bench;
 mod cluster;
 mod differential;

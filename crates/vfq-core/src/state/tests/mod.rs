@@ -1,3 +1,4 @@
+mod attributes;
 mod challenges;
 mod challenges_v1;
 mod enrollments;

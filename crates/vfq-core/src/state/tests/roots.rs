@@ -1,7 +1,7 @@
 use super::*;
 use crate::base_schema::BASE_ATTRIBUTE_COUNT;
 
-const NEW_ATTRIBUTE: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u16);
+const NEW_ATTRIBUTE: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u32);
 
 #[test]
 fn admits_one_root_per_version() {
