@@ -146,25 +146,18 @@ impl SessionFile {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::ids::OwnerId;
-    use vfq_core::sync::SyncScope;
     use vfq_core::testing::TestRegistry;
-    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+    use vfq_files::fixtures::get_fixture_path;
     use vfq_verify::Trust;
 
     use super::*;
 
     #[tokio::test]
     async fn session_fixture_holds_a_verified_state() {
-        let (mut registry, file) =
+        let (registry, file) =
             (TestRegistry::new(2), SessionFile::new(get_fixture_path("analyst.session")));
         let trust = Trust::from_catalog(registry.state().catalog());
         let verify_state = |update| VerifiedState::advance(&trust, None, &update).unwrap();
-        if should_regenerate_fixtures() {
-            registry.publish_root(OwnerId(1), 42, Default::default()).unwrap();
-            let state = verify_state(registry.build_update(SyncScope::Full, 0));
-            SESSION_FORMAT.write(&file.path, &state.to_update()).unwrap();
-        }
         let state = verify_state(file.read_state().await.unwrap().expect("the fixture is intact"));
         assert_eq!(Vec::from_iter(state.owners().map(|record| record.row_count())), [0, 42]);
     }

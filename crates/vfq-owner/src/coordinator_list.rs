@@ -88,7 +88,7 @@ fn store_list(context: &Arc<Context>, path: &Path, endpoints: Vec<Endpoint>) {
 #[cfg(test)]
 mod tests {
     use vfq_core::testing::derive_key;
-    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+    use vfq_files::fixtures::get_fixture_path;
 
     use super::*;
 
@@ -97,9 +97,6 @@ mod tests {
         let (path, public_key) =
             (get_fixture_path("owner-coordinators"), derive_key("coordinator", 0).public_key());
         let expected = vec![Endpoint { address: "coordinator.invalid:7100".into(), public_key }];
-        if should_regenerate_fixtures() {
-            LIST_FORMAT.write(&path, &expected).unwrap();
-        }
         assert_eq!(LIST_FORMAT.read::<Vec<Endpoint>>(&path).unwrap(), expected);
     }
 }

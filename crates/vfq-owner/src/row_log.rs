@@ -197,7 +197,7 @@ enum ColumnEncoder<'a> {
 
 impl<'a> ColumnEncoder<'a> {
     fn new(attribute: AttributeId, column: &'a Column) -> Self {
-        let tag = encode(&(u32::from(attribute.0) + 1));
+        let tag = encode(&(attribute.0 + 1));
         let (dictionary, indexes) = match column {
             Column::Integers(values) => return Self::Integers { tag, values },
             Column::Texts { dictionary, indexes } => (dictionary, indexes),

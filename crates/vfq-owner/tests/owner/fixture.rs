@@ -1,10 +1,16 @@
-//! The committed data directory of an owner of release 0.1.0.
+//! The committed data directories of an owner: from release 0.1.0, and with row commitments.
 
-use vfq_core::encoding::decode;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_files::fixtures::get_fixture_path;
+use vfq_core::rows::RowBatch;
+use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
 use vfq_owner::{LoadId, audit_owner};
+use vfq_verify::authenticate_write;
 
 use crate::harness::*;
 use crate::oversight::list_queries;
@@ -17,12 +23,8 @@ const LOAD_LABEL: &str = "second load";
 async fn owner_resumes_from_the_fixture() {
     let (network, batches) =
         (Network::with_format_version(FormatVersion::V1), generate_batches::<3>());
-    copy_directory(&get_fixture_path("owner"), &network.config.data_directory);
-    let updates: [RootUpdate; 3] =
-        decode(&std::fs::read(get_fixture_path(ROOTS_FILE_NAME)).unwrap()).unwrap();
-    for write in updates.clone().map(|update| Write::UpdateRoot(update.into())) {
-        network.coordinators.update_registry(|registry| registry.submit(&write)).unwrap();
-    }
+    let updates =
+        restore_directory(&network, &get_fixture_path("owner"), &get_fixture_path(ROOTS_FILE_NAME));
     let [query] = &list_queries(&network)[..] else { panic!("expected one logged query") };
     assert_eq!((query.version, query.refusal), (2, None));
     assert_eq!(query.view.as_ref().unwrap().definition, network.get_view(SEX_VIEW).definition);
@@ -39,4 +41,48 @@ async fn owner_resumes_from_the_fixture() {
     network.submit_action(Action::Upgrade(FormatVersion::V2));
     wait_until(|| network.get_root().row_commitment.is_some()).await;
     network.assert_proved_rows(&network.get_root(), &batches).await;
+}
+
+#[tokio::test]
+async fn owner_proves_from_the_segment_fixture() {
+    let [directory, roots_file] = ["owner-v2", "owner-v2-roots.bin"].map(get_fixture_path);
+    let batches = [RowBatch { row_count: 20_000, ..RowBatch::default() }, generate_batch(100)];
+    if should_regenerate_fixtures() {
+        let network = Network::start();
+        let owner = network.start_owner().await;
+        let publications = [
+            owner.wait_until_ready().await,
+            load_batch(&owner, &batches[0]).await,
+            load_batch(&owner, &batches[1]).await,
+        ];
+        owner.shutdown().await;
+        fs::write(
+            &roots_file,
+            encode(&publications.map(|publication| publication.unwrap().update)),
+        )
+        .unwrap();
+        copy_directory(&network.config.data_directory, &directory);
+    }
+    let network = Network::start();
+    let updates = restore_directory(&network, &directory, &roots_file);
+    // Without the journal, only the history holds the older version.
+    fs::remove_file(network.get_path("versions")).unwrap();
+    let get_inode = || network.get_path("segment-0-20000").metadata().unwrap().ino();
+    let (inode, _owner) = (get_inode(), network.start_loaded_owner(&[]).await);
+    network.assert_proved_rows(&updates[1].root.body, &batches[..1]).await;
+    network.assert_proved_rows(&network.get_root(), &batches).await;
+    assert_eq!(get_inode(), inode, "the segment was sealed again");
+}
+
+/// Gives the owner a copy of `directory`, and logs and returns the updates in `roots_file`.
+fn restore_directory(network: &Network, directory: &Path, roots_file: &Path) -> [RootUpdate; 3] {
+    copy_directory(directory, &network.config.data_directory);
+    let updates: [RootUpdate; 3] = decode(&fs::read(roots_file).unwrap()).unwrap();
+    for write in updates.clone().map(|update| Write::UpdateRoot(update.into())) {
+        network.coordinators.update_registry(|registry| {
+            authenticate_write(registry.state(), &write).unwrap();
+            registry.submit(&write).unwrap();
+        });
+    }
+    updates
 }

@@ -1,38 +1,20 @@
-//! The committed data directory of a registry with one node.
+//! The committed data directory of a registry with one node, from release 0.1.0. It has a full
+//! tile, a snapshot and later entries.
 
 use std::fs;
 
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::decode;
 use vfq_core::sync::Receipt;
-use vfq_files::fixtures::{copy_directory, get_fixture_path, should_regenerate_fixtures};
+use vfq_files::fixtures::{copy_directory, get_fixture_path};
 
 use crate::harness::{Cluster, submit_write};
 
-/// Enough entries for a full tile, which the archive stores outside the write-ahead log.
-const ROOT_COUNT: u32 = 260;
 const GENESIS_FILE_NAME: &str = "registry-genesis.bin";
 /// The receipt of the first owner's second root, which is the last write.
 const RECEIPT_FILE_NAME: &str = "registry-receipt.bin";
 
-async fn write_fixture() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.publish_roots(ROOT_COUNT).await;
-    // A restart compacts the write-ahead log, which then has both a snapshot and later entries.
-    cluster.nodes[0].power_off().await;
-    cluster.nodes[0].start().await;
-    fs::write(get_fixture_path(RECEIPT_FILE_NAME), encode(&cluster.publish_roots(1).await))
-        .unwrap();
-    let node = &mut cluster.nodes[0];
-    node.stop().await;
-    fs::copy(&node.config.genesis_file, get_fixture_path(GENESIS_FILE_NAME)).unwrap();
-    copy_directory(&node.config.data_directory, &get_fixture_path("registry"));
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn registry_resumes_from_the_fixture() {
-    if should_regenerate_fixtures() {
-        write_fixture().await;
-    }
     let mut cluster = Cluster::start(1).await;
     let node = &mut cluster.nodes[0];
     node.stop().await;

@@ -274,28 +274,14 @@ fn read_manifest(path: &Path) -> anyhow::Result<Manifest> {
 
 #[cfg(test)]
 mod tests {
-    use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+    use vfq_files::fixtures::get_fixture_path;
 
     use super::*;
-    use crate::cluster::{Placement, RemoteHosts};
 
     #[test]
     fn cluster_fixture_holds_its_load_and_processes() {
         let path = get_fixture_path(MANIFEST_FILE);
         let load = LoadSettings { update_rate: 70.0, ..LoadSettings::default() };
-        if should_regenerate_fixtures() {
-            let placement = Placement::Remote(RemoteHosts {
-                registry_hosts: vec!["r0".into()],
-                coordinator_hosts: vec!["c0".into()],
-                owner_hosts: vec!["o0".into(), "o1".into()],
-                first_port: 7000,
-                is_log_public: false,
-            });
-            let (directory, settings) =
-                (tempfile::tempdir().unwrap(), ClusterSettings::for_tests(6));
-            ClusterDirectory::create(directory.path(), settings, load, &placement).unwrap();
-            std::fs::copy(directory.path().join(MANIFEST_FILE), &path).unwrap();
-        }
         let directory = ClusterDirectory::open(path.parent().unwrap()).unwrap();
         assert_eq!((directory.get_load().0, directory.settings().owner_count), (load, 6));
         let process = directory.find_process("owners-1").unwrap();

@@ -1,27 +1,17 @@
 //! The committed saved answer.
 
-use std::fs;
-
 use serde_json::json;
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_files::fixtures::get_fixture_path;
 
 use crate::harness::run_vfq;
-use crate::owner::Clinic;
 
 const SQL: &str = "SELECT sex, COUNT(*), SUM(dispense_amount) FROM records \
     WHERE owner_id = 1 AND service_date < '2026-02-02' GROUP BY sex ORDER BY sex";
 
 #[test]
 fn answer_fixture_verifies() {
-    let [trust, answer, rows] =
-        ["answer-trust.toml", "answer.vfq", "data-files/pyarrow-zstd.parquet"]
-            .map(|name| get_fixture_path(name).display().to_string());
-    if should_regenerate_fixtures() {
-        let clinic = Clinic::start();
-        clinic.run_command(&format!("ingest {rows}")).assert_success();
-        clinic.0.run_query(&["--save", &answer], SQL).assert_success();
-        fs::copy(clinic.0.get_path("trust.toml"), &trust).unwrap();
-    }
+    let [trust, answer] = ["answer-trust.toml", "answer.vfq"]
+        .map(|name| get_fixture_path(name).display().to_string());
     let output = run_vfq(["verify", "--format", "json", "--trust", &trust, &answer]);
     let report = output.assert_success().parse_json();
     assert_eq!(report["sql"], SQL);
