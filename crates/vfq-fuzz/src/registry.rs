@@ -62,17 +62,11 @@ pub fn build_writes() -> Vec<Write> {
         measures: vec![DISPENSE_AMOUNT],
         filter: Predicate::In(DIAGNOSIS_CODE, codes),
     };
-    let standing_view =
-        StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 10 };
+    let standing_view = StandingView { definition, slot: 3, estimated_cell_count: 10 };
     let mut writes = vec![
         root_update,
         Write::EnrollMember(Signed::sign(new_member, network, &steward)),
         Write::EnrollOwner(Signed::sign(new_owner, network, &steward)),
-        Write::sign_request(
-            Action::DeclareView { definition, estimated_cell_count: 10 },
-            catalog,
-            &analyst,
-        ),
         Write::sign_request(Action::Challenge(registry.build_challenge(OWNER)), catalog, &analyst),
         Write::sign_request(Action::DeclareStandingView(standing_view), catalog, &steward),
         Write::sign_request(Action::RetireView(ViewId(1)), catalog, &steward),

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
-use vfq_core::ids::ViewId;
 use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
@@ -31,15 +30,6 @@ pub struct Aggregator<'a> {
     pub cancellation: &'a CancellationToken,
 }
 
-/// The views that a build may omit. The default has none.
-#[derive(Default)]
-pub struct ViewBudget {
-    /// The optional views. One whose cells alone exceed `MAX_PASS_BYTES` is omitted.
-    pub optional_views: BTreeSet<ViewId>,
-    /// The memory for the trees of the optional views. One that does not fit is omitted.
-    pub free_bytes: usize,
-}
-
 type TaskResults = Vec<Result<ViewTree, BuildError>>;
 
 impl Aggregator<'_> {
@@ -48,31 +38,25 @@ impl Aggregator<'_> {
     pub fn build_trees(
         &self,
         views: impl IntoIterator<Item = (Arc<View>, u64)>,
-        budget: ViewBudget,
     ) -> Result<Vec<ViewTree>, OwnerError> {
-        let tasks = views.into_iter().map(|(view, row_count)| BuildTask {
-            is_optional: budget.optional_views.contains(&view.id),
-            ..BuildTask::new(ViewTree::empty(view), 0..row_count)
-        });
-        self.run_tasks(tasks.collect(), budget.free_bytes)
+        let tasks = views
+            .into_iter()
+            .map(|(view, row_count)| BuildTask::new(ViewTree::empty(view), 0..row_count));
+        self.run_tasks(tasks.collect())
     }
 
-    /// Returns the trees of `tasks`, none of which is optional.
+    /// Returns the trees of `tasks`.
     pub fn extend_trees(
         &self,
         tasks: impl Iterator<Item = BuildTask>,
     ) -> Result<ViewMap, OwnerError> {
         let (complete_tasks, tasks): (Vec<_>, _) = tasks.partition(|task| task.rows.is_empty());
         let complete_trees = complete_tasks.into_iter().map(|task| task.base);
-        Ok(complete_trees.chain(self.run_tasks(tasks, 0)?).collect())
+        Ok(complete_trees.chain(self.run_tasks(tasks)?).collect())
     }
 
-    /// Returns the trees of the required `tasks`, and of the optional ones that fit `free_bytes`.
-    fn run_tasks(
-        &self,
-        tasks: Vec<BuildTask>,
-        mut free_bytes: usize,
-    ) -> Result<Vec<ViewTree>, OwnerError> {
+    /// Returns the trees of `tasks`, in order.
+    fn run_tasks(&self, tasks: Vec<BuildTask>) -> Result<Vec<ViewTree>, OwnerError> {
         let mut pending_tasks: BTreeMap<_, _> = tasks.into_iter().enumerate().collect();
         let mut trees = BTreeMap::new();
         while !pending_tasks.is_empty() {
@@ -81,12 +65,7 @@ impl Aggregator<'_> {
                 std::mem::take(&mut pending_tasks).into_iter().zip(results)
             {
                 match result {
-                    Ok(tree) if !task.is_optional => _ = trees.insert(index, tree),
-                    Ok(tree) if tree.size_bytes() <= free_bytes => {
-                        free_bytes -= tree.size_bytes();
-                        trees.insert(index, tree);
-                    }
-                    Ok(_) | Err(BuildError::TooLarge) => {}
+                    Ok(tree) => _ = trees.insert(index, tree),
                     Err(BuildError::Deferred) => _ = pending_tasks.insert(index, task),
                 }
             }

@@ -19,7 +19,7 @@ use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
 use vfq_row_proof::{Layout, seal_segment};
 
-use crate::aggregation::{Aggregator, ViewBudget};
+use crate::aggregation::Aggregator;
 use crate::config::{Availability, OwnerConfig};
 use crate::coordinator_list::read_known_endpoints;
 use crate::coordinators::Coordinators;
@@ -152,7 +152,7 @@ impl AuditReport {
             .unzip();
         // The committed trees are freed before the expected ones are built.
         drop(version);
-        let expected_trees = aggregator.build_trees(views, ViewBudget::default())?;
+        let expected_trees = aggregator.build_trees(views)?;
         self.view_count = expected_trees.len();
         let pairs = expected_trees.into_par_iter().zip_eq(committed_hashes).with_max_len(1);
         let mismatches =

@@ -12,7 +12,6 @@ use vfq_core::state::{OwnerState, ViewKind, ViewRecord};
 use vfq_core::view::View;
 use vfq_tree::{ViewMap, ViewTree};
 
-use crate::aggregation::ViewBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::version::Version;
@@ -30,7 +29,7 @@ pub struct Backfill {
     pub trees: Vec<ViewTree>,
     /// The number of rows that they cover.
     pub row_count: u64,
-    /// The views that exceed the disclosure limit or the memory budget.
+    /// The views that exceed the disclosure limit.
     pub declined_views: BTreeSet<ViewId>,
     /// The `view_count` of a root with these trees.
     pub view_count: u32,
@@ -47,36 +46,23 @@ impl Backfill {
     }
 
     /// Builds, in one pass over `row_count` rows, every view that `state` requires and `existing`
-    /// lacks. A view that the owner has declined is not tried again.
+    /// lacks.
     pub fn build(
         context: &Context,
         state: &OwnerState,
         existing: &ViewMap,
         row_count: u64,
     ) -> Result<Self, OwnerError> {
-        let mut declined_views = list_declined_views(context, state);
-        let mut free_bytes = context.config.limits.on_demand_view_bytes;
-        let (mut standing_views, mut on_demand_views) = (Vec::new(), Vec::new());
-        for ViewRecord { view, kind, .. } in state.catalog().views() {
-            match (existing.get(view.id), kind) {
-                _ if declined_views.contains(&view.id) || !holds_attributes(state, view) => {}
-                (Some(_), ViewKind::Standing) => {}
-                (Some(tree), ViewKind::OnDemand) => {
-                    free_bytes = free_bytes.saturating_sub(tree.size_bytes())
-                }
-                (None, ViewKind::Standing) => standing_views.push((view.clone(), row_count)),
-                (None, ViewKind::OnDemand) => on_demand_views.push((view.clone(), row_count)),
-            }
-        }
-        let optional_views: BTreeSet<_> = on_demand_views.iter().map(|(view, _)| view.id).collect();
-        declined_views.extend(&optional_views);
+        let declined_views = list_declined_views(context, state);
+        let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
+            existing.get(view.id).is_none()
+                && !declined_views.contains(&view.id)
+                && holds_attributes(state, view)
+        });
         let rows = context.access_rows(|store| store.select_rows(0..row_count));
-        let views = standing_views.into_iter().chain(on_demand_views);
-        let budget = ViewBudget { optional_views, free_bytes };
-        let trees = context.create_aggregator(&rows).build_trees(views, budget)?;
-        for tree in &trees {
-            declined_views.remove(&tree.view().id);
-        }
+        let trees = context
+            .create_aggregator(&rows)
+            .build_trees(views.map(|view| (view.clone(), row_count)))?;
         Ok(Self {
             trees,
             row_count,
@@ -102,23 +88,19 @@ pub async fn run_backfill(
     context.run_job(Queue::Background, build).await
 }
 
-/// Returns the views of the catalog that exceed the disclosure limit or were declined before.
+/// Returns the views that exceed the disclosure limit, and before an upgrade the on-demand ones.
 pub fn list_declined_views(context: &Context, state: &OwnerState) -> BTreeSet<ViewId> {
-    let previously_declined = context.handler.served.read().declined_views.clone();
-    let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
-        previously_declined.contains(&view.id)
-            || !context
-                .config
-                .disclosure
-                .allows_view(&view.definition, state.catalog().attributes())
+    let (policy, schema) = (&context.config.disclosure, state.catalog().attributes());
+    let records = state.catalog().views().iter().filter(|ViewRecord { view, kind, .. }| {
+        *kind == ViewKind::OnDemand || !policy.allows_view(&view.definition, schema)
     });
-    views.map(|view| view.id).collect()
+    records.map(|record| record.view.id).collect()
 }
 
 /// Returns the time since the declaration of the oldest view that the owner has yet to add, drop or
 /// decline in a new root.
 ///
-/// Neither an expired view nor a view of another owner's attribute needs a root.
+/// Neither a retired view nor a view of another owner's attribute needs a root.
 pub fn find_pending_age(
     context: &Context,
     state: &OwnerState,

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use vfq_core::state::Catalog;
 use vfq_tree::{BuildTask, ViewMap, ViewTree};
 
-use crate::aggregation::{Aggregator, ViewBudget};
+use crate::aggregation::Aggregator;
 use crate::error::OwnerError;
 use crate::storage::journal::VersionRecord;
 use crate::storage::snapshot::{list_snapshots, read_snapshot};
@@ -173,8 +173,7 @@ impl Replay {
             }
             end_indexes.extend(removed_views.iter().map(|&id| (id, index)));
         }
-        let built_trees =
-            aggregator.build_trees(views, ViewBudget::default())?.into_iter().zip(index_ranges);
+        let built_trees = aggregator.build_trees(views)?.into_iter().zip(index_ranges);
         let mut trees = Vec::from_iter(built_trees.map(|(tree, (row_count, indexes))| BaseTree {
             tree,
             row_count,

@@ -39,7 +39,7 @@ pub struct Status {
     pub view_count: usize,
     /// The memory of those views.
     pub view_bytes: usize,
-    /// The views that exceed the disclosure limit or the memory budget.
+    /// The views that exceed the disclosure limit.
     pub declined_views: Vec<ViewId>,
     /// The number of versions that the owner can answer at.
     pub retained_version_count: usize,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
 use vfq_core::entry::Action;
-use vfq_core::ids::ViewId;
+use vfq_core::ids::OwnerId;
 use vfq_core::testing::{ORIGIN, derive_key};
 use vfq_files::write_toml;
 use vfq_verify::{ForkEvidence, Trust};
@@ -170,7 +170,8 @@ async fn detects_a_fork_between_concurrent_users_of_a_session_file() {
 async fn detects_a_fork_in_a_receipt() {
     let network = MockNetwork::start();
     let session = fork_around(&network, network.connect()).await;
-    let result = session.submit_action(Action::RenewView(ViewId(0))).await;
+    let challenge = network.lock().registry.build_challenge(OwnerId(0));
+    let result = session.submit_action(Action::Challenge(challenge)).await;
     assert!(matches!(result, Err(QueryError::Fork { .. })));
 }
 

@@ -99,16 +99,16 @@ pub struct Request {
 /// What an analyst or the steward can request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action {
-    /// Creates an on-demand view, or renews the view that has this definition.
+    /// Format version 1 only: creates an on-demand view, or renews the one with this definition.
     DeclareView {
         /// The definition.
         definition: ViewDefinition,
         /// The expected number of cells at one owner.
         estimated_cell_count: u64,
     },
-    /// Postpones the expiry and eviction of an on-demand view.
+    /// Format version 1 only: postpones the expiry and eviction of an on-demand view.
     RenewView(ViewId),
-    /// States the result of cross-checking an answer from an on-demand view. Nobody verifies it.
+    /// Format version 1 only: states the result of cross-checking an on-demand view.
     ReportCrossCheck {
         /// The view.
         view: ViewId,

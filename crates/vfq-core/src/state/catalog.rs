@@ -18,9 +18,6 @@ use crate::predicate::Predicate;
 use crate::schema::Attribute;
 use crate::view::{View, ViewDefinition};
 
-/// A client renews a view that it uses once this fraction of the view's lifetime has passed.
-const RENEWAL_DIVISOR: u64 = 30;
-
 /// The settings, attributes, views and coordinators of a network. Clones share their content.
 #[derive(Debug, Clone)]
 pub struct Catalog {
@@ -57,7 +54,7 @@ pub struct StandingView {
 pub enum ViewKind {
     /// The steward or an announcement declared it. It stays until the steward retires it.
     Standing,
-    /// An analyst declared it for a query. It expires when unused.
+    /// Format version 1 only: an analyst declared it for a query. It expires when unused.
     OnDemand,
 }
 
@@ -217,16 +214,6 @@ impl Catalog {
     /// Returns the view with `definition`. There is at most one.
     pub fn find_view(&self, definition: &ViewDefinition) -> Option<&ViewRecord> {
         self.views.iter().find(|record| record.view.definition == *definition)
-    }
-
-    /// Returns whether a client that uses the view `id` should renew it. A view that has failed a
-    /// cross-check is left to expire, because every answer from it pays for another check.
-    pub fn needs_renewal(&self, id: ViewId) -> bool {
-        self.get_view(id).is_some_and(|record| {
-            record.kind == ViewKind::OnDemand
-                && record.cross_check_status != CrossCheckStatus::Failed
-                && self.get_idle_ms(record) >= self.limits().view_lifetime_ms / RENEWAL_DIVISOR
-        })
     }
 
     /// Returns the time since the latest renewal of `record`.

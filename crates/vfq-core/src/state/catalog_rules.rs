@@ -77,11 +77,6 @@ impl Catalog {
     }
 
     pub(super) fn retire_attributes(&mut self, ids: &[AttributeId]) -> Result<(), Rejection> {
-        if self.format_version() == FormatVersion::V1 {
-            return Err(Rejection::Malformed(
-                "retiring an attribute needs format version 2".into(),
-            ));
-        }
         let ids = BTreeSet::from_iter(ids.iter().copied());
         for id in &ids {
             match self.attributes().get(id.index()).filter(|attribute| !attribute.is_retired()) {

@@ -123,8 +123,14 @@ impl RegistryState {
 
 fn get_required_version(action: &Action) -> Option<FormatVersion> {
     match action {
-        Action::ChallengeV1 { .. } | Action::ReportFraudV1 { .. } => Some(FormatVersion::V1),
-        Action::Challenge(_) | Action::ReportFraud { .. } => Some(FormatVersion::V2),
+        Action::DeclareView { .. }
+        | Action::RenewView(_)
+        | Action::ReportCrossCheck { .. }
+        | Action::ChallengeV1 { .. }
+        | Action::ReportFraudV1 { .. } => Some(FormatVersion::V1),
+        Action::Challenge(_) | Action::ReportFraud { .. } | Action::RetireAttributes(_) => {
+            Some(FormatVersion::V2)
+        }
         _ => None,
     }
 }

@@ -28,7 +28,8 @@ pub struct ResourceLimits {
     pub upload_bytes_per_second: Option<u64>,
     /// The scans that the owner answers for one analyst in a minute. A statement is usually one.
     pub analyst_scans_per_minute: Option<u32>,
-    /// The memory for on-demand views. The owner declines a new one that does not fit.
+    /// Ignored. The configurations of release 0.1.0 have this key.
+    #[serde(skip_serializing)]
     pub on_demand_view_bytes: usize,
     /// The memory for superseded versions. The owner publishes less often to stay within it.
     pub superseded_version_bytes: usize,
@@ -72,7 +73,7 @@ impl Default for ResourceLimits {
             disk_bytes: None,
             upload_bytes_per_second: None,
             analyst_scans_per_minute: None,
-            on_demand_view_bytes: 256 << 20,
+            on_demand_view_bytes: 0,
             superseded_version_bytes: 384 << 20,
             query_log_bytes: 1 << 30,
         }

@@ -104,7 +104,7 @@ async fn appends_continue_during_a_build_and_replay_after_it() {
 }
 
 #[tokio::test]
-async fn expired_view_leaves_with_the_next_append() {
+async fn retired_view_leaves_with_the_next_append() {
     let (network, batches) = (Network::start(), generate_batches::<2>());
     let owner = network.start_loaded_owner(&batches[..1]).await;
     let view = network.declare_view(define_view(&[AGE]));
@@ -142,24 +142,6 @@ async fn restart_replays_more_appends_than_one_pass_holds_while_views_change() {
     let _owner = network.start_loaded_owner(&[]).await;
     assert_eq!(network.get_root(), logged_root);
     network.assert_committed_rows(&batches).await;
-}
-
-#[tokio::test]
-async fn declines_on_demand_view_beyond_the_budget() {
-    let (mut network, batches) = (Network::start(), [generate_batch(20_000)]);
-    network.config.limits.on_demand_view_bytes = 20_000;
-    let owner = network.start_loaded_owner(&batches).await;
-    let large_view = network.declare_view(define_view(&[DIAGNOSIS_CODE, AGE]));
-    let small_view = network.declare_view(define_view(&[AGE]));
-    network.wait_for_view(&small_view).await;
-
-    let root = network.get_root();
-    network.assert_view_rows(&small_view, &root, &batches).await;
-    assert_eq!(
-        network.request_cells(&large_view, root.version).await,
-        Err(MissingReason::Declined)
-    );
-    assert_eq!(owner.get_status().declined_views, [large_view.id]);
 }
 
 #[tokio::test]

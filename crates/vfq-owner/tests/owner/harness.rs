@@ -146,10 +146,11 @@ impl Network {
     }
 
     pub fn declare_view(&self, definition: ViewDefinition) -> Arc<View> {
-        self.submit_action(Action::DeclareView {
+        self.submit_action(Action::DeclareStandingView(StandingView {
             definition: definition.clone(),
+            slot: 3,
             estimated_cell_count: 100,
-        });
+        }));
         self.get_catalog().find_view(&definition).unwrap().view.clone()
     }
 

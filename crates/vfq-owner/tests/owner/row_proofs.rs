@@ -13,7 +13,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
 use vfq_core::rows::RowBatch;
-use vfq_core::state::{OwnerStatus, StandingView};
+use vfq_core::state::OwnerStatus;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_net::proofs::MissingReason;
@@ -194,10 +194,9 @@ async fn applies_disclosure_limits_except_to_what_a_view_discloses_and_logs_requ
 
     let dimensions =
         vec![Dimension::new(SEX, Level::Exact), Dimension::new(AGE, Level::Bucket(10))];
-    let definition = ViewDefinition { dimensions, ..define_view(&[]) };
-    let view = StandingView { definition: definition.clone(), slot: 3, estimated_cell_count: 100 };
-    network.submit_action(Action::DeclareStandingView(view));
-    network.wait_for_view(&network.get_catalog().find_view(&definition).unwrap().view).await;
+    network
+        .wait_for_view(&network.declare_view(ViewDefinition { dimensions, ..define_view(&[]) }))
+        .await;
     network.assert_proved_scan(&root, oldest_age, &batches).await;
     let result =
         network.request_row_proof(ANALYST, root.version, &[build_scan(AGE, Predicate::TRUE)]).await;

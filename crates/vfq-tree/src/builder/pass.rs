@@ -30,8 +30,6 @@ const MAX_PARTIAL_SEGMENT_ROWS: usize = 3 << 20;
 const MAX_PROJECTED_GROWTH: f64 = 8.0;
 /// A tree is built from unpacked cells. Trees whose cells take more than this are built one by one.
 const MAX_PARALLEL_CELL_BYTES: usize = 48 << 20;
-/// The memory of one key in a dimension's dictionary, which also holds the keys of other views' rows.
-const KEY_BYTES: usize = 48;
 /// After this many views have not fit, the others are deferred without being tried.
 const MAX_RESERVATION_FAILURES: usize = 8;
 /// Below this product of rows and views, waking other threads costs more than it saves.
@@ -49,8 +47,6 @@ pub struct BuildTask {
     /// Ascending row indexes within `rows`, at each of which one append ends and the next begins.
     /// The tree equals that of one task for each append, and takes a fraction of the time.
     pub append_boundaries: Vec<u64>,
-    /// Whether the task may fail with [`BuildError::TooLarge`].
-    pub is_optional: bool,
 }
 
 /// The reason that a pass has no tree for a task.
@@ -59,9 +55,6 @@ pub enum BuildError {
     /// The task needs another pass. No pass defers all of its tasks.
     #[error("the view does not fit in memory together with the others of its pass")]
     Deferred,
-    /// The task is optional, and exceeds the memory limit by itself.
-    #[error("the cells of the view exceed the memory limit")]
-    TooLarge,
 }
 
 /// Runs [`BuildTask`]s on the current Rayon pool. The trees do not depend on which tasks share a
@@ -101,15 +94,15 @@ struct Reservations {
 }
 
 impl BuildTask {
-    /// Creates a task that is not optional.
+    /// Creates a task with one append.
     pub fn new(base: ViewTree, rows: Range<u64>) -> Self {
-        Self { base, rows, append_boundaries: Vec::new(), is_optional: false }
+        Self { base, rows, append_boundaries: Vec::new() }
     }
 }
 
 impl BuildPass {
-    /// Starts a pass that holds about `max_bytes` at most of each of encoded rows, cells and
-    /// optional trees. Earlier `tasks` take precedence.
+    /// Starts a pass that holds about `max_bytes` at most of encoded rows, and as much of cells.
+    /// Earlier `tasks` take precedence.
     pub fn new(tasks: Vec<BuildTask>, max_bytes: usize) -> Self {
         let views: Vec<&View> = tasks.iter().map(|task| &**task.base.view()).collect();
         let (segment, filters) = Segment::new(&views);
@@ -161,10 +154,8 @@ impl BuildPass {
         for TaskState { task, .. } in &mut self.tasks {
             task.append_boundaries.push(task.rows.end);
         }
-        self.advance_tasks(u64::MAX, |TaskState { task, .. }, _| {
-            // The caller keeps every required tree, so deferring one would save no memory.
-            Ok(if task.is_optional { task.base.size_bytes() } else { 0 })
-        });
+        // The caller keeps every tree, so deferring one now would save no memory.
+        self.advance_tasks(u64::MAX, |_, _| 0);
         self.tasks.into_iter().map(|state| state.error.map_or(Ok(state.task.base), Err)).collect()
     }
 
@@ -205,18 +196,12 @@ impl BuildPass {
 
     /// Moves the segment into the runs, and defers the tasks that are not expected to fit.
     fn end_segment(&mut self) {
-        let (max_bytes, next_row) = (self.max_bytes, self.input.next_row);
+        let next_row = self.input.next_row;
         self.advance_tasks(next_row, |TaskState { task, run, .. }, added| {
             if let Some(added) = added {
                 *run = Some(PackedRun::merge(run.take(), &added));
             }
-            match run {
-                None => Ok(0),
-                Some(run) if task.is_optional && run.unpacked_size_bytes() > max_bytes => {
-                    Err(BuildError::TooLarge)
-                }
-                Some(run) => Ok(project_size_bytes(run, &task.rows, next_row)),
-            }
+            run.as_ref().map_or(0, |run| project_size_bytes(run, &task.rows, next_row))
         });
         let active_tasks = self.tasks.iter().filter(|state| state.error.is_none());
         let views: Vec<&View> = active_tasks.map(|state| &**state.task.base.view()).collect();
@@ -230,7 +215,7 @@ impl BuildPass {
     fn advance_tasks(
         &mut self,
         end_row: u64,
-        process: impl Fn(&mut TaskState, Option<CellRun>) -> Result<usize, BuildError> + Sync,
+        process: impl Fn(&mut TaskState, Option<CellRun>) -> usize + Sync,
     ) {
         self.input.segment.complete();
         let (input, task_count) = (&self.input, self.tasks.len());
@@ -243,14 +228,9 @@ impl BuildPass {
         let advance_task = |state: &mut TaskState| {
             let admission = memory.lock().reserve(0);
             let result = admission.and_then(|()| {
-                let key_count: usize =
-                    input.segment.list_key_counts(&state.task.base.view().definition).sum();
-                if state.task.is_optional && key_count * KEY_BYTES > self.max_bytes {
-                    return Err(BuildError::TooLarge);
-                }
                 state.apply_appends(input, end_row, &large_build_lock);
                 let added = input.group_rows(state, state.task.rows.clone());
-                let size_bytes = process(state, added)?;
+                let size_bytes = process(state, added);
                 memory.lock().reserve(size_bytes)
             });
             if let Err(error) = result {

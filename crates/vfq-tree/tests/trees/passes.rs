@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
-use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
+use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::rows::{Column, RowBatch};
@@ -152,36 +152,10 @@ fn combined_appends_split_a_leaf_at_the_append_that_overflows_it() {
 }
 
 #[test]
-fn only_an_optional_view_can_be_too_large() {
-    let rows = Generator::new(3).generate_rows(3_000);
-    for (attribute, is_optional, expected) in [
-        (DISPENSE_AMOUNT, true, Some(BuildError::TooLarge)),
-        (DISPENSE_AMOUNT, false, None),
-        (SEX, true, None),
-    ] {
-        let base = ViewTree::empty(build_view(&[(attribute, Level::Exact)], &[], Predicate::TRUE));
-        let task = BuildTask { is_optional, ..BuildTask::new(base, 0..3_000) };
-        assert_eq!(run_pass(vec![task], &rows, 1_000).remove(0).err(), expected);
-    }
-}
-
-#[test]
 fn attribute_can_have_more_values_than_a_segment_numbers() {
     let amounts = Column::Integers((0..600_000).map(|index| index * 7_919 % 1_000_003).collect());
     let rows = RowBatch { row_count: 600_000, columns: [(DISPENSE_AMOUNT, amounts)].into() };
     let filter = Predicate::In(DISPENSE_AMOUNT, ValueSet::range(1_234.into(), Some(98_765.into())));
     let view = build_view(&[(DISPENSE_AMOUNT, Level::Bucket(500))], &[DISPENSE_AMOUNT], filter);
     assert_cells(ViewTree::empty(view).append_rows(&rows), rows);
-}
-
-#[test]
-fn keys_of_rows_that_only_another_view_selects_count_toward_the_limit() {
-    let tasks =
-        [(SEX, Predicate::TRUE), (DISPENSE_AMOUNT, Predicate::FALSE)].map(|(attribute, filter)| {
-            let base = ViewTree::empty(build_view(&[(attribute, Level::Exact)], &[], filter));
-            BuildTask { is_optional: true, ..BuildTask::new(base, 0..3_000) }
-        });
-    let results = run_pass(tasks.into(), &Generator::new(3).generate_rows(3_000), 1_000);
-    let errors: Vec<_> = results.into_iter().map(Result::err).collect();
-    assert_eq!(errors, [None, Some(BuildError::TooLarge)]);
 }

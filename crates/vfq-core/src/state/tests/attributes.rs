@@ -71,7 +71,7 @@ fn upgrade_lifts_the_attribute_limit_and_later_announcements_add_no_views() {
     assert_rejected!(
         registry,
         sign_retirement(&registry, "steward", &[first_id]),
-        Rejection::Malformed(_)
+        Rejection::OutOfSequence { .. }
     );
     registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V2))).unwrap();
     let view_count = registry.state().catalog().view_count();

@@ -42,8 +42,8 @@ macro_rules! assert_rejected {
 use assert_rejected;
 
 impl TestRegistry {
-    fn with_limits(limits: Limits) -> Self {
-        Self::from_genesis(Genesis { limits, ..build_genesis(2) })
+    fn with_limits(format_version: FormatVersion, limits: Limits) -> Self {
+        Self::from_genesis(Genesis { format_version, limits, ..build_genesis(2) })
     }
 
     fn get_record(&self) -> &OwnerRecord {

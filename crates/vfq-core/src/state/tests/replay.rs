@@ -48,18 +48,26 @@ fn assert_same_state(actual: &RegistryState, expected: &RegistryState) {
 fn replay_deltas_and_snapshots_all_reproduce_state() {
     for seed in 0..4 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut registry = TestRegistry::with_limits(Limits {
-            max_on_demand_views: 4,
-            view_lifetime_ms: 20_000,
-            min_view_lifetime_ms: 1_000,
-            challenge_timeout_ms: 500,
-            ..Limits::default()
-        });
+        let mut registry = TestRegistry::with_limits(
+            FormatVersion::V1,
+            Limits {
+                max_on_demand_views: 4,
+                view_lifetime_ms: 20_000,
+                min_view_lifetime_ms: 1_000,
+                challenge_timeout_ms: 500,
+                ..Limits::default()
+            },
+        );
         let mut history =
             vec![RegistryState::apply_delta(None, &registry.state().delta_since(0)).unwrap()];
         let mut owner_state = None;
-        for _ in 0..300 {
+        for step in 0..450 {
             let previous_size = registry.state().tree_size() * u64::from(owner_state.is_some());
+            if step == 300 {
+                registry
+                    .submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V2)))
+                    .unwrap();
+            }
             run_random_step(&mut registry, &mut rng);
             let expected = registry.state();
             assert_eq!(expected.tree_size(), registry.log().size());
@@ -89,7 +97,7 @@ fn replay_deltas_and_snapshots_all_reproduce_state() {
 
 #[test]
 fn long_definition_spans_leaves() {
-    let mut registry = TestRegistry::new(0);
+    let mut registry = TestRegistry::with_format_version(0, FormatVersion::V1);
     let mut follower = registry.state().clone();
     let declare_literals = |literal_count| {
         let codes =

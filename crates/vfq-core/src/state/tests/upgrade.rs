@@ -23,8 +23,10 @@ fn upgrade_by_the_steward_removes_on_demand_views_and_reaches_synced_states() {
     );
     let known = registry.state().clone();
     registry.submit_with_retry(registry.sign_action("steward", UPGRADE));
-    let repeated = registry.sign_action("steward", UPGRADE);
-    assert_rejected!(registry, repeated, Rejection::OutOfSequence { .. });
+    for action in [UPGRADE, build_declaration(1), Action::RenewView(ViewId(0))] {
+        let write = registry.sign_action("steward", action);
+        assert_rejected!(registry, write, Rejection::OutOfSequence { .. });
+    }
 
     let delta = decode(&encode(&registry.state().delta_since(known.tree_size()))).unwrap();
     let synced = RegistryState::apply_delta(Some(&known), &delta).unwrap();

@@ -15,7 +15,7 @@ fn list_on_demand_ids(registry: &TestRegistry) -> Vec<ViewId> {
 
 #[test]
 fn quota_counts_each_analysts_new_views_for_one_minute() {
-    let mut registry = TestRegistry::new(0);
+    let mut registry = TestRegistry::with_format_version(0, FormatVersion::V1);
     let limit = i64::from(Limits::default().new_views_per_minute);
     let ids: Vec<_> = (0..limit).map(|variant| declare_view(&mut registry, variant)).collect();
     assert!(ids.len() >= 10);
@@ -39,7 +39,7 @@ fn quota_counts_each_analysts_new_views_for_one_minute() {
 
 #[test]
 fn replayed_request_never_takes_effect_twice() {
-    let mut registry = TestRegistry::new(0);
+    let mut registry = TestRegistry::with_format_version(0, FormatVersion::V1);
     let declaration = registry.sign_action("analyst", build_declaration(1));
     let index = registry.submit_with_retry(declaration.clone());
     let id = list_on_demand_ids(&registry)[0];
@@ -55,7 +55,7 @@ fn replayed_request_never_takes_effect_twice() {
 
 #[test]
 fn rejects_invalid_or_unauthorized_view_requests() {
-    let mut registry = TestRegistry::new(1);
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
     let declare_grouping = |attributes: [AttributeId; 2]| {
         let dimensions = attributes.map(|attribute| Dimension::new(attribute, Level::Exact)).into();
         Action::DeclareView {
@@ -98,7 +98,7 @@ fn evicts_least_recently_renewed_view_at_count_or_cell_limit() {
         Limits { max_on_demand_views: 3, ..defaults },
         Limits { max_on_demand_cells: 39, ..defaults },
     ] {
-        let mut registry = TestRegistry::with_limits(limits);
+        let mut registry = TestRegistry::with_limits(FormatVersion::V1, limits);
         let ids = [0, 1, 2].map(|variant| declare_view(&mut registry, variant));
         assert_rejected!(
             registry,
@@ -114,17 +114,17 @@ fn evicts_least_recently_renewed_view_at_count_or_cell_limit() {
 
 #[test]
 fn only_unused_on_demand_views_expire() {
-    let mut registry =
-        TestRegistry::with_limits(Limits { view_lifetime_ms: 60_000, ..Limits::default() });
+    let mut registry = TestRegistry::with_limits(
+        FormatVersion::V1,
+        Limits { view_lifetime_ms: 60_000, ..Limits::default() },
+    );
     let [_, renewed, promoted] = [0, 1, 2].map(|variant| declare_view(&mut registry, variant));
     let view = registry.state().catalog().get_view(promoted).unwrap().view.clone();
     let standing =
         StandingView { definition: build_definition(2), slot: 0, estimated_cell_count: 1 };
     let changed_at = registry
         .submit_with_retry(registry.sign_action("steward", Action::DeclareStandingView(standing)));
-    assert!(!registry.state().catalog().needs_renewal(renewed));
     registry.advance_clock(40_000);
-    assert!(registry.state().catalog().needs_renewal(renewed));
     registry.submit(&registry.sign_action("analyst", Action::RenewView(renewed))).unwrap();
     assert_eq!(registry.state().catalog().changed_at(), changed_at);
 
@@ -134,9 +134,9 @@ fn only_unused_on_demand_views_expire() {
 }
 
 #[test]
-fn failed_cross_check_is_final_and_ends_renewals() {
+fn failed_cross_check_is_final() {
     use crate::state::CrossCheckStatus::{Failed, Passed};
-    let mut registry = TestRegistry::new(0);
+    let mut registry = TestRegistry::with_format_version(0, FormatVersion::V1);
     let view = declare_view(&mut registry, 0);
     for (has_passed, expected) in [(true, Passed), (false, Failed), (true, Failed)] {
         registry.advance_clock(REQUEST_LIFETIME_MS);
@@ -144,15 +144,16 @@ fn failed_cross_check_is_final_and_ends_renewals() {
         registry.submit_with_retry(registry.sign_action("analyst", report));
         let catalog = registry.state().catalog();
         assert_eq!(catalog.get_view(view).unwrap().cross_check_status, expected);
-        assert_eq!(catalog.needs_renewal(view), expected == Passed);
     }
 }
 
 #[test]
 fn wall_clock_jumps_neither_expire_nor_preserve_views() {
     const HOUR_MS: u64 = 3_600_000;
-    let mut registry =
-        TestRegistry::with_limits(Limits { view_lifetime_ms: 10_000, ..Limits::default() });
+    let mut registry = TestRegistry::with_limits(
+        FormatVersion::V1,
+        Limits { view_lifetime_ms: 10_000, ..Limits::default() },
+    );
     let id = declare_view(&mut registry, 0);
     registry.timestamp_ms += HOUR_MS;
     registry.seal(Vec::new());
@@ -167,8 +168,10 @@ fn wall_clock_jumps_neither_expire_nor_preserve_views() {
 
 #[test]
 fn state_does_not_grow_with_expired_views_and_requests() {
-    let mut registry =
-        TestRegistry::with_limits(Limits { view_lifetime_ms: 10_000, ..Limits::default() });
+    let mut registry = TestRegistry::with_limits(
+        FormatVersion::V1,
+        Limits { view_lifetime_ms: 10_000, ..Limits::default() },
+    );
     let sizes = [200..400, 400..1_000].map(|variants| {
         for variant in variants {
             declare_view(&mut registry, variant);
