@@ -60,9 +60,19 @@ when 139 CSV variants were converted with DuckDB, pandas, Polars and PyArrow, to
 Its reader fell from 8.9 to 4.2 million rows/s on one thread, measured on different VMs, which is still seven times the
 rate at which an owner stores rows.
 
+Lists of words missed `EOF`, `TRL` and `Net billed`. So footers are now also found by shape: which columns are filled, and which
+have a digit, in every row above. Refusing every last row without a date or a code would be simpler, but refuses small files
+whose last record has one NULL. Tracking JSON's unmapped keys by position refused objects with optional keys, so only the first counts.
+
+Two stray quotes form a valid field, which loaded 1,000 rows as 200. Counting delimiters on a field's later lines alone would
+refuse addresses, so such a line must also have no text where the record has a mapped number, date or code.
+
 ## Variants
 
 Of 328 generated variants of five files (two synthetic, three public exports), 256 gave the expected rows, 16 gave the
 intended other rows, and 54 were rejected with a cause. Two gave other dates, because they rewrite timestamps with another
 offset and the written date is stored; `--time-zone` now converts those. The three exports, converted by DuckDB, pandas
 and Polars into 18 files, were all recognized as the same rows, one of them only with `--time-zone UTC`.
+
+A second run, of 334 variants with a key, footers and zones in place, found no misread. It found that `201410.0` and
+`2.01410E+05` were rejected as dates, which now load.

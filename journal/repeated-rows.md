@@ -4,17 +4,62 @@
 exported with one more day was counted twice, and stored rows cannot be removed. The opposite error is as bad: with few
 mapped columns, different patients have equal rows.
 
+## Declarations instead of guesses
+
+Release 0.1.0 guessed from column names and chance tests; the last section describes how. Of 40 small cases modelled on public
+bug reports, it gave a wrong value for 25. A corrected claim counted twice even with `--id-column`, because the stored hash
+covered the values. Chance "explained" 107 matches, of which 50 were repeats. A weekly refill was dropped because `rx_number`
+looked like a record's identifier.
+
+Now a key, a declared action, the same bytes or an exact prefix decides, and every other match is refused. Evidence from the
+data can only cause a refusal. The price is that files with few mapped columns and shared dates need an option.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Do different unmapped fields prove two records? | Yes: an export date, or `703.0` for `703`, would count a file twice | Equal values are refused, whatever the other columns hold |
+| What does `skip` omit? | All equal rows: a saved `skip` would drop a new claim that equals an old one. Only identical rows: it would no longer settle a changed export date | `skip-equal` and `skip-identical` say which. `skip` is refused where it could mean either |
+| A correction without a key | Loading it, which counts it twice | Refused if exactly one stored row has its date and unmapped fields. Applied to undated rows too, this refused a test's file whose only varying unmapped column was an age |
+| Keys that 0.1.0 hashed with the values | Refusing every late row of an old date | Hash each unmatched key with each stored row of its date, up to 2^30 pairs. A correction that changes the date is not found |
+
+## The index
+
+An append listed every load and read each one of its date range, at about 1 ms a file: 11 s after 10,000.
+
+| Option | Verdict |
+| --- | --- |
+| Read the same loads in batches | Still linear. A key can come back with another date, so every append would read all keys, 400 MB at 50 million rows. Not built |
+| A hash set in the owner | 400 MB of its 1.25 GB. Not built |
+| A Bloom filter for each block | Hundreds of probes give a false positive in nearly every block. Not built |
+| Sorted runs on disk, with 42 bits of a hash and a segment's offset in each entry | Chosen: 0.11 s after 10,000 files, and after one |
+
+The index only selects segments, and the rows themselves are compared, so a false positive costs one read. It is a cache that
+the command maintains while it holds the owner's load lock. Each run records a digest of the loads up to its end, so after a
+restore or a reset it is rebuilt rather than trusted. Runs end at 4 million rows, which bounds a merge.
+
+CPU of the command and its peak memory, after 50 million rows with a key. The figures of 0.1.0 are from another VM and file.
+
+| File | 0.1.0 | With the index | After the change | Change |
+| --- | --- | --- | --- | --- |
+| 14,000 late rows | 27 s, 1.4 GB | 0.5 s, 0.1 GB | | |
+| A growing export | 85 s, 0.4 GB | 163 s, 1.0 GB | 117 s, 1.0 GB | Keep the last batches, instead of reading the file a third time |
+| The whole export, shifted by a row | 132 s, 2.2 GB | 435 s, 3.6 GB | 299 s, 1.8 GB | Interpolation search, and no filter when most stored rows match; not measured apart |
+
+The last case is still slower than it was, mainly because it parses the file four times. Spooling the converted batches
+would avoid that at the cost of disk space, and was not tried.
+
+## The design of release 0.1.0
+
 | Option | Verdict |
 | --- | --- |
 | Drop every row that equals a stored one | Loses records. Not built |
 | Each load stores its 64 least row hashes, which a new file is searched for | An independent check loaded a year and then its March, and got 10,862 rows for 10,000. Removed |
-| Compare the values of all stored rows of the file's dates, and test the matches against chance | Needed 24 scattered rows, or 8 of one date, so fewer counted twice. Kept for files without identifiers |
+| Compare the values of all stored rows of the file's dates, and test the matches against chance | Needed 24 scattered rows, or 8 of one date, so fewer counted twice. Used for files without identifiers |
 | A required key column | Exact, but many exports have none, and the default would stay wrong. Kept as `--id-column` |
 | A keyed hash of the identifier alone | Would also find corrections, but links a patient's records on the owner's disk. Not built |
 | A keyed hash of the whole source row | Needs no names, but misses a record whose export date or status has changed. Half of the choice |
-| 48 bits from the identifiers and values, and 16 from the whole row | Chosen: 8 bytes a row |
+| 48 bits from the identifiers and values, and 16 from the whole row | Chosen then: 8 bytes a row |
 
-## Fingerprints
+### Fingerprints
 
 One comparison runs three times, on the rows that are still unmatched: by whole rows, by identifiers, by values. It
 replaced the samples, the byte prefixes and a graph of which load repeated which.
@@ -29,7 +74,7 @@ restart, so those matches are errors.
 | The hash covers the values, so after an export gained a mapped column, one repeated claim counted twice | The independent check | Hash the new rows in the earlier attributes. Where that is impossible, any equal row is an error |
 | I skipped a contained file at a significance of 5%. That dropped 30 distinct rows in 16 of 11,760 independent pairs, none in the first 3 seeds | 40 seeds | 5% only refuses; chance is estimated from both sides |
 
-## Chance
+### Chance
 
 | Test | Use |
 | --- | --- |
@@ -46,14 +91,7 @@ refused. A repetition of 8 to about 20 rows, which used to be skipped, is now an
 
 What remains cannot be decided: a few scattered repetitions, without identifiers, among rows that are often equal.
 
-## Corrections
+### Corrections
 
 A new export that omits stored rows and has others may have corrected them, and adding a corrected row counts its record
 twice. So that is an error, even with identifiers. A correction that arrives by itself is not noticed.
-
-## Cost
-
-[docs/ingest.md](../docs/ingest.md#throughput) has the figures. A growing export of 50 million rows went from 164 s of CPU and
-0.6 GB to 85 s and 0.4 GB, on another VM and another file, because a digest of its first rows replaces the comparison. One
-whose order has changed now holds both sides in memory, and takes 2.2 GB. Comparing a range of dates at a time would
-bound that, and was not tried.

@@ -1,6 +1,6 @@
 //! Matches the rows of a file with the stored rows of one layout. It states facts, and decides nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -12,7 +12,7 @@ use vfq_core::schema::Attribute;
 
 use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens};
 use super::profile::{Layout, StoredHash};
-use super::stored_rows::{StoredRow, StoredRows, take_first_row};
+use super::stored_rows::{StoredRow, StoredRows, count_lower_hashes, take_first_row};
 use super::{FileLoad, History, LoadError};
 use crate::fingerprint::IDENTIFIER_MASK;
 use crate::row_hash::{hash_rows, list_dates};
@@ -55,6 +55,8 @@ pub struct NewFile {
     pub prefix_row_count: usize,
     /// The dates of the other rows.
     pub dates: FxHashSet<i32>,
+    /// The last batches, each with the index of its first row. A growing export's new rows are there.
+    pub last_batches: VecDeque<(usize, SourceBatch)>,
 }
 
 pub struct Comparison<'a> {
@@ -249,7 +251,7 @@ impl<'a> Comparison<'a> {
         {
             return Ok(());
         }
-        let row_tokens = match self.has_row_tokens() {
+        let mut row_tokens = match self.has_row_tokens() {
             true => Some(self.list_row_tokens(load, is_selected).await?),
             false => None,
         };
@@ -257,13 +259,22 @@ impl<'a> Comparison<'a> {
         let tokens = row_tokens.as_ref().or(date_tokens.as_ref()).unwrap_or(&layout_tokens);
         let ranges = self.list_ranges(load, &index.find_segments(tokens)?).await?;
 
+        // Selecting the rows by their tokens saves memory only if most have none.
+        let stored_row_count = ranges.iter().map(|range| (range.end - range.start) as usize).sum();
+        let keeps_all = row_tokens.take_if(|tokens| 2 * tokens.len() >= stored_row_count).is_some();
         let tokenizer = self.create_tokenizer();
         let can_match = |row: &StoredRow| match &row_tokens {
-            Some(tokens) => tokens.binary_search(&tokenizer.hash_word(row.lookup_hash)).is_ok(),
+            Some(tokens) => {
+                let token = tokenizer.hash_word(row.lookup_hash);
+                tokens.get(count_lower_hashes(tokens, token, |&token| token)) == Some(&token)
+            }
             None => date_tokens.is_none() || file.dates.contains(&row.date),
         };
         let attributes = &layout.attributes | &file.columns.mapped_attributes;
-        let (schema, mut rows) = (load.attributes().to_vec(), Vec::new());
+        let (schema, mut rows) = (
+            load.attributes().to_vec(),
+            Vec::with_capacity(if keeps_all { stored_row_count } else { 0 }),
+        );
         for range in ranges {
             let mut next_row = range.start as u32;
             let scanning = load.scan_rows(range, &attributes, |batch, stored_hashes| {
@@ -297,13 +308,20 @@ impl<'a> Comparison<'a> {
         load: &mut L,
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<Vec<u64>, L::Error> {
-        let (tokenizer, mut tokens, mut row_indexes) = (self.create_tokenizer(), Vec::new(), 0..);
-        let scanning = load.scan_file(|batch| {
+        let last_batches = &self.file.last_batches;
+        let first_row = last_batches.front().map(|&(first_row, _)| first_row);
+        let first_row = first_row.filter(|&first_row| !(0..first_row).any(&is_selected));
+        let (tokenizer, mut tokens) = (self.create_tokenizer(), Vec::new());
+        let mut row_indexes = first_row.unwrap_or(0)..;
+        let add_batch = |batch: &SourceBatch| {
             let rows = self.compute_lookup_hashes(batch).into_iter().zip(&mut row_indexes);
             let rows = rows.filter(|&(_, row_index)| is_selected(row_index));
             tokens.extend(rows.map(|(hash, _)| tokenizer.hash_word(hash)));
-        });
-        scanning.await?;
+        };
+        match first_row {
+            Some(_) => last_batches.iter().map(|(_, batch)| batch).for_each(add_batch),
+            None => _ = load.scan_file(add_batch).await?,
+        }
         tokens.par_sort_unstable();
         tokens.dedup();
         Ok(tokens)

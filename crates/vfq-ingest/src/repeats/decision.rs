@@ -1,6 +1,6 @@
 //! Runs the comparisons of one file, and applies the user's declarations to their matches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use vfq_core::base_schema::SERVICE_DATE;
@@ -13,6 +13,9 @@ use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
 use crate::row_hash::{NULL_DATE, hash_rows, list_dates};
 use crate::{FileColumns, RepeatedRows, SourceBatch};
+
+/// The number of batches at the end of a file that are kept in memory.
+const KEPT_BATCH_COUNT: usize = 4;
 
 /// The rows of a file that are not appended.
 #[derive(Default)]
@@ -52,8 +55,13 @@ pub async fn select_rows<L: FileLoad>(
 ) -> Result<Selection, LoadError<L::Error>> {
     let mut finder = PrefixFinder::new(index, declarations);
     let (mut row_count, mut first_position, mut end_by_date) = (0, None, FxHashMap::default());
+    let mut last_batches = VecDeque::new();
     let scanning = load.scan_file(|batch| {
         finder.add_batch(batch);
+        if last_batches.len() == KEPT_BATCH_COUNT {
+            last_batches.pop_front();
+        }
+        last_batches.push_back((row_count, batch.clone()));
         first_position = first_position.or(batch.positions.first().copied());
         end_by_date.extend(list_dates(&batch.rows, &[SERVICE_DATE].into()).zip(row_count + 1..));
         row_count += batch.rows.row_count;
@@ -63,7 +71,7 @@ pub async fn select_rows<L: FileLoad>(
     let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
     end_by_date.retain(|_, end| *end > prefix_row_count);
     let dates = end_by_date.into_keys().collect();
-    let file = NewFile { columns, key: declarations.key, prefix_row_count, dates };
+    let file = NewFile { columns, key: declarations.key, prefix_row_count, dates, last_batches };
 
     let mut matches = Matches {
         file: &file,

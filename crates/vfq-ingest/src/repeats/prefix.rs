@@ -11,7 +11,7 @@ use super::{Declarations, EarlierLoad, FileLoad, History, LoadError};
 use crate::SourceBatch;
 
 /// The number of prefixes that are looked up together.
-const LOOKUP_BATCH_SIZE: usize = 1 << 22;
+const LOOKUP_BATCH_SIZE: usize = 1 << 21;
 /// An earlier file's bytes are sought in up to two lines for each of its rows, and this many more.
 const MAX_EXTRA_LINE_COUNT: u64 = 64;
 

@@ -5,6 +5,10 @@ use rustc_hash::FxHashMap;
 
 /// Replaces the `row_index` of a row that has been matched.
 const MATCHED: u32 = u32::MAX;
+/// Each step reduces the error of an estimated index to about its square root.
+const INTERPOLATION_STEP_COUNT: usize = 4;
+/// The number of items on each side of an estimated index that are searched first.
+const SEARCH_RADIUS: usize = 16;
 
 /// What a comparison needs of one stored row.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,7 +38,7 @@ impl StoredRows {
 
     /// Returns the index from which [`Self::take_row`] can search for each of `lookup_hashes`.
     pub fn find_start_indexes(&self, lookup_hashes: &[u64]) -> Vec<usize> {
-        let find_start = |&hash: &u64| self.0.partition_point(|row| row.lookup_hash < hash);
+        let find_start = |&hash: &u64| count_lower_hashes(&self.0, hash, |row| row.lookup_hash);
         lookup_hashes.par_iter().with_min_len(1024).map(find_start).collect()
     }
 
@@ -94,6 +98,24 @@ pub fn take_first_row(
 ) -> Option<StoredRow> {
     let rows = rows.par_iter_mut().with_min_len(1024);
     rows.find_first(|row| row.row_index != MATCHED && predicate(row)).map(mark_matched)
+}
+
+/// Returns the number of sorted `items` whose hash is below `hash`. Hashes are uniform, so
+/// interpolation finds it with a few cache misses, where a binary search takes about 20.
+pub fn count_lower_hashes<T>(items: &[T], hash: u64, get_hash: impl Fn(&T) -> u64) -> usize {
+    let Some(last_index) = items.len().checked_sub(1) else { return 0 };
+    let index = (0..INTERPOLATION_STEP_COUNT).fold(0_usize, |index, _| {
+        let difference = i128::from(hash) - i128::from(get_hash(&items[index]));
+        let distance = (difference * items.len() as i128) >> u64::BITS;
+        index.saturating_add_signed(distance as isize).min(last_index)
+    });
+    let is_lower = |item: &T| get_hash(item) < hash;
+    let start = index.saturating_sub(SEARCH_RADIUS);
+    let window = &items[start..items.len().min(index + SEARCH_RADIUS)];
+    match window.partition_point(is_lower) {
+        count if count > 0 && count < window.len() => start + count,
+        _ => items.partition_point(is_lower),
+    }
 }
 
 fn mark_matched(row: &mut StoredRow) -> StoredRow {
