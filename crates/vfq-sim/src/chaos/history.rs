@@ -89,8 +89,11 @@ pub struct QueryRequest {
     pub sql: String,
     /// The coverage threshold.
     pub min_coverage: f64,
-    /// Whether on-demand views are forbidden.
+    /// Whether the query must not use a round.
     pub is_standing_only: bool,
+    /// Whether the default rule for row proofs applies. Otherwise the query asks for none.
+    #[serde(default)]
+    pub has_row_proofs: bool,
 }
 
 /// How a query ended.

@@ -26,8 +26,8 @@ use crate::workload::{QueryClass, StatementGenerator};
 const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
 /// The share of queries that run as `vfq query` processes.
 const COMMAND_LINE_PROBABILITY: f64 = 0.2;
-/// The rate of queries that need a new view. It stays within one analyst's default quota.
-const NEW_VIEWS_PER_SECOND: f64 = 0.1;
+/// The rate of each kind of query with row proofs. In a small network, every owner must give one.
+const PROVED_QUERIES_PER_SECOND: f64 = 0.2;
 /// The first letters of the codes that the session with a proof cache counts, and its delay for each.
 const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
 const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
@@ -47,7 +47,7 @@ pub struct RecorderConfig {
     pub seed: u64,
     /// The number of long-lived sessions.
     pub session_count: NonZeroUsize,
-    /// The mean number of queries per second.
+    /// The mean number of queries per second for tree proofs. As many use a round.
     pub query_rate: f64,
     /// The vfq binary.
     pub executable: PathBuf,
@@ -161,10 +161,10 @@ impl QueryLoad {
                 return queries.join_all().await.into_iter().collect();
             }
             if self.rng.random_bool(COMMAND_LINE_PROBABILITY) {
-                self.spawn_query(&mut queries, self.command_line.clone());
+                self.spawn_queries(&mut queries, self.command_line.clone());
             } else {
                 let index = self.rng.random_range(0..self.analysts.len());
-                self.spawn_query(&mut queries, self.analysts[index].clone());
+                self.spawn_queries(&mut queries, self.analysts[index].clone());
             }
             while let Some(result) = queries.try_join_next() {
                 result??;
@@ -172,17 +172,23 @@ impl QueryLoad {
         }
     }
 
-    fn spawn_query(&mut self, queries: &mut JoinSet<Result<()>>, client: Arc<impl QueryClient>) {
-        let is_standing_only =
-            !self.rng.random_bool((NEW_VIEWS_PER_SECOND / self.query_rate).min(1.0));
-        let class = if is_standing_only { QueryClass::Standard } else { QueryClass::AdHoc };
-        let request = QueryRequest {
-            sql: self.statements.generate_statement(class).sql,
-            min_coverage: COVERAGE_THRESHOLDS.choose(&mut self.rng).copied().unwrap_or_default(),
-            is_standing_only,
-        };
-        let history = self.history.clone();
-        queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });
+    /// Starts one query for tree proofs, and one for a round.
+    fn spawn_queries(&mut self, queries: &mut JoinSet<Result<()>>, client: Arc<impl QueryClient>) {
+        for class in [QueryClass::Standard, QueryClass::AdHoc] {
+            let request = QueryRequest {
+                sql: self.statements.generate_statement(class).sql,
+                min_coverage: COVERAGE_THRESHOLDS
+                    .choose(&mut self.rng)
+                    .copied()
+                    .unwrap_or_default(),
+                is_standing_only: class == QueryClass::Standard,
+                has_row_proofs: self
+                    .rng
+                    .random_bool((PROVED_QUERIES_PER_SECOND / self.query_rate).min(1.0)),
+            };
+            let (history, client) = (self.history.clone(), client.clone());
+            queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });
+        }
     }
 }
 
@@ -206,7 +212,7 @@ async fn run_dashboard(
         record_query(
             &history,
             &analyst,
-            QueryRequest { sql, min_coverage, is_standing_only: true },
+            QueryRequest { sql, min_coverage, is_standing_only: true, has_row_proofs: false },
         )
         .await?;
     }

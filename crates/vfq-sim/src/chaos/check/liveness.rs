@@ -13,8 +13,6 @@ use crate::chaos::history::{Event, Expectation, FaultRecord, Impact, QueryOutcom
 
 /// The time after the end of a fault within which service must resume.
 pub(crate) const RECOVERY_TIMEOUT_MS: u64 = 10_000;
-/// The additional time for a query that may wait for owners to build a view.
-const NEW_VIEW_TIMEOUT_MS: u64 = 20_000;
 
 pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
     let faults = Faults::new(evidence.events);
@@ -40,12 +38,10 @@ fn check_query(
     query: &QueryRecord,
     result: &mut CheckResult,
 ) {
-    let QueryRecord { period_ms, request, outcome, .. } = query;
-    let timeout_ms =
-        RECOVERY_TIMEOUT_MS + if request.is_standing_only { 0 } else { NEW_VIEW_TIMEOUT_MS };
+    let QueryRecord { period_ms, outcome, .. } = query;
     // A query may wait for an absent owner without which it would be refused.
     let may_delay = |impact: &Impact| matches!(impact, Impact::Owners(_) | Impact::Outage);
-    let deadline_ms = faults.compute_deadline(period_ms.start, timeout_ms, may_delay);
+    let deadline_ms = faults.compute_deadline(period_ms.start, RECOVERY_TIMEOUT_MS, may_delay);
     result.assert(period_ms.end <= deadline_ms, || {
         format!("{query} returned after {deadline_ms}{}", faults.describe(period_ms))
     });
@@ -59,22 +55,13 @@ fn check_query(
                     && needs_faulty_owners(state, faults, query);
             (!is_excused).then(|| message.clone())
         }
-        QueryOutcome::Answered(answer) | QueryOutcome::Refused(answer) => {
-            // Once its threshold is met, a query does not wait for the rest to build a new view.
-            let is_partial_view_allowed =
-                !request.is_standing_only && matches!(outcome, QueryOutcome::Answered(_));
-            (answer.excluded.iter())
-                .filter(|excluded| !(is_partial_view_allowed && excluded.reason == "missing_view"))
-                .find(|excluded| {
-                    !faults.excuses(period_ms, |impact| affects_owner(impact, excluded.owner_id))
-                })
-                .map(|excluded| {
-                    format!(
-                        "healthy owner {} is excluded as {}",
-                        excluded.owner_id, excluded.reason
-                    )
-                })
-        }
+        QueryOutcome::Answered(answer) | QueryOutcome::Refused(answer) => (answer.excluded.iter())
+            .find(|excluded| {
+                !faults.excuses(period_ms, |impact| affects_owner(impact, excluded.owner_id))
+            })
+            .map(|excluded| {
+                format!("healthy owner {} is excluded as {}", excluded.owner_id, excluded.reason)
+            }),
     };
     result.assert(problem.is_none(), || {
         format!("{query}{}: {}", faults.describe(period_ms), problem.unwrap_or_default())

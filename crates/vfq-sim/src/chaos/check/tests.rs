@@ -92,7 +92,8 @@ impl HistoryBuilder {
 
     fn add_query(&mut self, min_coverage: f64, duration_ms: u64, outcome: QueryOutcome) {
         let sql = "SELECT COUNT(*) FROM records".to_owned();
-        let request = QueryRequest { sql, min_coverage, is_standing_only: true };
+        let request =
+            QueryRequest { sql, min_coverage, is_standing_only: true, has_row_proofs: false };
         let period_ms = self.advance_time(duration_ms);
         self.events.push(Event::Query(Box::new(QueryRecord {
             session: "a".into(),

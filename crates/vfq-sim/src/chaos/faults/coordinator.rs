@@ -37,6 +37,7 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector.sleep(BEHAVIOR_DURATION)?;
         // At least one query must end without the help of a change of behavior.
         injector.record_probe_query()?;
+        injector.record_round_probe()?;
     }
     injector.inject_faults(&[coordinator], InjectedFaults::default())?;
     Ok(Impact::OneCoordinator)

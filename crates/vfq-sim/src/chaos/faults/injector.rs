@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use vfq_registry::WriteFault;
 use walkdir::WalkDir;
 
-use crate::chaos::analyst::{Analyst, build_probe_request};
+use crate::chaos::analyst::{Analyst, build_probe_request, build_round_probe_request};
 use crate::chaos::history::{Event, Expectation, QueryOutcome};
 use crate::chaos::injection::{FAULTS_EXTENSION, FAULTS_FORMAT, InjectedFaults};
 use crate::chaos::network::RelayedNetwork;
@@ -145,6 +145,11 @@ impl Testbed<'_> {
     /// Records one query of the probe session.
     pub(super) fn record_probe_query(&self) -> Result<QueryOutcome> {
         self.runtime.block_on(self.recorder.record_query(&self.probe, build_probe_request()))
+    }
+
+    /// Records one query of the probe session that needs a round.
+    pub(super) fn record_round_probe(&self) -> Result<QueryOutcome> {
+        self.runtime.block_on(self.recorder.record_query(&self.probe, build_round_probe_request()))
     }
 
     /// Polls until `get_value` returns one.
