@@ -3,9 +3,10 @@
 //! Each column group has its own tree, so a proof has nothing but the root of a group that it does
 //! not read. All trees of a segment have the same shape and bounds.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE};
 use vfq_core::hash::{Hash, hash_value};
@@ -45,6 +46,7 @@ pub struct PrunedTree {
     /// The root digest of each column group that is not opened.
     pub other_roots: Vec<Hash>,
     /// The chunks and omitted subtrees, from left to right.
+    #[serde(deserialize_with = "deserialize_non_empty")]
     pub items: Vec<TreeItem>,
 }
 
@@ -58,8 +60,12 @@ pub struct TreeItem {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ItemContent {
-    Chunk(Commitments),
-    Omitted { chunk_count: u32, digests: Digests },
+    Chunk(#[serde(deserialize_with = "deserialize_non_empty")] Commitments),
+    Omitted {
+        chunk_count: u32,
+        #[serde(deserialize_with = "deserialize_non_empty")]
+        digests: Digests,
+    },
 }
 
 /// A chunk that a proof opens.
@@ -204,6 +210,17 @@ impl PrunedTree {
         let digest = TreeNode { digests, bounds: root.bounds }.compute_segment_digest();
         Ok(SegmentSummary { row_count, column_groups: column_groups.clone(), digest })
     }
+}
+
+/// Rejects an empty list, with which a few bytes would decode to a whole tree or item.
+fn deserialize_non_empty<'de, D: Deserializer<'de>, List, T>(
+    deserializer: D,
+) -> Result<List, D::Error>
+where
+    List: Deserialize<'de> + Deref<Target = [T]>,
+{
+    let list = List::deserialize(deserializer)?;
+    if list.is_empty() { Err(D::Error::invalid_length(0, &"at least 1")) } else { Ok(list) }
 }
 
 /// Consumes the leading (chunk count, node) pairs of `nodes` that cover `chunks`.

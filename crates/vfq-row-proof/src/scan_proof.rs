@@ -29,6 +29,9 @@ const MAX_PART_CHUNK_COUNT: usize = 1 << 12;
 const MAX_PART_WORD_COUNT: usize = 1 << 26;
 /// The most intervals, beyond its number of pieces, that a column may have in one part.
 pub(crate) const MAX_EXCESS_INTERVAL_COUNT: usize = 1 << 18;
+/// The most variables and pieces that the verifier processes before it evaluates their equation.
+/// A part of 21 kB can have a third as many, so the size of a proof does not bound its cost.
+const MAX_UNVERIFIED_ELEMENT_COUNT: usize = 1 << 20;
 /// The most claims that share a group equation. Each keeps 74 kB until it is decided.
 const MAX_BATCH_SIZE: usize = 256;
 
@@ -100,8 +103,16 @@ fn read_proof(schema: &[Attribute], claim: &ScanClaim) -> Result<Equation> {
         "it does not have one argument for each part",
     )?;
     let (mut equation, mut total) = (Equation::default(), RistrettoPoint::default());
+    let columns = statement.circuit.columns.iter();
+    let piece_count: usize = columns.map(|column| column.piece_starts.len()).sum();
+    let mut unverified_count = 0;
     for (index, argument) in arguments.into_iter().enumerate() {
+        if unverified_count > MAX_UNVERIFIED_ELEMENT_COUNT {
+            std::mem::take(&mut equation).verify()?;
+            unverified_count = 0;
+        }
         let relation = statement.run_part(index, Some(argument), None)?;
+        unverified_count += relation.coefficients.len() + piece_count;
         total += decode_point(relation.messages[0].commitment)?;
         equation = equation.add_equation(&relation.read_argument()?);
     }

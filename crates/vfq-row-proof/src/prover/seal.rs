@@ -191,7 +191,8 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     };
     let mut keys: Vec<_> = (0..rows.len() as u32).map(create_key).collect();
     sort_keys(&mut keys);
-    let tile_count = keys.partition_point(|(code, _)| code >> 62 == 0) / CHUNK_ROW_COUNT;
+    let pair_count = keys.partition_point(|(code, _)| code >> 62 == 0);
+    let tile_count = pair_count / CHUNK_ROW_COUNT;
     // Each stripe is a subtree. A drug costs a Merkle path in each, so they are few and long.
     let stripe_length = (2 * tile_count).isqrt().next_power_of_two();
     for stripe in keys[..tile_count * CHUNK_ROW_COUNT].chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
@@ -209,6 +210,10 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     for stripe in bounds[..tile_count].chunks_mut(stripe_length) {
         let Bounds([diagnoses, _]) = stripe.iter().fold(stripe[0], |left, &right| left.join(right));
         stripe.iter_mut().for_each(|bounds| bounds.0[0] = diagnoses);
+    }
+    // The next chunk can have a single row with both codes, whose pair its bounds would disclose.
+    if pair_count % CHUNK_ROW_COUNT != 0 {
+        bounds[tile_count].0[1] = Bounds::ALL.0[1];
     }
     expose_to_tests!(Bounds(&mut bounds));
     (order, bounds)

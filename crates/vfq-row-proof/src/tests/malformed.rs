@@ -143,7 +143,7 @@ fn rejects_altered_trees() {
         Malformed("a segment does not have one root for each column group"),
     );
     assert_error(
-        |tree| tree.items[0].content = ItemContent::Chunk(Default::default()),
+        |tree| tree.items[0].content = ItemContent::Chunk(vec![[0; 32]; 2].into()),
         Malformed("a tree item does not have one element for each opened column group"),
     );
     // The bounds stay the same, but the transcript binds the whole tree.

@@ -2,6 +2,7 @@
 
 mod cheating_arguments;
 mod cheating_rows;
+mod consistency;
 mod honest;
 mod malformed;
 mod owner;
@@ -9,6 +10,7 @@ mod random;
 mod segments;
 mod transitions;
 mod vectors;
+mod verifier_cost;
 
 use std::cell::RefCell;
 

@@ -2,7 +2,8 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, build_base_schema};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, build_base_schema};
+use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
@@ -14,6 +15,7 @@ use super::owner::{BatchedRows, Owner, build_rows, count_value, load_base_rows};
 use super::random::{CHARACTERS, Sampler, build_wide_schema};
 use super::{Secret, run_cheating};
 use crate::column::list_formats;
+use crate::scan_proof::ScanProof;
 use crate::*;
 
 #[test]
@@ -51,6 +53,23 @@ fn no_two_different_chunks_share_a_blinding_factor() {
         run_cheating(record_blinding, || owner.prove_scans(&count_value(AGE, 1))).unwrap();
     }
     assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 8);
+}
+
+/// The row with the greatest diagnosis is alone in the last chunk.
+#[test]
+fn bounds_do_not_relate_the_diagnosis_of_one_row_to_its_drug() {
+    let list_bounds = |drug| {
+        let build_column = |attribute, common, last| {
+            let codes = std::iter::repeat_n(common, MIN_SORTED_ROW_COUNT as usize);
+            build_rows(attribute, codes.chain([last]))
+        };
+        let mut rows = build_column(DIAGNOSIS_CODE, "E11", "Z21");
+        rows.columns.extend(build_column(DRUG_CODE, "A10BA02", drug).columns);
+        let proved = load_base_rows(&rows).assert_proves(&rows, &count_value(AGE, Value::Null));
+        let items = decode::<ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
+        Vec::from_iter(items.iter().map(|item| item.bounds_changes))
+    };
+    assert!(list_bounds("J05AR03") == list_bounds("N02BE01"));
 }
 
 #[test]

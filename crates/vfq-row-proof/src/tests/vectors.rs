@@ -93,7 +93,7 @@ fn sorted_segment_matches_the_test_vector() {
     }
     assert_eq!(
         load_base_rows(&rows).get_context().commitment.to_string(),
-        "1f02530990b816f4aa3e90dba0246298161960a0a822ee275a77e5ce817a94ef"
+        "d4e32a7fe8335a9a086ec8f35e22e5a8296b08cb4a399b2abc3b97712059111e"
     );
 }
 
