@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vfq_core::aggregate::Aggregate;
+use vfq_core::aggregate::{Aggregate, MeasureTotal};
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::{CellCodec, CellError, Cells, RowScan, RowScanError};
 use vfq_core::schema::{Attribute, Domain};
@@ -13,6 +13,7 @@ use vfq_row_proof::{
     ProvedCells, RootContext, ScanClaim, VerifyError, verify_scan_batch, verify_scans,
 };
 
+use crate::proof::MAX_SCAN_GROUPS;
 use crate::{VerifiedState, build_root_context};
 
 /// An owner's cells for some scans, and the proof that its committed rows yield them.
@@ -41,6 +42,14 @@ pub struct VerifiedRowProof {
     input: RowProofInput,
     context: RootContext,
     reset_count: u32,
+}
+
+/// The rows that an owner has appended since a row proof, and what it claims that they add.
+#[derive(Debug, Clone)]
+pub(crate) struct AppendedRows {
+    pub row_count: u64,
+    /// The cells of each scan of the proof.
+    pub cells: Vec<Cells>,
 }
 
 /// The reason that a row proof is rejected.
@@ -127,22 +136,25 @@ impl VerifiedRowProof {
         find_root(state, self.input.owner) == Some((self.context, self.reset_count))
     }
 
-    /// Returns whether the `claimed` cells of each scan are the proved ones, plus those of at most
-    /// as many rows as the owner has appended up to `state`.
-    pub(crate) fn bounds_cells(&self, claimed: &[Cells], state: &RegistryState) -> bool {
-        let appended_row_count = find_root(state, self.input.owner)
-            .filter(|(root, resets)| {
-                (root.network, *resets) == (self.context.network, self.reset_count)
-            })
-            .and_then(|(root, _)| root.row_count.checked_sub(self.context.row_count));
-        let Some(appended_row_count) = appended_row_count else { return false };
+    /// Subtracts the proved cells from the `claimed` cells of each scan. Returns `None` unless the
+    /// rows that the owner has appended up to `state` can yield the difference.
+    pub(crate) fn subtract_from_claim(
+        &self,
+        claimed: &[Cells],
+        state: &RegistryState,
+    ) -> Option<AppendedRows> {
+        let (root, _) = find_root(state, self.input.owner).filter(|(root, reset_count)| {
+            (root.network, *reset_count) == (self.context.network, self.reset_count)
+                && claimed.len() == self.input.scans.len()
+        })?;
+        let row_count = root.row_count.checked_sub(self.context.row_count)?;
         let schema = state.catalog().attributes();
         let pairs = self.read_cells(schema).into_iter().zip(claimed);
-        claimed.len() == self.input.scans.len()
-            && self.input.scans.iter().zip(pairs).all(|(scan, (proved, claimed))| {
-                count_added_rows(scan, schema, &proved, claimed)
-                    .is_some_and(|row_count| row_count <= appended_row_count)
-            })
+        let cells = self.input.scans.iter().zip(pairs).map(|(scan, (proved, claimed))| {
+            subtract_cells(scan, schema, claimed, &proved)
+                .filter(|cells| cells.values().map(|cell| cell.count).sum::<u64>() <= row_count)
+        });
+        Some(AppendedRows { row_count, cells: cells.collect::<Option<_>>()? })
     }
 }
 
@@ -181,32 +193,62 @@ pub(crate) fn decode_scan_cells(
     schema: &[Attribute],
     row_count: u64,
 ) -> Result<Cells, RowProofError> {
-    Ok(CellCodec::new(scan, schema)?.decode_cells(bytes, row_count)?)
+    let codec = CellCodec::new(scan, schema)?.with_max_cell_count(MAX_SCAN_GROUPS);
+    Ok(codec.decode_cells(bytes, row_count)?)
 }
 
-/// Returns the number of valid rows that turn the cells `earlier` into `later`, if any rows can.
-fn count_added_rows(
+/// Returns the cells of the valid rows that turn `earlier` into `later`, if any rows can.
+fn subtract_cells(
     scan: &RowScan,
     schema: &[Attribute],
-    earlier: &Cells,
     later: &Cells,
-) -> Option<u64> {
-    let empty = Aggregate::zero(scan.measures.len());
-    let count_rows = |(key, new): (_, &Aggregate)| {
-        let old = earlier.get::<Vec<_>>(key).unwrap_or(&empty);
-        let row_count = new.count.checked_sub(old.count)?;
+    earlier: &Cells,
+) -> Option<Cells> {
+    let (empty, mut difference) = (Aggregate::zero(scan.measures.len()), Cells::new());
+    for (key, new) in later {
+        let old = earlier.get(key).unwrap_or(&empty);
+        let mut cell = Aggregate { count: new.count.checked_sub(old.count)?, ..Aggregate::zero(0) };
         for ((new, old), id) in new.measures.iter().zip(&old.measures).zip(&scan.measures) {
             let Domain::Integers { min, max } = schema[id.index()].value_type.domain() else {
                 unreachable!("a valid scan has only numeric measures")
             };
-            let value_count = new.non_null_count.checked_sub(old.non_null_count)?;
-            let [min, max] = [min, max].map(|bound| i128::from(bound) * i128::from(value_count));
-            if value_count > row_count || !(min..=max).contains(&(new.sum - old.sum)) {
+            let non_null_count = new.non_null_count.checked_sub(old.non_null_count)?;
+            let [min, max] = [min, max].map(|bound| i128::from(bound) * i128::from(non_null_count));
+            let sum = new.sum - old.sum;
+            if non_null_count > cell.count || !(min..=max).contains(&sum) {
                 return None;
             }
+            cell.measures.push(MeasureTotal { non_null_count, sum });
         }
-        Some(row_count)
-    };
-    let row_count: Option<u64> = later.iter().map(count_rows).sum();
-    row_count.filter(|_| earlier.keys().all(|key| later.contains_key(key)))
+        if cell.count > 0 {
+            difference.insert(key.clone(), cell);
+        }
+    }
+    earlier.keys().all(|key| later.contains_key(key)).then_some(difference)
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::{DISPENSE_AMOUNT, build_base_schema};
+    use vfq_core::level::Level;
+    use vfq_core::predicate::Predicate;
+    use vfq_core::row_scan::{Partition, RowGrouping};
+
+    use super::*;
+
+    #[test]
+    fn decodes_at_most_max_scan_groups_cells() {
+        let partition = Partition::Level(Level::Exact);
+        let groups = vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition }];
+        let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+        let count_decoded_cells = |cell_count: usize| {
+            let records = Vec::from_iter((0..cell_count as u64).flat_map(|key| [key, 1]));
+            let (schema, mut bytes) = (build_base_schema(), Vec::new());
+            CellCodec::new(&scan, &schema).unwrap().encode_records(&records, &mut bytes);
+            assert!(bytes.len() < cell_count / 3);
+            decode_scan_cells(&scan, &bytes, &schema, 100_000_000).map(|cells| cells.len())
+        };
+        assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS), Ok(MAX_SCAN_GROUPS));
+        assert_eq!(count_decoded_cells(MAX_SCAN_GROUPS + 1), Err(CellError::TooManyCells.into()));
+    }
 }

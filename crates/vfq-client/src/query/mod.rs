@@ -102,6 +102,7 @@ impl Session {
                     Err(error) => Err(QueryError::InvalidRequest(error)),
                 };
             }
+            row_proofs.record_expired_attempt();
         }
     }
 

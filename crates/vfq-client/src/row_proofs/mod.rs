@@ -19,6 +19,9 @@ use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
 /// The most row proofs that one thread verifies together.
 pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
 
+/// An owner whose proofs have outlasted this many attempts of a query is not asked again.
+const MAX_EXPIRED_ATTEMPTS: usize = 2;
+
 /// What the attempts of one query have learned, so that a later attempt need not wait for it again.
 pub(crate) struct RowProofs<'a> {
     session: &'a Session,
@@ -28,6 +31,10 @@ pub(crate) struct RowProofs<'a> {
     verified: Vec<VerifiedRowProof>,
     /// The owners that gave no proof.
     missing_owners: BTreeSet<OwnerId>,
+    /// For each attempt whose checkpoint expired, the owner whose proof arrived last.
+    slowest_owners: Vec<OwnerId>,
+    /// The owner of the last proof of the current attempt.
+    last_owner: Option<OwnerId>,
 }
 
 impl<'a> RowProofs<'a> {
@@ -42,7 +49,14 @@ impl<'a> RowProofs<'a> {
             last_progress,
             verified: Vec::new(),
             missing_owners: BTreeSet::new(),
+            slowest_owners: Vec::new(),
+            last_owner: None,
         }
+    }
+
+    /// Records that the last attempt's checkpoint was no longer fresh after its proofs.
+    pub fn record_expired_attempt(&mut self) {
+        self.slowest_owners.extend(self.last_owner.take());
     }
 
     /// Adds row proofs to `answer`, and excludes owners, until none is missing.
@@ -69,6 +83,15 @@ impl<'a> RowProofs<'a> {
             session.report_contradictions(answer, &self.verified[added_count..]).await;
             let missing = missing?;
             added_count = self.verified.len();
+            // Otherwise an owner that appends during each slow proof could repeat the query forever.
+            let owners = missing.iter().flat_map(|missing| &missing.owners);
+            if let Some(owner) = owners.copied().find(|owner| {
+                self.slowest_owners.iter().filter(|&slow| slow == owner).count()
+                    >= MAX_EXPIRED_ATTEMPTS
+            }) {
+                self.missing_owners.insert(owner);
+                continue;
+            }
             let proof_count = missing.iter().map(|missing| missing.owners.len()).sum();
             if proof_count == 0 {
                 session.sample_contribution(answer);
@@ -86,6 +109,7 @@ impl<'a> RowProofs<'a> {
                 .await;
             *last_progress.lock() = None;
             pending.challenge_owners(&fetched.missing_owners).await;
+            self.last_owner = fetched.proofs.last().map(|proof| proof.input().owner);
             self.verified.extend(fetched.proofs);
             self.missing_owners.extend(fetched.missing_owners);
         }

@@ -95,7 +95,7 @@ pub struct MockOwner {
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
     versions: BTreeMap<u64, ViewMap>,
-    segments: BTreeMap<u64, (RootContext, SealedSegment)>,
+    pub segments: BTreeMap<u64, (RootContext, SealedSegment)>,
 }
 
 type BackendHook = Box<dyn FnOnce(&mut Backend) + Send>;

@@ -12,6 +12,8 @@ use vfq_core::keys::Signed;
 use vfq_core::rows::{Column, RowBatch};
 use vfq_core::testing::derive_key;
 use vfq_core::value::Value;
+use vfq_row_proof::{CommittedRows, Layout, prove_scans};
+use vfq_verify::row_proof::RowProof;
 
 use crate::network::*;
 use crate::saved_answers::{assert_rejected, sign_file};
@@ -74,7 +76,6 @@ async fn proves_a_count_exactly_if_it_exceeds_both_the_floor_and_the_share() {
 
 #[tokio::test]
 async fn applies_the_rule_to_returned_cells_and_to_the_total() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
     for (clauses, expected) in [
         ("GROUP BY diagnosis_code", true),
         ("GROUP BY diagnosis_code ORDER BY 1 DESC LIMIT 3", false),
@@ -83,8 +84,21 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
         ("GROUP BY owner_id", false),
         ("GROUP BY owner_id, diagnosis_code", true),
     ] {
+        // A rejected lie suspends the owner, so each case needs its own network.
+        let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
         let sql = format!("SELECT COUNT(*) FROM records {clauses}");
         assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn only_a_proved_answer_detects_a_lie_that_removes_its_row_from_the_result() {
+    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 100);
+    let session = network.connect().await;
+    let sql = "SELECT COUNT(*) FROM records GROUP BY diagnosis_code HAVING COUNT(*) <= 2000";
+    for (share, expected) in [(SHARE, 2), (PROVE_ALL, 3)] {
+        let answer = session.query(sql, &require_share(share)).await.unwrap();
+        assert_eq!(answer.table().rows.len(), expected);
     }
 }
 
@@ -178,6 +192,22 @@ async fn analyst_cannot_save_an_owner_as_proved_without_its_valid_proof() {
     }
 }
 
+/// A proof of no scans needs only public trees, so any analyst can add one to a file.
+#[tokio::test]
+async fn proof_of_an_owner_that_is_not_selected_does_not_count() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_DIABETES} AND owner_id < 2"));
+    let answer = session.query(&sql, &require_share(PROVE_NONE)).await.unwrap();
+    let mut saved =
+        ANSWER_FORMAT.decode::<Signed<SavedAnswer>>(&answer.encode_file()).unwrap().body;
+    let (context, segment) = network.lock().owners[5].segments[&1].clone();
+    let layout = &Layout { segments: vec![segment.summary.clone()] };
+    let proved = prove_scans(&context, &[], CommittedRows { layout, sources: &[&segment] }, &[]);
+    saved.row_proofs[0].insert(OwnerId(5), RowProof::new(&[], &[], proved.unwrap()));
+    let content = sign_file(saved, &derive_key("analyst", 0), session.trust());
+    assert!(list_proved(&verify_answer_file(content.into(), session.trust()).unwrap()).is_empty());
+}
+
 #[tokio::test]
 async fn one_coordinator_cannot_withhold_or_alter_row_proofs() {
     use Behavior::*;
@@ -240,6 +270,52 @@ async fn slow_proof_bounds_the_contribution_at_a_fresh_checkpoint() {
         let saved = verify_answer_file(answer.encode_file(), session.trust()).unwrap();
         assert_eq!(saved.summary().max_unproved_share, PROVE_NONE);
     }
+}
+
+/// Owner 7 delays a true proof, appends enough rows to explain a lie, and lies in the next attempt.
+#[tokio::test]
+async fn slow_proof_does_not_exempt_a_large_later_addition() {
+    for (sql, attribute, value, false_count, appended_count) in [
+        ("SELECT SUM(days_supply) FROM records", DAYS_SUPPLY, Value::from(9_000), 1, 1),
+        (COUNT_CHOLERA, DIAGNOSIS_CODE, "A00.0".into(), 26, 30),
+    ] {
+        let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+        network.lock().owners[7].false_rows = None;
+        network.lock().set_rows(7, 10 * ROW_COUNT);
+        let (session, row_count) = (network.connect().await, 10 * ROW_COUNT + appended_count);
+        network.lock().before_next_row_proof = Some(Box::new(move |backend| {
+            backend.clock.advance(2 * MAX_CHECKPOINT_AGE);
+            backend.owners[7].false_rows =
+                Some(alter_rows(row_count, attribute, value, false_count));
+            backend.set_rows(7, row_count);
+        }));
+        let options = QueryOptions { min_coverage: 0.5, ..require_share(SHARE) };
+        let answer = session.query(sql, &options).await.unwrap();
+        assert_eq!(
+            list_exclusions(&answer),
+            ["7 cross_check_failed"],
+            "{sql}: {:?}",
+            answer.table()
+        );
+    }
+}
+
+#[tokio::test]
+async fn excludes_an_owner_whose_slow_proofs_are_always_outdated() {
+    fn delay_next_proof(backend: &mut Backend, row_count: u64) {
+        backend.set_rows(7, row_count);
+        backend.before_next_row_proof = Some(Box::new(move |backend| {
+            backend.clock.advance(2 * MAX_CHECKPOINT_AGE);
+            delay_next_proof(backend, row_count + 2 * ROW_COUNT);
+        }));
+    }
+    let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+    network.lock().owners[7].false_rows = None;
+    delay_next_proof(&mut network.lock(), 2 * ROW_COUNT);
+    let options = QueryOptions { min_coverage: 0.5, ..require_share(SHARE) };
+    let answer = network.connect().await.query(COUNT_DIABETES, &options).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["7 no_row_proof"]);
+    assert_eq!((get_counts(&answer), answer.stats.row_proof_count), (vec![1_900], 2));
 }
 
 #[tokio::test]

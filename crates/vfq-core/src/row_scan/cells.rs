@@ -32,6 +32,8 @@ pub enum CellError {
     InvalidCount(u64),
     #[error("a sum or a non-null count is outside its range")]
     InvalidMeasure,
+    #[error("the number of cells exceeds the group limit")]
+    TooManyCells,
 }
 
 /// Encodes and decodes the cells of one scan.
@@ -40,6 +42,7 @@ pub struct CellCodec {
     key_layout: KeyLayout,
     /// The least and the greatest value of each measure.
     pub(super) measure_bounds: SmallVec<[[i64; 2]; 2]>,
+    max_cell_count: usize,
 }
 
 impl CellCodec {
@@ -51,7 +54,12 @@ impl CellCodec {
             _ => unreachable!("RowScan::validate accepts only numeric measures"),
         });
         let key_layout = KeyLayout::new(&scan.groups, schema);
-        Ok(Self { key_layout, measure_bounds: bounds.collect() })
+        Ok(Self { key_layout, measure_bounds: bounds.collect(), max_cell_count: usize::MAX })
+    }
+
+    /// Makes decoding fail beyond `max_cell_count` cells. A cell can take only two bits.
+    pub fn with_max_cell_count(self, max_cell_count: usize) -> Self {
+        Self { max_cell_count, ..self }
     }
 
     /// Returns the layout of the keys in records.
@@ -200,17 +208,18 @@ pub(super) fn decode_records(
     records: &mut Vec<u64>,
 ) -> Result<u64, CellError> {
     let StreamState { mut words, count, mut measures } = StreamState::new(codec);
+    let limits = (row_count, codec.max_cell_count.saturating_mul(codec.record_length()));
     // The usual shape gets a copy of the loop that keeps its state in registers.
     match (&mut words[..], &mut measures[..]) {
-        (&mut [word], []) => read_records(bytes, row_count, &mut [word], count, &mut [], records),
-        (words, measures) => read_records(bytes, row_count, words, count, measures, records),
+        (&mut [word], []) => read_records(bytes, limits, &mut [word], count, &mut [], records),
+        (words, measures) => read_records(bytes, limits, words, count, measures, records),
     }
 }
 
 #[inline(always)]
 fn read_records(
     bytes: &[u8],
-    row_count: u64,
+    (row_count, max_records_length): (u64, usize),
     word_states: &mut [WordState],
     mut count_model: FieldModel,
     measure_states: &mut [MeasureState],
@@ -219,6 +228,9 @@ fn read_records(
     let (mut reader, mut total_count) = (BitReader::new(bytes), 0);
     records.clear();
     while !reader.is_finished() {
+        if records.len() >= max_records_length {
+            return Err(CellError::TooManyCells);
+        }
         let mut has_same_prefix = true;
         for state in word_states.iter_mut() {
             let gap = reader.read_integer(&mut state.model).ok_or(CellError::Malformed)?;

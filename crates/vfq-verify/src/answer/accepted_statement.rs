@@ -16,7 +16,7 @@ use super::{AnswerError, RoundContributions, ScanContributions, Statement};
 use crate::VerifiedState;
 use crate::fraud::{Claim, ClaimOpening, LoggedRoot};
 use crate::proof::{ProofInput, ScanVerifier};
-use crate::row_proof::VerifiedRowProof;
+use crate::row_proof::{AppendedRows, VerifiedRowProof};
 
 /// A statement with what owners have committed to it, and proved.
 #[derive(Debug, Clone)]
@@ -27,6 +27,8 @@ pub struct AcceptedStatement {
     pub(super) view_scans: Vec<ScanContributions>,
     pub(super) round_scans: Vec<RoundContributions>,
     pub(super) row_proofs: BTreeMap<OwnerId, VerifiedRowProof>,
+    /// For each owner with a row proof of an earlier root, what that proof does not cover.
+    pub(super) appended_rows: BTreeMap<OwnerId, AppendedRows>,
     /// The summary of the included owners in each scan, until it is used or they change.
     pub(super) summaries: Option<Vec<ScanSummary>>,
 }
@@ -129,9 +131,13 @@ impl AcceptedStatement {
             })
             .map(|(&owner, _)| owner)
             .collect();
+        // An owner chooses both how long its proof takes and what it appends meanwhile, so an
+        // earlier proof exempts it only if the rule does not name the appended rows.
+        let mut exempt = Vec::from_iter(&self.appended_rows);
+        exempt.retain(|(_, appended)| appended.row_count as f64 <= max_row_count);
         for (index, (summary, cells)) in summaries.iter().zip(&evaluation.cell_indexes).enumerate()
         {
-            if required.len() == included.len() {
+            if required.len() == included.len() && exempt.is_empty() {
                 break;
             }
             let rule = ProofRule::new(summary, cells, max_unproved_share);
@@ -140,14 +146,34 @@ impl AcceptedStatement {
                 &evaluation.extreme_indexes[index],
                 max_unproved_share,
             );
-            for rule in
-                [rule].iter().chain(&extreme_rule).filter(|rule| rule.may_require_proof(summary))
-            {
-                let others = included.iter().copied().filter(|owner| !required.contains(owner));
-                self.find_large_contributions(index, rule, &Vec::from_iter(others), &mut required);
+            for rule in [rule].iter().chain(&extreme_rule) {
+                exempt.retain(|&(&owner, appended)| {
+                    self.summarize_appended_rows(index, owner, appended)
+                        .is_none_or(|summary| !rule.may_require_proof(&summary))
+                });
+                if rule.may_require_proof(summary) {
+                    let others = included.iter().copied().filter(|owner| !required.contains(owner));
+                    let others = Vec::from_iter(others);
+                    self.find_large_contributions(index, rule, &others, &mut required);
+                }
             }
         }
+        for (owner, _) in exempt {
+            required.remove(owner);
+        }
         Ok((evaluation.table, required))
+    }
+
+    /// Returns what the `appended` rows of `owner` add to one scan, if the owner answers that scan.
+    fn summarize_appended_rows(
+        &self,
+        scan_index: usize,
+        owner: OwnerId,
+        appended: &AppendedRows,
+    ) -> Option<ScanSummary> {
+        let position = self.list_scan_indexes(owner).binary_search(&scan_index).ok()?;
+        let &partition = find_entry(&self.plan.row_scans[scan_index].targets, owner)?;
+        Some(ScanSummary::from_cells(partition, &appended.cells[position]))
     }
 
     /// Adds those of `owners` to `required` that `rule` names. A summary does not tell which owner

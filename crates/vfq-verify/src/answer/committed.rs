@@ -24,8 +24,6 @@ pub struct CommittedAnswer {
     pub(super) participants: Vec<Option<Participant>>,
     pub(super) statements: Vec<AcceptedStatement>,
     pub(super) max_unproved_share: f64,
-    /// The statements and owners whose contributions a proof of an earlier root bounds.
-    pub(super) bounded: BTreeSet<(usize, OwnerId)>,
     /// For each statement, its result and the owners that the rule names. An exclusion clears it.
     pub(super) evaluations: Vec<(ResultTable, BTreeSet<OwnerId>)>,
 }
@@ -46,16 +44,14 @@ impl CommittedAnswer {
         if !(PROVE_ALL..=PROVE_NONE).contains(&max_unproved_share) {
             return Err(AnswerError::InvalidShare(max_unproved_share));
         }
-        self.evaluations.clear();
-        self.bounded.clear();
+        self.discard_earlier_proofs();
         Ok(Self { max_unproved_share, ..self })
     }
 
     /// Keeps only the statement with `index`, over the same owners.
     pub fn select_statement(mut self, index: usize) -> Self {
+        self.discard_earlier_proofs();
         let statement = self.statements.swap_remove(index);
-        self.evaluations.clear();
-        self.bounded.clear();
         // An owner that lacks an attribute of another statement now counts against coverage.
         for (record, participant) in self.state.owners().zip(&mut self.participants) {
             let mut attributes = statement.plan.required_attributes.iter();
@@ -74,13 +70,9 @@ impl CommittedAnswer {
     pub fn list_missing_proofs(&mut self) -> Result<Vec<MissingProofs>, AnswerError> {
         self.evaluate_statements()?;
         let mut missing = Vec::new();
-        for (index, (statement, (_, required))) in
-            self.statements.iter().zip(&self.evaluations).enumerate()
-        {
-            let owners = required.iter().copied().filter(|&owner| {
-                !statement.row_proofs.contains_key(&owner)
-                    && !self.bounded.contains(&(index, owner))
-            });
+        for (statement, (_, required)) in self.statements.iter().zip(&self.evaluations) {
+            let owners =
+                required.iter().copied().filter(|owner| !statement.row_proofs.contains_key(owner));
             let groups = statement.group_owners(owners).into_iter();
             missing.extend(groups.map(|(scans, owners)| MissingProofs { scans, owners }));
         }
@@ -90,7 +82,8 @@ impl CommittedAnswer {
     /// Compares `proof` with its owner's contribution to each statement that has its scans.
     ///
     /// A proof of the answer's root proves the contribution, or excludes the owner. A proof of an
-    /// earlier root replaces that only if the rows appended since can explain the difference.
+    /// earlier root replaces that only if the rows appended since can explain the difference, and
+    /// would need no row proof as an owner of their own.
     pub fn add_row_proof(&mut self, proof: &VerifiedRowProof) {
         let (owner, is_current) = (proof.input().owner, proof.is_current(&self.state));
         for index in 0..self.statements.len() {
@@ -100,14 +93,17 @@ impl CommittedAnswer {
                 continue;
             }
             let Some(claimed) = statement.read_cells(owner) else { continue };
-            let is_consistent = proof.bounds_cells(&claimed, &self.state);
+            let appended = proof.subtract_from_claim(&claimed, &self.state);
             if is_current {
                 statement.row_proofs.insert(owner, proof.clone());
-                if !is_consistent {
+                if appended.is_none() {
                     self.exclude_owner(owner, ExclusionReason::CrossCheckFailed);
                 }
-            } else if is_consistent && self.max_unproved_share != PROVE_ALL {
-                self.bounded.insert((index, owner));
+            } else if let Some(appended) = appended
+                && self.max_unproved_share != PROVE_ALL
+            {
+                statement.appended_rows.insert(owner, appended);
+                self.evaluations.clear();
             }
         }
     }
@@ -129,6 +125,12 @@ impl CommittedAnswer {
         }
         let tables = self.evaluations.drain(..).map(|(table, _)| table).collect();
         Ok(VerifiedAnswer { summary: self.summarize(), tables, committed: self })
+    }
+
+    /// Keeps only the row proofs of the answer's own roots.
+    pub(super) fn discard_earlier_proofs(&mut self) {
+        self.evaluations.clear();
+        self.statements.iter_mut().for_each(|statement| statement.appended_rows.clear());
     }
 
     fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
@@ -171,7 +173,8 @@ impl CommittedAnswer {
     fn summarize_statement(&self, accepted: &AcceptedStatement) -> StatementSummary {
         let owners = CoverageReport::new(&accepted.plan.selected_owners, &self.participants);
         let proved = accepted.row_proofs.keys().copied();
-        let proved = Vec::from_iter(proved.filter(|&owner| self.get_exclusion(owner).is_none()));
+        let proved =
+            Vec::from_iter(proved.filter(|owner| owners.included.binary_search(owner).is_ok()));
         let rejected =
             owners.excluded.iter().filter(|exclusion| exclusion.reason.concerns_row_proof());
         let claimed_counts = rejected.filter_map(|exclusion| {

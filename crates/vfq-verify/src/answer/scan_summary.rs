@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use vfq_core::plan::BoundPlan;
-use vfq_core::row_scan::GroupSummary;
+use vfq_core::row_scan::{Cells, GroupSummary, MeasureMagnitude};
 use vfq_core::scan::{GroupKey, GroupTotals};
 
 use crate::proof::ScanVerifier;
@@ -26,6 +26,21 @@ impl From<ScanVerifier> for ScanSummary {
 }
 
 impl ScanSummary {
+    /// Summarizes the valid `cells` of one owner in `partition`.
+    pub fn from_cells(partition: u32, cells: &Cells) -> Self {
+        let groups = cells.iter().map(|(values, total)| {
+            let magnitudes = total.measures.iter().map(|measure| MeasureMagnitude {
+                max_absolute_sum: measure.sum.unsigned_abs() as u64,
+                total_absolute_sum: measure.sum.unsigned_abs(),
+            });
+            let (max_count, magnitudes) = (total.count, magnitudes.collect());
+            let key = GroupKey { partition, values: values.clone() };
+            (key, GroupSummary { total: total.clone(), max_count, magnitudes })
+        });
+        let max_owner_count = cells.values().map(|cell| cell.count).sum();
+        Self { groups: groups.collect(), max_owner_count }
+    }
+
     /// Keeps only those measures of the view scan with `scan_index` that its row scan has.
     pub fn select_measures(mut self, plan: &BoundPlan, scan_index: usize) -> Self {
         let selected = &plan.row_scans[scan_index].scan.measures;

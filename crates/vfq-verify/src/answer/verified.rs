@@ -144,13 +144,17 @@ impl VerifiedAnswer {
     /// Returns the `max_unproved_share` that the row proofs of [`Self::statements`] establish.
     /// They do not include the proofs of earlier roots that the answer may rest on.
     pub fn get_saved_share(&self) -> f64 {
-        if self.committed.bounded.is_empty() { self.summary.max_unproved_share } else { PROVE_NONE }
+        let has_current_proofs = self.statements().iter().all(|statement| {
+            statement.appended_rows.keys().all(|owner| statement.row_proofs.contains_key(owner))
+        });
+        if has_current_proofs { self.summary.max_unproved_share } else { PROVE_NONE }
     }
 
     /// Returns a copy to which row proofs can be added.
     pub fn to_committed(&self) -> CommittedAnswer {
-        let (max_unproved_share, bounded) = (self.get_saved_share(), BTreeSet::new());
-        CommittedAnswer { max_unproved_share, bounded, ..self.committed.clone() }
+        let mut committed = self.committed.clone();
+        committed.discard_earlier_proofs();
+        CommittedAnswer { max_unproved_share: self.get_saved_share(), ..committed }
     }
 
     /// Returns whether every included owner of every statement has a row proof.

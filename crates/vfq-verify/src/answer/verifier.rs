@@ -267,6 +267,7 @@ impl AnswerVerifier {
                 state: self.state.clone(),
                 summaries: are_totals_valid.then_some(summaries),
                 row_proofs: Default::default(),
+                appended_rows: Default::default(),
                 statement,
                 plan,
                 view_scans,
@@ -279,7 +280,6 @@ impl AnswerVerifier {
             policy: self.policy,
             participants,
             max_unproved_share: PROVE_NONE,
-            bounded: Default::default(),
             evaluations: Vec::new(),
         }
     }

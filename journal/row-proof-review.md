@@ -1,0 +1,66 @@
+# Review of the row proofs
+
+This is a model's review: a language model that had not written the code read the specification, the verifier, the parts of the
+prover that blind and seal, and the code that applies proofs to answers and roots. It is neither a formal proof nor a
+cryptographer's audit. It did not read the prover's arithmetic kernels, and did not repeat the removal of each verifier check.
+
+## The question
+
+The prototype validated every load against a dictionary. The final protocol admits any digest, and each scan proof validates only
+what it reads. Does one root still fix one multiset of valid rows that contains the previous root's?
+
+The review found no way to break that. The argument:
+
+1. The root fixes each position's page commitments and bounds, and the number of positions. Define each value from those alone, by
+   the table in [the specification](../docs/row-proofs.md#guarantee). No rule relates two columns, so any such row is valid.
+2. An accepted proof reads that value. The lookup's point is drawn after the pages are fixed, so the weights of an invalid key cannot
+   cancel. The limbs make each word a small integer, so a key is in at most one interval. Every threshold is an admitted value.
+3. An omitted chunk holds no selected row, because a code outside its bounds is defined as the lower bound.
+4. A merge keeps whole rows over all slots, assigned or not, and checks the bounds on both sides. So it can neither repair nor hide a value.
+
+The cost of the design is availability. An owner can commit to rows for which some scans, or all, have no proof. It is then treated
+like one that withholds a proof.
+
+## Flaws that were fixed
+
+| Flaw | Evidence | Fix |
+| --- | --- | --- |
+| **One owner could bypass the default rule.** It delays a true proof for 10 s and appends any rows. The next attempt accepted every claim that so many rows could explain. On a round it can aim that at one query | A lie that the rule otherwise rejects was counted after one appended row | The rule is applied to the difference, as if the appended rows were an owner. To keep that from repeating forever, an owner whose proof came last in two expired attempts is excluded if it needs another |
+| **Bounds disclosed one row's diagnosis together with its drug.** Rows with both codes that did not fill a chunk were outside every stripe | With 16,385 rows, the last chunk's bounds were the two prefixes of one row | That chunk has the full range of drugs. A drug filter opens at most one more chunk of each segment |
+| **An invalid proof cost the verifier 6.5 s for each megabyte**, and its author nothing. Overlapping bounds give each part 2^18 intervals, and the equation was evaluated only at the end. The registry verifies such proofs too | 2.65 MB of zero arguments on 1M rows: 17.3 s of CPU | The equation is evaluated after every 2^20 variables and pieces: 0.31 s |
+| The cells of a proof had no limit but `row_count`. A cell takes 2 bits, and over 100 bytes in memory | Reading the code | At most 2^20 cells, checked while decoding |
+| An empty tree item took 4 bytes, and about 100 in memory, before any check | Reading the code | Decoding rejects it |
+| An analyst could raise a saved answer's number of proved owners with proofs of no scans, for owners that the statement does not select | Found while the second verifier was written | Only included owners count |
+| The specification said that a key with a word outside its range stands for NULL. The words (a − 1, b + 2^56) are accepted as (a, b) | A cheating owner proved such a row | The specification. The meaning is the same in every proof |
+
+The times are one run each of `stops_reading_costly_parts_after_an_invalid_one`, as thread CPU time in the test profile.
+
+## Cheating provers that failed
+
+`tests/consistency.rs` has them: an invalid key behind a condition that does not affect the result; merges that repair a key,
+invalidate one, fill an unassigned slot or permute one column group alone; a tree that hides a column group; a key of two
+words that is counted on the wrong side of a threshold; and a group renamed to a text that no row can have.
+
+## Checked by reading
+
+| Subject | Why it holds |
+| --- | --- |
+| Transcript | The digest binds the context, formats, scans, cells and trees. Every challenge of a session first commits all pending variables, and every byte read is absorbed |
+| Messages with foreign components | The powers of σ isolate each message's own variables. τ follows all commitments, so none can carry a multiple of `U` |
+| Parts and batches | Each argument has its own seed and its own private weight |
+| Fractions | Each identity has its own pole, drawn after its tables. γ N keeps weights from cancelling in an invented interval |
+| Wraparound | Counts, sums and the words that limbs spell are below 2^128 |
+| Padding | It has tag 0, whose only interval is key 0, and no leaf includes that interval |
+| Open-ended groups | Unclaimed groups share an exponent that no cell has, and counts are positive |
+| Blinding | Page blinding depends on the content and the location. Arguments use fresh randomness, and 72 masks cover the 72 responses |
+| Admission | The state compares the transition's base with the logged root. A check is skipped only for a version that a sealed state already has |
+| Saved answers | The signature covers every input, and the unsigned format is refused for an upgraded network |
+
+## Limits that remain
+
+- **A lie can remove a row from a result without a proof.** The default rule covers returned cells and the total count. An owner can
+  add so much to a cell that `HAVING`, or `ORDER BY` with `LIMIT`, drops it: one large negative amount removes the costliest group.
+  A Verified answer detects it. Applying the rule to every cell would close this, at the cost in proofs of the statement without its limit.
+- A valid proof with overlapping bounds still costs the verifier as much as the invalid one did. Its author must then do the prover's work.
+- An honest owner is excluded from an answer if its proofs outlast two checkpoints, and each time its appended rows exceed the rule.
+- `segment_row_counts` is not compared with the layout, so `MAX_SEGMENT_COUNT` does not limit a dishonest owner's segments.
