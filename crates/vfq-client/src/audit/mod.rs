@@ -28,7 +28,7 @@ use crate::{AnswerStats, Finding, QueryError, Session};
 /// The most audits in progress. Half of them can be waiting for the answer to a challenge.
 const MAX_CONCURRENT_AUDITS: usize = 16;
 /// The least time between the starts of two sweeps over all owners.
-const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(30);
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
 /// The delay between samples of other analysts' rounds.
 const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ impl Default for AuditOptions {
     fn default() -> Self {
         Self {
             bytes_per_second: NonZeroU64::new(1_000_000).expect("the literal is positive"),
-            cpu_percent: NonZeroU32::new(20).expect("the literal is positive"),
+            cpu_percent: NonZeroU32::new(50).expect("the literal is positive"),
         }
     }
 }

@@ -20,7 +20,7 @@ use vfq_row_proof::estimate_proving_cost_us;
 /// The most estimated cells of a scan. They add to the cost of a row proof.
 const MAX_CELL_COUNT: f64 = 1_000.0;
 /// An audit has further scans than one of each kind only within this estimated cost.
-const MAX_COST: Duration = Duration::from_millis(150);
+const MAX_COST: Duration = Duration::from_millis(500);
 const MAX_VIEW_SCANS: usize = 2;
 const MAX_ROUND_SCANS: usize = 12;
 /// The levels to which a dimension is coarsened, finest first for each type.

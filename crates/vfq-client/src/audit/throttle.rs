@@ -49,7 +49,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn waits_for_the_stricter_limit_and_for_reserved_costs() {
-        let (throttle, start) = (Throttle::new(AuditOptions::default()), Instant::now());
+        let options = AuditOptions { cpu_percent: 20.try_into().unwrap(), ..Default::default() };
+        let (throttle, start) = (Throttle::new(options), Instant::now());
         throttle.charge_cost(Duration::from_secs(1), 3_000_000);
         throttle.reserve_cost(Duration::from_secs(2)).await;
         assert_eq!(start.elapsed().as_secs(), 5);

@@ -12,7 +12,7 @@ use vfq_core::state::Rejection;
 use vfq_net::row_proofs::Priority;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
-use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, EvidenceError, FraudProof};
+use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::background::{BackgroundChecks, PendingProofs};
@@ -56,21 +56,16 @@ impl Session {
         self.submit_challenge(claim, None).await
     }
 
-    /// Sends the `contradiction` only if the registry would refuse the challenge without it.
     async fn submit_challenge(
         &self,
         claim: Claim,
-        contradiction: Option<&Contradiction>,
+        contradiction: Option<Contradiction>,
     ) -> Result<u64, QueryError> {
         let (state, owner) = (self.get_recent_snapshot().await?.state, claim.owner());
         let record = state.get_owner(owner).ok_or(Rejection::UnknownOwner(owner));
         let owner_key = record.map_err(QueryError::Rejected)?.enrollment.body.public_key;
-        let mut evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction: None };
-        let mut request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
-        if let Err(EvidenceError::AnswerTooLarge(_)) = request {
-            evidence.contradiction = contradiction.cloned();
-            request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
-        }
+        let evidence = ChallengeEvidence { claim, salt: rand::random(), contradiction };
+        let request = evidence.derive_request(self.trust(), state.catalog(), owner_key);
         let request = request
             .map_err(|error| QueryError::Rejected(Rejection::InvalidEvidence(error.to_string())))?;
         let write = Write::sign_request(Action::Challenge(request), state.catalog(), self.key());
@@ -80,7 +75,8 @@ impl Session {
     /// Has the registry exclude the owner that `proof` is against.
     pub async fn report_fraud(&self, proof: &FraudProof) -> Result<FraudReport, QueryError> {
         if count_encoded_bytes(proof) > MAX_FRAUD_PROOF_BYTES {
-            let challenge = self.submit_challenge(proof.claim.clone(), Some(&proof.contradiction));
+            let challenge =
+                self.submit_challenge(proof.claim.clone(), Some(proof.contradiction.clone()));
             return challenge.await.map(FraudReport::Challenge);
         }
         Ok(FraudReport::Suspension(self.submit_action(proof.to_action()).await?.index()))

@@ -37,7 +37,7 @@ pub struct ChallengeEvidence {
     pub claim: Claim,
     /// Random bytes, which keep readers of the log from guessing the scan or the cells.
     pub salt: [u8; 32],
-    /// Shows that no answer exists. Then it does not matter how large one would be.
+    /// Shows that no answer exists. The owner then gets no time for one.
     pub contradiction: Option<Contradiction>,
 }
 
@@ -148,5 +148,63 @@ impl AnswerEvidence {
         let cells = proof.verify(task.context, task.as_scans(), catalog.attributes())?;
         let is_claimed = task.hash_cells(&cells[0]) == answer.claim_digest;
         is_claimed.then_some(()).ok_or(EvidenceError::UnrelatedWrite)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::aggregate::Aggregate;
+    use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SEX, build_base_schema};
+    use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
+    use vfq_core::level::Level;
+    use vfq_core::predicate::Predicate;
+    use vfq_core::row_scan::{Partition, RowGrouping};
+
+    use super::*;
+
+    /// Returns the task of a sum over all rows, by `attribute`.
+    fn build_task(row_count: u64, attribute: AttributeId) -> ChallengeTask {
+        let ranges = Layout::default().plan_append(row_count).into_iter();
+        let segment_row_counts = ranges.map(|rows| (rows.end - rows.start) as u32).collect();
+        let groups = vec![RowGrouping { attribute, partition: Partition::Level(Level::Exact) }];
+        let (network, hash) = (NetworkId(Hash::ZERO), Hash::ZERO);
+        ChallengeTask {
+            salt: [0; 32],
+            context: RootContext {
+                network,
+                owner: OwnerId(0),
+                version: 1,
+                row_count,
+                commitment: hash,
+            },
+            commitment: RowCommitment { hash, segment_row_counts },
+            scan: RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT, AGE] },
+        }
+    }
+
+    #[test]
+    fn proving_time_grows_with_the_rows_but_not_with_overstated_segments() {
+        let compute_time_ms = |task: &ChallengeTask| {
+            task.compute_proving_time_ms(&Cells::new(), &build_base_schema()).unwrap()
+        };
+        let [small, mut large] = [1_000, 50_000_000].map(|row_count| build_task(row_count, SEX));
+        let (time_ms, cost_us) =
+            (compute_time_ms(&large), estimate_proving_cost_us(large.as_scans(), 50_000_000));
+        assert!(compute_time_ms(&small) < 10_000 && time_ms > 20 * cost_us / 1_000);
+        large.commitment.segment_row_counts = [1 << 22; 4_096].into();
+        assert_eq!(compute_time_ms(&large), time_ms);
+    }
+
+    #[test]
+    fn refuses_a_task_whose_honest_answer_may_be_too_large() {
+        let total = Aggregate { count: 1, ..Aggregate::zero(2) };
+        let compute_time_ms = |cell_count| {
+            let cells = (0..cell_count)
+                .map(|index| (vec![format!("A{index:06}").as_str().into()], total.clone()));
+            build_task(50_000_000, DIAGNOSIS_CODE)
+                .compute_proving_time_ms(&cells.collect(), &build_base_schema())
+        };
+        assert!(compute_time_ms(10).is_ok());
+        assert!(matches!(compute_time_ms(200_000), Err(EvidenceError::AnswerTooLarge(_))));
     }
 }

@@ -32,7 +32,7 @@ pub struct AuditCommand {
     /// The mean download rate [default: 1000000, or 10000000 with --once or --owner]
     #[arg(long, value_name = "BYTES")]
     bytes_per_second: Option<NonZeroU64>,
-    /// The mean CPU use of the auditor and the owners, in percent of one core [default: 20, or 200
+    /// The mean CPU use of the auditor and the owners, in percent of one core [default: 50, or 200
     /// with --once or --owner]
     #[arg(long, value_name = "PERCENT")]
     cpu_percent: Option<NonZeroU32>,

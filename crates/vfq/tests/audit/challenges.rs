@@ -66,8 +66,16 @@ async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answ
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let claim = network.get_claim(CODE_SQL).await;
     let true_proof = network.prove_claim(&claim).await;
-    let large_proof = RowProof { argument: vec![0; MAX_WRITE_BYTES].into(), ..true_proof.clone() };
-    let contradiction = Contradiction::RowProof(vec![claim.scan().clone()], large_proof);
+    let detailed = network
+        .get_claim(
+            "SELECT service_date, diagnosis_code, SUM(dispense_amount) FROM records GROUP BY 1, 2",
+        )
+        .await;
+    let mut scans = vec![detailed.scan().clone(); 100];
+    scans.push(claim.scan().clone());
+    let large_proof = network.prove_scans(&claim, &scans).await;
+    assert!(large_proof.size_bytes() > MAX_WRITE_BYTES, "{} bytes", large_proof.size_bytes());
+    let contradiction = Contradiction::RowProof(scans, large_proof);
     let report = network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
 
     let (challenge, key) =

@@ -18,6 +18,7 @@ use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::row_scan::RowScan;
 use vfq_core::state::{OwnerRecord, StandingView};
 use vfq_core::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_core::view::{Dimension, ViewDefinition};
@@ -259,11 +260,15 @@ impl Network {
 
     /// Returns the owner's row proof for the root and the scan of `claim`.
     pub async fn prove_claim(&self, claim: &Claim) -> RowProof {
+        self.prove_scans(claim, std::slice::from_ref(claim.scan())).await
+    }
+
+    /// Returns the owner's row proof of `scans` at the root of `claim`.
+    pub async fn prove_scans(&self, claim: &Claim, scans: &[RowScan]) -> RowProof {
         let link =
             Link::new(self.endpoints[0].clone(), derive_key("analyst", 1), Default::default());
         let targets = vec![(claim.owner(), claim.root.signed.body.version)];
-        let request =
-            RowProofRequest::new(std::slice::from_ref(claim.scan()), targets, Priority::Save);
+        let request = RowProofRequest::new(scans, targets, Priority::Save);
         let fetch = async {
             loop {
                 let mut responses = link.send_request(Request::ProveRows(request.clone()));
