@@ -29,6 +29,8 @@ pub(crate) struct RowProofs<'a> {
     /// Holds a value while proofs are being fetched.
     last_progress: &'a Mutex<Option<Progress>>,
     verified: Vec<VerifiedRowProof>,
+    /// The number of those whose contradictions have been reported.
+    reported_count: usize,
     /// The owners that gave no proof.
     missing_owners: BTreeSet<OwnerId>,
     /// For each attempt whose checkpoint expired, the owner whose proof arrived last.
@@ -48,6 +50,7 @@ impl<'a> RowProofs<'a> {
             options,
             last_progress,
             verified: Vec::new(),
+            reported_count: 0,
             missing_owners: BTreeSet::new(),
             slowest_owners: Vec::new(),
             last_owner: None,
@@ -80,7 +83,8 @@ impl<'a> RowProofs<'a> {
                 }
                 answer.list_missing_proofs()
             });
-            session.report_contradictions(answer, &self.verified[added_count..]).await;
+            session.report_contradictions(answer, &self.verified[self.reported_count..]).await;
+            self.reported_count = self.verified.len();
             let missing = missing?;
             added_count = self.verified.len();
             // Otherwise an owner that appends during each slow proof could repeat the query forever.

@@ -40,6 +40,8 @@ fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
     }
     registry.advance_clock(1_000);
     assert_eq!(registry.get_record().challenges, Challenges::None);
+    // This test vector fixes the encodings of both writes and of the owner's record.
+    assert_eq!(registry.log().root().to_string(), "VECTOR1");
 }
 
 #[test]
