@@ -64,6 +64,7 @@ pub struct OwnerOptions {
     /// The initial state of the connections.
     pub availability: Availability,
     /// Makes the owner dishonest, for tests of the verifier and of audits.
+    #[cfg(feature = "interceptor")]
     pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Performs the writes of rows, versions and snapshots.
     pub disk: Arc<dyn Disk>,
@@ -161,6 +162,16 @@ impl OwnerConfig {
     }
 }
 
+impl OwnerOptions {
+    /// Without the feature `interceptor` this is a constant, so nothing can install a hook.
+    pub(crate) fn get_interceptor(&self) -> Option<&Arc<dyn Interceptor>> {
+        #[cfg(feature = "interceptor")]
+        return self.interceptor.as_ref();
+        #[cfg(not(feature = "interceptor"))]
+        None
+    }
+}
+
 impl Default for OwnerOptions {
     fn default() -> Self {
         Self {
@@ -169,6 +180,7 @@ impl Default for OwnerOptions {
             workers: None,
             control_socket: true,
             availability: Availability::Online,
+            #[cfg(feature = "interceptor")]
             interceptor: None,
             disk: Arc::new(LocalDisk),
             max_replay_cost: 2_000_000_000,

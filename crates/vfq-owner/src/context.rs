@@ -81,7 +81,7 @@ impl Context {
         let handler = Arc::new(RequestHandler {
             served: RwLock::default(),
             query_buffer: (config.limits.query_log_bytes > 0).then(QueryBuffer::default),
-            interceptor: options.interceptor.clone(),
+            interceptor: options.get_interceptor().cloned(),
         });
         let state = watch::Sender::default();
         let prover = Arc::new(LinkProver {
@@ -222,19 +222,19 @@ impl Context {
     pub fn create_aggregator<'a>(&'a self, rows: &'a StoredRows) -> Aggregator<'a> {
         Aggregator {
             rows,
-            interceptor: self.options.interceptor.as_deref(),
+            interceptor: self.options.get_interceptor().map(Arc::as_ref),
             cancellation: &self.cancellation,
         }
     }
 
     /// Applies [`Interceptor::alter_views`](crate::Interceptor::alter_views).
     pub fn alter_views(&self, views: &ViewMap) -> Option<ViewMap> {
-        self.options.interceptor.as_ref()?.alter_views(views)
+        self.options.get_interceptor()?.alter_views(views)
     }
 
     /// Applies [`Interceptor::withholds_row_proof`](crate::Interceptor::withholds_row_proof).
     pub fn withholds_row_proof(&self, analyst: MemberId) -> bool {
-        self.options.interceptor.as_ref().is_some_and(|hooks| hooks.withholds_row_proof(analyst))
+        self.options.get_interceptor().is_some_and(|hooks| hooks.withholds_row_proof(analyst))
     }
 
     /// Stops every task, waits for running jobs and unlocks the data directory.

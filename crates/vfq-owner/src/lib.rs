@@ -47,7 +47,9 @@ mod workers;
 
 pub use audit::{AuditReport, Finding, audit_owner};
 pub use challenge::CHALLENGER;
-pub use config::{Availability, Interceptor, OwnerConfig, OwnerOptions};
+#[cfg(feature = "interceptor")]
+pub use config::Interceptor;
+pub use config::{Availability, OwnerConfig, OwnerOptions};
 pub use control::ControlClient;
 pub use disclosure::DisclosurePolicy;
 pub use error::{OwnerError, RowLoss};

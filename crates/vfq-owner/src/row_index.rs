@@ -22,7 +22,7 @@ pub fn extend_index(
             return Err(OwnerError::Stopped);
         }
         let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
-        let (interceptor, mut first_row) = (context.options.interceptor.as_ref(), rows.start);
+        let (interceptor, mut first_row) = (context.options.get_interceptor(), rows.start);
         Ok(stored_rows.read_rows(rows, None, &mut |batch| {
             let altered = interceptor.and_then(|hooks| hooks.alter_index_rows(first_row, batch));
             visit(altered.as_ref().unwrap_or(batch));

@@ -25,8 +25,11 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let is_demo = matches!(arguments.command, commands::Command::Demo);
-    process::initialize_process(if is_demo { "error" } else { "warn,vfq=info" });
+    process::initialize_process(match arguments.command {
+        #[cfg(feature = "simulation")]
+        commands::Command::Demo => "error",
+        _ => "warn,vfq=info",
+    });
     match arguments.command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => failure.report(),

@@ -1,11 +1,15 @@
 //! One module for each command.
 
 mod audit;
+#[cfg(feature = "simulation")]
 mod bench;
+#[cfg(feature = "simulation")]
 mod chaos;
+#[cfg(feature = "simulation")]
 mod cluster;
 mod completions;
 mod coordinator;
+#[cfg(feature = "simulation")]
 mod demo;
 mod evidence;
 mod explain;
@@ -41,14 +45,18 @@ pub enum Command {
     Attributes(listing::ListingCommand),
     /// List the owners and their logged roots
     Owners(listing::ListingCommand),
-    /// Start a network, query it, show a forgery rejected, and clean up
+    /// Start a network, query it, show a lying owner caught, and clean up
+    #[cfg(feature = "simulation")]
     Demo,
     /// Run a simulated network as local processes
     #[command(subcommand)]
+    #[cfg(feature = "simulation")]
     Cluster(Box<cluster::ClusterCommand>),
     /// Measure a cluster under a query load
+    #[cfg(feature = "simulation")]
     Bench(Box<bench::BenchCommand>),
     /// Inject seeded faults under load, and check the recorded history against the promises
+    #[cfg(feature = "simulation")]
     Chaos(chaos::ChaosCommand),
     /// Create a network, and enroll, rotate and revoke its parties
     #[command(subcommand)]
@@ -87,9 +95,13 @@ impl Command {
             Self::View(command) => command.run(),
             Self::Attributes(command) => command.list_attributes(),
             Self::Owners(command) => command.list_owners(),
+            #[cfg(feature = "simulation")]
             Self::Demo => demo::run_demo(),
+            #[cfg(feature = "simulation")]
             Self::Chaos(command) => command.run(),
+            #[cfg(feature = "simulation")]
             Self::Cluster(command) => command.run(),
+            #[cfg(feature = "simulation")]
             Self::Bench(command) => command.run(),
             Self::Steward(command) => command.run(),
             Self::Party(command) => command.run(),
