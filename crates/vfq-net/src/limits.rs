@@ -7,7 +7,7 @@ pub use vfq_core::tree_format::MAX_PROOF_BYTES;
 /// The largest encoded scan.
 pub const MAX_SCAN_BYTES: usize = 1 << 20;
 /// The largest detached evidence of a write.
-pub const MAX_EVIDENCE_BYTES: usize = 36 << 20;
+pub const MAX_EVIDENCE_BYTES: usize = 68 << 20;
 /// The time that a party allows for uploading one byte of it: 1 Mbit/s.
 pub const EVIDENCE_BYTE_TIME: Duration = Duration::from_micros(8);
 /// The largest frame that a server reads.

@@ -12,7 +12,7 @@ use crate::protocol::{Request, RequestError, Response};
 use crate::{Link, LinkError};
 
 /// The memory for the incomplete requests of one connection.
-const MAX_BUFFERED_BYTES: usize = 2 * MAX_EVIDENCE_BYTES;
+const MAX_BUFFERED_BYTES: usize = MAX_EVIDENCE_BYTES + (4 << 20);
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
 
 /// Some bytes of an encoded [`Request`].

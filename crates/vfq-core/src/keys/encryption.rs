@@ -48,7 +48,7 @@ mod tests {
     fn only_the_recipient_decrypts_and_only_unaltered_bytes() {
         let [key, other_key] = [1, 2].map(|byte| SecretKey::from_seed([byte; 32]));
         let ciphertext = key.public_key().encrypt_bytes(b"plaintext").unwrap();
-        assert_eq!(hex::encode(&ciphertext[32..]), "VECTOR2");
+        assert_eq!(hex::encode(&ciphertext[32..]), "11781e86e38de8b015");
         assert_eq!(key.decrypt_bytes(&ciphertext).unwrap(), b"plaintext");
         assert_eq!(other_key.decrypt_bytes(&ciphertext), None);
         for index in 0..ciphertext.len() {

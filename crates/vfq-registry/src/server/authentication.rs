@@ -102,7 +102,7 @@ impl Authenticator {
         Self {
             queue,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)),
-            free_evidence_bytes: Arc::new(Semaphore::new(4 * MAX_EVIDENCE_BYTES)),
+            free_evidence_bytes: Arc::new(Semaphore::new(2 * MAX_EVIDENCE_BYTES)),
             evidence_lock: Arc::default(),
         }
     }

@@ -18,7 +18,7 @@ use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
 use crate::Trust;
 use crate::row_proof::{RowProof, RowProofError};
 
-/// A processor without AVX-512 takes 10 times the estimated cost, and may be half occupied.
+/// Allows for a processor without AVX-512, for columns of distinct values and for other work.
 const COST_TOLERANCE: u64 = 20;
 /// The time to seal a row again.
 const ROW_TIME_US: u64 = 3;
@@ -26,7 +26,7 @@ const ROW_TIME_US: u64 = 3;
 const BYTE_TIME_US: u64 = 8;
 /// The largest row proof that a challenge may require. With its task, it is within the
 /// transport's limit for detached evidence.
-const MAX_ANSWER_BYTES: u64 = 32 << 20;
+const MAX_ANSWER_BYTES: u64 = 64 << 20;
 /// The time to log one answer and to learn of it.
 const ANSWER_TIME_MS: u64 = 2_000;
 
@@ -204,7 +204,7 @@ mod tests {
             build_task(50_000_000, DIAGNOSIS_CODE)
                 .compute_proving_time_ms(&cells.collect(), &build_base_schema())
         };
-        assert!(compute_time_ms(10).is_ok());
+        assert!(compute_time_ms(100).is_ok());
         assert!(matches!(compute_time_ms(200_000), Err(EvidenceError::AnswerTooLarge(_))));
     }
 }

@@ -24,7 +24,8 @@ fn assert_status_after(registry: &mut TestRegistry, duration_ms: u64, expected: 
 
 #[test]
 fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
-    let mut registry = TestRegistry::new(1);
+    let mut registry =
+        TestRegistry::from_genesis(Genesis { views: Vec::new(), ..build_genesis(1) });
     registry.publish_root(OWNER, 1, SLOTS).unwrap();
     let request = ChallengeRequest { proving_time_ms: 100_000, ..registry.build_challenge(OWNER) };
     let indexes = [0, 1].map(|analyst| {
@@ -41,7 +42,10 @@ fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
     registry.advance_clock(1_000);
     assert_eq!(registry.get_record().challenges, Challenges::None);
     // This test vector fixes the encodings of both writes and of the owner's record.
-    assert_eq!(registry.log().root().to_string(), "VECTOR1");
+    assert_eq!(
+        registry.log().root().to_string(),
+        "fd6124f2c75bc50e863cc509bed2e3d058f19c27a1741c7251e77d5f9e04bac9"
+    );
 }
 
 #[test]
