@@ -1,71 +1,69 @@
-# Remote audits
+# Fraud proofs, challenges and audits
 
 ## Problem
 
-A sum tree does not prove that its builder added up real rows. The audit must find one moved count
-among millions of cells, against an owner that sees every request and can stop answering. The auditor
-is not trusted either, so no input may make an honest owner look guilty.
+An answer needs row proofs only of its large contributions. Something else must find smaller lies, and remove an owner that
+lies or that makes queries wait for proofs that never come. Whoever does that is not trusted, so no input may exclude an
+honest owner, fill the log or disclose cells.
 
-## Download everything, prove locally
+## The first audit compared views
 
-The obvious design asks the owner for marginal totals and then for a narrow proof of the difference.
-An owner that recognizes the second request does not answer it. So the auditor downloads whole views
-and builds the narrow proof itself, from nodes stored by hash. That also hides which part of a view it
-keeps as a baseline. It costs 5.9 MB for each owner of 1M rows.
+It downloaded all views of an owner, compared their marginals, and kept samples of them to see whether a count fell later.
 
-One rule covers all fraud: the cells that certainly lie in a region cannot hold more than the cells
-that possibly do, in the same or a later root. Equal marginals are that rule in both directions, and
-a falling count is that rule on one view. The verifier for it is one short function.
-
-## Challenges
-
-| Design | Why it failed |
-| --- | --- |
-| Any scan | An analyst could demand a proof too large for the log, and so exclude an honest owner |
-| A page of cells from a start key | Landed first. Its size is only bounded for one tree layout, and finding the false page copies the view into the log |
-| Up to 16 keys (kept) | |
-
-- An honest owner may decline a view. A proof of absence would let a dishonest one drop a view for each
-  challenge and add it back. So the owner withdraws the view instead, visibly and until a reset.
-- A tree has positions that are no valid text. Rows stored there count in range queries, but no key
-  named them, so no challenge could open them. A key now selects everything up to the next valid key.
-- Excluding only owners that keep publishing would spare one that stops. Silence now also excludes,
-  after ten timeouts.
-
-## Cost
-
-`vfq audit --once` on 12 owners of 1M rows, with the default catalog of 41 views (820 pairs) and 5 root
-updates a second. The machines were loaded, and the last row ran on another one than the first two.
-
-| Version | CPU per owner | Peak memory |
+| Version, on owners of 1M rows | CPU per owner | Peak memory |
 | --- | --- | --- |
 | Build every marginal in a hash map; 16 audits at a time | 11 s | 3.3 GB |
-| Compare random linear fingerprints first, and build only marginals that differ | 4.0 to 4.7 s | 0.55 GB |
-| Also: authenticate by root hash without building a group per cell, decode only text keys to find gaps, two audits at a time | 1.1 s | 0.17 GB |
+| Compare random linear fingerprints first | 4.0 to 4.7 s | 0.55 GB |
+| Also authenticate by root hash alone, decode fewer keys, and run two audits at a time | 1.1 s | 0.17 GB |
+| The same after the catalog grew to 10 MB an owner, with keys decoded once for 2,048 cells | 2.1 s | 0.25 GB |
 
-The three changes of the last row were not measured separately.
+The wrong guess was that a limit on bytes also limits CPU and memory: a cell is one or two bytes on the wire and about 200 in
+a hash map. The larger mistake was the approach. An owner that lied in all views at once passed, and so did one that
+reverted before the next sweep. Only the verifier of its fraud proofs remains, for released logs and evidence.
 
-The wrong guess was that a limit on bytes also limits CPU and memory. A cell is one or two bytes on the
-wire and about 200 in a hash map. With whole views as baselines, a small network's auditor reached
-10 GB and 4.6 cores. It now paces itself by its own CPU time, caps a baseline sample at 64 KB, and
-compares a marginal of more than 100,000 groups in several passes.
+## A challenge that fits neither the log nor its readers
 
-The catalog then grew to 10 MB an owner, and an audit of 8 owners of 1M rows took 4.5 s of CPU for each. Most of
-that went into decoding and hashing every cell's keys. Decoding each distinct key once for 2,048 cells, and
-computing fingerprints column by column, gave 2.1 s. Of that, 42% is the fingerprints' one multiplication
-and one hash for each cell and marginal, and 12% is locating cells in their leaves.
+A row proof without a code filter has 0.6 MB at 3M rows and 10 MB at 50M, and a write has 1 MiB. Verifying one also takes the
+scan and the cells, which the log must not hold. Only the last of these designs was built.
 
-## Baselines
+| Design | Why not |
+| --- | --- |
+| Log the claim and the proof | A large honest owner cannot answer, and any analyst could publish any cells |
+| Log the proof in several writes | One small request would add 10 MB to the log |
+| Challenge only scans with small proofs | An owner withholds the others. Code ranges make each proof small, but a total needs all ranges |
+| The challenger confirms that it got the proof | It can refuse to |
+| Log only a digest of the scan | An owner that was offline cannot learn what to prove |
+| The leader verifies the claim and the proof, and logs a digest and the encrypted scan (kept) | A monitor cannot recheck a challenge. Suspensions stay public |
 
-80 MB for 4,000 owners is 20 KB each. Divided equally among 41 views, that would not hold one path. So
-the smallest views are kept whole, since each covers every row, and the rest goes to random subtrees.
+- Encryption is deterministic, so the leader can check that the owner will be able to read the task. Otherwise an analyst
+  would log random bytes and wait for the deadline.
+- The task holds the root's row commitment. With only its version, an owner that returned after 24 hours might have dropped
+  that version, and could never answer.
+- One open challenge for each owner would let an allied analyst occupy the position. So each analyst has one, and
+  deadlines queue. The ally can still postpone later deadlines by its own proving time.
+- A signed result is no evidence by itself, since the holder of a replaced key could sign one for an old root. A claim carries
+  the result's path into the log.
+- The registry refuses a challenge whose honest answer might not fit. The bound must assume that every row has another code,
+  which gives 60 MB for 100 codes at 50M rows. A limit of 32 MiB refused even 10 codes at that size, so the limit is 64 MiB.
+- A fraud proof above 1 MiB first became a plain challenge, which gave a proven liar of 50M rows 17 minutes. The leader now
+  verifies the contradiction, and the owner gets only the 30 s timeout.
 
-The first sampler took the largest subtree that fitted, among those beside a random path. A test that
-every cell can be sampled reached only 2,250 of 3,000: a subtree slightly above the limit always lost
-to its sibling. The sampler now descends one random path until the subtree fits.
+The proving time of two sums by sex over all rows is 3 s at 1,000 rows, 66 s at 3M and 1,003 s at 50M.
 
-## What is still weak
+## Sampling
 
-At the default limits a continuous sweep of 4,000 owners of 1M rows takes about 11 hours (projected), which
-is 40 GB at 1 MB/s. The node store is keyed by hash, so an audit could fetch only changed nodes, but only if
-it kept those 40 GB between sweeps.
+All figures are from a development build on a heavily loaded 32-core VM.
+
+Six of the 40 owners of a default cluster had one false row each. The time is from the return of `vfq cluster up`, in one run each.
+
+| CPU limit | Estimated cost of one audit, at most | Suspended after |
+| --- | --- | --- |
+| 20% | 150 ms | 10, 39, 82, 103 and 109 s; one not within 150 s |
+| 50% (kept) | 500 ms | 8, 19, 20, 23, 24 and 31 s |
+
+The two changes were not measured separately, and the first run had more load.
+
+One audit of an owner of 3M rows downloads 0.6 to 0.7 MB and takes 0.3 s of the auditor's CPU and 2.5 to 4.6 s in all, most of it the
+owner's proof. Comparing views took 57 MB and 12 s. But it samples one view and one attribute: one false row in 3M was found by
+the third audit. A sweep of 4,000 such owners at the default limits projects to several hours, because a scan of all rows is the
+most costly kind to prove. Sessions' random checks cover the statements that analysts actually ask.
