@@ -109,6 +109,10 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
             return Ok((saved.verify(trust)?, None));
         }
         let signed = ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
+        // The signature covers the canonical encoding, and decoding also accepts others.
+        if ANSWER_FORMAT.encode(&signed) != content {
+            return Err(report_invalid("the file has been edited: its encoding is not canonical"));
+        }
         SavedAnswer::verify(signed, trust, &mut worker_cpu_time)
             .map(|(verified, author)| (verified, Some(author)))
     })?;
@@ -156,6 +160,12 @@ impl SavedAnswer {
             max_unproved_share,
             row_proofs,
         } = signed.body;
+        if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
+            return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
+        }
+        if row_proofs.len() != statements.len() {
+            return Err(report_invalid("row_proofs does not have one entry for each statement"));
+        }
         validate_request(policy, statements.len()).map_err(report_invalid)?;
         let state = VerifiedState::advance(trust, None, &state).map_err(report_invalid)?;
         let Some(Principal::Analyst(author)) = state.find_principal(&author) else {
