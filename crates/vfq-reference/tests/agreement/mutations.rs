@@ -1,0 +1,193 @@
+//! Answers that an analyst, or a registry quorum, has changed and signed again.
+
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vfq_client::SavedAnswer;
+use vfq_core::encoding::{decode, encode};
+use vfq_core::ids::OwnerId;
+use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_core::state::RegistryState;
+use vfq_core::sync::{NonceProof, PrefixProof, SealedCheckpoint};
+use vfq_core::testing::derive_key;
+use vfq_verify::Trust;
+use vfq_verify::answer::ReportedReason;
+
+use crate::network::{LARGE_OWNER, NETWORK, OWNER_COUNT};
+use crate::{build_trust, compare_on_file, compare_verifiers, mutate_byte, sign_file};
+
+/// Runs `check_case` with each seed, and requires that it returns both verdicts.
+pub fn run_seeded_cases(case_count: u64, check_case: impl Fn(&mut ChaCha8Rng, &str) -> bool) {
+    let scale = std::env::var("VFQ_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap());
+    let seeds = 0..case_count * scale;
+    let run_case =
+        |&seed: &u64| check_case(&mut ChaCha8Rng::seed_from_u64(seed), &format!("seed {seed}"));
+    let accepted_count = seeds.clone().filter(run_case).count() as u64;
+    println!("{accepted_count} of {} cases were accepted", seeds.end);
+    assert!((1..seeds.end).contains(&accepted_count));
+}
+
+#[test]
+fn mutated_bytes_get_equal_verdicts() {
+    let saved = NETWORK.collect_mixed_answer();
+    let (body, state_size) = (encode(&saved), encode(&saved.state).len());
+    let regions = [0..1_200, 0..state_size, state_size..state_size + 400, state_size..body.len()];
+    run_seeded_cases(800, |random, case| {
+        let (mut body, region) = (body.clone(), regions.choose(random).unwrap().clone());
+        mutate_byte(&mut body, random.random_range(region), random);
+        compare_on_file(&sign_file(&body, &derive_key("analyst", 0)), &build_trust(), case).is_ok()
+    });
+}
+
+#[test]
+fn mutated_structures_get_equal_verdicts() {
+    let unproved = NETWORK.collect_mixed_answer();
+    let mut proved = unproved.clone();
+    [3, 5, 12].into_iter().for_each(|owner| NETWORK.add_row_proof(&mut proved, 0, OwnerId(owner)));
+    run_seeded_cases(400, |random, case| {
+        let mut saved = if random.random_ratio(1, 8) { &proved } else { &unproved }.clone();
+        (0..random.random_range(1..4)).for_each(|_| mutate_structure(&mut saved, random));
+        compare_verifiers(&saved, case).is_ok()
+    });
+}
+
+#[test]
+fn mutated_row_proofs_get_equal_verdicts() {
+    let mut saved = NETWORK.collect_mixed_answer();
+    NETWORK.add_row_proof(&mut saved, 1, LARGE_OWNER);
+    run_seeded_cases(150, |random, case| {
+        let mut saved = saved.clone();
+        let proof = saved.row_proofs[1].get_mut(&LARGE_OWNER).unwrap();
+        let field =
+            if random.random_ratio(1, 8) { &mut proof.cells[0] } else { &mut proof.argument };
+        // The chunk trees are at the start of a proof.
+        let (mut bytes, limit) = (field.to_vec(), *[8, 800, usize::MAX].choose(random).unwrap());
+        mutate_byte(&mut bytes, random.random_range(0..field.len().min(limit)), random);
+        *field = bytes.into();
+        compare_verifiers(&saved, case).is_ok()
+    });
+}
+
+#[test]
+fn mutated_records_that_a_quorum_seals_get_equal_verdicts() {
+    let saved =
+        NETWORK.collect_answer(vec![NETWORK.plan_statement("SELECT COUNT(*) FROM records")]);
+    run_seeded_cases(500, |random, case| {
+        let (mut saved, mut bytes) = (saved.clone(), encode(&saved.state.delta.records));
+        let index = random.random_range(0..bytes.len());
+        mutate_byte(&mut bytes, index, random);
+        let Ok(records) = decode(&bytes) else { return false };
+        saved.state.delta.records = records;
+        let Ok(state) = RegistryState::apply_delta(None, &saved.state.delta) else { return false };
+        let (mut seal, mut log) = (saved.state.checkpoint.seal, NETWORK.registry.log().clone());
+        seal.state_root = state.root();
+        log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
+        let signed = NETWORK.registry.sign_checkpoint(&log);
+        saved.state.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
+        compare_verifiers(&saved, case).is_ok()
+    });
+}
+
+#[test]
+fn both_reject_row_proof_that_omits_selected_chunks() {
+    let (mut saved, mut proof) =
+        (NETWORK.collect_mixed_answer(), NETWORK.prove_scans(LARGE_OWNER, &[]));
+    proof.cells.push(Vec::new().into());
+    saved.row_proofs[1].insert(LARGE_OWNER, proof);
+    assert!(compare_verifiers(&saved, "omitted").unwrap_err()[1].contains("omitted chunk"));
+}
+
+#[test]
+fn both_accept_only_an_analyst_as_author() {
+    let mut saved = NETWORK.collect_mixed_answer();
+    for role in ["analyst", "coordinator", "owner", "registry", "unknown"] {
+        let key = derive_key(role, 1);
+        saved.author = key.public_key();
+        let verdict = compare_on_file(&sign_file(&encode(&saved), &key), &build_trust(), role);
+        assert_eq!(verdict.ok().map(|answer| answer.author), (role == "analyst").then_some(1));
+        assert!(compare_verifiers(&saved, role).is_err());
+    }
+}
+
+#[test]
+fn both_apply_the_limits_of_the_trust_file() {
+    let saved = NETWORK.collect_mixed_answer();
+    let (file, size) =
+        (sign_file(&encode(&saved), &derive_key("analyst", 0)), saved.state.checkpoint.size());
+    for (min_signatures, end_index, is_valid) in
+        [(5, size + 9, true), (6, size + 9, false), (0, size, false)]
+    {
+        let trust = Trust { min_signatures, key_set_end_indexes: vec![end_index], ..build_trust() };
+        assert_eq!(compare_on_file(&file, &trust, "trust").is_ok(), is_valid);
+    }
+}
+
+#[test]
+fn both_reject_padded_integer_under_the_original_signature() {
+    let mut file = sign_file(&encode(&NETWORK.collect_mixed_answer()), &derive_key("analyst", 0));
+    file.truncate(file.len() - 32);
+    let last_body_index = file.len() - 65;
+    file.insert(last_body_index, 0x80);
+    file.extend(blake3::hash(&file).as_bytes());
+    assert!(compare_on_file(&file, &build_trust(), "padded").is_err());
+}
+
+fn mutate_structure(saved: &mut SavedAnswer, random: &mut ChaCha8Rng) {
+    use ReportedReason::*;
+    let reason =
+        *[Offline, Timeout, TooManyGroups, NoRowProof, OtherStatement].choose(random).unwrap();
+    let owner = OwnerId(*[0, 1, 3, 5, 12, 15, OWNER_COUNT].choose(random).unwrap());
+    let (Some(scan), Some(round_scan)) = (saved.scans.first_mut(), saved.round_scans.first_mut())
+    else {
+        return;
+    };
+    match random.random_range(0..20) {
+        0 => mutate_list(&mut scan.proofs, random),
+        1 => mutate_list(&mut scan.failures, random),
+        2..6 => {
+            scan.proofs.retain(|proof| proof.0 != owner);
+            scan.failures.retain(|failure| failure.0 != owner);
+            let reports = if random.random() { &mut scan.failures } else { &mut saved.exclusions };
+            reports.insert(0, (owner, reason));
+        }
+        6..9 => saved.exclusions.push((owner, reason)),
+        9 => {
+            round_scan.results = None;
+            round_scan.failures =
+                (0..random.random_range(3..5)).map(|id| (OwnerId(id), reason)).collect();
+        }
+        10 | 11 => {
+            let Some(results) = &mut round_scan.results else { return };
+            match (random.random_range(0..3), results.batches.choose_mut(random)) {
+                (0, Some((proof, _))) => mutate_list(&mut proof.siblings, random),
+                (1, Some((_, openings))) => mutate_list(openings, random),
+                _ => mutate_list(&mut results.batches, random),
+            }
+        }
+        12 => mutate_list(&mut saved.scans, random),
+        13 => mutate_list(&mut saved.statements, random),
+        14 => mutate_list(&mut saved.row_proofs, random),
+        15 => {
+            (0..3).for_each(|_| mutate_list(&mut saved.state.checkpoint.signed.signatures, random))
+        }
+        16 => saved.policy.min_coverage = *[-0.1, 0.4, 0.6, 0.61, f64::NAN].choose(random).unwrap(),
+        17 => saved.max_unproved_share = *[0.0, 0.999, 1.1, f64::NAN].choose(random).unwrap(),
+        18 => saved.state.prefix_proof = PrefixProof::build(NETWORK.registry.log(), 1, 2).ok(),
+        _ => {
+            saved.state.nonce_proof =
+                Some(NonceProof { index: 0, nonce_count: 1, proof: Vec::new() })
+        }
+    }
+}
+
+/// Removes, repeats or moves one element.
+fn mutate_list<T: Clone>(list: &mut Vec<T>, random: &mut ChaCha8Rng) {
+    if !list.is_empty() {
+        let index = random.random_range(0..list.len());
+        match random.random_range(0..3) {
+            0 => drop(list.remove(index)),
+            1 => list.push(list[index].clone()),
+            _ => list.swap(0, index),
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! An in-memory network with the real registry rules, tree builder and row prover.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use vfq_client::SavedAnswer;
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, OwnerEnrollment, Write};
+use vfq_core::hash::Hash;
+use vfq_core::ids::{AttributeId, MemberId, OwnerId};
+use vfq_core::keys::{SecretKey, Signable, Signed};
+use vfq_core::merkle::{MultiproofLayout, PrunedTree};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::plan::{BoundPlan, EvaluationError, Plan, bind_plan};
+use vfq_core::root::RowCommitment;
+use vfq_core::round::{
+    Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
+};
+use vfq_core::row_scan::{CellCodec, Cells, RowScan};
+use vfq_core::rows::{Column, RowBatch};
+use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
+use vfq_core::state::StandingView;
+use vfq_core::sync::SyncScope;
+use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_core::value::Value;
+use vfq_row_proof::{BlindingKey, CommittedRows, Layout, SealedSegment, prove_scans, seal_segment};
+use vfq_sql::{PlanOptions, parse_query, parse_view, plan_query};
+use vfq_tree::{ViewBuilder, ViewMap};
+use vfq_verify::answer::{
+    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, ReportedReason, SavedRoundScan,
+    ScanContributions, Statement,
+};
+use vfq_verify::round::SavedResults;
+use vfq_verify::row_proof::RowProof;
+use vfq_verify::{VerifiedState, build_root_context};
+
+use crate::build_trust;
+
+pub const OWNER_COUNT: u32 = 18;
+/// It has a sorted segment, of which row proofs omit chunks.
+pub const LARGE_OWNER: OwnerId = OwnerId(0);
+/// Its key has changed since it signed its root.
+const ROTATED_OWNER: OwnerId = OwnerId(3);
+/// Its contributions come from other rows than it has committed.
+pub const DISHONEST_OWNER: OwnerId = OwnerId(5);
+/// The owners below this announce attributes.
+const HOLDER_COUNT: u32 = 8;
+/// Its root precedes the last view.
+const OUTDATED_OWNER: OwnerId = OwnerId(11);
+const OFFLINE_OWNER: OwnerId = OwnerId(12);
+const SUSPENDED_OWNER: OwnerId = OwnerId(13);
+const CHALLENGED_OWNER: OwnerId = OwnerId(14);
+const RESET_OWNER: OwnerId = OwnerId(15);
+const REVOKED_OWNER: OwnerId = OwnerId(16);
+const EMPTY_OWNER: OwnerId = OwnerId(17);
+
+const EXTRA_VIEWS: [&str; 3] = [
+    "SELECT ward, test_code, SUM(days_supply), SUM(age) FROM records GROUP BY 1, 2",
+    "SELECT is_urgent, dispense_amount, COUNT(*) FROM records GROUP BY 1, 2",
+    "SELECT days_supply, payer, SUM(age) FROM records WHERE sex = 'F' GROUP BY 1, 2",
+];
+
+pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
+
+pub struct Network {
+    pub registry: TestRegistry,
+    pub owners: BTreeMap<OwnerId, Owner>,
+}
+
+pub struct Owner {
+    pub views: ViewMap,
+    claimed_rows: RowBatch,
+    layout: Layout,
+    segments: [SealedSegment; 2],
+}
+
+impl Network {
+    fn new() -> Self {
+        let (steward, mut genesis) = (derive_key("steward", 0), build_genesis(OWNER_COUNT));
+        let mut coordinator = genesis.members[3].body.clone();
+        coordinator.member = MemberId(4);
+        coordinator.public_key = derive_key("coordinator", 2).public_key();
+        genesis.members.push(Signed::sign(coordinator, genesis.network(), &steward));
+        let mut registry = TestRegistry::from_genesis(genesis);
+        for owner in (0..HOLDER_COUNT).map(OwnerId) {
+            for (name, value_type) in [
+                ("ward", ValueType::Category { values: None }),
+                ("test_code", ValueType::Code { system: CodeSystem::Plain, max_length: 11 }),
+                ("is_urgent", ValueType::Boolean),
+            ] {
+                registry.announce_attribute(owner, Attribute::new(name, value_type)).unwrap();
+            }
+        }
+        let mut network = Self { registry, owners: BTreeMap::new() };
+        network.publish_root(OUTDATED_OWNER);
+        for sql in EXTRA_VIEWS {
+            let definition = parse_view(sql, network.schema()).unwrap();
+            let view = StandingView { definition, slot: 15, estimated_cell_count: 100 };
+            network.registry.submit_action(Action::DeclareStandingView(view), &steward).unwrap();
+        }
+        let owners = (0..EMPTY_OWNER.0).map(OwnerId).filter(|&owner| owner != OUTDATED_OWNER);
+        owners.for_each(|owner| network.publish_root(owner));
+
+        network.enroll_again(REVOKED_OWNER, |enrollment| enrollment.is_revoked = true);
+        network.enroll_again(ROTATED_OWNER, |enrollment| {
+            enrollment.public_key = get_current_key(ROTATED_OWNER).public_key();
+        });
+        let subject = network.registry.build_challenge(SUSPENDED_OWNER).subject;
+        for action in [
+            Action::ResetOwner(RESET_OWNER),
+            Action::ReportFraud { subject, evidence: vec![0].into() },
+            Action::Challenge(network.registry.build_challenge(CHALLENGED_OWNER)),
+        ] {
+            network.registry.submit_action(action, &steward).unwrap();
+        }
+        network.registry.advance_clock(120_000);
+        network
+    }
+
+    pub fn schema(&self) -> &[Attribute] {
+        self.registry.state().catalog().attributes()
+    }
+
+    pub fn plan_statement(&self, sql: &str) -> Statement {
+        let query = parse_query(sql, self.schema()).unwrap();
+        let plan = |standing_only| {
+            plan_query(&query, self.registry.state(), &PlanOptions { standing_only })
+        };
+        Statement::new(sql, plan(true).or_else(|_| plan(false)).unwrap().plan)
+    }
+
+    pub fn bind_statement(&self, Statement { sql, plan }: &Statement) -> BoundPlan {
+        bind_plan(&parse_query(sql, self.schema()).unwrap(), plan, self.registry.state()).unwrap()
+    }
+
+    /// Returns the answer to `statements` without row proofs. It refines their plans if necessary.
+    pub fn collect_answer(&self, mut statements: Vec<Statement>) -> SavedAnswer {
+        let (mut registry, mut round) = (self.registry.clone(), Round::default());
+        let on_demand = statements.iter().filter(|statement| statement.plan.is_on_demand());
+        let scans = on_demand.flat_map(|statement| self.bind_statement(statement).row_scans);
+        for (index, bound) in scans.enumerate() {
+            // The other analysts' scans give each leaf siblings.
+            let scans = [vec![0xff], vec![0xfe], encode(&bound.scan)].into_iter();
+            let scans = scans.map(|scan| RoundScan { scan: scan.into(), askers: Vec::new() });
+            round.lanes[index % 2].extend(scans);
+        }
+        let (round_id, round_proof) = registry.open_round(&round);
+        let update = registry.build_update(SyncScope::Full, 0);
+        let state = VerifiedState::advance(&build_trust(), None, &update).unwrap();
+        let policy = CoveragePolicy { min_coverage: 0.0, scope: CoverageScope::All };
+        let parse = |statement: &Statement| parse_query(&statement.sql, self.schema()).unwrap();
+        let queries = statements.iter().map(|statement| (statement.clone(), parse(statement)));
+        let mut verifier = AnswerVerifier::new(&state, policy, queries.collect()).unwrap();
+
+        let mut targets = verifier.list_slots().map(|slots| {
+            let owners = slots.list_missing().map(|(owner, _)| (owner, ReportedReason::Offline));
+            owners.partition::<Vec<_>, _>(|&(owner, _)| owner != OFFLINE_OWNER)
+        });
+        let (mut scans, mut round_scans) = (Vec::new(), Vec::new());
+        for bound in statements.iter().flat_map(|other| self.bind_statement(other).view_scans) {
+            let (owners, failures) = targets.next().unwrap();
+            let proofs = owners.into_iter().map(|(owner, _)| {
+                let mut proof = Vec::new();
+                self.owners[&owner].views.prove(&bound.scan, &mut proof).unwrap();
+                (owner, proof.into())
+            });
+            scans.push(ScanContributions { proofs: proofs.collect(), failures });
+        }
+        let row_scans =
+            Vec::from_iter(verifier.round_scans().iter().map(|scan| &scan.bound().scan));
+        let lanes = Lane::ALL.map(|lane| LaneId { round: round_id, lane });
+        for (scan, (owners, failures)) in row_scans.iter().zip(targets) {
+            let owners = Vec::from_iter(owners.into_iter().map(|(owner, _)| owner));
+            let (lane, position) = round_proof.manifest.find_scan(&scan.compute_digest()).unwrap();
+            let leaf = (lanes[lane.index()], position);
+            let results = self.log_results(registry.clone(), &round_proof, leaf, scan, &owners);
+            round_scans.push(SavedRoundScan { results: Some(results), failures });
+        }
+
+        verifier.add_saved_contributions(scans.clone()).unwrap();
+        verifier.add_saved_results(&build_trust(), round_scans.clone()).unwrap();
+        if let Err(AnswerError::Evaluation { sql, error: EvaluationError::NeedsRefinement(plan) }) =
+            verifier.finish()
+        {
+            statements.iter_mut().find(|statement| statement.sql == sql).unwrap().plan = plan;
+            return self.collect_answer(statements);
+        }
+        SavedAnswer {
+            author: derive_key("analyst", 0).public_key(),
+            state: update,
+            policy,
+            row_proofs: vec![BTreeMap::new(); statements.len()],
+            statements,
+            scans,
+            round_scans,
+            exclusions: Vec::new(),
+            max_unproved_share: 1.0,
+        }
+    }
+
+    /// Returns the answer to a statement on views and to one in a round, which select few owners.
+    pub fn collect_mixed_answer(&self) -> SavedAnswer {
+        self.collect_answer(vec![
+            self.plan_statement("SELECT sex, COUNT(*) FROM records WHERE owner_id IN (0, 3, 5, 12, 15) GROUP BY 1"),
+            Statement::new("SELECT SUM(days_supply) FROM records WHERE diagnosis_code LIKE 'E11%' AND owner_id < 4", Plan::OnDemand),
+        ])
+    }
+
+    /// Adds the row proof of `owner` for the statement with `index`.
+    pub fn add_row_proof(&self, saved: &mut SavedAnswer, index: usize, owner: OwnerId) {
+        let mut scans = self.bind_statement(&saved.statements[index]).row_scans;
+        scans.retain(|bound| bound.targets.iter().any(|target| target.0 == owner));
+        let scans = Vec::from_iter(scans.into_iter().map(|bound| bound.scan));
+        saved.row_proofs[index].insert(owner, self.prove_scans(owner, &scans));
+    }
+
+    pub fn prove_scans(&self, owner: OwnerId, scans: &[RowScan]) -> RowProof {
+        let (state, Owner { layout, segments, .. }) = (self.registry.state(), &self.owners[&owner]);
+        let root = &state.get_owner(owner).unwrap().root.as_ref().unwrap().body;
+        let context = build_root_context(state.network(), root).unwrap();
+        let rows = CommittedRows { layout, sources: &[&segments[0], &segments[1]] };
+        RowProof::new(
+            scans,
+            self.schema(),
+            prove_scans(&context, self.schema(), rows, scans).unwrap(),
+        )
+    }
+
+    pub fn encode_cells(&self, owner: OwnerId, scan: &RowScan) -> Vec<u8> {
+        let mut cells = Cells::new();
+        scan.add_rows(&self.owners[&owner].claimed_rows, &mut cells);
+        CellCodec::new(scan, self.schema()).unwrap().encode_cells(&cells)
+    }
+
+    /// Logs the results of `owners` for `scan` in several entries, each of which has one more owner.
+    fn log_results(
+        &self,
+        registry: TestRegistry,
+        round: &RoundProof,
+        (lane, position): (LaneId, u32),
+        scan: &RowScan,
+        owners: &[OwnerId],
+    ) -> SavedResults {
+        let (state, assignment) = (registry.state(), Hash([7; 32]));
+        let scan_count = round.manifest.lanes[lane.lane.index()].len();
+        let sign_result = |&owner: &OwnerId| {
+            let (cells, owner_root) =
+                (self.encode_cells(owner, scan), state.get_root_digest(owner).unwrap());
+            let (leaf, mut hashes) =
+                (ResultLeaf::Cells([9; 16], &cells), vec![Hash([1; 32]); scan_count]);
+            hashes[position as usize] = leaf.compute_hash(&scan.compute_digest(), &owner_root);
+            let tree = PrunedTree::from_leaves(hashes).unwrap();
+            let root = ResultRoot { owner, lane, owner_root, assignment, tree_root: tree.root() };
+            let signature = Signed::sign(root, state.network(), &get_current_key(owner)).signature;
+            let layout = MultiproofLayout::new(scan_count as u32, &[position]).unwrap();
+            let (siblings, mut opening) = (tree.prove(&layout).unwrap()[1..].into(), Vec::new());
+            Opening { signature, leaves: vec![leaf].into(), siblings }.encode(&mut opening);
+            ((owner, root.compute_digest(state.network())), (assignment, opening.into()))
+        };
+        let order = LogOrder::default().update(state);
+        let batches = owners.chunks(7).map(|owners| {
+            let (mut digests, openings): (Vec<_>, _) = owners.iter().map(sign_result).unzip();
+            digests.push((OFFLINE_OWNER, Hash([2; 32])));
+            let (entry, tree) = order.build_entry(lane, digests).unwrap();
+            let owners = OwnerSet::from_iter(owners.iter().copied());
+            let (_, layout) =
+                order.index_leaves(&entry.owners).unwrap().build_layout(&owners).unwrap();
+            let siblings = tree.prove(&layout).unwrap().split_off(owners.len());
+            let mut registry = registry.clone();
+            registry.advance_clock(500 * owners.len() as u64);
+            let entry = Arc::new(registry.log_result_roots(entry).unwrap());
+            (LogProof { entry, owners, siblings }, openings)
+        });
+        SavedResults { round: round.clone(), batches: batches.collect() }
+    }
+
+    fn publish_root(&mut self, owner: OwnerId) {
+        let (state, schema) = (self.registry.state(), self.schema());
+        let rows = generate_rows(schema, owner, 0);
+        let claimed_rows = generate_rows(schema, owner, (owner == DISHONEST_OWNER).into());
+        let views = state.catalog().views().iter().map(|record| &record.view);
+        let has_column = |attribute| rows.columns.contains_key(&attribute);
+        let views = views.filter(|view| view.definition.attributes().into_iter().all(has_column));
+        let views = ViewMap::from_iter(views.map(|view| {
+            let mut builder = ViewBuilder::new(view.clone());
+            builder.add_rows(&claimed_rows);
+            builder.finish()
+        }));
+        let (key, row_count) =
+            (BlindingKey::derive(&[7; 32], state.network(), owner), rows.row_count as u64);
+        let ranges = [0..row_count - 9, row_count - 9..row_count];
+        let segments = ranges.map(|range| seal_segment(&key, schema, &rows, range).unwrap());
+        let layout =
+            Layout { segments: segments.iter().map(|other| other.summary.clone()).collect() };
+        let (mut root, proof) = self.registry.build_root(owner, row_count, views.slot_hashes());
+        let segment_row_counts = [row_count as u32 - 9, 9].into();
+        root.row_commitment =
+            Some(RowCommitment { hash: layout.compute_commitment(), segment_row_counts });
+        let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
+        self.registry.submit(&write).unwrap();
+        self.owners.insert(owner, Owner { views, claimed_rows, layout, segments });
+    }
+
+    fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {
+        let state = self.registry.state();
+        let mut enrollment = state.get_owner(owner).unwrap().enrollment.body.clone();
+        enrollment.sequence += 1;
+        edit(&mut enrollment);
+        let signed = Signed::sign(enrollment, state.network(), &derive_key("steward", 0));
+        self.registry.submit(&Write::EnrollOwner(signed)).unwrap();
+    }
+}
+
+fn get_current_key(owner: OwnerId) -> SecretKey {
+    derive_key(if owner == ROTATED_OWNER { "rotated" } else { "owner" }, owner.0)
+}
+
+/// The last 9 rows, which form a segment, have no value of an announced attribute.
+fn generate_rows(schema: &[Attribute], owner: OwnerId, seed: u64) -> RowBatch {
+    let mut random = ChaCha8Rng::seed_from_u64(100 * seed + u64::from(owner.0));
+    let row_count = if owner == LARGE_OWNER { 17_000 } else { 30 + owner.index() * 370 % 900 };
+    let attributes = schema.iter().take(if owner.0 < HOLDER_COUNT { schema.len() } else { 9 });
+    let columns = (0..).map(AttributeId).zip(attributes).map(|(id, attribute)| {
+        let domain = attribute.value_type.domain();
+        let values = (0..row_count).map(|index| {
+            let is_null = random.random_ratio(1, 8) || (id.0 >= 9 && index + 9 >= row_count);
+            let mut choose_text = |texts: &[&str]| Value::from(*texts.choose(&mut random).unwrap());
+            match (attribute.name.as_str(), &domain) {
+                _ if is_null => Value::Null,
+                ("ward", _) => {
+                    choose_text(&["A", "intensive care", "intensive care 2", "Zürich ~"])
+                }
+                ("test_code", _) => {
+                    choose_text(&["2345-7", "lab-0001", "lab-00012", "lab-0001234"])
+                }
+                ("drug_code", _) => {
+                    choose_text(&["A10BA02", "A10BB01", "C09AA05", "N02", "N02BE01"])
+                }
+                ("diagnosis_code", _) => {
+                    let category = ["E10", "E11", "I10", "J45", "Z99"].choose(&mut random).unwrap();
+                    format!("{category}.{}", random.random_range(0..30))
+                        .trim_end_matches(".0")
+                        .into()
+                }
+                ("service_date", _) => random.random_range(19_700..20_500).into(),
+                ("dispense_amount", _) => {
+                    (random.random_range(-50..900) << random.random_range(0..12)).into()
+                }
+                ("days_supply", _) => random.random_range(-3..40).into(),
+                (_, Domain::Enumerated(texts)) => {
+                    Value::Text(texts.choose(&mut random).unwrap().clone())
+                }
+                (_, &Domain::Integers { min, max }) => random.random_range(min..=max).into(),
+                (name, _) => panic!("attribute {name} has no generator"),
+            }
+        });
+        (id, Column::from_values(&attribute.value_type, values))
+    });
+    RowBatch { row_count, columns: columns.collect() }
+}

@@ -1,0 +1,144 @@
+//! Answers that both verifiers must accept with equal tables, owners and assurance.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, Write};
+use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_core::plan::Plan;
+use vfq_core::sync::SyncScope;
+use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_core::value::Value;
+use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_verify::answer::{CoverageScope, ReportedReason, Statement};
+
+use crate::network::{DISHONEST_OWNER, LARGE_OWNER, NETWORK, Network};
+use crate::{build_trust, compare_on_file, compare_verifiers, sign_file};
+
+pub fn plan_statements() -> impl Iterator<Item = Statement> {
+    include_str!("statements.sql").lines().map(|sql| NETWORK.plan_statement(sql))
+}
+
+#[test]
+fn views_rounds_and_row_proofs_give_equal_results() {
+    let (mut view_plan_count, mut reasons) = (0, BTreeSet::new());
+    for statement in plan_statements() {
+        let sql = statement.sql.clone();
+        if !statement.plan.is_on_demand() {
+            view_plan_count += 1;
+            let saved = NETWORK.collect_answer(vec![Statement::new(&sql, Plan::OnDemand)]);
+            compare_verifiers(&saved, &sql).unwrap();
+        }
+        let mut saved = NETWORK.collect_answer(vec![statement]);
+        for owner in [LARGE_OWNER, OwnerId(1), DISHONEST_OWNER] {
+            NETWORK.add_row_proof(&mut saved, 0, owner);
+        }
+        let result = compare_verifiers(&saved, &sql).unwrap().statements.remove(0);
+        assert_eq!(result.proved[..2], [0, 1], "{sql}");
+        reasons.extend(result.excluded.into_iter().map(|(_, reason)| reason));
+    }
+    assert!(view_plan_count >= 12, "only {view_plan_count} statements read views");
+    assert_eq!(
+        Vec::from_iter(reasons).join(" "),
+        "challenge_overdue cross_check_failed missing_attribute missing_view no_root offline suspended"
+    );
+}
+
+#[test]
+fn statements_of_one_answer_share_exclusions_and_coverage_scope() {
+    let mut saved = NETWORK.collect_answer(plan_statements().step_by(4).collect());
+    saved.policy.min_coverage = 0.9;
+    assert!(compare_verifiers(&saved, "all").unwrap_err()[1].contains("coverage"));
+    saved.policy.scope = CoverageScope::Holders;
+    let answer = compare_verifiers(&saved, "holders").unwrap();
+    assert_eq!(answer.statements[0].included, Vec::from_iter(0..8));
+}
+
+/// Adds the row proof that both verifiers ask for next, until both accept.
+#[test]
+fn rule_for_row_proofs_names_the_same_owners() {
+    let mut proved_counts = Vec::new();
+    for (share, outputs, clauses) in [
+        (0.14, "COUNT(*)", ""),
+        (0.19, "COUNT(*)", ""),
+        (0.2, "sex, payer, COUNT(*)", "GROUP BY 1, 2"),
+        (0.24, "sex, payer, COUNT(*)", "GROUP BY 1, 2 ORDER BY 3 LIMIT 9"),
+        (0.25, "owner_id, payer, SUM(dispense_amount)", "GROUP BY 1, 2"),
+        (0.6, "age, SUM(dispense_amount)", "GROUP BY 1"),
+        (0.3, "sex, MAX(dispense_amount), MIN(age)", "GROUP BY 1"),
+        (0.9, "COUNT(*)", "AND age = 7"),
+    ] {
+        let sql = format!("SELECT {outputs} FROM records WHERE owner_id > 0 {clauses}");
+        let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(&sql)]);
+        saved.max_unproved_share = share;
+        while let Err([fast, reference]) = compare_verifiers(&saved, &sql) {
+            assert!(fast.ends_with(&reference), "{sql}: {fast:?} differs from {reference:?}");
+            let owner = reference.split(' ').find_map(|word| word.parse().ok()).unwrap();
+            NETWORK.add_row_proof(&mut saved, 0, OwnerId(owner));
+        }
+        proved_counts.push(saved.row_proofs[0].len());
+    }
+    assert_eq!(proved_counts, [4, 1, 2, 0, 2, 3, 5, 0]);
+}
+
+#[test]
+fn row_proof_of_an_unselected_owner_does_not_count_as_proved() {
+    let sql = "SELECT COUNT(*) FROM records WHERE owner_id = 1";
+    let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
+    NETWORK.add_row_proof(&mut saved, 0, OwnerId(2));
+    assert!(compare_verifiers(&saved, sql).unwrap().statements[0].proved.is_empty());
+}
+
+#[test]
+fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
+    let mut registry = TestRegistry::with_format_version(2, FormatVersion::V1);
+    for owner in [0, 1].map(OwnerId) {
+        registry.publish_root(owner, 10, Default::default()).unwrap();
+    }
+    let (steward, catalog) = (derive_key("steward", 0), registry.state().catalog().clone());
+    let view = &catalog.views()[0].view;
+    let keys = vec![vec![Value::Null; view.domains.len()]];
+    let challenge = Action::ChallengeV1 { owner: OwnerId(1), view: view.id, keys };
+    registry.submit_action(challenge, &steward).unwrap();
+    registry.advance_clock(310_000);
+    let state_before_upgrade = registry.build_update(SyncScope::Full, 0);
+    registry.submit_action(Action::Upgrade(FormatVersion::V2), &steward).unwrap();
+    let mut key_set = catalog.key_set().body.clone();
+    (key_set.sequence, key_set.epoch.number) = (1, 1);
+    let key_set = Signed::sign(key_set, catalog.network(), &steward);
+    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+
+    let network = Network { registry, owners: Default::default() };
+    let mut saved = network.collect_answer(plan_statements().take(1).collect());
+    let excluded = compare_verifiers(&saved, "after").unwrap().statements.remove(0).excluded;
+    assert_eq!(excluded[0], (0, "no_row_commitment".into()));
+    saved.state = state_before_upgrade;
+    saved.scans[0].failures.push((OwnerId(0), ReportedReason::Offline));
+    let excluded = compare_verifiers(&saved, "before").unwrap().statements.remove(0).excluded;
+    assert_eq!(excluded[1], (1, "challenge_overdue".into()));
+}
+
+#[test]
+fn version_2_answer_fixture_verifies() {
+    let paths = ["answers-v2/trust.toml", "answers-v2/answer.vfq"].map(get_fixture_path);
+    if should_regenerate_fixtures() {
+        let mut saved = NETWORK.collect_mixed_answer();
+        saved.max_unproved_share = 0.0;
+        for (index, owner) in [(0, 0), (0, 3), (0, 5), (1, 0), (1, 1), (1, 2), (1, 3)] {
+            NETWORK.add_row_proof(&mut saved, index, OwnerId(owner));
+        }
+        fs::write(&paths[0], toml::to_string(&build_trust()).unwrap()).unwrap();
+        fs::write(&paths[1], sign_file(&encode(&saved), &derive_key("analyst", 0))).unwrap();
+    }
+    let trust = toml::from_slice(&fs::read(&paths[0]).unwrap()).unwrap();
+    let answer = compare_on_file(&fs::read(&paths[1]).unwrap(), &trust, "fixture").unwrap();
+    let rows = answer.statements.iter().flat_map(|result| &result.table.rows);
+    let cells = Vec::from_iter(rows.flat_map(|row| &row.cells).map(ToString::to_string));
+    assert_eq!(cells.join(" "), "F 5091 M 5019 U 5023 NULL 2107 50881");
+    assert_eq!(answer.statements[0].proved, [0, 3]);
+    assert_eq!(answer.statements[0].excluded[0], (5, "cross_check_failed".into()));
+    assert_eq!(answer.statements[1].proved, [0, 1, 2, 3]);
+}
