@@ -1,18 +1,19 @@
 //! Times parsing, planning and binding at 4,000 owners and about 1,500 views.
 //!
-//! Run it with `cargo run --release -p vfq-sim --example planner_benchmark`.
+//! Run it with `cargo run --release -p vfq-sim --example planner_benchmark [ATTRIBUTE_COUNT]`.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use vfq_core::default_catalog::CatalogSize;
+use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::bind_plan;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::TestRegistry;
+use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{PlanOptions, parse_query, plan_query};
@@ -21,7 +22,7 @@ use vfq_sql::{PlanOptions, parse_query, plan_query};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const OWNER_COUNT: u32 = 4_000;
-const ATTRIBUTE_COUNT: u32 = 600;
+const DEFAULT_ATTRIBUTE_COUNT: u32 = 600;
 const QUERY_COUNT: u32 = 2_000;
 
 fn main() -> Result<()> {
@@ -46,12 +47,22 @@ fn main() -> Result<()> {
 
 fn build_registry() -> Result<TestRegistry> {
     let mut registry = TestRegistry::with_catalog(OWNER_COUNT, CatalogSize::Full);
-    for index in 0..ATTRIBUTE_COUNT {
-        registry.announce_attribute(
-            OwnerId(index),
-            Attribute::new(&format!("flag_{index}"), ValueType::Boolean),
-        )?;
+    let attribute_count =
+        std::env::args().nth(1).map_or(Ok(DEFAULT_ATTRIBUTE_COUNT), |count| count.parse())?;
+    let network = registry.state().network();
+    let sign_announcement = |index: u32| {
+        let attribute = Attribute::new(&format!("flag_{index}"), ValueType::Boolean);
+        let owner = OwnerId(index % OWNER_COUNT);
+        Write::sign_announcement(owner, attribute, network, &derive_key("owner", owner.0))
+    };
+    for index in 0..attribute_count {
+        registry.apply_write(&sign_announcement(index))?;
     }
+    let (write, mut announcing) = (sign_announcement(attribute_count), Duration::ZERO);
+    for _ in 0..QUERY_COUNT {
+        add_to_mean(&mut announcing, || registry.state().clone().apply_write(&write))?;
+    }
+    println!("One more attribute: {announcing:.1?}");
     publish_roots(&mut registry)?;
     Ok(registry)
 }
