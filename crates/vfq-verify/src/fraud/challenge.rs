@@ -12,7 +12,7 @@ use vfq_core::root::RowCommitment;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::{Catalog, Challenge};
-use vfq_row_proof::{Layout, RootContext, bound_proof_bytes, estimate_proving_cost_us};
+use vfq_row_proof::{RootContext, bound_proof_bytes, estimate_proving_cost_us};
 
 use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
 use crate::Trust;
@@ -27,6 +27,8 @@ const BYTE_TIME_US: u64 = 8;
 /// The largest row proof that a challenge may require. With its task, it is within the
 /// transport's limit for detached evidence.
 const MAX_ANSWER_BYTES: u64 = 64 << 20;
+/// An owner lists its own segments, so smaller ones gain it neither time nor a refused challenge.
+const MIN_MEAN_SEGMENT_ROWS: u64 = 1 << 17;
 /// The time to log one answer and to learn of it.
 const ANSWER_TIME_MS: u64 = 2_000;
 
@@ -117,15 +119,14 @@ impl ChallengeTask {
         schema: &[Attribute],
     ) -> Result<u64, EvidenceError> {
         let (scans, row_count) = (self.as_scans(), self.context.row_count);
-        let mut segments =
-            Vec::from_iter(self.commitment.segment_row_counts.iter().copied().map(u64::from));
-        // Admission does not check these, so an owner could overstate them to gain time.
-        if segments.iter().sum::<u64>() != row_count {
-            let ranges = Layout::default().plan_append(row_count).into_iter();
-            segments = ranges.map(|rows| rows.end - rows.start).collect();
-        }
-        let argument_bytes = bound_proof_bytes(schema, scans, &segments, cells.len() as u32)
-            .map_err(RowProofError::from)?;
+        let bound_bytes = |segments: Vec<u64>| {
+            bound_proof_bytes(schema, scans, &segments, cells.len() as u32)
+                .map_err(RowProofError::from)
+        };
+        let listed = self.commitment.segment_row_counts.iter().copied().map(u64::from).collect();
+        let finest =
+            vec![MIN_MEAN_SEGMENT_ROWS; row_count.div_ceil(MIN_MEAN_SEGMENT_ROWS) as usize];
+        let argument_bytes = bound_bytes(listed)?.min(bound_bytes(finest)?);
         let cell_bytes = CellCodec::new(&self.scan, schema)
             .map_err(RowProofError::from)?
             .encode_cells(cells)
@@ -159,6 +160,7 @@ mod tests {
     use vfq_core::level::Level;
     use vfq_core::predicate::Predicate;
     use vfq_core::row_scan::{Partition, RowGrouping};
+    use vfq_row_proof::Layout;
 
     use super::*;
 
@@ -191,8 +193,10 @@ mod tests {
         let (time_ms, cost_us) =
             (compute_time_ms(&large), estimate_proving_cost_us(large.as_scans(), 50_000_000));
         assert!(compute_time_ms(&small) < 10_000 && time_ms > 20 * cost_us / 1_000);
-        large.commitment.segment_row_counts = [1 << 22; 4_096].into();
-        assert_eq!(compute_time_ms(&large), time_ms);
+        for segment_row_count in [1 << 22, 50_000_000 / 2_500] {
+            large.commitment.segment_row_counts = [segment_row_count; 2_500].into();
+            assert!(compute_time_ms(&large) < time_ms + time_ms / 100);
+        }
     }
 
     #[test]
