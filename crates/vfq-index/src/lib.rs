@@ -21,7 +21,7 @@ use self::segment::staging::StagedRows;
 pub use self::simd::Simd;
 
 /// The most rows of one segment. It bounds the memory of a build and the time of a merge.
-const MAX_SEGMENT_ROWS: u64 = 1 << 23;
+const MAX_SEGMENT_ROWS: u64 = 6_500_000;
 /// An append always rebuilds a last segment with at most this many rows.
 const MAX_TAIL_ROWS: u64 = 4_096;
 /// Up to this size a segment is cheap to rebuild, so it absorbs much smaller ones.

@@ -1,4 +1,7 @@
-//! Builds a segment: three counting sorts, and then one pass for each column and projection.
+//! Builds a segment. Each column is moved to date order, and from there to the order of each code.
+//!
+//! A step of these counting sorts writes to a few thousand cache lines at a time. Moving a column
+//! to its final order at once would miss the cache for every row.
 
 use rayon::prelude::*;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
@@ -10,7 +13,7 @@ use super::projection::{Projection, StoredColumn};
 use super::staging::{StagedColumn, StagedRows};
 use super::{CODE_ATTRIBUTES, DATE_COLUMN, Segment, SegmentColumn};
 use crate::calendar::find_month;
-use crate::simd::{PADDING, Simd};
+use crate::simd::{PADDING, Simd, prefetch_item};
 
 /// A smaller segment is built on the calling thread.
 const MIN_PARALLEL_ROWS: usize = 100_000;
@@ -20,18 +23,32 @@ const MIN_ROWS_PER_DAY: usize = 2;
 const MAX_MONTH_PERIODS: usize = 400;
 /// The number of leading columns that determine the order of rows: the date and the codes.
 const SORT_COLUMN_COUNT: usize = 3;
+/// The distance at which a counting sort requests the cache line of a later row.
+const SCATTER_PREFETCH_ROWS: usize = 64;
 /// The number of rows that are added to the cube at once.
 const CUBE_BATCH_ROWS: usize = 4_096;
 
-/// A column with the rank of each row, in arrival order.
+/// A column with the rank of each row.
 struct RankedColumn {
     column: SegmentColumn,
     ranks: Vec<u32>,
     non_null_count: usize,
 }
 
-/// A projection under construction, and the arrival index of each of its rows.
+/// A projection under construction, and the result of [`Projection::sort_rows`].
 type SortedRows = (Projection, Vec<u32>);
+
+/// A column's copy for each projection, and whether that has every non-NULL value.
+type ColumnCopies = Vec<(StoredColumn, bool)>;
+
+/// The orders of a segment's rows.
+struct RowOrders {
+    /// Sorts the rows from their arrival order.
+    by_date: SortedRows,
+    /// Each sorts the rows from their date order.
+    by_code: Vec<SortedRows>,
+    period_starts: Vec<u32>,
+}
 
 impl Segment {
     /// Indexes `rows`, which must not be empty.
@@ -41,13 +58,15 @@ impl Segment {
         let other_columns = staged_columns.split_off(SORT_COLUMN_COUNT);
         let rank_column = |(attribute, staged)| RankedColumn::new(attribute, staged, row_count);
         let sort_columns = map_items(staged_columns, row_count, rank_column);
-        let (sorted, period_starts) = sort_rows(&sort_columns);
+        let orders = RowOrders::new(&sort_columns);
 
-        let mut stored = map_items(sort_columns, row_count, |column| column.store(&sorted));
+        let mut stored = map_items(sort_columns, row_count, |column| column.store(&orders));
         stored.extend(map_items(other_columns, row_count, |staged| {
-            rank_column(staged).store(&sorted)
+            rank_column(staged).store(&orders)
         }));
-        let mut projections = Vec::from_iter(sorted.into_iter().map(|(projection, _)| projection));
+        let RowOrders { by_date, by_code, period_starts } = orders;
+        let sorted = by_code.into_iter().chain([by_date]);
+        let mut projections = Vec::from_iter(sorted.map(|(projection, _)| projection));
         let mut columns = Vec::with_capacity(stored.len());
         for (column, copies) in stored {
             columns.push(column);
@@ -62,7 +81,8 @@ impl Segment {
             columns,
             code_projections: CODE_ATTRIBUTES
                 .map(|_| projections.next().expect("codes come first")),
-            date_projection: projections.next(),
+            date_projection: (projections.next())
+                .filter(|by_date| row_count >= MIN_ROWS_PER_DAY * by_date.directory.len()),
             period_starts: period_starts.into(),
             cube: None,
         };
@@ -108,48 +128,80 @@ impl RankedColumn {
         Self { column, ranks, non_null_count }
     }
 
-    /// Returns the column's copy for each projection, and whether it has every non-NULL value.
-    fn store(self, projections: &[SortedRows]) -> (SegmentColumn, Vec<(StoredColumn, bool)>) {
-        let Self { column, mut ranks, non_null_count } = self;
-        let (index, rank_count) = (column.attribute.index(), column.ranks.end);
-        // The random reads of bytes miss the cache less often.
-        let bytes = (rank_count <= 256)
-            .then(|| Vec::from_iter(std::mem::take(&mut ranks).iter().map(|&rank| rank as u8)));
-        let copies = projections.iter().map(|(projection, rows)| {
-            let is_absent = projection.leading_column == DATE_COLUMN
-                && index < BASE_ATTRIBUTE_COUNT
-                && !CUBE_COLUMNS.contains(&index);
-            match &bytes {
-                _ if projection.leading_column == index => (StoredColumn::Leading, true),
-                _ if is_absent => (StoredColumn::Absent, false),
-                Some(bytes) => StoredColumn::new(bytes, rows, rank_count, non_null_count),
-                None => StoredColumn::new(&ranks, rows, rank_count, non_null_count),
-            }
-        });
-        (column, copies.collect())
+    fn store(self, orders: &RowOrders) -> (SegmentColumn, ColumnCopies) {
+        let Self { column, ranks, non_null_count } = self;
+        let copies = if column.ranks.end <= 256 {
+            let bytes = Vec::from_iter(ranks.into_iter().map(|rank| rank as u8));
+            orders.copy_column(&column, bytes, non_null_count)
+        } else {
+            orders.copy_column(&column, ranks, non_null_count)
+        };
+        (column, copies)
     }
 }
 
-/// Returns the projections by code and possibly by date, and the first date rank of each period.
-fn sort_rows(columns: &[RankedColumn]) -> (Vec<SortedRows>, Vec<u32>) {
-    let RankedColumn { column: date_column, ranks: dates, .. } = &columns[DATE_COLUMN];
-    let (row_count, day_count) = (dates.len(), date_column.ranks.end);
-    let by_date = Projection::sort_rows(DATE_COLUMN, dates, day_count, 0..row_count as u32, false);
-    let period_starts = list_period_starts(date_column, &by_date.0);
-    let code_columns = CODE_ATTRIBUTES.map(AttributeId::index);
-    let complete_column =
-        code_columns.into_iter().max_by_key(|&index| columns[index].non_null_count);
-    let mut sorted = map_items(code_columns.into(), row_count, |index| {
-        let (RankedColumn { column, ranks, .. }, rows) =
-            (&columns[index], by_date.1.iter().copied());
-        let omits_nulls = Some(index) != complete_column;
-        let (mut projection, rows) =
-            Projection::sort_rows(index, ranks, column.ranks.end, rows, omits_nulls);
-        projection.index_periods(&rows, dates, &period_starts);
-        (projection, rows)
-    });
-    sorted.extend((row_count >= MIN_ROWS_PER_DAY * day_count as usize).then_some(by_date));
-    (sorted, period_starts)
+impl RowOrders {
+    fn new(columns: &[RankedColumn]) -> Self {
+        let RankedColumn { column, ranks: dates, .. } = &columns[DATE_COLUMN];
+        let mut by_date = Projection::new(DATE_COLUMN, dates, column.ranks.end, false);
+        let date_targets = by_date.sort_rows(dates, None);
+        let period_starts = list_period_starts(column, &by_date);
+        let period_ends = period_starts[1..].iter().map(|&end| by_date.find_rows(&(0..end)).end);
+        let period_ends = Vec::from_iter(period_ends);
+        let code_columns = CODE_ATTRIBUTES.map(AttributeId::index);
+        let complete_column =
+            code_columns.into_iter().max_by_key(|&index| columns[index].non_null_count);
+        let by_code = map_items(code_columns.into(), dates.len(), |index| {
+            let RankedColumn { column, ranks, .. } = &columns[index];
+            let omits_nulls = Some(index) != complete_column;
+            let mut projection = Projection::new(index, ranks, column.ranks.end, omits_nulls);
+            let mut ranks_by_date = vec![0; ranks.len()];
+            scatter_ranks(ranks, &date_targets, &mut ranks_by_date);
+            let targets = projection.sort_rows(&ranks_by_date, Some(&period_ends));
+            (projection, targets)
+        });
+        Self { by_date: (by_date, date_targets), by_code, period_starts }
+    }
+
+    /// Returns the copies of `ranks`, which are in arrival order: those by code, then that by date.
+    fn copy_column<T: Copy + Default + Into<u32>>(
+        &self,
+        column: &SegmentColumn,
+        mut ranks: Vec<T>,
+        non_null_count: usize,
+    ) -> ColumnCopies {
+        let (index, mut ranks_by_date) =
+            (column.attribute.index(), vec![T::default(); ranks.len()]);
+        scatter_ranks(&ranks, &self.by_date.1, &mut ranks_by_date);
+        let store_ranks = |ranks: &[T]| {
+            let count = ranks.iter().map(|&rank| u32::from(rank.into() != 0)).sum::<u32>() as usize;
+            (StoredColumn::new(ranks, column.ranks.end, count), count == non_null_count)
+        };
+        let code_copies = self.by_code.iter().map(|(projection, targets)| {
+            if projection.leading_column == index {
+                return (StoredColumn::Leading, true);
+            }
+            scatter_ranks(&ranks_by_date, targets, &mut ranks);
+            store_ranks(&ranks[ranks.len() - projection.row_count()..])
+        });
+        let date_copy = match index {
+            DATE_COLUMN => (StoredColumn::Leading, true),
+            _ if index >= BASE_ATTRIBUTE_COUNT || CUBE_COLUMNS.contains(&index) => {
+                store_ranks(&ranks_by_date)
+            }
+            _ => (StoredColumn::Absent, false),
+        };
+        code_copies.chain([date_copy]).collect()
+    }
+}
+
+fn scatter_ranks<T: Copy>(ranks: &[T], targets: &[u32], output: &mut [T]) {
+    for (index, (&rank, &target)) in ranks.iter().zip(targets).enumerate() {
+        if let Some(&later_target) = targets.get(index + SCATTER_PREFETCH_ROWS) {
+            prefetch_item(&output[later_target as usize]);
+        }
+        output[target as usize] = rank;
+    }
 }
 
 /// Starts a period at each month, unless the last one is very small, and before the day at which

@@ -46,63 +46,65 @@ pub enum StoredColumn {
 }
 
 impl Projection {
-    /// Sorts `rows` by `leading_ranks`, keeping the order of equal ones. Returns a projection
-    /// without columns or frequent values, and its rows.
-    pub fn sort_rows(
+    /// Creates the directory for rows with `leading_ranks`. The projection has no columns yet.
+    pub fn new(
         leading_column: usize,
         leading_ranks: &[u32],
         rank_count: u32,
-        rows: impl Iterator<Item = u32>,
         omits_nulls: bool,
-    ) -> (Self, Vec<u32>) {
-        let mut cursors = vec![0; rank_count as usize + 1];
-        leading_ranks.iter().for_each(|&rank| cursors[rank as usize + 1] += 1);
-        (1..cursors.len()).for_each(|index| cursors[index] += cursors[index - 1]);
-        let omitted_count: u32 = if omits_nulls { cursors[1] } else { 0 };
-        let directory = cursors.iter().map(|cursor| DirectoryEntry {
-            first_row: cursor.saturating_sub(omitted_count),
-            frequent_index: 0,
+    ) -> Self {
+        let mut counts = vec![0; rank_count as usize + 1];
+        leading_ranks.iter().for_each(|&rank| counts[rank as usize] += 1);
+        let omitted_count = if omits_nulls { std::mem::take(&mut counts[0]) } else { 0 };
+        let mut end_row = 0;
+        let directory = counts.into_iter().map(|count| {
+            end_row += count;
+            DirectoryEntry { first_row: end_row - count, frequent_index: 0 }
         });
-        let projection = Self {
+        Self {
             leading_column,
             directory: directory.collect(),
             period_offsets: Box::default(),
             frequent_count: 0,
             columns: Vec::new(),
             omitted_nulls: (omitted_count > 0).then(Vec::new),
-        };
-        let mut sorted_rows = vec![0; leading_ranks.len()];
-        for row in rows {
-            let cursor = &mut cursors[leading_ranks[row as usize] as usize];
-            sorted_rows[*cursor as usize] = row;
-            *cursor += 1;
         }
-        sorted_rows.drain(..omitted_count as usize);
-        sorted_rows.shrink_to_fit();
-        (projection, sorted_rows)
     }
 
-    /// Records where each period starts within each frequent value. `rows` are those of the
-    /// projection, and `dates` has the date rank of each row of the segment.
-    pub fn index_periods(&mut self, rows: &[u32], dates: &[u32], period_starts: &[u32]) {
-        let min_row_count =
-            MIN_FREQUENT_ROWS.max(MIN_FREQUENT_ROWS_PER_PERIOD * period_starts.len());
-        let mut frequent_rows = Vec::new();
-        for rank in 1..self.directory.len() {
-            let value_rows = self.directory[rank - 1].first_row..self.directory[rank].first_row;
-            frequent_rows.extend((value_rows.len() >= min_row_count).then_some(value_rows));
-            self.directory[rank].frequent_index = frequent_rows.len() as u32;
+    /// Returns the index of each row after a stable sort by `leading_ranks`, omitted rows included.
+    ///
+    /// With `period_ends`, the rows must be in date order, and each period ends at one of those
+    /// indexes. The projection then records the period offsets.
+    pub fn sort_rows(&mut self, leading_ranks: &[u32], period_ends: Option<&[u32]>) -> Vec<u32> {
+        let min_row_count = period_ends.map_or(usize::MAX, |ends| {
+            MIN_FREQUENT_ROWS.max(MIN_FREQUENT_ROWS_PER_PERIOD * ends.len())
+        });
+        let mut frequent_ranks = Vec::new();
+        for rank in 0..self.directory.len() - 1 {
+            let row_count = self.directory[rank + 1].first_row - self.directory[rank].first_row;
+            frequent_ranks.extend((row_count as usize >= min_row_count).then_some(rank));
+            self.directory[rank + 1].frequent_index = frequent_ranks.len() as u32;
         }
-        self.frequent_count = frequent_rows.len();
-        self.period_offsets = vec![0; period_starts.len() * self.frequent_count].into();
-        for (index, Range { start, end }) in frequent_rows.into_iter().enumerate() {
-            let rows = &rows[start as usize..end as usize];
-            let dates = Vec::from_iter(rows.iter().map(|&row| dates[row as usize]));
-            for (period, first_date) in period_starts.iter().enumerate() {
-                self.period_offsets[period * self.frequent_count + index] =
-                    start + dates.partition_point(|date| date < first_date) as u32;
-            }
+        let omitted_count = (leading_ranks.len() - self.row_count()) as u32;
+        let mut cursors =
+            Vec::from_iter(self.directory.iter().map(|entry| omitted_count + entry.first_row));
+        if self.omitted_nulls.is_some() {
+            cursors[0] = 0;
         }
+        let (mut targets, mut offsets) = (Vec::with_capacity(leading_ranks.len()), Vec::new());
+        for &end in [0].iter().chain(period_ends.unwrap_or(&[leading_ranks.len() as u32])) {
+            targets.extend(leading_ranks[targets.len()..end as usize].iter().map(|&rank| {
+                cursors[rank as usize] += 1;
+                cursors[rank as usize] - 1
+            }));
+            offsets.extend(frequent_ranks.iter().map(|&rank| cursors[rank] - omitted_count));
+        }
+        (self.period_offsets, self.frequent_count) = (offsets.into(), frequent_ranks.len());
+        targets
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.directory[self.directory.len() - 1].first_row as usize
     }
 
     /// Returns the rows whose leading column has one of `ranks`.
@@ -198,23 +200,15 @@ impl Projection {
 }
 
 impl StoredColumn {
-    /// Stores the `ranks` of `rows`, and tells whether they include all `non_null_count` values.
-    pub fn new<T: Copy + Into<u32>>(
-        ranks: &[T],
-        rows: &[u32],
-        rank_count: u32,
-        non_null_count: usize,
-    ) -> (Self, bool) {
-        let mut stored_count = 0;
-        let sorted_ranks = (rows.iter().map(|&row| ranks[row as usize].into()))
-            .inspect(|&rank| stored_count += usize::from(rank != 0));
+    /// Stores `ranks`, which are below `rank_count`. `non_null_count` of them are not 0.
+    pub fn new<T: Copy + Into<u32>>(ranks: &[T], rank_count: u32, non_null_count: usize) -> Self {
+        let ranks = ranks.iter().map(|&rank| rank.into());
         let sparse_bits = non_null_count * 8 * size_of::<(u32, u32)>();
         // Reading is slower, so a sparse column must save most of the memory.
-        let column = match 4 * sparse_bits < ranks.len() * rank_count.ilog2() as usize {
-            true => Self::Sparse((0..).zip(sorted_ranks).filter(|&(_, rank)| rank != 0).collect()),
-            false => Self::Packed(PackedIntegers::new(sorted_ranks, rank_count - 1)),
-        };
-        (column, stored_count == non_null_count)
+        match 4 * sparse_bits < ranks.len() * rank_count.ilog2() as usize {
+            true => Self::Sparse((0..).zip(ranks).filter(|&(_, rank)| rank != 0).collect()),
+            false => Self::Packed(PackedIntegers::new(ranks, rank_count - 1)),
+        }
     }
 }
 

@@ -132,19 +132,25 @@ impl Default for Simd {
 /// Starts to load the cache lines of `items`.
 #[inline(always)]
 pub fn prefetch_slice<T>(items: &[T]) {
+    let addresses = items.as_ptr_range();
+    let mut address = addresses.start.map_addr(|address| address & !63);
+    while address < addresses.end {
+        prefetch_item(address);
+        address = address.wrapping_byte_add(64);
+    }
+}
+
+/// Starts to load the cache line at `address`.
+#[inline(always)]
+pub fn prefetch_item<T>(address: *const T) {
+    // SAFETY: Every x86-64 processor has SSE, and a prefetch accepts any address.
     #[cfg(target_arch = "x86_64")]
-    {
+    unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        let addresses = items.as_ptr_range();
-        let mut address = addresses.start.cast::<i8>().map_addr(|address| address & !63);
-        while address < addresses.end.cast() {
-            // SAFETY: Every x86-64 processor has SSE, and a prefetch accepts any address.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
-            address = address.wrapping_add(64);
-        }
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = items;
+    let _ = address;
 }
 
 /// Calls `unpack` for each `ROWS` rows of `spans`, with the bytes from their first one on.

@@ -174,10 +174,10 @@ fn rejects_a_scan_outside_the_schema() {
 
 #[test]
 fn spans_several_segments_and_limits_the_cells() {
-    let (row_count, value_count) = (8_400_000, MAX_RESULT_CELLS as u64 + 1);
+    let (row_count, value_count) = (6_600_000, MAX_RESULT_CELLS as u64 + 1);
     let Ok(index) = RowIndex::default().extend(row_count, |rows, visit| {
         assert!(rows.end - rows.start < row_count);
-        let amounts = Vec::from_iter(rows.map(|row| (row / 8).min(value_count - 1) as i64));
+        let amounts = Vec::from_iter(rows.map(|row| (row / 6).min(value_count - 1) as i64));
         visit(&RowBatch {
             row_count: amounts.len(),
             columns: [(DISPENSE_AMOUNT, Column::Integers(amounts))].into(),
@@ -193,5 +193,5 @@ fn spans_several_segments_and_limits_the_cells() {
         Ok(accumulator.add_cells(0, &output, row_count).unwrap())
     };
     assert_eq!(count_rows(0), Err(EvaluationError::TooLarge));
-    assert_eq!(count_rows(1), Ok(row_count - 8));
+    assert_eq!(count_rows(1), Ok(row_count - 6));
 }
