@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use vfq_client::Answer;
+use vfq_client::{Answer, QueryError};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
@@ -12,6 +12,8 @@ use vfq_core::schema::Attribute;
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
 use vfq_sim::cluster::ClusterSettings;
+use vfq_sim::data::{Dataset, DatasetConfig};
+use vfq_verify::proof::MAX_SCAN_GROUPS;
 
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
@@ -168,4 +170,36 @@ impl Interceptor for InflatedCount {
 async fn a_logged_count_above_the_row_count_is_rejected() {
     let site = Site::start(|_, options| options.interceptor = Some(Arc::new(InflatedCount))).await;
     assert_eq!(list_exclusions(&site.query_as(0, SQL).await), ["1 invalid_proof"]);
+}
+
+/// Claims one row for each of more amounts than a result may have groups.
+struct ExcessGroups;
+
+impl Interceptor for ExcessGroups {
+    fn alter_cells(
+        &self,
+        scan: &RowScan,
+        schema: &[Attribute],
+        _: &OwnerRoot,
+        cells: &mut Vec<u8>,
+    ) {
+        let cell = Aggregate { count: 1, ..Aggregate::zero(0) };
+        let groups = (0..=MAX_SCAN_GROUPS as i64).map(|amount| (vec![amount.into()], cell.clone()));
+        *cells = CellCodec::new(scan, schema).unwrap().encode_cells(&groups.collect());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_result_above_the_group_limit_is_dropped_before_it_is_decoded() {
+    let row_count = MAX_SCAN_GROUPS as u64 + 1;
+    let config = DatasetConfig { min_rows: row_count, max_rows: row_count, ..Default::default() };
+    let site = Site::start(|_, options| {
+        options.history = Some(Arc::new(Dataset::new(config).unwrap().owner(SITE)));
+        options.interceptor = Some(Arc::new(ExcessGroups));
+    })
+    .await;
+    let sql = "SELECT dispense_amount, COUNT(*) FROM records WHERE age >= 18 GROUP BY 1";
+    let result = site.network.session.query(sql, &require_coverage(1.0)).await;
+    let Err(QueryError::Refused { summary, .. }) = result else { panic!("expected a refusal") };
+    assert_eq!(summary.statements[0].owners.excluded[0].reason.to_string(), "too_many_groups");
 }

@@ -6,7 +6,7 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundRowScan;
 use vfq_core::round::ResultEvidence;
-use vfq_core::row_scan::{CellAccumulator, CellCodec, RowScan, RowScanError};
+use vfq_core::row_scan::{CellAccumulator, CellCodec, CellError, RowScan, RowScanError};
 use vfq_core::state::OwnerRecord;
 
 use super::scan_summary::ScanSummary;
@@ -82,7 +82,8 @@ pub struct ScanResults {
 impl ScanResults {
     /// Expects cells from each target of `bound`, all of which have a root in `state`.
     pub(super) fn new(state: &VerifiedState, bound: BoundRowScan) -> Result<Self, RowScanError> {
-        let codec = CellCodec::new(&bound.scan, state.catalog().attributes())?;
+        let codec = CellCodec::new(&bound.scan, state.catalog().attributes())?
+            .with_max_cell_count(MAX_SCAN_GROUPS);
         Ok(Self {
             accumulator: CellAccumulator::new(codec.clone()),
             slots: Slots::new(state.owners().len(), &bound.targets),
@@ -124,10 +125,14 @@ impl ScanResults {
         if cells.len() > self.max_cell_bytes {
             self.slots.drop_contribution(owner);
         } else {
-            let count =
-                self.accumulator.add_cells(partition, &cells, self.row_counts[owner.index()]);
-            let count = count.inspect_err(|_| self.slots.reject(owner))?;
-            self.max_owner_count = self.max_owner_count.max(count);
+            match self.accumulator.add_cells(partition, &cells, self.row_counts[owner.index()]) {
+                Ok(count) => self.max_owner_count = self.max_owner_count.max(count),
+                Err(CellError::TooManyCells) => self.slots.drop_contribution(owner),
+                Err(error) => {
+                    self.slots.reject(owner);
+                    return Err(error.into());
+                }
+            }
         }
         // Limits that are powers of two leave the same owners in any order of arrival.
         while self.accumulator.group_count() > MAX_SCAN_GROUPS {
