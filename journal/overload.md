@@ -1,5 +1,8 @@
 # Overload
 
+The client's limiter and the coordinators' admission requests that this entry describes were later replaced by
+[the admission of rounds](rounds.md#admission).
+
 ## Problem
 
 The full cluster sustained 400 queries/s. At 800 it refused 0.5%, and the standard p99 was 5.8 s.
