@@ -51,7 +51,9 @@ fn answers_refuses_and_verifies_offline() {
     cluster.run_cluster_command("down").assert_success();
     cluster.run_query(&["--timeout", "1"], COUNT_ALL).assert_failure(5, "no fresh checkpoint");
 
-    assert_eq!(parse_without_stats(&run_verify(&cluster, &path)), live);
+    let mut saved = parse_without_stats(&run_verify(&cluster, &path));
+    assert!(saved.as_object_mut().unwrap().remove("saved_by").unwrap().is_string());
+    assert_eq!(saved, live);
     let table = cluster.run_command("verify --trust DIR/trust.toml DIR/answer").stdout;
     assert!(table.contains(&format!("\nStatement   {COUNT_ALL}\nCheckpoint")), "{table}");
     let mut bytes = std::fs::read(&path).unwrap();

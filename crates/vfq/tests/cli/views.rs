@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{Output, TestCluster, run_vfq};
+use crate::harness::{Output, TestCluster, run_vfq, wait_until};
 
 const FLAGS: &str = "--owners 3 --registry-nodes 1";
 /// No default view has exact amounts.
@@ -25,12 +25,15 @@ fn find_view(cluster: &TestCluster, definition: &str) -> Option<Value> {
 #[test]
 fn steward_creates_and_retires_a_view_while_the_network_runs() {
     let cluster = TestCluster::start(FLAGS);
-    assert_eq!(explain_statement(&cluster, VIEW_SQL)["steps"][0]["action"], "build");
+    assert_eq!(explain_statement(&cluster, VIEW_SQL)["steps"][0]["action"], "evaluate");
     cluster.run_query(&["--standing-only"], VIEW_SQL).assert_failure(2, VIEW_SQL);
 
     run_as(&cluster, "analyst", &["view", "create", VIEW_SQL])
         .assert_failure(1, "only the steward");
     run_as(&cluster, "steward", &["view", "create", VIEW_SQL]).assert_success();
+    wait_until("all owners have the view", || {
+        find_view(&cluster, VIEW_SQL).unwrap()["owner_count"] == 3
+    });
     let answer_path = cluster.get_path("saved.answer");
     let flags = ["--min-coverage", "1", "--save", &answer_path];
     assert_eq!(
