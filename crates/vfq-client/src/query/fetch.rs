@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
-use vfq_core::round::Lane;
+use vfq_core::round::{Lane, LogProof};
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response};
@@ -47,6 +47,9 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 const MAX_TIMER_LAG: Duration = Duration::from_millis(3);
 /// The longest extra wait for replies that arrived while the client was not running.
 const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
+/// A retry makes its owner evaluate and send the whole lane again, for all of its analysts. Without
+/// this margin, a short delay doubles the load, which prolongs the delay.
+const LANE_RETRY_MARGIN: Duration = Duration::from_millis(200);
 /// A round is not repeated for the lost results of one in this many owners, if coverage is met.
 const TOLERATED_LOSS_DIVISOR: usize = 1_000;
 
@@ -104,6 +107,9 @@ pub(super) async fn fetch_contributions(
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
         Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
+    if !lanes.is_empty() {
+        scatter.set_retry_margin(LANE_RETRY_MARGIN);
+    }
     let mut fetch = Fetch {
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
@@ -118,6 +124,7 @@ pub(super) async fn fetch_contributions(
         replies: SelectAll::new(),
         unverified: Vec::with_capacity(BATCH_SIZE),
         unverified_bytes: 0,
+        log_proofs: Vec::new(),
         ended_requests: Vec::new(),
         stats,
     };
@@ -143,6 +150,14 @@ struct ReceivedProof {
     arrival_time: Duration,
 }
 
+struct ReceivedLogProof {
+    request: RequestId,
+    lane_index: usize,
+    proof: LogProof,
+    owner_count: usize,
+    arrival_time: Duration,
+}
+
 struct Fetch<'a> {
     table: &'a RoutingTable,
     lanes: Vec<LaneFetch>,
@@ -159,7 +174,9 @@ struct Fetch<'a> {
     /// In order of arrival. `scatter` still awaits these proofs.
     unverified: Vec<ReceivedProof>,
     unverified_bytes: usize,
-    /// The requests to close once `unverified` is empty.
+    /// These wait like `unverified`, so that their owners' signatures are checked in one batch.
+    log_proofs: Vec<ReceivedLogProof>,
+    /// The requests to close once `unverified` and `log_proofs` are empty.
     ended_requests: Vec<(RequestId, ReportedReason)>,
     stats: &'a mut AnswerStats,
 }
@@ -171,12 +188,9 @@ impl Fetch<'_> {
             // No timeout is judged while a proof that has arrived is unverified. Batches shrink
             // towards the end, so that the last proof is verified at once.
             let now = self.start.elapsed();
-            let remaining_count =
-                self.scatter.count_pending().saturating_sub(self.unverified.len());
-            if now >= wake_time
-                || self.is_batch_full()
-                || self.unverified.len() >= 3 * remaining_count
-            {
+            let unverified_count = self.count_unverified();
+            let remaining_count = self.scatter.count_pending().saturating_sub(unverified_count);
+            if now >= wake_time || self.is_batch_full() || unverified_count >= 3 * remaining_count {
                 self.verify_received();
             }
             self.pacer.report_activity(&mut self.scatter, now);
@@ -188,8 +202,10 @@ impl Fetch<'_> {
             if self.send_requests() > 0 {
                 continue;
             }
-            let oldest = self.unverified.first();
-            wake_time = oldest.map_or(time, |first| time.min(first.arrival_time + MAX_BATCH_DELAY));
+            let arrival_times = (self.unverified.first().map(|first| first.arrival_time))
+                .into_iter()
+                .chain(self.log_proofs.first().map(|first| first.arrival_time));
+            wake_time = arrival_times.fold(time, |time, other| time.min(other + MAX_BATCH_DELAY));
 
             if self.stats.verify_cpu_time - slice_start > TIME_SLICE {
                 tokio::task::yield_now().await;
@@ -201,8 +217,13 @@ impl Fetch<'_> {
         }
     }
 
+    /// Returns the number of contributions that have arrived in full and are not verified.
+    fn count_unverified(&self) -> usize {
+        self.unverified.len() + self.log_proofs.iter().map(|proof| proof.owner_count).sum::<usize>()
+    }
+
     fn is_batch_full(&self) -> bool {
-        self.unverified.len() >= BATCH_SIZE || self.unverified_bytes >= BATCH_BYTES
+        self.count_unverified() >= BATCH_SIZE || self.unverified_bytes >= BATCH_BYTES
     }
 
     /// Returns whether coverage can be met without the owners whose coordinators are overloaded.
@@ -283,7 +304,10 @@ impl Fetch<'_> {
                 }
             }
             // The proofs that precede the end of a request are judged first.
-            Err(reason) if self.unverified.iter().any(|proof| proof.request == request) => {
+            Err(reason)
+                if self.unverified.iter().any(|proof| proof.request == request)
+                    || self.log_proofs.iter().any(|proof| proof.request == request) =>
+            {
                 self.ended_requests.push((request, reason));
             }
             Err(reason) => {
@@ -394,33 +418,51 @@ impl Fetch<'_> {
                 }
             }
             Response::LogProof(proof) => {
-                match lane.verify_log_proof(&mut self.scatter, request, proof) {
-                    Ok(results) => {
-                        for result in results {
-                            let owner = result.owner();
-                            if let Err(reason) = lane.add_result(self.verifier, &result) {
-                                self.scatter.record_failure(request, owner, reason);
-                            } else if let Some(latency) =
-                                self.scatter.record_verified(request, owner, now)
-                            {
-                                self.pacer.record_latency(request, latency, self.start + now);
-                            }
-                        }
-                    }
-                    Err(error) => {
-                        tracing::debug!("rejected a log proof: {error}");
-                        self.scatter.close_request(request, ReportedReason::InvalidProof, now);
-                        if let RoundError::History(SyncError::Fork(evidence)) = error {
-                            self.fork = Some(evidence);
-                        }
-                    }
-                }
+                let max_owner_count = self.scatter.get_request(request).owners.len();
+                let owner_count = proof.owners.len().clamp(1, max_owner_count);
+                self.log_proofs.push(ReceivedLogProof {
+                    request,
+                    lane_index,
+                    proof,
+                    owner_count,
+                    arrival_time: now,
+                });
             }
             _ => {}
         }
     }
 
+    fn verify_log_proof(&mut self, received: ReceivedLogProof) {
+        let ReceivedLogProof { request, lane_index, proof, .. } = received;
+        let (lane, now) = (&mut self.lanes[lane_index], self.start.elapsed());
+        match lane.verify_log_proof(&mut self.scatter, request, proof) {
+            Ok(results) => {
+                for result in results {
+                    let owner = result.owner();
+                    if let Err(reason) = lane.add_result(self.verifier, &result) {
+                        self.scatter.record_failure(request, owner, reason);
+                    } else if let Some(latency) = self.scatter.record_verified(request, owner, now)
+                    {
+                        self.pacer.record_latency(request, latency, self.start + now);
+                    }
+                }
+            }
+            Err(error) => {
+                tracing::debug!("rejected a log proof: {error}");
+                self.scatter.close_request(request, ReportedReason::InvalidProof, now);
+                if let RoundError::History(SyncError::Fork(evidence)) = error {
+                    self.fork = Some(evidence);
+                }
+            }
+        }
+    }
+
     fn verify_received(&mut self) {
+        let mut cpu_time = Duration::ZERO;
+        for received in std::mem::take(&mut self.log_proofs) {
+            measure_cpu_time(&mut cpu_time, || self.verify_log_proof(received));
+        }
+        self.stats.verify_cpu_time += cpu_time;
         while let Some(scan_index) = self.unverified.first().map(|first| first.scan_index) {
             // Two coordinators can deliver different proofs for one owner. Each is judged by
             // itself, so the second waits for the next batch.

@@ -22,15 +22,25 @@ use crate::requests::Backend;
 const RESPONSE_BYTES: usize = 60 << 10;
 const UNSENT_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The owner has no outcome, not even that it is late.
+    Silent,
+    Unlogged,
+    /// The owner has a log proof or a final reason, or is not requested.
+    Finished,
+}
+
 pub struct Delivery {
     analyst: MemberId,
     layout: MultiproofLayout,
     /// For each leaf of `layout`, the owners that know the analyst as a reader of it.
     readable_owners: Vec<OwnerSet>,
     max_opening_bytes: usize,
-    /// Indexed by owner id: whether the owner still lacks a log proof or a final reason.
-    is_pending: Vec<bool>,
-    pending_count: usize,
+    /// Indexed by owner id.
+    stages: Vec<Stage>,
+    /// How many of the requested owners are in each stage.
+    stage_counts: [usize; 3],
     owners: Vec<OwnerId>,
     /// The unsent outcomes of each assignment.
     chunks: Vec<(Hash, Vec<u8>)>,
@@ -52,17 +62,17 @@ impl Delivery {
             let own = scans[position as usize].askers.iter().filter(|(asker, _)| *asker == analyst);
             own.map(|(_, owners)| owners.clone()).reduce(|left, right| left.union(&right))
         });
-        let mut is_pending = vec![false; round.state.owners().len()];
-        let owners = request.owners.iter().take_while(|owner| owner.index() < is_pending.len());
+        let mut stages = vec![Stage::Finished; round.state.owners().len()];
+        let owners = request.owners.iter().take_while(|owner| owner.index() < stages.len());
         let owners = Vec::from_iter(owners);
-        owners.iter().for_each(|owner| is_pending[owner.index()] = true);
+        owners.iter().for_each(|owner| stages[owner.index()] = Stage::Silent);
         Ok(Self {
             analyst,
             layout,
             readable_owners: asked_owners.collect::<Option<_>>().unwrap_or_default(),
             max_opening_bytes: request.max_opening_bytes as usize,
-            is_pending,
-            pending_count: owners.len(),
+            stages,
+            stage_counts: [owners.len(), 0, 0],
             owners,
             chunks: Vec::new(),
             opening: Vec::new(),
@@ -83,7 +93,7 @@ impl Delivery {
                 .for_each(|response| responder.send(backend.apply_fault_hook(response)));
         };
         let (mut events, mut event_count) = (run.events.clone(), 0);
-        while self.pending_count > 0 {
+        while self.stage_counts[..Stage::Finished as usize] != [0; 2] {
             let new_events = match events.wait_for(|events| events.len() > event_count).await {
                 Ok(events) => events[event_count..].to_vec(),
                 Err(_) => return,
@@ -109,13 +119,17 @@ impl Delivery {
                     }
                 }
             }
-            send_response(self.take_results());
+            // A result is of no use before its log proof, so it takes a message of its own only
+            // if no other is expected.
+            if self.stage_counts[Stage::Silent as usize] == 0 {
+                send_response(self.take_results());
+            }
         }
     }
 
-    /// Queues `outcome` if `owner` is pending, and returns the size of its chunk.
+    /// Queues `outcome` unless `owner` is finished, and returns the size of its chunk.
     fn add_outcome(&mut self, owner: OwnerId, outcome: &OwnerOutcome) -> usize {
-        if !self.is_pending[owner.index()] {
+        if !self.advance_owner(owner, Stage::Unlogged) {
             return 0;
         }
         let mut opening = std::mem::take(&mut self.opening);
@@ -128,7 +142,7 @@ impl Delivery {
             },
         };
         if let Outcome::Missing(_) = outcome {
-            self.finish_owner(owner);
+            self.advance_owner(owner, Stage::Finished);
         }
         let items = match self.chunks.iter().position(|(other, _)| *other == assignment) {
             Some(index) => &mut self.chunks[index].1,
@@ -172,23 +186,31 @@ impl Delivery {
         Some(Vec::from_iter(chunks)).filter(|chunks| !chunks.is_empty()).map(Response::Results)
     }
 
-    /// Returns the proof for the pending ones among `owners`, if there is any.
+    /// Returns the proof for the unfinished ones among `owners`, if there is any.
     fn prove_owners(
         &mut self,
         entry: &Arc<LoggedEntry>,
         tree: &PrunedTree,
         owners: &[OwnerId],
     ) -> Option<LogProof> {
-        let owners = owners.iter().copied().filter(|&owner| self.finish_owner(owner)).collect();
+        let owners = owners
+            .iter()
+            .copied()
+            .filter(|&owner| self.advance_owner(owner, Stage::Finished))
+            .collect();
         let (ordered, layout) = entry.indexes.build_layout(&owners)?;
         let siblings = tree.prove(&layout)?.split_off(ordered.len());
         Some(LogProof { entry: entry.proof.clone(), owners, siblings })
     }
 
-    /// Returns whether `owner` was pending.
-    fn finish_owner(&mut self, owner: OwnerId) -> bool {
-        let was_pending = std::mem::take(&mut self.is_pending[owner.index()]);
-        self.pending_count -= usize::from(was_pending);
-        was_pending
+    /// Moves `owner` to `stage` unless it is finished, and returns whether it did.
+    fn advance_owner(&mut self, owner: OwnerId, stage: Stage) -> bool {
+        let current = &mut self.stages[owner.index()];
+        if *current == Stage::Finished {
+            return false;
+        }
+        self.stage_counts[std::mem::replace(current, stage) as usize] -= 1;
+        self.stage_counts[stage as usize] += 1;
+        true
     }
 }

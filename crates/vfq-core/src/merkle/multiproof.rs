@@ -135,7 +135,11 @@ impl PrunedTree {
     /// Returns the leaves of `layout` and then their siblings, or `None` if one is not known.
     pub fn prove(&self, layout: &MultiproofLayout) -> Option<Vec<Hash>> {
         let get_hash = |node: &u32| {
-            let index = self.nodes.binary_search_by_key(node, |(other, _)| *other).ok()?;
+            // In a complete tree, each node is at the index of its number.
+            let index = match self.nodes.get(*node as usize) {
+                Some((other, _)) if other == node => *node as usize,
+                _ => self.nodes.binary_search_by_key(node, |(other, _)| *other).ok()?,
+            };
             Some(self.nodes[index].1)
         };
         let inputs = &layout.nodes[..layout.leaf_count + layout.sibling_count()];

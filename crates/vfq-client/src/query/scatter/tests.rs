@@ -329,3 +329,21 @@ fn waits_beyond_the_grace_period_for_the_log_proof_of_a_late_result() {
     scatter.record_verified(request, OwnerId(0), ms(410));
     assert_eq!((scatter.poll(ms(410), || true), scatter.list_failures()), (Step::Finish, vec![]));
 }
+
+#[test]
+fn margin_delays_the_retry_of_a_late_owner_and_omits_those_that_deliver() {
+    let routes = build_routes(4_000);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    scatter.set_retry_margin(ms(200));
+    deliver_except(&mut scatter, even, &[0, 2], ms(80));
+    deliver_except(&mut scatter, odd, &[1], ms(80));
+    [0, 2].into_iter().for_each(|owner| scatter.record_late(even, OwnerId(owner), ms(80)));
+    scatter.record_failure(odd, OwnerId(1), Offline);
+    let retry = scatter.pop_retry(ms(80)).unwrap();
+    deliver_except(&mut scatter, retry, &[], ms(120));
+    scatter.record_verified(even, OwnerId(0), ms(200));
+    assert_eq!(scatter.poll(ms(279), || true), Step::WaitUntil(ms(280)));
+    assert_eq!(scatter.pop_retry(ms(279)), None);
+    let retry = scatter.pop_retry(ms(280)).unwrap();
+    assert_eq!(scatter.get_request(retry).owners, [OwnerId(2)]);
+}

@@ -76,7 +76,8 @@ impl Scatter<'_> {
         if !self.retries.is_empty() {
             self.last_progress = now;
         }
-        if let Some(time) = next_hedge_time {
+        let retry_times = self.retries.values().map(|retry| retry.due_at).filter(|&due| due > now);
+        if let Some(time) = retry_times.chain(next_hedge_time).min() {
             return Step::WaitUntil(time);
         } else if self.count_planned() > 0 {
             return Step::WaitUntil(now + IDLE_HEDGE_DELAY);
@@ -148,7 +149,9 @@ impl Scatter<'_> {
     /// The median coordinator is the reference, so a slow link or a large answer causes no hedge.
     fn compute_hedge_time(&self, request: &Request) -> Duration {
         let median = self.latencies[request.share.scan_index].median;
-        let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
+        let delay = median.map_or(MAX_HEDGE_DELAY, |median| {
+            median + median.max(MIN_HEDGE_DELAY) + self.retry_margin
+        });
         let idle_since = self.last_progress.max(self.last_link_activity);
         (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY)
     }
@@ -159,7 +162,7 @@ impl Scatter<'_> {
         for index in 0..self.get_request(id).owners.len() {
             let owner = self.get_request(id).owners[index];
             if self.is_awaited(id, owner) {
-                self.queue_second_attempt(scan_index, owner);
+                self.queue_second_attempt(scan_index, owner, Duration::ZERO);
             }
         }
     }
