@@ -94,8 +94,12 @@ fn build_server_messages() -> Vec<Vec<u8>> {
     let request = ProofRequest { analyst: MemberId(0), version: 1, scan: b"scan" };
     let scans =
         vec![AssignedScan { position: 1, scan: b"scan", analysts: [MemberId(0)][..].into() }];
-    let task =
-        LaneTask { lane: LaneId { round: RoundId(7), lane: Lane::Fast }, scan_count: 2, scans };
+    let task = LaneTask {
+        lane: LaneId { round: RoundId(7), lane: Lane::Fast },
+        leader_key: vfq_core::keys::PublicKey([1; 32]),
+        scan_count: 2,
+        scans,
+    };
     let rejection = RequestError::Rejected(Rejection::Malformed("reason".into()));
     let others = [
         ServerMessage::ProofRequests(encode(&request).into()),

@@ -62,6 +62,11 @@ impl RegistryClient {
         &self.links
     }
 
+    /// Returns the configured key of the node that last acted as the leader.
+    pub fn get_leader_key(&self) -> PublicKey {
+        self.links[*self.last_leader_index.borrow()].endpoint().public_key
+    }
+
     /// Accepts any key of the verified `key_set` at each node's address, so that a node that is
     /// replaced under a new key stays reachable.
     pub fn accept_key_set(&self, key_set: &RegistryKeySet) {

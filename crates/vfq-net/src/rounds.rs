@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use vfq_core::encoding::serialize_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::Signature;
+use vfq_core::keys::{MacTag, PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundProof};
 use vfq_core::sync::StateUpdate;
@@ -60,12 +60,14 @@ pub struct SubmittedRoot {
     pub tree_root: Hash,
     /// Its signature.
     pub signature: Signature,
+    /// The tag of its digest for the leader, which checks `signature` only if this is invalid.
+    pub tag: MacTag,
 }
 
 /// One item of a coordinator's batch for one lane. The owner answers each lane's items in order.
 ///
-/// The reply is the list of analysts that exceed the owner's rate limit, followed by the
-/// [`Opening`](vfq_core::round::Opening) of all leaves.
+/// The reply is the [`SubmittedRoot::tag`], the list of analysts that exceed the owner's rate limit,
+/// and the [`Opening`](vfq_core::round::Opening) of all leaves.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneRequest<'a> {
     /// The version of the owner's root at the round's checkpoint.
@@ -80,6 +82,8 @@ pub struct LaneRequest<'a> {
 pub struct LaneTask<'a> {
     /// The round and the lane.
     pub lane: LaneId,
+    /// The key of the registry's leader, according to the coordinator.
+    pub leader_key: PublicKey,
     /// The number of scans in the lane, at most [`MAX_LANE_SCANS`].
     pub scan_count: u32,
     /// The scans, by strictly ascending position.

@@ -91,6 +91,7 @@ impl Context {
             disclosure: config.disclosure,
             upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
             analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
+            leader_keys: Default::default(),
         });
         let link_options =
             LinkOptions { shape: options.link_shape.clone(), prover: Some(prover.clone()) };

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
+use vfq_core::keys::{MacKey, PublicKey};
 use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::rounds::LaneRequest;
@@ -21,6 +23,8 @@ pub struct LinkProver {
     pub disclosure: DisclosurePolicy,
     pub upload_limit: UploadLimit,
     pub analyst_limit: AnalystLimit,
+    /// The leader that the latest lane named, and the key shared with it.
+    pub leader_keys: Mutex<Option<(PublicKey, MacKey)>>,
 }
 
 impl Prover for LinkProver {

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::{Signable, Signed};
+use vfq_core::keys::{MacTag, PublicKey, Signable};
 use vfq_core::merkle::MultiproofLayout;
 use vfq_core::round::{
     Assignment, LaneId, Opening, Refusal, ResultLeaf, ResultRoot, Salt, hash_encoded_scan,
@@ -52,7 +52,7 @@ pub(crate) fn evaluate_lane(
     request: &LaneRequest<'_>,
     reply: &mut Vec<u8>,
 ) -> Result<(), MissingReason> {
-    let &LaneTask { lane, scan_count, ref scans } = &request.task;
+    let &LaneTask { lane, leader_key, scan_count, ref scans } = &request.task;
     let is_valid = scan_count <= MAX_LANE_SCANS
         && scans.is_sorted_by(|left, right| left.position < right.position)
         && scans.last().is_some_and(|last| last.position < scan_count);
@@ -69,7 +69,8 @@ pub(crate) fn evaluate_lane(
 
     prover.upload_limit.charge_reply(Opening::SIGNATURE_BYTES + scans.len() * LEAF_OVERHEAD_BYTES);
     let limited_analysts = prover.analyst_limit.charge_lane(&request.task);
-    append_item(reply, &limited_analysts);
+    let tag_offset = reply.len();
+    append_item(reply, &(MacTag::default(), &limited_analysts));
     let signature_offset = reply.len();
     reply.resize(signature_offset + Opening::SIGNATURE_BYTES, 0);
     let catalog = state.catalog();
@@ -101,9 +102,21 @@ pub(crate) fn evaluate_lane(
     let tree_root = layout.compute_root(&mut hashes).expect("there is a hash for each position");
     let assignment = assignment.compute_digest();
     let root = ResultRoot { owner, lane, owner_root, assignment, tree_root };
-    let signature = Signed::sign(root, catalog.network(), key).signature.to_bytes();
+    let digest = root.compute_digest(catalog.network());
+    let (MacTag(tag), signature) =
+        (compute_tag(prover, leader_key, &digest), key.sign_bytes(&digest.0).to_bytes());
+    reply[tag_offset..][..tag.len()].copy_from_slice(&tag);
     reply[signature_offset..][..signature.len()].copy_from_slice(&signature);
     Ok(())
+}
+
+/// Returns an invalid tag if `leader_key` is invalid.
+fn compute_tag(prover: &LinkProver, leader_key: PublicKey, digest: &Hash) -> MacTag {
+    let mut keys = prover.leader_keys.lock();
+    if keys.is_none_or(|(known, _)| known != leader_key) {
+        *keys = prover.identity.key.derive_mac_key(&leader_key).map(|key| (leader_key, key));
+    }
+    keys.map(|(_, key)| key.compute_tag(digest)).unwrap_or_default()
 }
 
 impl Evaluation<'_> {

@@ -13,6 +13,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod key_set;
+mod mac_keys;
 mod node;
 mod rounds;
 mod server;

@@ -22,6 +22,8 @@ use vfq_core::state::{Principal, RegistryState, Rejection};
 use vfq_net::rounds::SubmittedRoot;
 use vfq_verify::round::{KeyTable, SignatureCheck};
 
+use crate::mac_keys::MacKeys;
+
 /// A scan that is expected to take an owner longer goes to the slow lane,
 const MAX_FAST_EVALUATION_US: u64 = 2_000;
 /// and so does one with a larger result
@@ -72,7 +74,7 @@ pub(crate) struct ClassifiedScan {
     pub cost_us: u64,
 }
 
-/// The digests of result roots that have valid signatures and match the round.
+/// The digests of result roots that their owners have authenticated and that match the round.
 pub(crate) struct AuthenticatedRoots {
     pub round: Arc<RecentRound>,
     pub lane: Lane,
@@ -113,16 +115,18 @@ impl RecentRounds {
 }
 
 impl RecentRound {
-    /// Checks each signature against the owner's root and assignment in this round. Also returns
-    /// the owners whose roots fail.
+    /// Checks each tag, or else the signature, against the owner's root and assignment in this
+    /// round. Also returns the owners whose roots fail.
     pub fn authenticate_roots(
         self: Arc<Self>,
         lane: Lane,
         roots: &[SubmittedRoot],
+        mac_keys: &MacKeys,
     ) -> (AuthenticatedRoots, OwnerSet) {
-        let (mut checks, mut invalid_owners) = (Vec::with_capacity(roots.len()), Vec::new());
+        let (mut checks, mut invalid_owners) = (Vec::new(), Vec::new());
+        let mut digests = Vec::with_capacity(roots.len());
         let mut assignments = BTreeMap::new();
-        for &SubmittedRoot { owner, tree_root, signature } in roots {
+        for &SubmittedRoot { owner, tree_root, signature, tag } in roots {
             let positions = Vec::from_iter(self.content.list_positions(lane, owner));
             let Some(owner_root) =
                 self.state.get_root_digest(owner).filter(|_| !positions.is_empty())
@@ -136,11 +140,16 @@ impl RecentRound {
             let lane = LaneId { round: self.id, lane };
             let root = ResultRoot { owner, lane, owner_root, assignment, tree_root };
             let digest = root.compute_digest(self.state.network());
-            checks.push(SignatureCheck { owner, digest, signature });
+            let record = self.state.get_owner(owner);
+            if record.is_some_and(|record| mac_keys.verify_tag(record, &digest, &tag)) {
+                digests.push((owner, digest));
+            } else {
+                checks.push(SignatureCheck { owner, digest, signature });
+            }
         }
-        let keys = self.keys.get_or_init(|| self.shared_keys.lock().update(&self.state));
-        let mut digests = Vec::with_capacity(checks.len());
-        for (is_valid, check) in keys.verify_signatures(&checks).into_iter().zip(checks) {
+        let get_keys = || self.keys.get_or_init(|| self.shared_keys.lock().update(&self.state));
+        let verdicts = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
+        for (is_valid, check) in verdicts.into_iter().flatten().zip(checks) {
             if is_valid {
                 digests.push((check.owner, check.digest));
             } else {

@@ -28,8 +28,8 @@ use super::{LoggedEntry, RESUBMIT_DELAY};
 use crate::requests::Backend;
 
 /// The longest that one shard's outcomes wait for the others'. Together they take one message to
-/// each analyst and one batch of signature checks at the leader.
-const MAX_MERGE_DELAY: Duration = Duration::from_millis(5);
+/// the leader.
+const MAX_MERGE_DELAY: Duration = Duration::from_millis(10);
 
 /// A handle to the task of one lane, which stops when the handle is dropped.
 pub struct LaneRun {
@@ -169,6 +169,7 @@ impl Collector {
 
     fn ask_owners(&mut self, owners: Vec<OwnerId>) {
         let (mut tasks, mut targets, mut unasked) = (FxHashMap::default(), Vec::new(), Vec::new());
+        let leader_key = self.backend.registry.get_leader_key();
         for owner in owners {
             if self.assignments.contains_key(&owner) {
                 continue;
@@ -176,7 +177,7 @@ impl Collector {
             let record = self.plan.round.state.get_owner(owner);
             let version = record.and_then(|record| Some(record.active_root()?.version));
             let mut assignment = Hash::ZERO;
-            match version.zip(self.plan.get_task(owner)) {
+            match version.zip(self.plan.get_task(owner, leader_key)) {
                 Some((version, task)) => {
                     assignment = task.assignment;
                     targets.push(ProofTarget::new(owner, version));
@@ -229,7 +230,7 @@ impl Collector {
         roots
     }
 
-    /// Rebuilds the tree of `reply`, which lies in `buffer`. The leader checks the signature.
+    /// Rebuilds the tree of `reply`, which lies in `buffer`. The leader authenticates it.
     fn parse_reply(
         &self,
         owner: OwnerId,
@@ -242,7 +243,8 @@ impl Collector {
         let free_memory = self.backend.rounds.free_memory_bytes.clone();
         let memory = free_memory.try_acquire_many_owned(memory_bytes as u32);
         let _memory = memory.map_err(|_| MissingReason::NotInRound)?;
-        let (limited_analysts, opening) = postcard::take_from_bytes(reply).map_err(|_| invalid)?;
+        let ((tag, limited_analysts), opening) =
+            postcard::take_from_bytes(reply).map_err(|_| invalid)?;
         let Opening { signature, leaves, .. } =
             Opening::decode(opening, scans.len()).ok_or(invalid)?;
         let owner_root = state.get_root_digest(owner).ok_or(invalid)?;
@@ -259,7 +261,7 @@ impl Collector {
             .compute_digest(state.network());
         let opening = buffer.slice_ref(opening);
         let result = OwnerResult { assignment, limited_analysts, tree, opening, offsets, _memory };
-        Ok((result, SubmittedRoot { owner, tree_root, signature }, digest))
+        Ok((result, SubmittedRoot { owner, tree_root, signature, tag }, digest))
     }
 
     fn submit_roots(&mut self, roots: Vec<SubmittedRoot>) {

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_core::keys::PublicKey;
 use vfq_core::round::{Lane, LaneId, RoundScan};
 use vfq_core::row_scan::RowScan;
 use vfq_net::limits::MAX_PROOF_BYTES;
@@ -66,13 +67,13 @@ impl LanePlan {
     }
 
     /// Returns the task of `owner`, or `None` if no scan of the lane asks it.
-    pub fn get_task(&mut self, owner: OwnerId) -> Option<Arc<Task>> {
+    pub fn get_task(&mut self, owner: OwnerId, leader_key: PublicKey) -> Option<Arc<Task>> {
         let askers = self.get_scans().iter().flat_map(|scan| &scan.askers);
         let key = Vec::from_iter(askers.map(|(_, owners)| owners.contains(owner)));
         if let Some(task) = self.tasks.get(&key) {
             return task.clone();
         }
-        let task = key.contains(&true).then(|| Arc::new(self.build_task(owner)));
+        let task = key.contains(&true).then(|| Arc::new(self.build_task(owner, leader_key)));
         self.tasks.insert(key, task.clone());
         task
     }
@@ -81,7 +82,7 @@ impl LanePlan {
         &self.round.content.lanes[self.lane.lane.index()]
     }
 
-    fn build_task(&self, owner: OwnerId) -> Task {
+    fn build_task(&self, owner: OwnerId, leader_key: PublicKey) -> Task {
         let positions = Vec::from_iter(self.round.content.list_positions(self.lane.lane, owner));
         let assignment = self.round.manifest.build_assignment(self.lane.lane, &positions);
         let scans = positions.into_iter().map(|position| {
@@ -95,8 +96,12 @@ impl LanePlan {
             };
             AssignedScan { position, scan, analysts }
         });
-        let task =
-            LaneTask { lane: self.lane, scan_count: assignment.scan_count, scans: scans.collect() };
+        let task = LaneTask {
+            lane: self.lane,
+            leader_key,
+            scan_count: assignment.scan_count,
+            scans: scans.collect(),
+        };
         Task { assignment: assignment.compute_digest(), encoded: encode(&task) }
     }
 }

@@ -13,11 +13,15 @@ use crate::hash::hash_value;
 impl PublicKey {
     /// Returns the ephemeral key followed by the masked `plaintext`, unless this key is no point.
     pub fn encrypt_bytes(&self, plaintext: &[u8]) -> Option<Vec<u8>> {
-        let recipient = CompressedEdwardsY(self.0).decompress()?.to_montgomery();
+        let recipient = self.to_montgomery()?;
         let scalar = hash_value("vfq/ephemeral-key/v1", &(self, plaintext)).0;
         let ephemeral_key = MontgomeryPoint::mul_base_clamped(scalar).0;
         let masked = apply_key_stream(&ephemeral_key, recipient.mul_clamped(scalar), plaintext);
         Some([&ephemeral_key[..], &masked].concat())
+    }
+
+    pub(super) fn to_montgomery(self) -> Option<MontgomeryPoint> {
+        Some(CompressedEdwardsY(self.0).decompress()?.to_montgomery())
     }
 }
 
@@ -25,10 +29,15 @@ impl SecretKey {
     /// Returns the plaintext for which [`PublicKey::encrypt_bytes`] yields `ciphertext`, if any.
     pub fn decrypt_bytes(&self, ciphertext: &[u8]) -> Option<Vec<u8>> {
         let (ephemeral_key, masked) = ciphertext.split_first_chunk()?;
-        let scalar = *Sha512::digest(self.to_seed()).first_chunk()?;
-        let shared_point = MontgomeryPoint(*ephemeral_key).mul_clamped(scalar);
+        let shared_point = self.multiply_point(MontgomeryPoint(*ephemeral_key));
         let plaintext = apply_key_stream(ephemeral_key, shared_point, masked);
         (self.public_key().encrypt_bytes(&plaintext)? == ciphertext).then_some(plaintext)
+    }
+
+    /// Multiplies `point` by the secret scalar.
+    pub(super) fn multiply_point(&self, point: MontgomeryPoint) -> MontgomeryPoint {
+        let hash = Sha512::digest(self.to_seed());
+        point.mul_clamped(*hash.first_chunk().expect("a scalar is shorter than the hash"))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ use super::driver::{DriverHandle, Input};
 use super::rounds::RoundService;
 use crate::archive::split_bundle;
 use crate::archive::tile_reader::TileReader;
+use crate::mac_keys::MacKeys;
 use crate::state_machine::SealedLog;
 
 /// A feed ends when its reader lags by this much. The reader then starts again from a snapshot.
@@ -45,6 +47,7 @@ pub(super) fn accept_clients(
     let mut listener = Listener::new(socket, key, move |client_key| {
         authorize_client(latest_log.borrow().as_deref(), client_key)
     })?;
+    let mac_keys = Arc::new(MacKeys::new(key.clone()));
     Ok(async move {
         let mut connections = JoinSet::new();
         let mut authenticators = BTreeMap::new();
@@ -54,7 +57,13 @@ pub(super) fn accept_clients(
             let authenticator = authenticators
                 .entry(connection.peer_key())
                 .or_insert_with(|| authenticator.clone_with_new_quota());
-            connections.spawn(serve_client(driver.clone(), authenticator.clone(), connection));
+            let rounds = RoundService::new(driver.clone(), mac_keys.clone());
+            connections.spawn(serve_client(
+                driver.clone(),
+                authenticator.clone(),
+                rounds,
+                connection,
+            ));
         }
     })
 }
@@ -71,9 +80,13 @@ fn authorize_client(log: Option<&SealedLog>, client_key: &PublicKey) -> Result<(
 }
 
 /// Serves `connection` until it closes, its key is revoked, or the node goes out of service.
-async fn serve_client(driver: DriverHandle, authenticator: Authenticator, connection: Connection) {
+async fn serve_client(
+    driver: DriverHandle,
+    authenticator: Authenticator,
+    rounds: RoundService,
+    connection: Connection,
+) {
     let (client_key, mut latest_log) = (connection.peer_key(), driver.latest_log.clone());
-    let rounds = RoundService::new(driver.clone());
     let handle_request = |request, responder| match request {
         Request::Submit(write) if write.needs_detached_evidence() => {
             ready(Err(RequestError::Invalid("the write needs detached evidence".into()))).boxed()

@@ -14,6 +14,7 @@ use vfq_net::rounds::SubmittedRoot;
 
 use super::clients::{RequestResult, build_out_of_service_error, check_leadership};
 use super::driver::{DriverHandle, Input};
+use crate::mac_keys::MacKeys;
 use crate::rounds::{RecentRound, authenticate_request};
 use crate::state_machine::SealedLog;
 
@@ -25,14 +26,15 @@ const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// The handler of one connection.
 pub(super) struct RoundService {
     driver: DriverHandle,
+    mac_keys: Arc<MacKeys>,
     threads: Semaphore,
     free_bytes: Semaphore,
 }
 
 impl RoundService {
-    pub fn new(driver: DriverHandle) -> Self {
+    pub fn new(driver: DriverHandle, mac_keys: Arc<MacKeys>) -> Self {
         let [threads, free_bytes] = [MAX_CONCURRENT_CHECKS, MAX_QUEUED_BYTES].map(Semaphore::new);
-        Self { driver, threads, free_bytes }
+        Self { driver, mac_keys, threads, free_bytes }
     }
 
     pub async fn queue_scans(&self, request: Signed<RoundRequest>) -> RequestResult {
@@ -48,7 +50,8 @@ impl RoundService {
 
     pub async fn submit_roots(&self, lane: LaneId, roots: Vec<SubmittedRoot>) -> RequestResult {
         let (round, size_bytes) = (self.get_round(lane.round)?, size_of_val(&roots[..]));
-        let check = move || round.authenticate_roots(lane.lane, &roots);
+        let mac_keys = self.mac_keys.clone();
+        let check = move || round.authenticate_roots(lane.lane, &roots, &mac_keys);
         let (roots, invalid_owners) = self.run_check(size_bytes, check).await?;
         self.send_input(|reply| Input::ResultRoots(roots, reply)).await?;
         Ok(Response::InvalidOwners(invalid_owners))

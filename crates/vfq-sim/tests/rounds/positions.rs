@@ -8,7 +8,7 @@ use vfq_core::base_schema::AGE;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{PublicKey, Signed};
+use vfq_core::keys::{MacTag, PublicKey, Signed};
 use vfq_core::merkle::PrunedTree;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::predicate::Predicate;
@@ -87,7 +87,7 @@ impl RogueCoordinator {
         self.network.session.get_round(Some(first)).await.unwrap()
     }
 
-    /// Returns whether the leader accepts the signature of `root`.
+    /// Returns whether the leader accepts `root`.
     async fn submit_root(&self, lane: LaneId, root: SubmittedRoot) -> bool {
         match self.registry.call(Request::SubmitResultRoots(lane, vec![root])).await {
             Ok(Response::InvalidOwners(owners)) => owners.is_empty(),
@@ -113,6 +113,7 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
         (audited.round.state(), LaneId { round: audited.round.id(), lane: Lane::Fast });
     let root = state.get_owner(VICTIM).unwrap().active_root().unwrap();
     let current = (root.version, state.get_root_digest(VICTIM).unwrap());
+    let leader_key = rogue.registry.get_leader_key();
     let mut ask_owner = async |(version, owner_root): (u64, Hash), ages: &[i64]| {
         let encoded = Vec::from_iter(ages.iter().map(|&age| encode(&build_scan(age))));
         let scans = (0..).zip(&encoded).map(|(position, scan)| AssignedScan {
@@ -120,8 +121,10 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
             scan,
             analysts: [MemberId(0)][..].into(),
         });
-        let request =
-            LaneRequest { version, task: LaneTask { lane, scan_count: 2, scans: scans.collect() } };
+        let request = LaneRequest {
+            version,
+            task: LaneTask { lane, leader_key, scan_count: 2, scans: scans.collect() },
+        };
         writer.queue_message(&ServerMessage::LaneRequests(Lane::Fast, encode(&request).into()));
         writer.flush().await.unwrap();
         let outcomes = loop {
@@ -130,15 +133,18 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
                 break outcomes;
             }
         };
-        let Some(Ok(Outcome::Proof([0, opening @ ..]))) = decode_items(&outcomes).next() else {
+        let Some(Ok(Outcome::Proof(reply))) = decode_items(&outcomes).next() else {
             panic!("the owner has refused the request")
+        };
+        let (tag, [0, opening @ ..]) = reply.split_first_chunk().unwrap() else {
+            panic!("limited")
         };
         let Opening { signature, leaves, .. } = Opening::decode(opening, 2).unwrap();
         let hashes = leaves.iter().zip(encoded.iter().cycle());
         let hashes =
             hashes.map(|(leaf, scan)| leaf.compute_hash(&hash_encoded_scan(scan), &owner_root));
         let tree_root = PrunedTree::from_leaves(hashes.collect()).unwrap().root();
-        SubmittedRoot { owner: VICTIM, tree_root, signature }
+        SubmittedRoot { owner: VICTIM, tree_root, signature, tag: MacTag(*tag) }
     };
     let honest = ask_owner(current, &[10, 20]).await;
     let attempts = [
@@ -151,8 +157,11 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
     for (index, attempt) in attempts.into_iter().enumerate() {
         assert!(!rogue.submit_root(lane, attempt).await, "attempt {index}");
     }
-    // The rogue logs the honest root and tells nobody its path.
-    assert!(rogue.submit_root(lane, honest).await);
+    // The rogue logs the honest root and tells nobody its path. The tag or the signature suffices.
+    assert!(
+        rogue.submit_root(lane, SubmittedRoot { signature: attempts[1].signature, ..honest }).await
+    );
+    assert!(rogue.submit_root(lane, SubmittedRoot { tag: attempts[1].tag, ..honest }).await);
     assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(0..OWNER_COUNT));
 }
 
@@ -175,7 +184,14 @@ async fn an_owner_that_signs_two_roots_for_one_round_excludes_only_itself() {
     let key_file = rogue.network.cluster.directory.get_owner_config(VICTIM).unwrap().key_file;
     let signature =
         Signed::sign(root, state.network(), &read_secret_key(&key_file).unwrap()).signature;
-    assert!(rogue.submit_root(lane, SubmittedRoot { owner: VICTIM, tree_root, signature }).await);
+    assert!(
+        rogue
+            .submit_root(
+                lane,
+                SubmittedRoot { owner: VICTIM, tree_root, signature, tag: MacTag::default() }
+            )
+            .await
+    );
     assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(1..OWNER_COUNT));
 }
 
