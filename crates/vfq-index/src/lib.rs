@@ -112,7 +112,7 @@ impl RowIndex {
     }
 }
 
-/// Each segment costs every scan about a microsecond, so their sizes must fall quickly.
+/// Each segment costs every scan a few microseconds, so their sizes must fall quickly.
 fn should_merge(last: &Segment, staged: &StagedRows) -> bool {
     let (old_count, new_count) = (last.row_count as u64, staged.row_count as u64);
     let max_small_count = (32 * new_count).clamp(MAX_TAIL_ROWS, MAX_SMALL_SEGMENT_ROWS);

@@ -204,21 +204,22 @@ fn scatter_ranks<T: Copy>(ranks: &[T], targets: &[u32], output: &mut [T]) {
     }
 }
 
-/// Starts a period at each month, unless the last one is very small, and before the day at which
-/// one would exceed [`MAX_PERIOD_ROWS`].
+/// Starts a period at each month, except that very small months share one. Also starts one before
+/// the day at which a period would exceed [`MAX_PERIOD_ROWS`], and that one ends with its month.
 fn list_period_starts(column: &SegmentColumn, by_date: &Projection) -> Vec<u32> {
     let count_rows = |ranks| by_date.find_rows(&ranks).len();
     let min_row_count = count_rows(0..column.ranks.end) / MAX_MONTH_PERIODS + 1;
     let first_day = column.dictionary.get_value(1).as_integer().map_or(0, |date| date - MIN_DATE);
     let (mut starts, mut start, mut previous_month) = (vec![0], 0, None);
+    let mut is_partial_month = false;
     for rank in 1..column.ranks.end {
         let month = find_month(first_day as u32 + rank - 1);
         let starts_month = previous_month.replace(month) != Some(month);
         let row_count = count_rows(start..rank);
-        if starts_month && row_count >= min_row_count
+        if starts_month && (is_partial_month || row_count >= min_row_count)
             || row_count > 0 && count_rows(start..rank + 1) > MAX_PERIOD_ROWS
         {
-            start = rank;
+            (start, is_partial_month) = (rank, !starts_month);
             starts.push(start);
         }
     }
@@ -236,5 +237,25 @@ fn map_items<T: Send, U: Send>(
     match row_count {
         ..MIN_PARALLEL_ROWS => items.into_iter().map(function).collect(),
         _ => items.into_par_iter().with_max_len(1).map(function).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::SERVICE_DATE;
+    use vfq_core::rows::{Column, RowBatch};
+
+    use super::*;
+
+    #[test]
+    fn the_remainder_of_a_full_month_ends_with_the_month() {
+        // Days 0 to 30 are January 1970, and day 31 is in February.
+        let dates = Vec::from_iter(std::iter::repeat_n(0, MAX_PERIOD_ROWS).chain([30, 31]));
+        let mut rows = StagedRows::new();
+        rows.add_rows(&RowBatch {
+            row_count: dates.len(),
+            columns: [(SERVICE_DATE, Column::Integers(dates))].into(),
+        });
+        assert_eq!(*Segment::build(rows).period_starts, [1, 31, 32, 33]);
     }
 }
