@@ -81,6 +81,8 @@ def test_query_instead_of_a_password_closes_the_connection(proxy):
 
 
 def test_portal_returns_rows_in_batches(connection):
+    # A wait for row proofs would add progress notices, whose count depends on its duration.
+    assert connection.exchange_messages((b"Q", b"SET vfq.cross_check = off\0")) == "CZ"
     messages = [build_parse(BY_SEX), build_bind(0, 1), build_execute(2), build_execute(2**31 - 1)]
     assert connection.exchange_messages(*messages, SYNC) == "12NDDsDCZ"
 
