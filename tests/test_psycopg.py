@@ -185,10 +185,12 @@ def test_reports_progress_and_assurance_as_notices(connection):
     connection.execute(f"SET vfq.max_unproved_share = 0.5; {build_unserved_sql('I10')}")
     assert notices[-1].startswith("committed at checkpoint")
     assert "add up to 50% or 25 records" in notices[-1]
+    assert show_rows(connection, "vfq.answer")[0]["assurance"] == "committed"
     notices.clear()
     connection.execute(f"SET vfq.cross_check = on; {build_unserved_sql('I10')}")
     assert notices[0].startswith("Waiting for row proofs")
     assert notices[-1].startswith("verified at checkpoint")
+    assert show_rows(connection, "vfq.answer")[0]["assurance"] == "proved"
 
 
 def test_waiting_query_ends_on_cancellation_or_timeout(connection, cluster):

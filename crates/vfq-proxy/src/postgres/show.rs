@@ -28,6 +28,7 @@ const ANSWER_COLUMNS: Columns = &[
     ("basis", Text),
     ("latency_ms", Float),
     ("sql", Text),
+    ("assurance", Text),
 ];
 
 impl Connection<'_> {
@@ -117,6 +118,7 @@ fn summarize_report(report: &Report) -> Listing {
         Cell::text(serde_json::json!(report.basis).as_str().unwrap_or_default()),
         Cell::Float(report.stats.latency_ms),
         Cell::text(&report.sql),
+        Cell::text(serde_json::json!(report.assurance).as_str().unwrap_or_default()),
     ];
     Listing { columns: ANSWER_COLUMNS, rows: vec![row] }
 }
