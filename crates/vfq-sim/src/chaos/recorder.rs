@@ -24,6 +24,8 @@ use crate::time::read_unix_time_ms;
 use crate::workload::{QueryClass, StatementGenerator};
 
 const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
+/// Statements for tree proofs, and for a round.
+const QUERY_CLASSES: [QueryClass; 2] = [QueryClass::Standard, QueryClass::AdHoc];
 /// The share of queries that run as `vfq query` processes.
 const COMMAND_LINE_PROBABILITY: f64 = 0.2;
 /// The rate of each kind of query with row proofs. In a small network, every owner must give one.
@@ -31,6 +33,8 @@ const PROVED_QUERIES_PER_SECOND: f64 = 0.2;
 /// The first letters of the codes that the session with a proof cache counts, and its delay for each.
 const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
 const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
+/// The delay between the queries of the session that always asks for row proofs.
+const PROVED_QUERY_DELAY: Duration = Duration::from_millis(100);
 /// Far above the client's own timeouts.
 const HUNG_QUERY_TIMEOUT: Duration = Duration::from_secs(180);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -103,6 +107,9 @@ impl Recorder {
             (format!("{}/dashboard", config.name), SessionOptions::default().proof_cache_bytes);
         let dashboard = Analyst::connect_with_cache(directory, 0, name, cache_bytes).await?;
         tasks.spawn(run_dashboard(history.clone(), dashboard, stop.clone()));
+        let analyst = Analyst::connect(directory, 0, format!("{}/row-proofs", config.name)).await?;
+        let statements = StatementGenerator::new(directory.dataset().clone(), !config.seed);
+        tasks.spawn(send_proved_queries(history.clone(), analyst, statements, stop.clone()));
         Ok(Self {
             history,
             session,
@@ -174,7 +181,7 @@ impl QueryLoad {
 
     /// Starts one query for tree proofs, and one for a round.
     fn spawn_queries(&mut self, queries: &mut JoinSet<Result<()>>, client: Arc<impl QueryClient>) {
-        for class in [QueryClass::Standard, QueryClass::AdHoc] {
+        for class in QUERY_CLASSES {
             let request = QueryRequest {
                 sql: self.statements.generate_statement(class).sql,
                 min_coverage: COVERAGE_THRESHOLDS
@@ -215,6 +222,31 @@ async fn run_dashboard(
             QueryRequest { sql, min_coverage, is_standing_only: true, has_row_proofs: false },
         )
         .await?;
+    }
+    Ok(())
+}
+
+/// Sends one query with row proofs after another. So every fault meets the default options, and a
+/// slow machine accumulates no backlog of proofs.
+async fn send_proved_queries(
+    history: Arc<HistoryWriter>,
+    analyst: Analyst,
+    mut statements: StatementGenerator,
+    stop: CancellationToken,
+) -> Result<()> {
+    for (class, min_coverage) in
+        QUERY_CLASSES.into_iter().cycle().zip(COVERAGE_THRESHOLDS.into_iter().cycle())
+    {
+        if stop.run_until_cancelled(sleep(PROVED_QUERY_DELAY)).await.is_none() {
+            break;
+        }
+        let request = QueryRequest {
+            sql: statements.generate_statement(class).sql,
+            min_coverage,
+            is_standing_only: class == QueryClass::Standard,
+            has_row_proofs: true,
+        };
+        record_query(&history, &analyst, request).await?;
     }
     Ok(())
 }
