@@ -30,7 +30,7 @@ use crate::{AnswerStats, Session};
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The time without any reply after which a coordinator counts as failed.
 const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(8);
-/// The delay before a request that was refused for the analyst's own load is repeated.
+/// The delay before a request is repeated after an overload or an outage.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// An owner that has accepted a task may take this long, and [`COST_TOLERANCE`] times its cost.
 const BASE_PROOF_TIMEOUT: Duration = Duration::from_secs(15);
@@ -75,6 +75,8 @@ struct Task {
     route: Route,
     /// One for each coordinator of `route`.
     attempts: [Attempt; 2],
+    /// Whether an attempt has found that coordinator disconnected.
+    was_disconnected: [bool; 2],
     timeout: Duration,
 }
 
@@ -111,10 +113,8 @@ impl<'a> ProofFetch<'a> {
                     continue;
                 };
                 let second = if route[0] == route[1] { Attempt::Failed } else { Attempt::Unused };
-                tasks.insert(
-                    (index, owner),
-                    Task { route, attempts: [Attempt::SendAt(now), second], timeout },
-                );
+                let (attempts, was_disconnected) = ([Attempt::SendAt(now), second], [false; 2]);
+                tasks.insert((index, owner), Task { route, attempts, was_disconnected, timeout });
             }
             scans.push(missing.scans);
         }
@@ -223,8 +223,10 @@ impl<'a> ProofFetch<'a> {
             Ok(reply) => reply,
             Err(error) => {
                 let is_overload = matches!(error, LinkError::Request(RequestError::Overloaded(_)));
+                let is_disconnected = matches!(error, LinkError::Disconnected { .. });
                 for task in self.tasks.values_mut() {
                     if let Some(rank) = task.find_attempt(request_index) {
+                        task.was_disconnected[rank] |= is_disconnected;
                         task.attempts[rank] = if is_overload {
                             Attempt::SendAt(now + RETRY_DELAY)
                         } else {
@@ -311,6 +313,17 @@ impl Task {
         }
         if needs_second && self.attempts[1] == Attempt::Unused {
             self.attempts[1] = Attempt::SendAt(now);
+        }
+        // After an outage of all its coordinators, an owner has until the timeout to reconnect.
+        let coordinator_count = if self.route[0] == self.route[1] { 1 } else { 2 };
+        if !self.was_disconnected[..coordinator_count].contains(&false)
+            && waiting_time <= self.timeout
+        {
+            for attempt in &mut self.attempts[..coordinator_count] {
+                if *attempt == Attempt::Failed {
+                    *attempt = Attempt::SendAt(now + RETRY_DELAY);
+                }
+            }
         }
         self.attempts.contains(&Attempt::Verifying)
             || (self.attempts != [Attempt::Failed; 2] && waiting_time <= self.timeout)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{Either, Pending, Ready, pending, ready};
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::TempDir;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use vfq_client::{
@@ -105,6 +106,8 @@ pub struct Backend {
     pub registry: TestRegistry,
     pub owners: Vec<MockOwner>,
     pub behaviors: [Behavior; 2],
+    /// While this is true, both coordinators close every connection.
+    pub is_down: watch::Sender<bool>,
     pub clock: Arc<ManualClock>,
     /// Runs once, when the next request for proofs arrives.
     pub before_next_proof: Option<fn(&mut Backend)>,
@@ -148,6 +151,7 @@ impl MockNetwork {
             registry,
             owners: (0..OWNER_COUNT).map(|_| MockOwner::default()).collect(),
             behaviors: [Behavior::Honest; 2],
+            is_down: watch::Sender::new(false),
             clock: Arc::default(),
             before_next_proof: None,
             before_next_row_proof: None,
@@ -353,7 +357,14 @@ async fn run_coordinator(index: u32, socket: TcpListener, backend: Arc<Mutex<Bac
     loop {
         let (connection, ()) = listener.accept().await;
         let service = MockService { backend: backend.clone(), index };
-        connections.spawn(serve_connection(connection, service));
+        let mut is_down = backend.lock().is_down.subscribe();
+        connections.spawn(async move {
+            tokio::select! {
+                biased;
+                _ = is_down.wait_for(|&is_down| is_down) => {}
+                _ = serve_connection(connection, service) => {}
+            }
+        });
     }
 }
 

@@ -1,7 +1,9 @@
 //! The rule for row proofs, against owners whose views differ from their committed rows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Notify;
 use vfq_client::{
     ANSWER_FORMAT, Answer, Assurance, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE,
     QueryOptions, SavedAnswer, verify_answer_file,
@@ -222,6 +224,39 @@ async fn one_coordinator_cannot_withhold_or_alter_row_proofs() {
         let answer = session.certify_answer(&answer, &QueryOptions::default()).await.unwrap();
         assert_eq!(list_proved(&answer), [0, 1, 2, 3, 4, 5], "{behavior:?}");
     }
+}
+
+#[tokio::test]
+async fn restart_of_both_coordinators_excludes_no_owner() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let sql = format!("{COUNT_DIABETES} AND owner_id < 3");
+    let answer = session.query(&sql, &require_share(PROVE_NONE)).await.unwrap();
+    network.lock().is_down.send_replace(true);
+
+    let progress = Arc::new(Notify::new());
+    let notifier = progress.clone();
+    let options = QueryOptions {
+        on_progress: Some(Arc::new(move |_| notifier.notify_one())),
+        ..Default::default()
+    };
+    let restart_coordinators = async {
+        for _ in 0..10 {
+            progress.notified().await;
+        }
+        // The analyst reconnects before the owners.
+        let mut backend = network.lock();
+        backend.behaviors = [Behavior::ClaimsOffline; 2];
+        backend.before_next_row_proof =
+            Some(Box::new(|backend| backend.behaviors = [Behavior::Honest; 2]));
+        backend.is_down.send_replace(false);
+    };
+    let mut certification = std::pin::pin!(session.certify_answer(&answer, &options));
+    tokio::select! {
+        result = &mut certification => panic!("returned before the restart: {:?}", result.err()),
+        () = restart_coordinators => {}
+    }
+    assert_eq!(list_proved(&certification.await.unwrap()), [0, 1, 2]);
 }
 
 #[tokio::test]
