@@ -29,7 +29,7 @@ pub struct PartyDirectory<'a>(pub &'a Path);
 
 /// The result of [`PartyDirectory::join_network`].
 #[derive(Debug)]
-pub struct Joined {
+pub struct JoinOutcome {
     /// What the steward has enrolled.
     pub enrollment: Enrollment,
     /// The party's configuration file.
@@ -80,7 +80,7 @@ impl PartyDirectory<'_> {
         self,
         network_file: &Path,
         network_id: Option<NetworkId>,
-    ) -> Result<Joined, AdminError> {
+    ) -> Result<JoinOutcome, AdminError> {
         let signed = Network::read_signed(network_file)?;
         let previous = match Network::read(&self.0.join(NETWORK_FILE)) {
             Err(error) if error.is_not_found() => None,
@@ -106,7 +106,7 @@ impl PartyDirectory<'_> {
                 .map_err(FileError::with_path(&key_file))?;
             sync_directory(self.0)?;
         }
-        Ok(Joined {
+        Ok(JoinOutcome {
             enrollment: enrollment.clone(),
             config_file,
             has_new_key: next_enrollment.is_some(),
@@ -229,7 +229,7 @@ mod tests {
             &self,
             network: &Network,
             id: Option<NetworkId>,
-        ) -> Result<Joined, AdminError> {
+        ) -> Result<JoinOutcome, AdminError> {
             let path = self.directory.path().join("received");
             network.write(&path, &self.steward_key).unwrap();
             PartyDirectory(&self.get_path("")).join_network(&path, id)

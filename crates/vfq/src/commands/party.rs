@@ -3,7 +3,7 @@
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 
-use vfq_admin::{Joined, PartyDirectory, PartyRole, format_roster};
+use vfq_admin::{JoinOutcome, PartyDirectory, PartyRole, format_roster};
 use vfq_core::hash::Hash;
 use vfq_core::ids::NetworkId;
 
@@ -115,7 +115,9 @@ impl InitCommand {
     }
 }
 
-fn print_next_step(Joined { enrollment, config_file, has_new_key }: &Joined) -> CommandResult {
+fn print_next_step(
+    JoinOutcome { enrollment, config_file, has_new_key }: &JoinOutcome,
+) -> CommandResult {
     let (name, role) = (&enrollment.party.name, enrollment.party.role.name());
     let key_note = if *has_new_key { " with the new key" } else { "" };
     writeln!(stdout(), "Configured {role} {name:?}{key_note}.")?;
