@@ -13,7 +13,7 @@ const COLUMNS: &[Column] = &[
     ("verified", 0, |summary| summary.verified as f64),
     ("refused", 0, |summary| summary.refused as f64),
     ("failed", 0, |summary| summary.failed as f64),
-    ("new view", 0, |summary| summary.on_demand as f64),
+    ("in round", 0, |summary| summary.on_demand as f64),
     ("p50 ms", 1, |summary| summary.p50_ms),
     ("p95 ms", 1, |summary| summary.p95_ms),
     ("p99 ms", 1, |summary| summary.p99_ms),

@@ -126,13 +126,15 @@ async fn an_owner_applies_its_disclosure_limits_to_each_statement() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares() {
-    let site = Site::start(|config, _| config.limits.analyst_scans_per_minute = Some(1)).await;
+    // The limit allows for rounds that get no checkpoint, which the client repeats.
+    let site = Site::start(|config, _| config.limits.analyst_scans_per_minute = Some(5)).await;
     let options = require_coverage(0.0);
     let sessions =
         [site.network.session.clone(), site.network.cluster.connect_analyst(1).await.unwrap()];
     // The requests that follow this answer wait for the same round.
     sessions[0].query(&format!("{SQL} AND owner_id = 0"), &options).await.unwrap();
-    let statements = [SQL, &format!("{SQL} AND sex = 'F'")];
+    let others = [30, 40, 50, 60, 70].map(|age| format!("{SQL} AND age < {age}"));
+    let statements = Vec::from_iter(others.iter().map(String::as_str).chain([SQL]));
     let (limited, admitted) = tokio::join!(
         sessions[0].query_group(&statements, &options),
         sessions[1].query(SQL, &options)

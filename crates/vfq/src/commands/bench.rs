@@ -48,7 +48,7 @@ pub struct BenchCommand {
     /// The length of each interval of the report's timeline
     #[arg(long, value_name = "SECONDS", default_value = "60")]
     interval: NonZeroU64,
-    /// Never use or declare an on-demand view
+    /// Fail the queries that no standing view serves
     #[arg(long)]
     standing_only: bool,
     /// Receive every proof whole, instead of reusing what the session has verified before
