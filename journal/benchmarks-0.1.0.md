@@ -1,4 +1,6 @@
-# Benchmarks
+# Benchmarks of release 0.1.0
+
+These figures describe commit `e9e9ff6` and its predecessors. [Benchmarks](../docs/benchmarks.md) has the current ones.
 
 At peak load over a simulated wide-area network, a standard query is verified in **275 ms at the median and 582 ms at
 p99**. The p99 of all classes together is 1.9 s.
@@ -9,7 +11,7 @@ peak-load, scaling and one-machine runs use seeds that nothing was tuned on.
 
 ## Targets
 
-The baseline is the tag `baseline`. A figure marked † is from `47bc069`, shortly before that tag, on the same kind of
+The baseline is commit `38a4ce7`. A figure marked † is from `47bc069`, shortly before it, on the same kind of
 cluster. There, 16% of the queries at peak load failed.
 
 | | Target | Measured | Baseline | Source |
@@ -23,27 +25,27 @@ cluster. There, 16% of the queries at peak load failed.
 | Standard proofs, no cache | 2 MB; cohorts 2.5 MB | 1.80 MB; cohorts 1.94 MB, with a p99 of 2.38 | 1.86; 2.07 MB † | Peak load |
 | The same query 15 s later | 0.6 MB | 0.42 MB | No cache | [Proof cache](#proof-cache) |
 | Verification, standard | 5 ms; cohorts 7 ms | **Missed:** 7.8; 9.4 ms | 15.8; 20.3 ms † | Peak load |
-| An owner's proof, standard | 4 µs | 3.8 µs at 1M rows. **Missed** at 3M: 4.3 µs | 5.2; 5.1 µs | [`tree_benchmark`](views.md#measurements) |
+| An owner's proof, standard | 4 µs | 3.8 µs at 1M rows. **Missed** at 3M: 4.3 µs | 5.2; 5.1 µs | `tree_benchmark` |
 | Healthy owners excluded | 0.1% | 0.003% | | Peak load |
-| Root update to checkpoint | p99 250 ms | 115 to 118 ms | 117 to 120 ms | [Registry](registry.md#performance) |
+| Root update to checkpoint | p99 250 ms | 115 to 118 ms | 117 to 120 ms | Registry |
 | Registry capacity | 20,000 writes/s | **Missed** on separate machines: 15,700 to 19,600. On one: 27,700 to 29,000 | 18,600 to 21,200; 28,000 to 30,500 | Registry |
 | Write gap, leader killed | 1 s | 165 to 311 ms | 172 to 506 ms | Registry |
 | Coordinator or leader killed at peak | No failed query, twice the p99 | None failed; p99 571 and 569 ms | | Faults |
 | Twice the sustained rate | Quick refusals; the rest is served | At 900 queries/s, 27% are refused within 441 ms (p99), and all others are answered | | [Load](#latency-against-load) |
 | More coordinators | 1,000 queries/s | 1,200 of the standard class. The full mix was not run with more | | [Scaling](#scaling) |
 | 10,000 owners | Linear cost | 2.5 times the bytes and verification of 4,000 | | Scaling |
-| An owner of 50M rows | Load 2 min, restart 10 s | 61 s; 0.6 s, and up to 7.4 s under load | | [Owners](owner.md#performance) |
+| An owner of 50M rows | Load 2 min, restart 10 s | 61 s; 0.6 s, and up to 7.4 s under load | | Owners |
 | That owner at peak | 0.25 core, 1 GB | **Missed:** 0.27 core. 0.48 GB | | Owners |
 
 | Miss | Limit (estimate) | Cause, and what was tried |
 | --- | --- | --- |
-| LAN p99 | About 35 ms: a 20 ms batch interval, transfer and verification | A query waits for the slowest of 68 busy machines. The standard class alone has a p50 of 81 ms and a p99 of 258. Shorter batches did not help. [Journal](../journal/tail-latency.md) |
-| Wide | 440 ms for the median answer of 4.5 MB | 6.5% have no standing view and wait for one. Each further 1% would cost an owner about 4 MB, and the catalog fills its 50 MB. [Journal](../journal/catalog.md) |
-| First answer at peak | About 11 s: owners spread their roots over 10 s | 100 simulated owners share 4 cores. [Journal](../journal/peak-load.md) |
-| Verification | 0.8 ms for the hashes | A new record format gained a factor of 1.9. Parsing and cold caches remain. [Journal](../journal/verification-speed.md) |
-| An owner's proof | 2 to 3 µs for 20 dependent cache misses | Prefetching and a faster loop gained nothing. [Journal](../journal/verification-speed.md) |
-| Registry capacity | 22,000 to 29,000 writes/s for the leader's network | Roots grew by 160 bytes to shorten proofs. Peak load needs about 500 writes/s. [Journal](../journal/registry-scale.md) |
-| A large owner's CPU | 0.05 core for its proofs | It scans its rows for new views every 10 s. [Journal](../journal/aggregation.md) |
+| LAN p99 | About 35 ms: a 20 ms batch interval, transfer and verification | A query waits for the slowest of 68 busy machines. The standard class alone has a p50 of 81 ms and a p99 of 258. Shorter batches did not help. [Journal](tail-latency.md) |
+| Wide | 440 ms for the median answer of 4.5 MB | 6.5% have no standing view and wait for one. Each further 1% would cost an owner about 4 MB, and the catalog fills its 50 MB. [Journal](catalog.md) |
+| First answer at peak | About 11 s: owners spread their roots over 10 s | 100 simulated owners share 4 cores. [Journal](peak-load.md) |
+| Verification | 0.8 ms for the hashes | A new record format gained a factor of 1.9. Parsing and cold caches remain. [Journal](verification-speed.md) |
+| An owner's proof | 2 to 3 µs for 20 dependent cache misses | Prefetching and a faster loop gained nothing. [Journal](verification-speed.md) |
+| Registry capacity | 22,000 to 29,000 writes/s for the leader's network | Roots grew by 160 bytes to shorten proofs. Peak load needs about 500 writes/s. [Journal](registry-scale.md) |
+| A large owner's CPU | 0.05 core for its proofs | It scans its rows for new views every 10 s. [Journal](aggregation.md) |
 
 ## Method
 
@@ -72,7 +74,7 @@ uplink to 20 Mbit/s. It omits TCP's slow start, packet headers and queue drops, 
 | `--run INDEX` | Other statements on the same code sets, so that a later run needs no warm-up |
 | `--workload FILE` | JSON Lines with `at_ms`, `analyst`, `sql`, and optionally `min_coverage` and `class` |
 | `--interval SECONDS` | The step of the report's timeline (60) |
-| `--no-proof-cache`, `--no-concurrency-limit` | Turn off the proof caches, or the [limit](protocol.md#the-analysts-process) on a generator's queries |
+| `--no-proof-cache`, `--no-concurrency-limit` | Turn off the proof caches, or the limit on a generator's queries |
 | `--find-max-rate` | Doubles and then bisects the rate. A rate is sustained if every query is answered and the standard p99 is within `--max-p99-ms` (750) |
 | `--checks N` | Answers of each class to compare with a row scan (2) |
 | `--shards`, `--shard`, `--start-at`, `--record`, `--merge` | Generators on separate machines, and the report over their records |
@@ -124,7 +126,7 @@ vfq bench --dir net --seed 62001 --run 1 --warm-up 5 --seconds 20 \
 
 The standard p99 meets its target up to 400 queries/s. Refusals begin near 600. In 40 s at 900, the cluster answered 656
 queries a second, with a standard p99 of 1.7 s, and first answers from new views took up to 27 s. It refused the other 27%
-as [overload](protocol.md#overload), in 102 ms at the median and 441 ms at p99. No query failed otherwise, and after 5 s at
+as overload, in 102 ms at the median and 441 ms at p99. No query failed otherwise, and after 5 s at
 300 the standard p99 was normal.
 
 ### Faults at peak load
@@ -170,7 +172,7 @@ Related queries gain more. These are from [`experiments/delta-proofs`](../experi
 
 Commit `8e6a35f` on the same machines and WAN, with 62 load generators. One had broken network links and is left out, so
 rates are 1 to 2% below those stated. Owners have 1 million rows and the basic catalog. These runs made no row scan.
-They predate [admission control](protocol.md#overload), which changes the refused shares.
+They predate admission control, which changes the refused shares.
 
 <!-- example: skip a benchmark on up to 163 machines -->
 ```sh
@@ -262,6 +264,6 @@ Without any verification, DuckDB takes 21 to 28 ms of one core for a standard st
 ## Other paths
 
 At 4,000 owners on one machine of 8 cores, `vfq query` takes 0.33 to 0.66 s without a session file and 0.23 to 0.59 s with
-one, and `vfq verify` takes 0.12 to 0.14 s. Other pages give the times of [file readers](ingest.md#throughput),
-[an owner](owner.md#performance), [audits](audit.md#cost), [the analysts' interfaces](proxy.md#overhead) and
-[starting a cluster](cluster.md#resources).
+one, and `vfq verify` takes 0.12 to 0.14 s. Other pages give the times of file readers,
+an owner, audits, the analysts' interfaces and
+starting a cluster.
