@@ -156,7 +156,7 @@ These used only the command line and CSV files.
 | 7 | In run 94001, one append never returned while `owner-duplicate` overlapped a coordinator outage. The owner's other process kept writing, and was acknowledged 0.1 s after the outage. Probably the injector killed the duplicate with the append in flight: `check_writes` excuses a killed process only if it restarts | Fixed, in the checker. The authors' reading of the history agrees: a process sends one write at a time for an owner, and the surviving process kept writing for this one, so the unreturned write was the killed duplicate's. Its rows had already been acknowledged. Events now name their process and the injector records the kill, so only the death of a write's own process excuses it. Before, the start of a duplicate also excused a write of the original |
 | 8 | In run 9401, one status poll found a node's disk full 0.23 s before the recorded start of that fault. That machine's injector ran 0.30 s ahead of the recorder's | Fixed in the scripts: injectors start at one absolute time. The tolerance is unchanged |
 | 9 | The proof cache is on by default, but was off in every fault test | Fixed: f58371e |
-| 10 | Rows counted twice, with exit code 0: a month out of a loaded year, a sliding window ordered by patient, the union of small daily files, and a file with one column fewer | Fixed: 1a3578f, 7454367. Since 25ea4ba, identifiers are compared too. Without them, [a few scattered repetitions](../docs/ingest.md#chance) among common values still count twice |
+| 10 | Rows counted twice, with exit code 0: a month out of a loaded year, a sliding window ordered by patient, the union of small daily files, and a file with one column fewer | Fixed: 1a3578f, 7454367. Since 25ea4ba, identifiers are compared too. Without them, a few scattered repetitions among common values still count twice |
 | 11 | A pipe that ended inside its last value stored 46 for 468.89, and the complete retry was refused | Fixed: 1a3578f |
 | 12 | An owner replayed up to 1,300 small appends at a restart. Six owners of 2,200 rows needed 8.6 s | Fixed: 65dcd95. 3.1 s at f0161b4 |
 | 13 | A new coordinator reported ready before owners had dialed it. Revoking the old one at once excluded healthy owners for 0.2 s | Fixed: 547d011 |

@@ -114,4 +114,4 @@ On the same machine, the prototype took 98 ms at 10,000 rows and 2,152 ms withou
 
 A build in which each of 49 verifier checks could be switched off, on both sides, ran the cheating provers. At first 8 switches failed no
 test: the adaptive prover did not reach the variables that it had to change, and nothing covered three transcript inputs or the challenge τ.
-Now each switch fails a test other than the test vector. The protocol has had no independent review since the prototype's.
+Now each switch fails a test other than the test vector. A [separate review](row-proof-review.md) followed.
