@@ -45,3 +45,9 @@ an owner a sixteenth of a core.
 
 More than 1% of the answers need row proofs, so the prover decides the p99. It uses one thread, and most of its time is in vector
 kernels. A prover that uses several cores is the next step.
+
+## One machine
+
+Commits `e9e9ff6` and `a990b9a` ran alternately, three times each, with 2,000 owners of 1 million rows on 32 cores without AVX-512 IFMA.
+The old commit started in 134 to 151 s, and answered 7.7 to 10.5% of the realistic workload at 285 queries/s. The new one had committed
+only 1,349 to 1,477 owners when the benchmark's timeout of 300 s ended it, so it has no query figures.
