@@ -41,6 +41,10 @@ pub struct AnswerStats {
     pub cache_cpu_time: Duration,
     /// The time from submission to the verified answer.
     pub latency: Duration,
+    /// The part of `latency` in which the query waited for a round.
+    pub join_time: Duration,
+    /// The time from submission until the contributions were complete. Row proofs follow that.
+    pub committed_after: Duration,
     /// The number of rounds that the query joined: 0 if standing views serve it, and usually else 1.
     pub round_count: usize,
     /// The number of row proofs that the answer needed.

@@ -22,7 +22,7 @@ pub enum QueryError {
     #[error(transparent)]
     InvalidRequest(AnswerError),
     #[error("{}", .summary.describe_refusal())]
-    Refused { summary: Box<AnswerSummary>, stats: AnswerStats },
+    Refused { summary: Box<AnswerSummary>, stats: Box<AnswerStats> },
     #[error("verification failed: {0}")]
     InvalidAnswer(String),
     #[error("the answer cannot be proved with its values: {}", describe_unproved(.0))]

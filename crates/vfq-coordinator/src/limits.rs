@@ -56,8 +56,6 @@ pub const MAX_BATCH_BYTES: usize = 2 << 20;
 /// The memory for owners' results of recent rounds. Further results are reported as missing.
 pub const MAX_RESULT_MEMORY_BYTES: usize = 1 << 30;
 
-/// The least time beyond an owner's mean round-trip time after which a reply is late.
-pub const MIN_LATE_MARGIN: Duration = Duration::from_millis(40);
 /// A reply gets further time to send its expected size at this rate, which is 10 Mbit/s.
 pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1250;
 /// The age at which any reply is late.

@@ -137,8 +137,11 @@ impl RegistryClient {
             let (index, result) = tokio::select! {
                 biased;
                 Some(attempt) = attempts.next() => attempt,
-                _ = successes.changed(), if is_blocked => {
+                _ = successes.changed() => {
                     selector.known_leader_index = Some(*successes.borrow()).filter(|&index| !selector.is_pending[index]);
+                    if selector.known_leader_index.is_some() {
+                        next_attempt_time = Instant::now();
+                    }
                     continue;
                 }
                 guard = self.search_lock.lock(), if is_blocked => {

@@ -1,38 +1,32 @@
 //! Connects a [`Scatter`] to the coordinators' links, and verifies contributions as they arrive.
-//!
-//! To the scatter, each lane of a round is one more scan, which follows the scans of views.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashSet, HashSetExt};
-use futures::stream::{self, BoxStream, SelectAll};
+use futures::stream::{BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{Lane, LogProof};
-use vfq_net::limits::MAX_PROOF_BYTES;
-use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
-use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::{LinkError, ResponseStream};
+use vfq_net::proofs::{Outcome, ProofChunk, ProofTarget, ProveRequest};
+use vfq_net::protocol::{Request, Response};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
-use vfq_verify::round::{RoundError, VerifiedRound};
+use vfq_verify::round::{RoundError, VerifiedResult, VerifiedRound};
 use vfq_verify::{ForkEvidence, SyncError};
 
+use super::fetch_limits::FetchLimits;
 use super::lane_fetch::LaneFetch;
 use super::pacer::Pacer;
+use super::replies::{Reply, convert_reason, read_replies};
 use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
 use crate::coordinators::{Preference, RoutingTable};
 use crate::proof_cache::KnownProofs;
 use crate::{AnswerStats, QueryError, Session};
 
-/// A proof may be this many times larger than the planner's estimate,
-const PROOF_SIZE_TOLERANCE: usize = 64;
-/// and may always have this size.
-const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
 /// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
 const MAX_FRAMING_BYTES: usize = 32;
 /// The number of proofs that are verified together. Small batches leave SIMD lanes empty.
@@ -47,36 +41,8 @@ const TIME_SLICE: Duration = Duration::from_millis(2);
 const MAX_TIMER_LAG: Duration = Duration::from_millis(3);
 /// The longest extra wait for replies that arrived while the client was not running.
 const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
-/// A retry makes its owner evaluate and send the whole lane again, for all of its analysts. Without
-/// this margin, a short delay doubles the load, which prolongs the delay.
-const LANE_RETRY_MARGIN: Duration = Duration::from_millis(200);
 /// A round is not repeated for the lost results of one in this many owners, if coverage is met.
 const TOLERATED_LOSS_DIVISOR: usize = 1_000;
-
-#[derive(Clone, Copy)]
-pub(super) struct FetchLimits {
-    /// The least time to wait for a late owner, once coverage is met.
-    grace_period: Duration,
-    /// The estimated mean size of one proof.
-    expected_proof_bytes: usize,
-    /// The size above which coordinators drop a proof, so that one owner cannot saturate the link.
-    pub max_proof_bytes: usize,
-}
-
-impl FetchLimits {
-    /// Derives the limits from the `estimated_bytes` of all proofs that `verifier` expects.
-    pub fn new(verifier: &AnswerVerifier, estimated_bytes: u64, grace_period: Duration) -> Self {
-        let proof_count: usize =
-            verifier.scans().iter().map(|scan| scan.bound().targets.len()).sum();
-        // An owner's results for all scans of a lane arrive together.
-        let result_counts = verifier.round_scans().iter().map(|scan| scan.bound().targets.len());
-        let proof_count = proof_count + result_counts.max().unwrap_or(0);
-        let mean_bytes = (estimated_bytes as usize / proof_count.max(1)).min(MAX_PROOF_BYTES);
-        let max_proof_bytes =
-            (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
-        Self { grace_period, expected_proof_bytes: mean_bytes, max_proof_bytes }
-    }
-}
 
 /// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
 /// Returns whether the round has lost results that another round should recover.
@@ -107,77 +73,98 @@ pub(super) async fn fetch_contributions(
     let unavailable_owners = Vec::from_iter(table.unavailable_owners.lock().iter().copied());
     let mut scatter =
         Scatter::new(&routes, owners_by_scan, &unavailable_owners, limits.grace_period);
-    if !lanes.is_empty() {
-        scatter.set_retry_margin(LANE_RETRY_MARGIN);
-    }
+    let views = scans.iter().map(|scan| Source::View(encode(&scan.bound().scan).into()));
     let mut fetch = Fetch {
         pacer: Pacer::new(transfer, &mut scatter, limits.expected_proof_bytes),
         scatter,
-        encoded_scans: scans.iter().map(|scan| encode(&scan.bound().scan).into()).collect(),
+        sources: views.chain(lanes.into_iter().map(Source::Lane)).collect(),
         table: &table,
-        lanes,
         fork: None,
         verifier,
         known,
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
-        unverified: Vec::with_capacity(BATCH_SIZE),
-        unverified_bytes: 0,
-        log_proofs: Vec::new(),
-        ended_requests: Vec::new(),
+        unverified: Unverified::default(),
         stats,
     };
     fetch.run_to_completion().await;
     fetch.report_failures();
     fetch.update_routing_table();
     let synchronizer = session.synchronizer();
-    let checkpoints = fetch.lanes.iter().flat_map(|lane| lane.verifier.list_checkpoints());
+    let checkpoints = fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints());
     checkpoints.for_each(|checkpoint| synchronizer.note_checkpoint(checkpoint));
     let has_lost_results = fetch.count_lost_results() > routes.len() / TOLERATED_LOSS_DIVISOR;
     fetch.fork.map_or(Ok(has_lost_results), |evidence| Err(synchronizer.stop_session(evidence)))
 }
 
-/// A response with its size in bytes, or the reason that the request will yield no more.
-type Reply = (RequestId, Result<(Response, usize), ReportedReason>);
+/// What one scan of the scatter stands for.
+enum Source {
+    /// The encoded scan of a view. It has the same index in the scatter and in the verifier.
+    View(Bytes),
+    Lane(LaneFetch),
+}
 
-struct ReceivedProof {
-    request: RequestId,
+/// What has arrived and waits to be verified as one batch. The scatter still awaits it.
+#[derive(Default)]
+struct Unverified {
+    /// In order of arrival.
+    items: Vec<(RequestId, Received)>,
+    first_arrival_time: Option<Duration>,
+    /// The number of contributions that `items` can complete.
+    contribution_count: usize,
+    proof_bytes: usize,
+}
+
+enum Received {
+    TreeProof(TreeProof),
+    LogProof(LogProof),
+    /// The request has ended, which takes effect after its earlier items are judged.
+    End(ReportedReason),
+}
+
+struct TreeProof {
     scan_index: usize,
     owner: OwnerId,
     proof: Bytes,
     wire_bytes: usize,
-    arrival_time: Duration,
 }
 
-struct ReceivedLogProof {
-    request: RequestId,
-    lane_index: usize,
-    proof: LogProof,
-    owner_count: usize,
-    arrival_time: Duration,
+impl Unverified {
+    fn push(
+        &mut self,
+        request: RequestId,
+        item: Received,
+        contribution_count: usize,
+        now: Duration,
+    ) {
+        if let Received::TreeProof(TreeProof { proof, .. }) = &item {
+            self.proof_bytes += proof.len();
+        }
+        self.first_arrival_time.get_or_insert(now);
+        self.contribution_count += contribution_count;
+        self.items.push((request, item));
+    }
+
+    fn is_full(&self) -> bool {
+        self.contribution_count >= BATCH_SIZE || self.proof_bytes >= BATCH_BYTES
+    }
 }
 
 struct Fetch<'a> {
     table: &'a RoutingTable,
-    lanes: Vec<LaneFetch>,
+    /// Indexed like the scans of `scatter`.
+    sources: Vec<Source>,
     fork: Option<Box<ForkEvidence>>,
     verifier: &'a mut AnswerVerifier,
     known: &'a KnownProofs,
-    encoded_scans: Vec<Bytes>,
     limits: FetchLimits,
     start: Instant,
     scatter: Scatter<'a>,
     pacer: Pacer<'a>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
-    /// In order of arrival. `scatter` still awaits these proofs.
-    unverified: Vec<ReceivedProof>,
-    unverified_bytes: usize,
-    /// These wait like `unverified`, so that their owners' signatures are checked in one batch.
-    log_proofs: Vec<ReceivedLogProof>,
-    /// The requests to close once `unverified` and `log_proofs` are empty.
-    ended_requests: Vec<(RequestId, ReportedReason)>,
+    unverified: Unverified,
     stats: &'a mut AnswerStats,
 }
 
@@ -188,9 +175,12 @@ impl Fetch<'_> {
             // No timeout is judged while a proof that has arrived is unverified. Batches shrink
             // towards the end, so that the last proof is verified at once.
             let now = self.start.elapsed();
-            let unverified_count = self.count_unverified();
+            let unverified_count = self.unverified.contribution_count;
             let remaining_count = self.scatter.count_pending().saturating_sub(unverified_count);
-            if now >= wake_time || self.is_batch_full() || unverified_count >= 3 * remaining_count {
+            if now >= wake_time
+                || self.unverified.is_full()
+                || unverified_count >= 3 * remaining_count
+            {
                 self.verify_received();
             }
             self.pacer.report_activity(&mut self.scatter, now);
@@ -202,10 +192,8 @@ impl Fetch<'_> {
             if self.send_requests() > 0 {
                 continue;
             }
-            let arrival_times = (self.unverified.first().map(|first| first.arrival_time))
-                .into_iter()
-                .chain(self.log_proofs.first().map(|first| first.arrival_time));
-            wake_time = arrival_times.fold(time, |time, other| time.min(other + MAX_BATCH_DELAY));
+            let batch_time = self.unverified.first_arrival_time.map(|time| time + MAX_BATCH_DELAY);
+            wake_time = batch_time.map_or(time, |batch_time| time.min(batch_time));
 
             if self.stats.verify_cpu_time - slice_start > TIME_SLICE {
                 tokio::task::yield_now().await;
@@ -217,13 +205,11 @@ impl Fetch<'_> {
         }
     }
 
-    /// Returns the number of contributions that have arrived in full and are not verified.
-    fn count_unverified(&self) -> usize {
-        self.unverified.len() + self.log_proofs.iter().map(|proof| proof.owner_count).sum::<usize>()
-    }
-
-    fn is_batch_full(&self) -> bool {
-        self.count_unverified() >= BATCH_SIZE || self.unverified_bytes >= BATCH_BYTES
+    fn list_lanes(&self) -> impl Iterator<Item = &LaneFetch> {
+        self.sources.iter().filter_map(|source| match source {
+            Source::Lane(lane) => Some(lane),
+            Source::View(_) => None,
+        })
     }
 
     /// Returns whether coverage can be met without the owners whose coordinators are overloaded.
@@ -234,11 +220,9 @@ impl Fetch<'_> {
 
     fn report_failures(&mut self) {
         for (scan_index, owner, reason) in self.scatter.list_failures() {
-            match scan_index.checked_sub(self.encoded_scans.len()) {
-                Some(lane_index) => {
-                    self.lanes[lane_index].report_failure(self.verifier, owner, reason)
-                }
-                None => self.verifier.report_failure(scan_index, owner, reason),
+            match &self.sources[scan_index] {
+                Source::View(_) => self.verifier.report_failure(scan_index, owner, reason),
+                Source::Lane(lane) => lane.report_failure(self.verifier, owner, reason),
             }
         }
     }
@@ -279,7 +263,7 @@ impl Fetch<'_> {
         self.handle_reply(first);
         // The bound keeps an endless stream of empty chunks from suppressing timeouts.
         for _ in 0..BATCH_SIZE {
-            if self.is_batch_full() || self.stats.verify_cpu_time > slice_end {
+            if self.unverified.is_full() || self.stats.verify_cpu_time > slice_end {
                 break;
             }
             let Some(reply) = self.replies.next().now_or_never().flatten() else { break };
@@ -288,31 +272,28 @@ impl Fetch<'_> {
     }
 
     fn handle_reply(&mut self, (request, result): Reply) {
-        match result {
-            Ok((response, size_bytes)) => {
-                let scan_index = self.scatter.get_request(request).scan_index;
-                match (scan_index.checked_sub(self.encoded_scans.len()), response) {
-                    (None, Response::Proofs(chunk)) => self.handle_chunk(request, &chunk),
-                    (None, _) => {}
-                    (Some(lane_index), response) => {
-                        let mut cpu_time = self.stats.verify_cpu_time;
-                        let handle = || self.handle_lane_response(lane_index, request, response);
-                        measure_cpu_time(&mut cpu_time, handle);
-                        self.stats.verify_cpu_time = cpu_time;
-                        self.stats.answer_bytes += size_bytes as u64;
-                    }
-                }
+        let (now, share) = (self.start.elapsed(), self.scatter.get_request(request));
+        match (&mut self.sources[share.scan_index], result) {
+            (Source::View(_), Ok((Response::Proofs(chunk), _))) => {
+                self.handle_chunk(request, &chunk)
             }
-            // The proofs that precede the end of a request are judged first.
-            Err(reason)
-                if self.unverified.iter().any(|proof| proof.request == request)
-                    || self.log_proofs.iter().any(|proof| proof.request == request) =>
-            {
-                self.ended_requests.push((request, reason));
+            (Source::Lane(lane), Ok((Response::Results(chunks), size_bytes))) => {
+                self.stats.answer_bytes += size_bytes as u64;
+                let add_chunk = |chunk| lane.add_chunk(&mut self.scatter, request, chunk, now);
+                measure_cpu_time(&mut self.stats.verify_cpu_time, || {
+                    chunks.iter().for_each(add_chunk)
+                });
             }
-            Err(reason) => {
-                self.scatter.close_request(request, reason, self.start.elapsed());
+            (Source::Lane(_), Ok((Response::LogProof(proof), size_bytes))) => {
+                self.stats.answer_bytes += size_bytes as u64;
+                let owner_count = proof.owners.len().clamp(1, share.owners.len());
+                self.unverified.push(request, Received::LogProof(proof), owner_count, now);
             }
+            (_, Ok(_)) => {}
+            (_, Err(reason)) if self.unverified.items.iter().any(|item| item.0 == request) => {
+                self.unverified.push(request, Received::End(reason), 0, now);
+            }
+            (_, Err(reason)) => self.scatter.close_request(request, reason, now),
         }
     }
 
@@ -331,18 +312,17 @@ impl Fetch<'_> {
                 known_prefix_bytes: self.known.get_prefix(request.scan_index, owner).len() as u32,
             };
             let link = &self.table.peers[usize::from(request.coordinator)].link;
-            let responses =
-                link.send_request(match request.scan_index.checked_sub(self.encoded_scans.len()) {
-                    Some(lane_index) => Request::GetResults(
-                        self.lanes[lane_index].build_request(&request.owners, max_proof_bytes),
-                    ),
-                    None => Request::Prove(ProveRequest {
-                        scan: self.encoded_scans[request.scan_index].clone(),
-                        targets: request.owners.iter().map(build_target).collect(),
-                        expected_proof_bytes,
-                        max_proof_bytes: max_proof_bytes as u32,
-                    }),
-                });
+            let responses = link.send_request(match &self.sources[request.scan_index] {
+                Source::Lane(lane) => {
+                    Request::GetResults(lane.build_request(&request.owners, max_proof_bytes))
+                }
+                Source::View(scan) => Request::Prove(ProveRequest {
+                    scan: scan.clone(),
+                    targets: request.owners.iter().map(build_target).collect(),
+                    expected_proof_bytes,
+                    max_proof_bytes: max_proof_bytes as u32,
+                }),
+            });
             let max_bytes = request.owners.len() * (max_proof_bytes + MAX_FRAMING_BYTES);
             self.replies.push(read_replies(
                 id,
@@ -366,7 +346,7 @@ impl Fetch<'_> {
             Ok(reply) => reply,
             // On a busy machine, replies may sit in sockets that the links have not read yet.
             // The client's own delay must not count against owners.
-            Err(_) if self.unverified.is_empty() && wake_time.elapsed() > MAX_TIMER_LAG => {
+            Err(_) if self.unverified.items.is_empty() && wake_time.elapsed() > MAX_TIMER_LAG => {
                 let compensation = wake_time.elapsed().min(MAX_LAG_COMPENSATION);
                 timeout(compensation, self.replies.next()).await.unwrap_or_default()
             }
@@ -387,15 +367,9 @@ impl Fetch<'_> {
                     let wire_bytes = proof.len();
                     let remainder = chunk.0.slice_ref(proof);
                     let proof = self.known.complete_proof(scan_index, owner, remainder, self.stats);
-                    self.unverified_bytes += proof.len();
-                    self.unverified.push(ReceivedProof {
-                        request,
-                        scan_index,
-                        owner,
-                        proof,
-                        wire_bytes,
-                        arrival_time,
-                    });
+                    let item =
+                        Received::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
+                    self.unverified.push(request, item, 1, arrival_time);
                 }
                 Outcome::Late => self.scatter.record_late(request, owner, arrival_time),
                 Outcome::Missing(reason) => {
@@ -405,38 +379,14 @@ impl Fetch<'_> {
         }
     }
 
-    fn handle_lane_response(&mut self, lane_index: usize, request: RequestId, response: Response) {
-        let (lane, now) = (&mut self.lanes[lane_index], self.start.elapsed());
-        match response {
-            Response::Results(chunks) => {
-                for chunk in chunks {
-                    let opening_count = lane.add_chunk(&mut self.scatter, request, &chunk, now);
-                    self.pacer.record_proofs(
-                        opening_count,
-                        chunk.outcomes.0.len().min(opening_count * self.limits.max_proof_bytes),
-                    );
-                }
-            }
-            Response::LogProof(proof) => {
-                let max_owner_count = self.scatter.get_request(request).owners.len();
-                let owner_count = proof.owners.len().clamp(1, max_owner_count);
-                self.log_proofs.push(ReceivedLogProof {
-                    request,
-                    lane_index,
-                    proof,
-                    owner_count,
-                    arrival_time: now,
-                });
-            }
-            _ => {}
-        }
-    }
-
-    fn verify_log_proof(&mut self, received: ReceivedLogProof) {
-        let ReceivedLogProof { request, lane_index, proof, .. } = received;
-        let (lane, now) = (&mut self.lanes[lane_index], self.start.elapsed());
+    fn verify_log_proof(&mut self, request: RequestId, proof: LogProof) {
+        let (now, scan_index) =
+            (self.start.elapsed(), self.scatter.get_request(request).scan_index);
+        let Source::Lane(lane) = &mut self.sources[scan_index] else { return };
         match lane.verify_log_proof(&mut self.scatter, request, proof) {
             Ok(results) => {
+                let size_bytes = results.iter().map(VerifiedResult::count_bytes).sum();
+                self.pacer.record_proofs(results.len(), size_bytes);
                 for result in results {
                     let owner = result.owner();
                     if let Err(reason) = lane.add_result(self.verifier, &result) {
@@ -458,91 +408,52 @@ impl Fetch<'_> {
     }
 
     fn verify_received(&mut self) {
+        let (mut tree_proofs, mut ended_requests) = (Vec::new(), Vec::new());
         let mut cpu_time = Duration::ZERO;
-        for received in std::mem::take(&mut self.log_proofs) {
-            measure_cpu_time(&mut cpu_time, || self.verify_log_proof(received));
+        for (request, item) in std::mem::take(&mut self.unverified).items {
+            match item {
+                Received::TreeProof(proof) => tree_proofs.push((request, proof)),
+                Received::LogProof(proof) => {
+                    measure_cpu_time(&mut cpu_time, || self.verify_log_proof(request, proof));
+                }
+                Received::End(reason) => ended_requests.push((request, reason)),
+            }
         }
         self.stats.verify_cpu_time += cpu_time;
-        while let Some(scan_index) = self.unverified.first().map(|first| first.scan_index) {
+        while let Some(&(_, TreeProof { scan_index, .. })) = tree_proofs.first() {
             // Two coordinators can deliver different proofs for one owner. Each is judged by
             // itself, so the second waits for the next batch.
-            let mut owners = HashSet::with_capacity(self.unverified.len());
-            let is_in_batch = |other: &mut ReceivedProof| {
+            let mut owners = HashSet::with_capacity(tree_proofs.len());
+            let batch = tree_proofs.extract_if(.., |(_, other)| {
                 other.scan_index == scan_index && owners.insert(other.owner)
-            };
-            let mut batch: Vec<_> = self.unverified.extract_if(.., is_in_batch).collect();
-            let proofs =
-                batch.iter_mut().map(|other| (other.owner, std::mem::take(&mut other.proof)));
-            let verify_batch = || self.verifier.add_contributions(scan_index, proofs);
-            for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
-                tracing::debug!("rejected a contribution of owner {owner}: {error}");
-            }
-            self.record_batch(scan_index, batch);
-            self.unverified.retain(|other| self.scatter.is_awaited(other.request, other.owner));
+            });
+            self.verify_tree_proofs(scan_index, batch.collect());
+            tree_proofs.retain(|(request, other)| self.scatter.is_awaited(*request, other.owner));
         }
-        self.unverified_bytes = 0;
-        for (request, reason) in self.ended_requests.drain(..) {
+        for (request, reason) in ended_requests {
             self.scatter.close_request(request, reason, self.start.elapsed());
         }
     }
 
-    /// Records which proofs of `batch` the verifier has accepted.
-    fn record_batch(&mut self, scan_index: usize, mut batch: Vec<ReceivedProof>) {
-        let scan = &self.verifier.scans()[scan_index];
-        for invalid in batch.extract_if(.., |proof| scan.slots().is_missing(proof.owner)) {
-            self.scatter.record_failure(
-                invalid.request,
-                invalid.owner,
-                ReportedReason::InvalidProof,
-            );
+    /// Verifies a `batch` of proofs of one scan from distinct owners.
+    fn verify_tree_proofs(&mut self, scan_index: usize, mut batch: Vec<(RequestId, TreeProof)>) {
+        let proofs =
+            batch.iter_mut().map(|(_, other)| (other.owner, std::mem::take(&mut other.proof)));
+        let verify_batch = || self.verifier.add_contributions(scan_index, proofs);
+        for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
+            tracing::debug!("rejected a contribution of owner {owner}: {error}");
         }
-        self.pacer.record_proofs(batch.len(), batch.iter().map(|proof| proof.wire_bytes).sum());
+        let slots = self.verifier.scans()[scan_index].slots();
+        for (request, invalid) in batch.extract_if(.., |(_, proof)| slots.is_missing(proof.owner)) {
+            self.scatter.record_failure(request, invalid.owner, ReportedReason::InvalidProof);
+        }
+        self.pacer
+            .record_proofs(batch.len(), batch.iter().map(|(_, proof)| proof.wire_bytes).sum());
         let now = self.start.elapsed();
-        for ReceivedProof { request, owner, .. } in batch {
+        for (request, TreeProof { owner, .. }) in batch {
             if let Some(latency) = self.scatter.record_verified(request, owner, now) {
                 self.pacer.record_latency(request, latency, self.start + now);
             }
-        }
-    }
-}
-
-/// Yields the responses of request `id` up to a total of `max_bytes`, and then one error.
-fn read_replies(
-    id: RequestId,
-    responses: ResponseStream,
-    max_bytes: usize,
-) -> BoxStream<'static, Reply> {
-    let read_reply = move |open: Option<ResponseStream>| async move {
-        let mut responses = open?;
-        let earlier_bytes = responses.received_bytes();
-        let reason = match responses.next().await {
-            Some(Ok(response)) if responses.received_bytes() <= max_bytes => {
-                let size_bytes = responses.received_bytes() - earlier_bytes;
-                return Some(((id, Ok((response, size_bytes))), Some(responses)));
-            }
-            Some(Err(LinkError::Request(RequestError::Overloaded(_)))) => {
-                ReportedReason::Overloaded
-            }
-            _ => ReportedReason::Unreachable,
-        };
-        Some(((id, Err(reason)), None))
-    };
-    stream::unfold(Some(responses), read_reply).boxed()
-}
-
-pub(super) fn convert_reason(reason: MissingReason) -> ReportedReason {
-    match reason {
-        MissingReason::Offline => ReportedReason::Offline,
-        MissingReason::Stalled => ReportedReason::Stalled,
-        MissingReason::Declined => ReportedReason::Declined,
-        MissingReason::BandwidthLimit => ReportedReason::BandwidthLimit,
-        MissingReason::RateLimit => ReportedReason::RateLimit,
-        MissingReason::InvalidResult => ReportedReason::InvalidProof,
-        MissingReason::NotInRound => ReportedReason::Unreachable,
-        MissingReason::DataLost => ReportedReason::DataLost,
-        MissingReason::TooLarge => ReportedReason::ProofTooLarge,
-        MissingReason::UnknownVersion | MissingReason::MissingView | MissingReason::InvalidScan => {
-            ReportedReason::OwnerError
         }
     }
 }

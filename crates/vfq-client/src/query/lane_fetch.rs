@@ -15,7 +15,7 @@ use vfq_verify::round::{
     HashedResult, LaneVerifier, RoundError, SignedResult, VerifiedResult, VerifiedRound,
 };
 
-use super::fetch::convert_reason;
+use super::replies::convert_reason;
 use super::scatter::{RequestId, Scatter};
 
 /// A larger batch costs less for each signature, but more of it remains after the last result.
@@ -69,15 +69,14 @@ impl LaneFetch {
         }
     }
 
-    /// Handles the outcomes that `request` has delivered, and returns the number of openings.
+    /// Handles the outcomes that `request` has delivered.
     pub fn add_chunk(
         &mut self,
         scatter: &mut Scatter,
         request: RequestId,
         chunk: &ResultChunk,
         now: Duration,
-    ) -> usize {
-        let mut opening_count = 0;
+    ) {
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
@@ -90,7 +89,6 @@ impl LaneFetch {
                         && let Entry::Vacant(entry) = self.received.entry((request, owner))
                     {
                         entry.insert(None);
-                        opening_count += 1;
                         scatter.record_unlogged(request, owner, now);
                         let opening = chunk.outcomes.0.slice_ref(opening);
                         match self.verifier.hash_result(owner, chunk.assignment, opening) {
@@ -106,7 +104,6 @@ impl LaneFetch {
         if self.unchecked.len() >= SIGNATURE_BATCH_SIZE {
             self.check_signatures(scatter);
         }
-        opening_count
     }
 
     /// Returns the results of `request` that `proof` shows to be logged.

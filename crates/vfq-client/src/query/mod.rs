@@ -2,10 +2,12 @@
 //! round, adds the row proofs that it needs, and accepts it if that checkpoint is still fresh.
 
 mod fetch;
+mod fetch_limits;
 mod lane_fetch;
 mod options;
 mod pacer;
 mod planning;
+mod replies;
 mod round_request;
 mod scatter;
 
@@ -19,7 +21,8 @@ use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
 };
 
-use self::fetch::{FetchLimits, fetch_contributions};
+use self::fetch::fetch_contributions;
+use self::fetch_limits::FetchLimits;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
 use self::round_request::{estimate_result_bytes, list_scans};
@@ -73,6 +76,7 @@ impl Session {
         loop {
             let (committed, snapshot) =
                 self.fetch_commitments(sqls, &refined_plans, options, &mut stats).await?;
+            stats.committed_after = start.elapsed();
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await;
@@ -97,7 +101,7 @@ impl Session {
                 return match result {
                     Ok(verified) => Ok(Answer::new(verified, stats, self.key())),
                     Err(AnswerError::Refused(summary)) => {
-                        Err(QueryError::Refused { summary, stats })
+                        Err(QueryError::Refused { summary, stats: Box::new(stats) })
                     }
                     Err(error) => Err(QueryError::InvalidRequest(error)),
                 };
@@ -131,10 +135,12 @@ impl Session {
             if !verifier.round_scans().is_empty() {
                 let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
                 estimated_bytes += result_bytes;
+                let join_start = Instant::now();
                 reservation = Some(self.reserve_results(result_bytes).await);
                 let round = self.join_round(list_scans(&verifier, &snapshot.state)).await?;
                 snapshot = joined.insert(round).snapshot.clone();
                 stats.round_count += 1;
+                stats.join_time += join_start.elapsed();
             }
             let adoption = async {
                 let Some(JoinedRound { snapshot, known, .. }) = &joined else { return Ok(()) };

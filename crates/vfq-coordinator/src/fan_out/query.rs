@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Notify;
@@ -27,6 +28,9 @@ pub trait ChunkSink: Send + Sync {
 pub trait Job {
     /// A chunk of outcomes is delivered at this size.
     const CHUNK_BYTES: usize;
+
+    /// The least time beyond an owner's mean round-trip time after which a reply is late.
+    const MIN_LATE_MARGIN: Duration;
 
     /// Appends the request for `target` to the `batch` of its connection.
     fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>);
@@ -61,6 +65,7 @@ pub struct Query {
 impl Job for Query {
     /// Takes 5 ms at 100 Mbit/s.
     const CHUNK_BYTES: usize = 60 << 10;
+    const MIN_LATE_MARGIN: Duration = Duration::from_millis(40);
 
     fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {
         let Self { analyst, ref scan, .. } = *self;

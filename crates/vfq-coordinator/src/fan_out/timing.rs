@@ -5,9 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use crate::limits::{
-    ASSUMED_UPLINK_BYTES_PER_MS, MAX_LATE_AGE, MAX_STALL_AGE, MIN_LATE_MARGIN, MIN_STALL_AGE,
-};
+use crate::limits::{ASSUMED_UPLINK_BYTES_PER_MS, MAX_LATE_AGE, MAX_STALL_AGE, MIN_STALL_AGE};
 
 /// The most that a [`ShardClock`] advances between two readings.
 const MAX_CLOCK_STEP: Duration = Duration::from_millis(20);
@@ -57,12 +55,15 @@ impl RoundTripEstimate {
 
     /// Returns the age of an unanswered request above which the reply is late.
     /// The margin also grows with the `queueing_delay` of all owners, and with `expected_bytes`.
-    pub fn compute_late_age(self, queueing_delay: Duration, expected_bytes: usize) -> Duration {
+    pub fn compute_late_age(
+        self,
+        min_margin: Duration,
+        queueing_delay: Duration,
+        expected_bytes: usize,
+    ) -> Duration {
         let transmission_time = estimate_transmission_time(expected_bytes);
-        (self.mean
-            + transmission_time
-            + (self.deviation.max(queueing_delay) * 4).max(MIN_LATE_MARGIN))
-        .min(MAX_LATE_AGE)
+        (self.mean + transmission_time + (self.deviation.max(queueing_delay) * 4).max(min_margin))
+            .min(MAX_LATE_AGE)
     }
 }
 

@@ -125,6 +125,12 @@ pub async fn join_round(
                 Ok(_) | Err(RequestError::Unavailable(_)) => sleep(RESUBMIT_DELAY).await,
                 Err(error) => return error,
             }
+        }
+    };
+    // The followed node may be a silent leader, in which case the submission does not return.
+    let lag_reports = async {
+        loop {
+            sleep(RESUBMIT_DELAY).await;
             backend.mirror.report_lag();
         }
     };
@@ -136,6 +142,7 @@ pub async fn join_round(
         biased;
         round = round => Ok(round),
         error = submission => Err(error),
+        never = lag_reports => never,
     }
 }
 

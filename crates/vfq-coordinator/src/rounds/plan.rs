@@ -108,6 +108,8 @@ impl LanePlan {
 
 impl Job for LaneJob {
     const CHUNK_BYTES: usize = 256 << 10;
+    /// Every analyst of the round retries a late owner, which then sends the whole lane again.
+    const MIN_LATE_MARGIN: Duration = Duration::from_millis(100);
 
     /// Appends the two fields of a [`LaneRequest`](vfq_net::rounds::LaneRequest).
     fn append_request(&self, target: &ProofTarget, batch: &mut Vec<u8>) {

@@ -1,6 +1,7 @@
 //! The raw measurements of a run, which generators on separate machines can store and merge.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,7 @@ pub(super) struct Sample {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub(super) enum Outcome {
     Verified(AnswerCosts),
     Refused,
@@ -61,6 +63,8 @@ pub(super) struct AnswerCosts {
     pub healthy_excluded: f64,
     pub is_on_demand: bool,
     pub row_proof_count: usize,
+    pub join_ms: f64,
+    pub committed_after_ms: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +84,14 @@ impl RunRecord {
         self.sync_cpu_ms += other.sync_cpu_ms;
         self.answers.extend(other.answers);
         self.registry = self.registry.take().or(other.registry);
+    }
+
+    /// Writes the outcome of each query as one line of JSON.
+    pub fn write_samples(&self, mut writer: impl Write) -> io::Result<()> {
+        for sample in &self.samples {
+            writeln!(writer, "{}", serde_json::to_string(sample)?)?;
+        }
+        writer.flush()
     }
 
     /// Compares each recorded answer with a scan of the rows that `open_rows` supplies.

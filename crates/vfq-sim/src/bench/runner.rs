@@ -181,6 +181,8 @@ async fn measure_query(
             }),
             is_on_demand: answer.stats.round_count > 0,
             row_proof_count: answer.stats.row_proof_count,
+            join_ms: convert_to_ms(answer.stats.join_time),
+            committed_after_ms: convert_to_ms(answer.stats.committed_after),
         }),
         Err(QueryError::Refused { .. }) => Outcome::Refused,
         Err(error @ QueryError::Overloaded(_)) => Outcome::Overloaded(error.to_string()),

@@ -230,6 +230,11 @@ impl VerifiedResult {
         self.owner
     }
 
+    /// Returns the size of the opening.
+    pub fn count_bytes(&self) -> usize {
+        self.opening.len()
+    }
+
     /// Returns the round.
     pub fn round(&self) -> &VerifiedRound {
         &self.batch.selection.round

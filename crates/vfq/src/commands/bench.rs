@@ -72,6 +72,9 @@ pub struct BenchCommand {
     /// Print the generated workload instead of running it
     #[arg(long, conflicts_with = "workload")]
     print_workload: bool,
+    /// Print each query's times and costs as JSON Lines instead of a report
+    #[arg(long, conflicts_with_all = ["format", "record"])]
+    print_samples: bool,
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: ReportFormat,
@@ -121,6 +124,9 @@ impl BenchCommand {
         record.check_answers(|owner| cluster.regenerate_owner_rows(owner)).map_err(|error| {
             Failure::new(FailureKind::Verification, error.context("the run is void"))
         })?;
+        if self.print_samples {
+            return Ok(record.write_samples(BufWriter::new(io::stdout()))?);
+        }
         let report = Report::new(&record, self.interval);
         Ok(self.format.print_report(&report, &report)?)
     }

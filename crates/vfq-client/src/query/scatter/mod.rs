@@ -57,25 +57,18 @@ struct Request {
     verified_count: usize,
 }
 
-/// The owners that one coordinator is to be asked about in their second attempt.
-struct Retry {
-    owners: Vec<OwnerId>,
-    due_at: Duration,
-}
-
 /// The progress of one fetch.
 pub(super) struct Scatter<'a> {
     routes: &'a [Route],
     grace_period: Duration,
-    retry_margin: Duration,
     /// Indexed by scan, then by owner id.
     targets: Vec<Vec<Target>>,
     /// How many targets are in each [`Phase`].
     phase_counts: [usize; 4],
     /// The parts of the first attempts that have not been requested, in rotation.
     shares: VecDeque<Share>,
-    /// By scan index and coordinator.
-    retries: BTreeMap<(usize, u16), Retry>,
+    /// The owners whose second attempts have not been requested, by scan index and coordinator.
+    retries: BTreeMap<(usize, u16), Vec<OwnerId>>,
     requests: Vec<Request>,
     /// The requests that are not hedged and had pending contributions at the last poll.
     in_flight: Vec<RequestId>,
@@ -108,7 +101,6 @@ impl<'a> Scatter<'a> {
         let mut scatter = Self {
             routes,
             grace_period,
-            retry_margin: Duration::ZERO,
             targets: Vec::new(),
             phase_counts: [0; 4],
             shares: VecDeque::new(),
@@ -125,12 +117,6 @@ impl<'a> Scatter<'a> {
         };
         owners_by_scan.into_iter().for_each(|owners| scatter.add_scan(owners, unavailable_owners));
         scatter
-    }
-
-    /// Waits `margin` longer before it asks the other coordinator about a late owner or a slow
-    /// request. Failures are still retried at once.
-    pub fn set_retry_margin(&mut self, margin: Duration) {
-        self.retry_margin = margin;
     }
 
     /// Reorders each share so that a slice is a sample of it. Owners with adjacent ids may share a
@@ -154,11 +140,10 @@ impl<'a> Scatter<'a> {
         Some(self.start_request(slice, false, now))
     }
 
-    /// Returns a request for all queued retries of one scan and coordinator, once one is due.
+    /// Returns a request for all queued retries of one scan and coordinator.
     pub fn pop_retry(&mut self, now: Duration) -> Option<RequestId> {
-        let is_due = |_: &_, retry: &mut Retry| retry.due_at <= now && self.paused_until.is_none();
-        let ((scan_index, coordinator), Retry { owners, .. }) =
-            self.retries.extract_if(.., is_due).next()?;
+        let ((scan_index, coordinator), owners) =
+            self.retries.first_entry().filter(|_| self.paused_until.is_none())?.remove_entry();
         Some(self.start_request(Share { scan_index, coordinator, owners }, true, now))
     }
 
@@ -225,7 +210,7 @@ impl<'a> Scatter<'a> {
 
     /// Records that `owner` is overdue. Its proof may still arrive through request `id`.
     pub fn record_late(&mut self, id: RequestId, owner: OwnerId, now: Duration) {
-        let previous = self.retry_after(id, owner, Attempt::Late(id), now + self.retry_margin);
+        let previous = self.retry_after(id, owner, Attempt::Late(id));
         if previous.is_some_and(|previous| !previous.is_reported_late()) {
             self.late_reports.push((now, self.get_request(id).scan_index, owner));
             self.last_late_event = now;
@@ -249,7 +234,7 @@ impl<'a> Scatter<'a> {
 
     /// Records that request `id` will deliver no valid proof from `owner`.
     pub fn record_failure(&mut self, id: RequestId, owner: OwnerId, reason: ReportedReason) {
-        self.retry_after(id, owner, Attempt::Failed(reason), Duration::ZERO);
+        self.retry_after(id, owner, Attempt::Failed(reason));
     }
 
     /// Records the end of request `id`. Owners that it still owes fail with `reason`.
@@ -347,7 +332,7 @@ impl<'a> Scatter<'a> {
 
     fn fail_unsent_attempts(&mut self, coordinator: u16) {
         let retries = self.retries.extract_if(.., |key, _| key.1 == coordinator);
-        let mut unsent: Vec<_> = retries.map(|(key, retry)| (key.0, retry.owners)).collect();
+        let mut unsent: Vec<_> = retries.map(|(key, owners)| (key.0, owners)).collect();
         self.shares.retain_mut(|share| {
             if share.coordinator == coordinator {
                 unsent.push((share.scan_index, std::mem::take(&mut share.owners)));
@@ -358,7 +343,7 @@ impl<'a> Scatter<'a> {
             for owner in owners {
                 let refusal = Attempt::Failed(ReportedReason::Overloaded);
                 self.set_attempt(scan_index, owner, coordinator, refusal);
-                self.queue_second_attempt(scan_index, owner, Duration::ZERO);
+                self.queue_second_attempt(scan_index, owner);
             }
         }
     }
@@ -369,15 +354,9 @@ impl<'a> Scatter<'a> {
     }
 
     /// [`Self::replace_attempt`], followed by the attempt through the other coordinator.
-    fn retry_after(
-        &mut self,
-        id: RequestId,
-        owner: OwnerId,
-        outcome: Attempt,
-        due_at: Duration,
-    ) -> Option<Target> {
+    fn retry_after(&mut self, id: RequestId, owner: OwnerId, outcome: Attempt) -> Option<Target> {
         let previous = self.replace_attempt(id, owner, outcome)?;
-        self.queue_second_attempt(self.get_request(id).scan_index, owner, due_at);
+        self.queue_second_attempt(self.get_request(id).scan_index, owner);
         Some(previous)
     }
 
@@ -398,7 +377,7 @@ impl<'a> Scatter<'a> {
         Some(previous)
     }
 
-    fn queue_second_attempt(&mut self, scan_index: usize, owner: OwnerId, due_at: Duration) {
+    fn queue_second_attempt(&mut self, scan_index: usize, owner: OwnerId) {
         let [first, second] = self.routes[owner.index()];
         if first == second || self.targets[scan_index][owner.index()].attempts[1] != Attempt::Unused
         {
@@ -407,10 +386,7 @@ impl<'a> Scatter<'a> {
         let attempt = if self.overloaded_coordinators.contains(&second) {
             Attempt::Failed(ReportedReason::Overloaded)
         } else {
-            let retry = self.retries.entry((scan_index, second));
-            let retry = retry.or_insert(Retry { owners: Vec::new(), due_at });
-            retry.owners.push(owner);
-            retry.due_at = retry.due_at.min(due_at);
+            self.retries.entry((scan_index, second)).or_default().push(owner);
             Attempt::Queued
         };
         self.set_attempt(scan_index, owner, second, attempt);

@@ -331,19 +331,16 @@ fn waits_beyond_the_grace_period_for_the_log_proof_of_a_late_result() {
 }
 
 #[test]
-fn margin_delays_the_retry_of_a_late_owner_and_omits_those_that_deliver() {
-    let routes = build_routes(4_000);
+fn many_late_owners_share_a_wait_that_each_of_their_proofs_restarts() {
+    let (routes, late) = (build_routes(4_000), Vec::from_iter((0..200).step_by(2)));
     let (mut scatter, [even, odd]) = start_fetch(&routes);
-    scatter.set_retry_margin(ms(200));
-    deliver_except(&mut scatter, even, &[0, 2], ms(80));
-    deliver_except(&mut scatter, odd, &[1], ms(80));
-    [0, 2].into_iter().for_each(|owner| scatter.record_late(even, OwnerId(owner), ms(80)));
-    scatter.record_failure(odd, OwnerId(1), Offline);
+    deliver_except(&mut scatter, even, &late, ms(80));
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    late.iter().for_each(|&owner| scatter.record_late(even, OwnerId(owner), ms(80)));
     let retry = scatter.pop_retry(ms(80)).unwrap();
-    deliver_except(&mut scatter, retry, &[], ms(120));
-    scatter.record_verified(even, OwnerId(0), ms(200));
-    assert_eq!(scatter.poll(ms(279), || true), Step::WaitUntil(ms(280)));
-    assert_eq!(scatter.pop_retry(ms(279)), None);
-    let retry = scatter.pop_retry(ms(280)).unwrap();
-    assert_eq!(scatter.get_request(retry).owners, [OwnerId(2)]);
+    late.iter().for_each(|&owner| scatter.record_late(retry, OwnerId(owner), ms(120)));
+    assert_eq!(scatter.poll(ms(120), || true), Step::WaitUntil(ms(580)));
+    scatter.record_verified(even, OwnerId(0), ms(570));
+    assert_eq!(scatter.poll(ms(580), || true), Step::WaitUntil(ms(1_070)));
+    assert_eq!(scatter.poll(ms(1_070), || false), Step::WaitUntil(ms(570) + COVERAGE_TIMEOUT));
 }

@@ -23,6 +23,9 @@ const GRACE_DIVISOR: u32 = 4;
 /// A wait is at least this multiplied by the fraction of targets that it may recover: 15 ms for one
 /// owner in 4,000, and 1.5 s for one in 40.
 const WAIT_PER_FRACTION: Duration = Duration::from_secs(60);
+/// However many owners are late, they get at most this long to deliver the next proof, unless one
+/// of them alone would get more. Owners that are all silent for longer share an outage.
+const MAX_SHARED_LATE_WAIT: Duration = Duration::from_millis(500);
 /// How long nothing is sent after a coordinator reports overload. Overloaded coordinators refuse
 /// the same queries, so the other refusals arrive meanwhile and the retries are never sent.
 pub(super) const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
@@ -76,8 +79,7 @@ impl Scatter<'_> {
         if !self.retries.is_empty() {
             self.last_progress = now;
         }
-        let retry_times = self.retries.values().map(|retry| retry.due_at).filter(|&due| due > now);
-        if let Some(time) = retry_times.chain(next_hedge_time).min() {
+        if let Some(time) = next_hedge_time {
             return Step::WaitUntil(time);
         } else if self.count_planned() > 0 {
             return Step::WaitUntil(now + IDLE_HEDGE_DELAY);
@@ -112,7 +114,9 @@ impl Scatter<'_> {
         let latency = self.latencies.iter().filter_map(|scan| scan.median).max();
         let latency = latency.unwrap_or_default().min(MAX_COORDINATOR_TIMEOUT);
         let grace_period = self.grace_period.max(latency / GRACE_DIVISOR);
-        let late_wait = scale_wait(Phase::Late).min(COVERAGE_TIMEOUT);
+        let max_late_wait =
+            (WAIT_PER_FRACTION / target_count as u32).clamp(MAX_SHARED_LATE_WAIT, COVERAGE_TIMEOUT);
+        let late_wait = scale_wait(Phase::Late).min(max_late_wait);
         if self.count_pending() == 0 {
             let newest_report = self.late_reports.iter().rfind(|(_, scan_index, owner)| {
                 self.targets[*scan_index][owner.index()].get_phase() == Phase::Late
@@ -149,9 +153,7 @@ impl Scatter<'_> {
     /// The median coordinator is the reference, so a slow link or a large answer causes no hedge.
     fn compute_hedge_time(&self, request: &Request) -> Duration {
         let median = self.latencies[request.share.scan_index].median;
-        let delay = median.map_or(MAX_HEDGE_DELAY, |median| {
-            median + median.max(MIN_HEDGE_DELAY) + self.retry_margin
-        });
+        let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
         let idle_since = self.last_progress.max(self.last_link_activity);
         (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY)
     }
@@ -162,7 +164,7 @@ impl Scatter<'_> {
         for index in 0..self.get_request(id).owners.len() {
             let owner = self.get_request(id).owners[index];
             if self.is_awaited(id, owner) {
-                self.queue_second_attempt(scan_index, owner, Duration::ZERO);
+                self.queue_second_attempt(scan_index, owner);
             }
         }
     }

@@ -32,7 +32,8 @@ use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE, MIN_BACKLOG_REQUESTS};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
 /// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
-const CONGESTION_DIVISOR: usize = 64;
+/// An outage of a few percent of all owners must stay below this in every shard.
+const CONGESTION_DIVISOR: usize = 8;
 
 /// This many overdue connections never count as congestion.
 const MIN_OUTLIER_COUNT: usize = 2;
@@ -274,9 +275,9 @@ impl<J: Job> Router<J> {
             let oldest = connection.pending.front()?;
             let age = now - oldest.sent_at;
             let expected_bytes = self.collectors.0[oldest.collector_index].estimate_target_bytes();
-            let late_age = (connection.round_trip.or(self.round_trip))
-                .map_or(MAX_LATE_AGE, |estimate| {
-                    estimate.compute_late_age(queueing_delay, expected_bytes)
+            let late_age =
+                (connection.round_trip.or(self.round_trip)).map_or(MAX_LATE_AGE, |estimate| {
+                    estimate.compute_late_age(J::MIN_LATE_MARGIN, queueing_delay, expected_bytes)
                 });
             (age > late_age).then_some((index, age, late_age))
         };
