@@ -264,6 +264,67 @@ Without any verification, DuckDB takes 21 to 28 ms of one core for a standard st
 ## Other paths
 
 At 4,000 owners on one machine of 8 cores, `vfq query` takes 0.33 to 0.66 s without a session file and 0.23 to 0.59 s with
-one, and `vfq verify` takes 0.12 to 0.14 s. Other pages give the times of file readers,
-an owner, audits, the analysts' interfaces and
-starting a cluster.
+one, and `vfq verify` takes 0.12 to 0.14 s.
+
+### An owner
+
+One owner with synthetic rows and the `full` catalog, on 4 cores of a shared 32-core AMD EPYC machine, built without link-time
+optimization. The CSV file (3.4 GB for 50 million rows) is in the page cache. Each figure is from one run, without query load.
+
+| Operation | 50,000 rows | 50 million rows | Peak memory at 50 million |
+| --- | --- | --- | --- |
+| An append of 500 rows | 0.12 s of CPU | 0.26 s of CPU | 0.77 GB in a burst of 20, which is slowed to 93 s |
+| `vfq owner audit` | 0.5 s | 44 s | 1.5 GB |
+
+50 million rows take 928 MB on disk, 400 MB of it for their fingerprints, and their snapshot 162 MB. A start reads the whole
+`rows` file, so with a cold page cache it also takes as long as the disk needs for that.
+
+The resource limits were measured with 3 million rows on an AMD EPYC VM with 4 cores:
+
+| Setting | Load | Result |
+| --- | --- | --- |
+| `cpu_cores` 0, 2 and 1 | `vfq owner audit` | 3.28, 1.89 and 0.98 cores |
+| `disk_bytes` 80 MB | `vfq owner ingest` of 3 million more rows, then of 500 | The first is refused at 60.4 MB, and the second is published. The audit passes |
+| `upload_bytes_per_second` unset and 10,000 | `vfq bench --classes standard --rate 100` | 47.3 and 8.9 kB/s on the owner's sockets |
+
+### The registry
+
+Each of five nodes had a 4-core AMD EPYC VM, and 4,000 owners sent root updates from a sixth. Ranges cover three runs. The
+VMs shared their hosts, and capacity varied by a factor of two between runs of one build.
+
+```sh
+cargo build --release -p vfq -p vfq-registry --bins --examples
+PATH=$PWD/target/release:$PWD/target/release/examples:$PATH
+registry_benchmark --hosts r0,r1,r2,r3,r4 node --dir data 0             # on r0, and likewise on the others
+registry_benchmark --hosts r0,r1,r2,r3,r4 load --seconds 20 70 5000 24000
+```
+
+| Offered, a second | Completed, a second | Write to receipt, p50 | p99 |
+| --- | --- | --- | --- |
+| 70 | all | 66 to 72 ms | 115 to 118 ms |
+| 5,000 | all | 103 to 122 ms | 198 to 238 ms |
+| 24,000, for 10 s | 15,700 to 19,600 | overloaded | |
+
+On one 32-core AMD EPYC machine, with each node pinned to 4 cores and the load to 8, `registry_benchmark load --seconds 8
+40000` completed 27,700 to 29,000 a second. There the nodes share a disk and use the loopback interface.
+
+| Event | Result |
+| --- | --- |
+| Longest gap between receipts after a `SIGKILL` of the leader, at 1,000 a second | 165 to 311 ms in 9 kills |
+| Restart of a follower to its next checkpoint, at 70 a second | 0.25 to 0.32 s with 4,000 entries; 0.30 to 0.43 s with 20 million |
+| Resident memory | 50 to 60 MiB at 70 a second, with either log; about 250 MiB at saturation |
+
+### The analysts' interfaces
+
+The time that an interface adds to a query is the caller's wait, the driver's decoding included, minus the latency that
+the Rust client reports. [`experiments/interface-overhead`](../experiments) measured it with 4,000 owners of 1,000 to 2,000
+rows. One 8-core AMD EPYC VM ran everything. Each figure is the worst of three runs, in ms.
+
+| Interface | 1 row: p50 / p99 | 120 rows: p50 / p99 | 39,400 rows: p50 |
+| --- | --- | --- | --- |
+| Python package, `rows` | 1.9 / 4.1 | 2.3 / 5.3 | 56 |
+| Python package, `to_pandas()` | 3.4 / 7.9 | 4.3 / 8.3 | 69 |
+| psql | 1.9 / 5.1 | 2.2 / 6.8 | 24 |
+| psycopg | 2.2 / 3.2 | 2.7 / 5.6 | 47 |
+| R | 4.2 / 9.3 | 5.7 / 10.3 | 242 |
+| Console, without drawing | 2.5 / 6.7 | 3.1 / 5.5 | 12, for the 5,000 rows that it shows |

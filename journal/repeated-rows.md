@@ -95,3 +95,27 @@ What remains cannot be decided: a few scattered repetitions, without identifiers
 
 A new export that omits stored rows and has others may have corrected them, and adding a corrected row counts its record
 twice. So that is an error, even with identifiers. A correction that arrives by itself is not noticed.
+
+## Load times
+
+These are single runs, at commit `f67080c`, of `vfq owner ingest --id-column claim_id` on CSV with the nine base columns. The command and the owner
+had 4 cores of a heavily loaded 32-core AMD EPYC VM, which they shared with other jobs. CPU and memory are the command's.
+
+| File | Time | CPU | Peak memory |
+| --- | --- | --- | --- |
+| 50 million rows into an empty owner; 738 MB of rows and 405 MB of index on disk | 108 s | 58 s | 0.9 GB |
+| Then 500 new rows of all ten years | 0.10 s | 0.03 s | 0.04 GB |
+| 14,000 new rows and 3 repeated ones | 0.56 s | 0.34 s | 0.13 GB |
+| The first file, with 500 more rows at its end | 99 s | 117 s | 1.0 GB |
+| The first file without its first row, so that every key is looked up | 166 s | 299 s | 1.8 GB |
+
+On that VM, an append of 20 rows without a key took 0.11 s after 10,000 files, and 0.11 s after one file with the same rows.
+
+The reader alone converts 1.6 million such rows a second on one thread. `experiments/duckdb/time_readers.py` compares it with
+DuckDB in each format.
+
+```sh
+cargo run --release -p vfq-ingest --example print_rows -- FILE --count
+```
+
+Without `--count`, the example prints the rows as an owner would store them.

@@ -2,6 +2,11 @@
 //!
 //! A replacement takes over the index of a dead node. To the others, it is that node with an empty
 //! disk, so recovery covers it and Raft needs no membership change.
+//!
+//! The steward logs the next key set. With `--offline`, the new node presents it to the others, which
+//! log it. An offline replacement of a majority, or one that follows a replacement that the steward
+//! has not seen logged, *closes* the epoch: nodes refuse coordinators until the next one starts.
+//! Otherwise the new keys cannot sign a checkpoint smaller than the last that the steward has seen.
 
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Genesis;

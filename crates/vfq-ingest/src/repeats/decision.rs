@@ -1,4 +1,13 @@
 //! Runs the comparisons of one file, and applies the user's declarations to their matches.
+//!
+//! Each stored row matches at most one row of the file, in the attributes that both have values for.
+//! A file with a key follows `--repeated-rows` for rows that were stored without that key, except that
+//! identical rows are always skipped. A new row is refused as a possible correction, until `keep`,
+//! `skip-identical` or `skip-equal` is given, in two cases:
+//!
+//! - It has the date and the unmapped fields of exactly one stored row, which the file does not repeat.
+//! - Its date has stored rows that the file does not repeat, and they have another key, or only one
+//!   side has a key.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -3,6 +3,9 @@
 //! It is a few append-only byte streams, cut into checksummed blocks. The incomplete last block
 //! of each stream stays in memory and in snapshots, so a block on disk never changes, and any node
 //! can supply any block to another. Memory use does not depend on the size of the log.
+//!
+//! The streams are the files `entries-N.blocks`, `offsets-N.blocks` and `tiles-L-N.blocks`.
+//! `missing.ranges` lists the blocks that the node has yet to fetch.
 
 pub(crate) mod block_set;
 pub(crate) mod blocks;

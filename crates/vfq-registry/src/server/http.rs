@@ -1,4 +1,7 @@
 //! Serves the log as specified in C2SP `tlog-tiles`, and the node's status, without authentication.
+//!
+//! The paths are `/checkpoint`, `/tile/L/N[.p/W]`, `/tile/entries/N[.p/W]` and `/status`. A node
+//! answers 503 for a tile that it lacks, and for all but `/status` while it is out of service.
 
 use std::ops::Range;
 

@@ -4,6 +4,9 @@
 //! It is a cache: a short list of sorted [runs](run), which are merged as they accumulate. A run is
 //! used only if the owner still has the loads from which it was derived. A lookup can return a
 //! segment that lacks the token, and never omits one that has it.
+//!
+//! The files `history-index-*` take 8 bytes a row, or 16 for unmapped columns without a key. They stop
+//! growing once the data directory holds 3/8 of `disk_bytes`, and each load then reads the later rows.
 
 mod run;
 mod token;
