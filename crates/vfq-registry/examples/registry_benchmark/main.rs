@@ -1,5 +1,5 @@
 //! Measures a registry on one or several machines: write latency, capacity, failover, restart time
-//! and memory. `docs/registry.md` gives the commands.
+//! and memory. `journal/benchmarks-0.1.0.md` gives the commands.
 //!
 //! Every key is derived from a public seed, so the machines share no files. Anyone who reaches the
 //! ports can therefore write to this registry.

@@ -11,9 +11,12 @@
 //! | `file NAME` | The next block, in any language, is written to `NAME` |
 //! | `run SCRIPT` | Runs a script that readers do not see |
 //! | `include PAGE` | Runs the examples of `PAGE` first, and keeps its replacements |
+//! | `fragment NAME` | Includes `fragments/NAME.md`, which has setup or cases that readers do not need |
 //! | `replace OLD => NEW` | Replaces text in all later blocks. `NEW` can use shell variables |
 
 use anyhow::{Context, bail, ensure};
+
+const FRAGMENT_DIRECTORY: &str = "crates/vfq/tests/cli/examples/fragments";
 
 /// A shell command, and the lines that its output must contain.
 pub struct Step {
@@ -86,8 +89,9 @@ impl PageParser {
             Some(("exit", code)) => self.options.exit_code = Some(code.parse()?),
             Some(("file", name)) => self.options.file_name = Some(name.to_owned()),
             Some(("run", script)) => self.add_step(line, script.to_owned()),
-            Some(("include", page)) => {
-                add_page(self, &std::fs::read_to_string(format!("{}/{page}", super::REPOSITORY))?)?;
+            Some(("include", page)) => self.include_page(page)?,
+            Some(("fragment", name)) => {
+                self.include_page(&format!("{FRAGMENT_DIRECTORY}/{name}.md"))?
             }
             Some(("replace", texts)) => {
                 let (old, new) = texts.split_once(" => ").context("expected OLD => NEW")?;
@@ -96,6 +100,11 @@ impl PageParser {
             _ => bail!("invalid directive {directive:?}"),
         }
         Ok(())
+    }
+
+    fn include_page(&mut self, page: &str) -> anyhow::Result<()> {
+        let text = std::fs::read_to_string(format!("{}/{page}", super::REPOSITORY));
+        add_page(self, &text.with_context(|| format!("cannot read {page}"))?)
     }
 
     fn add_block(
