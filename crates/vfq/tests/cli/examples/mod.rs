@@ -4,6 +4,7 @@
 //! path, `$REPOSITORY` set and the functions of `prelude.sh`. [`page`] describes the markup.
 //! `VFQ_TEST_PAGES=docs/owner.md,README.md` selects pages.
 
+mod links;
 mod page;
 
 use std::os::unix::process::CommandExt;
