@@ -15,6 +15,7 @@ mod registry_client;
 mod request_parts;
 pub mod rounds;
 pub mod row_proofs;
+mod scan_compression;
 mod server;
 mod shape;
 mod socket;

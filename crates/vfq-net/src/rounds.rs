@@ -12,6 +12,7 @@ use vfq_core::round::{LaneId, RoundProof};
 use vfq_core::sync::StateUpdate;
 
 use crate::proofs::ProofChunk;
+pub use crate::scan_compression::{compress_scan, expand_scan};
 
 /// The most scans in one lane of a round.
 pub const MAX_LANE_SCANS: u32 = 4_096;
@@ -96,7 +97,7 @@ pub struct LaneTask<'a> {
 pub struct AssignedScan<'a> {
     /// The index of its leaf.
     pub position: u32,
-    /// An encoded [`RowScan`](vfq_core::row_scan::RowScan), not yet validated.
+    /// An encoded [`RowScan`](vfq_core::row_scan::RowScan) after [`compress_scan`], not yet validated.
     #[serde(serialize_with = "serialize_bytes")]
     pub scan: &'a [u8],
     /// The members that receive the result, according to the coordinator. Without any, the owner

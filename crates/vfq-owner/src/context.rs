@@ -92,6 +92,8 @@ impl Context {
             upload_limit: UploadLimit::new(config.limits.upload_bytes_per_second),
             analyst_limit: AnalystLimit::new(config.limits.analyst_scans_per_minute),
             leader_keys: Default::default(),
+            recent_lanes: Default::default(),
+            workers: workers.clone(),
         });
         let link_options =
             LinkOptions { shape: options.link_shape.clone(), prover: Some(prover.clone()) };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use vfq_core::keys::{MacKey, PublicKey};
 use vfq_net::Prover;
@@ -14,6 +15,8 @@ use crate::disclosure::DisclosurePolicy;
 use crate::identity::Identity;
 use crate::limits::{AnalystLimit, UploadLimit};
 use crate::prover::RequestHandler;
+use crate::rounds::RecentLanes;
+use crate::workers::WorkerPool;
 
 /// The prover of the owner's connections. Audit challenges do not pass through it.
 pub struct LinkProver {
@@ -25,6 +28,8 @@ pub struct LinkProver {
     pub analyst_limit: AnalystLimit,
     /// The leader that the latest lane named, and the key shared with it.
     pub leader_keys: Mutex<Option<(PublicKey, MacKey)>>,
+    pub recent_lanes: RecentLanes,
+    pub workers: Arc<WorkerPool>,
 }
 
 impl Prover for LinkProver {
@@ -41,6 +46,10 @@ impl Prover for LinkProver {
         request: &LaneRequest<'_>,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        crate::rounds::evaluate_lane(self, request, reply)
+        crate::rounds::answer_lane(self, request, reply)
+    }
+
+    fn get_slow_lane_runtime(&self) -> Handle {
+        self.workers.get_slow_lane_runtime()
     }
 }

@@ -1,9 +1,11 @@
 //! Bounded thread pools that keep hashing, tree building and disk waits off the proof path.
 
 use std::cell::Cell;
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{Semaphore, oneshot};
 
 /// Number of jobs that may wait for the disk at once.
@@ -12,12 +14,17 @@ const DISK_THREAD_COUNT: usize = 16;
 /// Niceness of the background threads. It halves their share of a saturated CPU; a higher value
 /// would starve builds that queries wait for, and every thread that needs a lock which they hold.
 const BACKGROUND_NICENESS: i32 = 3;
+/// Niceness of the slow lane's threads, which get a sixth of a core that they share with the fast
+/// lane. When they fall behind, the leader admits fewer slow scans.
+const SLOW_LANE_NICENESS: i32 = 7;
 /// Niceness of the threads for row proofs that no live answer waits for.
 const BULK_PROOF_NICENESS: i32 = 10;
 /// One analyst occupies at most one thread of a proof queue, so a second one serves the others.
 const MIN_PROOF_THREAD_COUNT: usize = 2;
 /// An owner answers one challenge at a time. The other threads serve the owners that share a pool.
 const CHALLENGE_THREAD_COUNT: usize = 4;
+/// Each of an owner's coordinators occupies at most one thread of the slow lane.
+const COORDINATOR_COUNT: usize = 2;
 
 thread_local! {
     static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -27,7 +34,8 @@ thread_local! {
 pub struct WorkerPool {
     foreground: JobQueue,
     background: JobQueue,
-    disk: JobQueue,
+    disk: BlockingThreads,
+    slow_lane: BlockingThreads,
     urgent_proof: JobQueue,
     bulk_proof: JobQueue,
     challenge_proof: JobQueue,
@@ -54,8 +62,8 @@ impl WorkerPool {
     /// Creates a pool with `thread_count` threads at each priority, or one per core if it is 0.
     pub fn new(thread_count: usize) -> Arc<Self> {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
-        let proof_thread_count =
-            foreground.threads.current_num_threads().max(MIN_PROOF_THREAD_COUNT);
+        let thread_count = foreground.threads.current_num_threads();
+        let proof_thread_count = thread_count.max(MIN_PROOF_THREAD_COUNT);
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
         Arc::new(Self {
             foreground,
@@ -69,8 +77,18 @@ impl WorkerPool {
                 CHALLENGE_THREAD_COUNT,
                 enter_background,
             ),
-            disk: JobQueue::new("owner-disk", DISK_THREAD_COUNT, || {}),
+            disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
+            slow_lane: BlockingThreads::new(
+                "owner-slow-lane",
+                thread_count.max(COORDINATOR_COUNT),
+                || lower_thread_priority(SLOW_LANE_NICENESS),
+            ),
         })
+    }
+
+    /// Returns the runtime whose blocking threads evaluate the slow lane, at a low priority.
+    pub(crate) fn get_slow_lane_runtime(&self) -> Handle {
+        self.slow_lane.get_handle().clone()
     }
 
     /// Runs `job` and returns its result. A job that has started finishes even if the returned
@@ -83,7 +101,10 @@ impl WorkerPool {
         let JobQueue { threads, permits } = match queue {
             Queue::Foreground => &self.foreground,
             Queue::Background => &self.background,
-            Queue::Disk => &self.disk,
+            Queue::Disk => {
+                let result = self.disk.get_handle().spawn_blocking(job).await;
+                return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
+            }
             Queue::UrgentProof => &self.urgent_proof,
             Queue::BulkProof => &self.bulk_proof,
             Queue::ChallengeProof => &self.challenge_proof,
@@ -125,6 +146,32 @@ impl JobQueue {
             .expect("the operating system refused to start a worker thread");
         let permits = Arc::new(Semaphore::new(threads.current_num_threads()));
         Self { threads, permits }
+    }
+}
+
+/// Threads for short, sequential jobs, in order. A job wakes one of them, whereas in a [`JobQueue`]
+/// it wakes several, which spin before they sleep again.
+struct BlockingThreads(Option<Runtime>);
+
+impl BlockingThreads {
+    fn new(name: &str, max_thread_count: usize, initialize_thread: fn()) -> Self {
+        let runtime = runtime::Builder::new_current_thread()
+            .max_blocking_threads(max_thread_count)
+            .thread_name(name)
+            .on_thread_start(initialize_thread)
+            .build();
+        Self(Some(runtime.expect("a runtime without drivers needs no resources")))
+    }
+
+    fn get_handle(&self) -> &Handle {
+        self.0.as_ref().expect("only drop takes the runtime").handle()
+    }
+}
+
+impl Drop for BlockingThreads {
+    /// Dropping the runtime would wait for its threads, which an asynchronous task must not do.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

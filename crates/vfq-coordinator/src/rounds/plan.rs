@@ -13,7 +13,7 @@ use vfq_core::round::{Lane, LaneId, RoundScan};
 use vfq_core::row_scan::RowScan;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::{ProofChunk, ProofTarget, append_item};
-use vfq_net::rounds::{AssignedScan, LaneTask};
+use vfq_net::rounds::{AssignedScan, LaneTask, compress_scan};
 
 use super::OpenRound;
 use crate::fan_out::Job;
@@ -85,8 +85,11 @@ impl LanePlan {
     fn build_task(&self, owner: OwnerId, leader_key: PublicKey) -> Task {
         let positions = Vec::from_iter(self.round.content.list_positions(self.lane.lane, owner));
         let assignment = self.round.manifest.build_assignment(self.lane.lane, &positions);
-        let scans = positions.into_iter().map(|position| {
-            let RoundScan { scan, askers } = &self.get_scans()[position as usize];
+        let get_scan = |position: u32| &self.get_scans()[position as usize];
+        let compressed_scans =
+            Vec::from_iter(positions.iter().map(|&index| compress_scan(&get_scan(index).scan)));
+        let scans = positions.into_iter().zip(&compressed_scans).map(|(position, scan)| {
+            let askers = &get_scan(position).askers;
             let askers = askers.iter().filter(|(_, owners)| owners.contains(owner));
             let analysts = match &self.auditor {
                 Some((auditor, read)) => {

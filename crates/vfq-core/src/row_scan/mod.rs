@@ -72,10 +72,16 @@ pub enum RowScanError {
 impl RowScan {
     /// Returns every attribute that the scan reads.
     pub fn attributes(&self) -> BTreeSet<AttributeId> {
-        let mut attributes = self.filter.columns();
-        attributes.extend(self.groups.iter().map(|grouping| grouping.attribute));
-        attributes.extend(&self.measures);
+        let mut attributes = BTreeSet::new();
+        self.visit_attributes(|id| _ = attributes.insert(id));
         attributes
+    }
+
+    /// Calls `visit` for each use of an attribute.
+    pub fn visit_attributes(&self, mut visit: impl FnMut(AttributeId)) {
+        self.filter.visit_sets(&mut |id, _| visit(id));
+        self.groups.iter().for_each(|grouping| visit(grouping.attribute));
+        self.measures.iter().copied().for_each(visit);
     }
 
     /// Returns the hash by which results and proofs name the scan.
@@ -89,7 +95,9 @@ impl RowScan {
         if filter.depth() > MAX_PREDICATE_DEPTH {
             return Err(RowScanError::FilterTooDeep(filter.depth()));
         }
-        if let Some(&id) = self.attributes().last().filter(|id| id.index() >= schema.len()) {
+        let mut max_id = None;
+        self.visit_attributes(|id| max_id = max_id.max(Some(id)));
+        if let Some(id) = max_id.filter(|id| id.index() >= schema.len()) {
             return Err(RowScanError::UnknownAttribute(id));
         }
         let get_type = |id: AttributeId| &schema[id.index()].value_type;

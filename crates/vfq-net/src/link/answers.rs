@@ -54,7 +54,7 @@ impl SlowLane {
         let prover = require_prover(prover)?;
         let evaluation = self.evaluation.get_or_insert_with(|| {
             let (prover, batch) = (prover.clone(), self.batches.pop_front().unwrap_or_default());
-            tokio::task::spawn_blocking(move || {
+            prover.get_slow_lane_runtime().spawn_blocking(move || {
                 let (request, remainder) = postcard::take_from_bytes(&batch)
                     .map_err(|error| FrameError::Malformed(error.into()))?;
                 let (mut reply, mut outcomes) = (Vec::new(), Vec::new());

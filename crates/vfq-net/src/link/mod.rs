@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::Write;
@@ -33,9 +34,14 @@ pub trait Prover: Send + Sync {
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason>;
 
     /// Writes the reply to a lane's request to an empty buffer. It runs on the link's task for the
-    /// fast lane, and on another thread for the slow one.
+    /// fast lane, and on a blocking thread of [`Self::get_slow_lane_runtime`] for the slow one.
     fn evaluate_lane(&self, _: &LaneRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
         Err(MissingReason::Declined)
+    }
+
+    /// Returns the runtime whose blocking threads evaluate the slow lane.
+    fn get_slow_lane_runtime(&self) -> Handle {
+        Handle::current()
     }
 }
 

@@ -1,26 +1,39 @@
 //! Keeps the scans that an owner answers for each analyst within `limits.analyst_scans_per_minute`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use vfq_core::hash::{Hash, hash_value};
+use smallvec::SmallVec;
+use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
+use vfq_core::round::RoundId;
 use vfq_core::state::MAX_ENROLLMENTS;
 use vfq_net::proofs::MissingReason;
-use vfq_net::rounds::LaneTask;
 
 /// The period of the limit. An idle analyst saves the allowance of one period.
 const PERIOD: Duration = Duration::from_secs(60);
-const MAX_RECENT_CHARGES: usize = 1_024;
+/// One charge covers a scan in this many rounds, since a client repeats it after a loss,
+const MAX_COVERED_ROUNDS: usize = 3;
+/// if they follow within this time.
+const REPETITION_PERIOD: Duration = Duration::from_secs(15);
+const MAX_RECENT_CHARGES: usize = 16_384;
+
+/// An analyst, the owner's version and the digest of a scan.
+type ChargeKey = (MemberId, u64, Hash);
+
+/// The charge for one scan, and the rounds that it has covered.
+struct Charge {
+    expiry_time: Instant,
+    rounds: SmallVec<[RoundId; MAX_COVERED_ROUNDS]>,
+}
 
 /// The generic cell rate algorithm, for each analyst.
 pub struct AnalystLimit {
     scans_per_minute: Option<u32>,
     /// When each analyst's scans would end at the sustained rate.
     charged_until: Mutex<BTreeMap<MemberId, Instant>>,
-    /// The second coordinator can repeat a lane, which must not count again.
-    recent_charges: Mutex<VecDeque<Hash>>,
+    recent_charges: Mutex<HashMap<ChargeKey, Charge>>,
 }
 
 impl AnalystLimit {
@@ -37,27 +50,42 @@ impl AnalystLimit {
         .ok_or(MissingReason::RateLimit)
     }
 
-    /// Charges each analyst its scans of `task`, and returns the analysts that exceed the limit.
-    pub fn charge_lane(&self, task: &LaneTask<'_>) -> Vec<MemberId> {
-        let mut positions = BTreeMap::<_, Vec<_>>::new();
-        for scan in task.scans.iter().filter(|_| self.scans_per_minute.is_some()) {
-            for &analyst in &scan.analysts {
-                positions.entry(analyst).or_default().push(scan.position);
+    /// Charges each analyst all of its `scans` of a lane or none, and returns the analysts that
+    /// exceed the limit. A repetition at the same `version` discloses nothing new, and is free.
+    pub fn charge_lane(
+        &self,
+        round: RoundId,
+        version: u64,
+        scans: impl Iterator<Item = (MemberId, Hash)>,
+    ) -> Vec<MemberId> {
+        let Some(rate) = self.scans_per_minute else { return Vec::new() };
+        let mut keys = Vec::from_iter(scans.map(|(analyst, digest)| (analyst, version, digest)));
+        keys.sort_unstable();
+        let (now, mut limited_analysts) = (Instant::now(), Vec::new());
+        let mut charges = self.recent_charges.lock();
+        if charges.len() > MAX_RECENT_CHARGES {
+            charges.retain(|_, charge| now < charge.expiry_time);
+            if charges.len() > MAX_RECENT_CHARGES / 2 {
+                charges.clear();
             }
         }
-        let limited = positions.into_iter().filter_map(|(analyst, positions)| {
-            let charge = hash_value("vfq/lane-charge/v1", &(task.lane, analyst, &positions));
-            let mut recent = self.recent_charges.lock();
-            if !recent.contains(&charge) {
-                if self.charge_scans(analyst, positions.len() as u32).is_err() {
-                    return Some(analyst);
-                }
-                recent.push_front(charge);
-                recent.truncate(MAX_RECENT_CHARGES);
+        for keys in keys.chunk_by(|left, right| left.0 == right.0) {
+            let (analyst, ..) = keys[0];
+            let (covered_keys, new_keys): (Vec<_>, Vec<_>) = (keys.iter())
+                .partition(|&key| charges.get(key).is_some_and(|old| old.covers_round(round, now)));
+            if self.charge_at(now, rate, analyst, new_keys.len() as u32).is_none() {
+                limited_analysts.push(analyst);
+                continue;
             }
-            None
-        });
-        limited.collect()
+            for key in covered_keys {
+                let charge = charges.get_mut(key).filter(|old| !old.rounds.contains(&round));
+                charge.into_iter().for_each(|charge| charge.rounds.push(round));
+            }
+            let expiry_time = now + REPETITION_PERIOD;
+            let create_charge = |&key| (key, Charge { expiry_time, rounds: [round][..].into() });
+            charges.extend(new_keys.into_iter().map(create_charge));
+        }
+        limited_analysts
     }
 
     fn charge_at(&self, now: Instant, rate: u32, analyst: MemberId, scan_count: u32) -> Option<()> {
@@ -70,9 +98,28 @@ impl AnalystLimit {
     }
 }
 
+impl Charge {
+    fn covers_round(&self, round: RoundId, now: Instant) -> bool {
+        now < self.expiry_time
+            && (self.rounds.len() < MAX_COVERED_ROUNDS || self.rounds.contains(&round))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_charge_covers_a_scan_in_three_rounds_at_one_version() {
+        let limit = AnalystLimit::new(Some(1));
+        let is_admitted = |(round, version, scan)| {
+            let scans = [(MemberId(0), Hash([scan; 32]))].into_iter();
+            limit.charge_lane(RoundId(round), version, scans).is_empty()
+        };
+        assert_eq!([(1, 7, 0), (1, 7, 0), (2, 7, 0)].map(is_admitted), [true; 3]);
+        assert_eq!([(2, 8, 0), (2, 7, 1), (3, 7, 1)].map(is_admitted), [false; 3]);
+        assert_eq!([(3, 7, 0), (4, 7, 0), (1, 7, 0)].map(is_admitted), [true, false, true]);
+    }
 
     #[test]
     fn admits_one_minute_of_scans_at_once_and_then_the_rate_for_each_analyst() {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::{count_encoded_bytes, decode, encode};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
@@ -26,6 +26,7 @@ use vfq_files::FileError;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::record_log::{HEADER_BYTES, read_file_length, scan_records, write_record_at};
 use vfq_net::proofs::{MissingReason, ProofRequest, append_item, decode_items};
+use vfq_net::rounds::{LaneRequest, expand_scan};
 
 pub use self::names::fetch_member_names;
 use crate::clock::read_wall_clock_ms;
@@ -36,8 +37,8 @@ use crate::workers::Queue;
 pub(crate) const FILE_NAME: &str = "queries";
 const PREVIOUS_FILE_NAME: &str = "queries.old";
 const FLUSH_DELAY: Duration = Duration::from_secs(5);
-/// A buffer of this size is written without delay.
-const FLUSH_BYTES: usize = 128 << 10;
+/// A buffer of this size is written without delay, usually before its capacity doubles again.
+const FLUSH_BYTES: usize = 112 << 10;
 /// While the disk is this far behind, requests are counted instead of logged.
 const MAX_BUFFER_BYTES: usize = 16 << 20;
 
@@ -96,6 +97,7 @@ enum LoggedOutcome {
     Proved,
     ProofRefused(MissingReason),
     RowScan(Option<MissingReason>),
+    CompressedRowScan(Option<MissingReason>),
 }
 
 /// Passes the logged requests to `visit`, oldest first, until it fails. Returns the number of
@@ -137,6 +139,11 @@ impl LogEntry<'_> {
             LoggedOutcome::Proved => (decode(bytes).ok(), None, None),
             LoggedOutcome::ProofRefused(reason) => (decode(bytes).ok(), None, Some(reason)),
             LoggedOutcome::RowScan(refusal) => (None, decode(bytes).ok(), refusal),
+            LoggedOutcome::CompressedRowScan(refusal) => {
+                let mut expanded_bytes = Vec::new();
+                expand_scan(bytes, &mut expanded_bytes);
+                (None, decode(&expanded_bytes).ok(), refusal)
+            }
         };
         let view = scan.as_ref().and_then(|scan| views.get(&scan.view)).cloned();
         let row_scan = row_scan.and_then(|scan| {
@@ -167,11 +174,8 @@ struct PendingEntries {
 impl QueryBuffer {
     /// Adds one request.
     pub fn record_request(&self, request: ProofRequest, refusal: Option<MissingReason>) {
-        self.push_entry(
-            request,
-            refusal.map_or(LoggedOutcome::Proved, LoggedOutcome::ProofRefused),
-            [],
-        );
+        let outcome = refusal.map_or(LoggedOutcome::Proved, LoggedOutcome::ProofRefused);
+        self.push_entries([(request, outcome)], &BTreeSet::new());
     }
 
     /// Adds one request whose bytes are a row scan. `scan` is their decoding, if they have one.
@@ -181,32 +185,54 @@ impl QueryBuffer {
         scan: Option<&RowScan>,
         refusal: Option<MissingReason>,
     ) {
-        let attributes = scan.into_iter().flat_map(RowScan::attributes);
-        let announced = attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
-        self.push_entry(request, LoggedOutcome::RowScan(refusal), announced);
+        let mut attributes = BTreeSet::new();
+        scan.inspect(|scan| add_announced_attributes(scan, &mut attributes));
+        self.push_entries([(request, LoggedOutcome::RowScan(refusal))], &attributes);
     }
 
-    fn push_entry(
+    /// Adds a request for each analyst of each scan of a lane, whose scans read the announced
+    /// `attributes`. `get_refusal` receives the index of the scan.
+    pub fn record_lane(
         &self,
-        request: ProofRequest,
-        outcome: LoggedOutcome,
-        attributes: impl IntoIterator<Item = AttributeId>,
+        &LaneRequest { version, ref task }: &LaneRequest,
+        attributes: &BTreeSet<AttributeId>,
+        get_refusal: impl Fn(usize, MemberId) -> Option<MissingReason> + Copy,
     ) {
-        let mut pending = self.pending.lock();
-        let previous_size = pending.entries.len();
-        if previous_size >= MAX_BUFFER_BYTES {
-            pending.dropped_count += 1;
-            return;
+        let entries = task.scans.iter().enumerate().flat_map(|(index, assigned)| {
+            assigned.analysts.iter().map(move |&analyst| {
+                let request = ProofRequest { analyst, version, scan: assigned.scan };
+                (request, LoggedOutcome::CompressedRowScan(get_refusal(index, analyst)))
+            })
+        });
+        self.push_entries(entries, attributes);
+    }
+
+    fn push_entries<'a>(
+        &self,
+        entries: impl IntoIterator<Item = (ProofRequest<'a>, LoggedOutcome)>,
+        attributes: &BTreeSet<AttributeId>,
+    ) {
+        let (mut pending, mut attributes) = (self.pending.lock(), Some(attributes));
+        let (time_ms, was_empty) = (read_wall_clock_ms(), pending.entries.is_empty());
+        for (request, outcome) in entries {
+            if pending.entries.len() < MAX_BUFFER_BYTES {
+                append_item(&mut pending.entries, &LogEntry { time_ms, request, outcome });
+                pending.attributes.extend(attributes.take().into_iter().flatten());
+            } else {
+                pending.dropped_count += 1;
+            }
         }
-        append_item(
-            &mut pending.entries,
-            &LogEntry { time_ms: read_wall_clock_ms(), request, outcome },
-        );
-        pending.attributes.extend(attributes);
-        if previous_size == 0 || pending.entries.len() >= FLUSH_BYTES {
+        if was_empty || pending.entries.len() >= FLUSH_BYTES {
             self.has_grown.notify_one();
         }
     }
+}
+
+/// Adds the announced attributes that `scan` reads to `attributes`.
+pub(crate) fn add_announced_attributes(scan: &RowScan, attributes: &mut BTreeSet<AttributeId>) {
+    scan.visit_attributes(|id| {
+        attributes.extend((id.index() >= BASE_ATTRIBUTE_COUNT).then_some(id))
+    });
 }
 
 /// Writes the buffer until the owner stops, and once more then.
@@ -292,6 +318,8 @@ impl LogWriter {
                 return Err(FileError::invalid(&path, reason));
             }
             let previous_path = path.with_file_name(PREVIOUS_FILE_NAME);
+            // ext4 starts to write a file to the disk when it replaces another.
+            LocalDisk.remove(&previous_path).ok();
             LocalDisk.rename(&path, &previous_path).map_err(FileError::with_path(&path))?;
         }
         write_record_at(&LocalDisk, &path, length, &record).map_err(FileError::with_path(&path))?;
@@ -306,7 +334,9 @@ impl LogWriter {
     fn encode_record(&mut self, context: &Context, entries: &[u8]) -> Vec<u8> {
         // An encoded scan starts with its view.
         let view_ids = decode_entries(entries)
-            .filter(|entry| !matches!(entry.outcome, LoggedOutcome::RowScan(_)))
+            .filter(|entry| {
+                matches!(entry.outcome, LoggedOutcome::Proved | LoggedOutcome::ProofRefused(_))
+            })
             .filter_map(|entry| decode_items(entry.request.scan).next()?.ok());
         let new_ids: BTreeSet<ViewId> =
             view_ids.filter(|id| !self.defined_views.contains(id)).collect();
@@ -328,7 +358,7 @@ impl LogWriter {
 fn split_entries(mut entries: &[u8], part_bytes: usize) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let mut ends = decode_entries(entries).scan(0, |end, entry| {
-            *end += encode(&entry).len();
+            *end += count_encoded_bytes(&entry);
             Some(*end)
         });
         let end = (entries.len() > part_bytes).then(|| ends.find(|&end| end >= part_bytes));

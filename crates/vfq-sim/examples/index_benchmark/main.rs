@@ -7,11 +7,12 @@ mod shapes;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::OwnerId;
@@ -61,6 +62,9 @@ struct Arguments {
     /// The number of statements whose results at the first owner are compared with a row scan.
     #[arg(long, default_value_t = 0)]
     check: usize,
+    /// Also prints each statement's mean time and size, with their estimates.
+    #[arg(long)]
+    each: bool,
 }
 
 struct Statement {
@@ -201,9 +205,9 @@ fn time_statements(
         results.clear();
         for index in indexes {
             for bytes in &encoded_scans {
-                let (start, offset) = (Instant::now(), output.len());
+                let (start, offset) = (read_thread_cpu_time(), output.len());
                 index.evaluate(&decode(bytes)?, schema, usize::MAX, &mut scratch, &mut output)?;
-                results.push((start.elapsed(), offset..output.len()));
+                results.push((read_thread_cpu_time() - start, offset..output.len()));
             }
         }
         for (position, Statement { class, scan }) in round.iter().enumerate() {
@@ -215,6 +219,13 @@ fn time_statements(
             }
             let addition_time = start.elapsed() / arguments.owners;
             let cost = scan.estimate_cost(schema, arguments.rows);
+            if arguments.each {
+                let times = results.clone().map(|(time, _)| time.as_secs_f64() * 1e6);
+                let sizes = results.clone().map(|(_, range)| range.len() as f64);
+                let [time_us, size_bytes] =
+                    [times.collect(), sizes.collect()].map(|all| summarize(all)[0]);
+                println!("{class} {time_us:.1} {size_bytes:.0} {cost:?} {scan:?}");
+            }
             for class in [class, "total"] {
                 let samples = classes.entry(class).or_default();
                 for (time, range) in results.clone() {
@@ -237,6 +248,11 @@ fn time_statements(
         println!("{class:22} {count:5} {times:7.1?} {sizes:6.0?} {estimates:6.0?} {addition:6.2}");
     }
     Ok(())
+}
+
+/// Unlike the elapsed time, it excludes the time for which other processes have the core.
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("the time is not negative")
 }
 
 fn summarize(mut values: Vec<f64>) -> [f64; 3] {

@@ -36,7 +36,7 @@ use crate::time::{read_unix_time_ms, sleep_until_unix_time};
 
 pub(crate) const WAN_ROUND_TRIP_TIME: Duration = Duration::from_millis(40);
 const WAN_UPLINK_BITS_PER_SECOND: u64 = 20_000_000;
-const MIN_OWNERS_PER_RUNTIME: usize = 16;
+const MIN_OWNERS_PER_RUNTIME: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Replaces [`POLL_INTERVAL`] once the host is ready.
 const STEADY_POLL_INTERVAL: Duration = Duration::from_secs(1);

@@ -93,6 +93,24 @@ async fn a_statement_on_a_few_owners_reaches_only_those() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_that_is_asked_for_a_lane_again_does_not_evaluate_it_again() {
+    let network = Network::start(ClusterSettings::for_tests(1)).await;
+    let auditor = network.cluster.connect_analyst(1).await.unwrap();
+    let answer = network.session.query(SQL, &require_coverage(1.0)).await.unwrap();
+    let contributions = &answer.statements()[0].round_scans()[0];
+    let evaluation_count = network.probe.evaluations.borrow().len();
+
+    let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
+    let (scan, _) = &audited.scans[0];
+    let results = auditor.fetch_round_results(&audited.round, scan, &[OwnerId(0)]).await.unwrap();
+    assert_eq!(
+        results[0].to_evidence(scan).unwrap(),
+        contributions.get_evidence(OwnerId(0)).unwrap()
+    );
+    assert_eq!(network.probe.evaluations.borrow().len(), evaluation_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both_readers() {
     let mut site = Site::start(|_, _| ()).await;
     let auditor = site.network.cluster.connect_analyst(1).await.unwrap();

@@ -25,7 +25,7 @@ use vfq_net::proofs::{Outcome, decode_items};
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage,
 };
-use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot};
+use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
 use vfq_net::{Listener, RegistryClient};
 use vfq_sim::cluster::ClusterSettings;
 
@@ -116,7 +116,8 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
     let leader_key = rogue.registry.get_leader_key();
     let mut ask_owner = async |(version, owner_root): (u64, Hash), ages: &[i64]| {
         let encoded = Vec::from_iter(ages.iter().map(|&age| encode(&build_scan(age))));
-        let scans = (0..).zip(&encoded).map(|(position, scan)| AssignedScan {
+        let compressed = Vec::from_iter(encoded.iter().map(|scan| compress_scan(scan)));
+        let scans = (0..).zip(&compressed).map(|(position, scan)| AssignedScan {
             position,
             scan,
             analysts: [MemberId(0)][..].into(),
