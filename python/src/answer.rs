@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use serde_json::json;
-use vfq_client::report::ReportTable;
 use vfq_client::{ErrorKind, verify_saved_answer};
 use vfq_files::read_toml;
+use vfq_report::{ReportTable, build_reports, report_discredited_owners};
 
 use crate::error::{convert_query_error, report_failure, report_usage_error};
 use crate::executor::wait_for_future;
@@ -21,7 +21,7 @@ pub struct Answer {
 }
 
 #[pyclass(frozen, module = "vfq._native")]
-pub struct Report(vfq_client::Report);
+pub struct Report(vfq_report::Report);
 
 /// Verifies `answer_file`. With a `session`, also looks for later fraud proofs against its owners.
 #[pyfunction]
@@ -41,7 +41,7 @@ pub fn verify_answer(
         if current.network() != trust.network() {
             return Err(report_usage_error("the session belongs to another network"));
         }
-        if let Some(owner) = answer.report_discredited_owners(&current).first() {
+        if let Some(owner) = report_discredited_owners(&answer, &current).first() {
             return Err(report_failure(ErrorKind::Verification, owner));
         }
     }
@@ -58,7 +58,7 @@ impl Answer {
 impl Answer {
     fn build_reports(&self, python: Python<'_>) -> Vec<Report> {
         python.detach(|| {
-            self.answer.build_reports(self.min_cell_count).into_iter().map(Report).collect()
+            build_reports(&self.answer, self.min_cell_count).into_iter().map(Report).collect()
         })
     }
 
@@ -82,8 +82,8 @@ impl Answer {
     }
 }
 
-impl From<vfq_client::Report> for Report {
-    fn from(report: vfq_client::Report) -> Self {
+impl From<vfq_report::Report> for Report {
+    fn from(report: vfq_report::Report) -> Self {
         Self(report)
     }
 }

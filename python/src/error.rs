@@ -4,8 +4,8 @@ use std::fmt::Display;
 
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
-use vfq_client::report::escape_for_terminal;
 use vfq_client::{ErrorKind, QueryError};
+use vfq_report::{build_refusal_reports, escape_for_terminal, format_with_excerpt};
 
 use crate::answer::Report;
 
@@ -18,8 +18,8 @@ pyo3::create_exception!(
 
 pub fn convert_query_error(error: QueryError) -> PyErr {
     let kind = if matches!(error, QueryError::Sql { .. }) { "sql" } else { error.kind().name() };
-    let reports = error.build_refusal_reports().into_iter().flatten().map(Report::from);
-    build_failure(kind, &error.format_with_excerpt(), reports.collect())
+    let reports = build_refusal_reports(&error).into_iter().flatten().map(Report::from);
+    build_failure(kind, &format_with_excerpt(&error), reports.collect())
 }
 
 pub fn report_failure(kind: ErrorKind, message: impl Display) -> PyErr {

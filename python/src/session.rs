@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use vfq_client::report::{list_attributes, list_owners};
 use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings};
+use vfq_report::{list_attributes, list_owners};
 
 use crate::answer::Answer;
 use crate::error::{convert_query_error, report_usage_error};

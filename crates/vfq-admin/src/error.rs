@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
-use vfq_core::state::Rejection;
 use vfq_files::FileError;
 use vfq_registry::{KeySetError, RegistryError};
+use vfq_replica::Rejection;
 
 const MAX_SHOWN_PROBLEMS: usize = 20;
 

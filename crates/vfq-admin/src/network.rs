@@ -5,12 +5,13 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
+use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, VerifierKey};
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::ids::NetworkId;
 use vfq_core::keys::{SecretKey, Signable, Signed};
-use vfq_core::state::RegistryState;
 use vfq_files::{FileError, FileFormat};
+use vfq_replica::Replica;
 use vfq_verify::Trust;
 
 use crate::{AdminError, Change, Membership, RosterRow};
@@ -66,6 +67,7 @@ impl Network {
             public_key: node.public_key,
         });
         let mut genesis = Genesis::new(origin, steward_key, keys.collect());
+        genesis.views = build_default_views(CatalogSize::default());
         configure(&mut genesis);
         for enrollment in membership.iter() {
             match enrollment.sign_write(genesis.network(), steward_key) {
@@ -75,8 +77,7 @@ impl Network {
             }
         }
         let (key_set, genesis) = (genesis.key_set.clone(), genesis.sign(steward_key));
-        RegistryState::from_genesis(&genesis)
-            .map_err(|error| AdminError::Rejected(error.into()))?;
+        Replica::from_genesis(&genesis).map_err(|error| AdminError::Rejected(error.into()))?;
         let (revision, key_set_end_indexes) = (read_unix_time_ms(), Vec::new());
         Ok(Self { revision, genesis, key_set, key_set_end_indexes, checkpoint_size: 0, membership })
     }
@@ -125,7 +126,7 @@ impl Network {
     }
 
     /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
-    pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
+    pub(crate) fn adopt_state(&mut self, state: &Replica) {
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.

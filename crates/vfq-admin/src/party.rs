@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use vfq_core::keys::PublicKey;
 use vfq_core::schema::{MAX_ROW_COUNT, is_valid_text};
-use vfq_core::state::MAX_ADDRESS_BYTES;
 use vfq_core::value::MAX_TEXT_BYTES;
+use vfq_replica::MAX_ADDRESS_BYTES;
 
 use crate::Problem;
 

@@ -8,10 +8,9 @@ use tokio::time::{Instant, sleep};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
-use vfq_core::state::RegistryState;
-use vfq_core::sync::SealedState;
 use vfq_net::RegistryClient;
 use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
 use crate::{AdminError, Network};
@@ -45,7 +44,7 @@ impl RegistrySession {
     }
 
     /// Returns the leader's verified state, which includes every write of this steward.
-    pub async fn fetch_state(&self) -> Result<RegistryState, AdminError> {
+    pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
         loop {
             match self.request_state().await {
@@ -81,7 +80,7 @@ impl RegistrySession {
         Ok(verified.checkpoint().size())
     }
 
-    async fn request_state(&self) -> Result<RegistryState, AdminError> {
+    async fn request_state(&self) -> Result<Replica, AdminError> {
         // Only the leader accepts this, and the client then asks the same node first.
         self.client.call(Request::SealNonces(Hash::ZERO)).await?;
         let Response::Snapshot { checkpoint, state, .. } =
@@ -89,7 +88,7 @@ impl RegistrySession {
         else {
             return Err(build_unavailable_error("the node sent no snapshot"));
         };
-        let sealed = SealedState { checkpoint: *checkpoint, state: *state };
+        let sealed = SealedReplica { checkpoint: *checkpoint, state: *state };
         let size =
             verify_sealed_state(&self.trust, &sealed).map_err(build_unavailable_error)?.size();
         if size < self.known_size {

@@ -184,7 +184,7 @@ impl Peer {
 mod tests {
     use std::net::TcpListener;
 
-    use vfq_core::testing::derive_key;
+    use vfq_replica::testing::derive_key;
 
     use super::*;
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use vfq_core::ids::OwnerId;
-use vfq_core::state::Rejection;
 use vfq_files::FileError;
+use vfq_replica::Rejection;
 use vfq_sql::{PlanningError, SqlError};
 use vfq_verify::ForkEvidence;
 use vfq_verify::answer::{AnswerError, AnswerSummary, ExclusionReason};

@@ -192,7 +192,7 @@ fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {
 mod tests {
     use std::net::TcpListener;
 
-    use vfq_core::testing::derive_key;
+    use vfq_replica::testing::derive_key;
 
     use super::*;
 

@@ -1,11 +1,10 @@
-//! The analyst's side of vfq: sessions, queries, saved answers, audits and monitoring.
+//! The analyst's side of vfq: sessions, queries, saved answers and fraud reports.
 //!
 //! This crate decides what to fetch, from where, and whether it is fresh. Every decision about
 //! what is true is made by `vfq-verify`. `docs/querying.md` describes the behavior.
 
 mod answer;
 mod answer_file;
-pub mod audit;
 mod blocking;
 mod checks;
 mod clock;
@@ -16,13 +15,13 @@ mod error;
 mod failover;
 mod proof_cache;
 mod query;
-pub mod report;
 mod rounds;
 mod row_proofs;
 mod session;
 mod session_file;
 mod settings;
 mod synchronizer;
+mod view_claims;
 
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{
@@ -34,7 +33,6 @@ pub use clock::{BootClock, Clock};
 pub use config::ClientConfig;
 pub use error::{ErrorKind, QueryError};
 pub use query::{DEFAULT_MAX_UNPROVED_SHARE, MAX_CHECKPOINT_AGE, Progress, QueryOptions};
-pub use report::Report;
 pub use rounds::AuditedRound;
 pub use session::{Session, SessionOptions};
 pub use session_file::FORK_EVIDENCE_FORMAT;

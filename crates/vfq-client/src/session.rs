@@ -153,6 +153,11 @@ impl Session {
         self.synchronizer().get_stats()
     }
 
+    /// Returns the latest state. Syncs first if that is old or lacks one of the session's writes.
+    pub async fn get_recent_state(&self) -> Result<VerifiedState, QueryError> {
+        Ok(self.get_recent_snapshot().await?.state)
+    }
+
     /// Returns a state that includes every write that was acknowledged to anyone before this call.
     pub async fn sync(&self) -> Result<VerifiedState, QueryError> {
         let state = self.synchronizer().sync().await?.state;

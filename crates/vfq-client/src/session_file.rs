@@ -146,8 +146,8 @@ impl SessionFile {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::testing::TestRegistry;
     use vfq_files::fixtures::get_fixture_path;
+    use vfq_replica::testing::TestRegistry;
     use vfq_verify::Trust;
 
     use super::*;

@@ -20,10 +20,10 @@ use tokio::runtime::Runtime;
 use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::Signed;
-use vfq_core::testing::derive_key;
 use vfq_net::assignment::select_coordinators;
 use vfq_net::proofs::{Outcome, ProveRequest};
 use vfq_net::{Link, LinkError, LinkOptions, LinkShape};
+use vfq_replica::testing::derive_key;
 
 use crate::fixture::{Host, LabelProver, Network, build_request, wait_until};
 

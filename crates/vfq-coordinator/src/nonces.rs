@@ -6,9 +6,10 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use vfq_core::sync::{Nonce, NonceBatch, NonceProof, SealedState};
+use vfq_core::sync::{Nonce, NonceBatch, NonceProof};
 use vfq_net::RegistryClient;
 use vfq_net::protocol::Request;
+use vfq_replica::SealedReplica;
 
 use crate::mirror::Mirror;
 
@@ -19,7 +20,7 @@ const MAX_BATCH_NONCES: usize = 4096;
 /// have failed, or the root's seal may not have become the end of a checkpoint.
 const RESUBMIT_DELAY: Duration = Duration::from_millis(500);
 
-type SealedNonce = (Arc<SealedState>, Option<NonceProof>);
+type SealedNonce = (Arc<SealedReplica>, Option<NonceProof>);
 type Waiter = (Nonce, oneshot::Sender<SealedNonce>);
 
 /// A handle to the task that forms batches.

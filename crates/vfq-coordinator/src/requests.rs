@@ -9,11 +9,12 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
-use vfq_core::sync::{NonceProof, PrefixProof, SealedState, StateUpdate, SyncScope};
+use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::proofs::ProofChunk;
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_net::rounds::RoundUpdate;
 use vfq_net::{RegistryClient, Responder};
+use vfq_replica::SealedReplica;
 
 use crate::admission::Peer;
 use crate::fan_out::{ChunkSink, FanOut};
@@ -235,7 +236,7 @@ impl RequestHandler {
 
     async fn build_update(
         &self,
-        sealed: &SealedState,
+        sealed: &SealedReplica,
         scope: SyncScope,
         known_size: u64,
         nonce_proof: Option<NonceProof>,

@@ -83,40 +83,17 @@ impl<'de> Visitor<'de> for KeySetVisitor {
 mod tests {
     use super::*;
     use crate::encoding::{decode, encode};
-    use crate::entry::Write;
-    use crate::keys::Signed;
-    use crate::testing::{TestRegistry, build_genesis, derive_key};
+    use crate::keys::PublicKey;
 
     #[test]
     fn each_epoch_has_one_encoding_and_the_first_has_the_released_one() {
-        let first = build_genesis(0).key_set.body;
+        let keys = vec![VerifierKey { name: "registry-0".into(), public_key: PublicKey([1; 32]) }];
+        let first = RegistryKeySet { sequence: 0, first_index: 0, keys, epoch: Epoch::default() };
         assert_eq!(encode(&first), encode(&(0u32, 0u64, &first.keys)));
         for (number, is_closed) in [(0, false), (0, true), (1, false)] {
             let key_set = RegistryKeySet { epoch: Epoch { number, is_closed }, ..first.clone() };
             assert_eq!(decode::<RegistryKeySet>(&encode(&key_set)).unwrap(), key_set);
         }
         assert!(decode::<RegistryKeySet>(&encode(&([0u8; 5], &first.keys))).is_err());
-    }
-
-    #[test]
-    fn only_a_recovery_skips_key_sets_and_no_key_set_lowers_the_epoch() {
-        let mut registry = TestRegistry::new(0);
-        for (sequence, number, is_closed, expected) in [
-            (2, 0, false, false),
-            (2, 0, true, true),
-            (1, 0, true, false),
-            (3, 0, false, false),
-            (4, 1, false, true),
-            (6, 1, false, false),
-            (5, 0, true, false),
-            (5, 1, false, true),
-        ] {
-            let (current, epoch) =
-                (registry.state().catalog().key_set(), Epoch { number, is_closed });
-            let next = RegistryKeySet { sequence, epoch, ..current.body.clone() };
-            let signed = Signed::sign(next, registry.state().network(), &derive_key("steward", 0));
-            let result = registry.apply_write(&Write::InstallKeySet(signed));
-            assert_eq!(result.is_ok(), expected, "key set {sequence} of {epoch:?}");
-        }
     }
 }

@@ -134,7 +134,7 @@ impl<'de, B: Deserialize<'de> + Extensible, E: Deserialize<'de>> Visitor<'de>
 }
 
 /// Reads the next element of `fields`, which must exist.
-pub(crate) fn read_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
+pub fn read_field<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(
     fields: &mut A,
 ) -> Result<T, A::Error> {
     fields.next_element()?.ok_or_else(|| A::Error::custom("a field is missing"))

@@ -1,14 +1,12 @@
-//! Schema, query model, log entries, registry state rules and encodings. No I/O and no clock.
+//! The formats and definitions that an analyst's verification needs: the schema, queries and plans,
+//! log entries, the registry state and the encodings of proofs. No I/O and no clock.
 
 pub mod aggregate;
 pub mod assignment;
 pub mod base_schema;
 pub mod batch_hash;
 pub mod bounds;
-pub mod cardinality;
 pub mod checkpoint;
-pub mod default_catalog;
-pub mod disclosure;
 pub mod encoding;
 pub mod entry;
 pub mod epoch;
@@ -26,15 +24,12 @@ pub mod query;
 pub mod root;
 pub mod round;
 pub mod row_scan;
-pub mod rows;
 pub mod scan;
 pub mod schema;
 pub mod spelling;
 pub mod state;
 pub mod sync;
 pub mod table;
-#[cfg(any(test, feature = "testing"))]
-pub mod testing;
 pub mod tree_format;
 pub mod value;
 pub mod value_set;

@@ -3,6 +3,8 @@
 //! They pass through untrusted coordinators, so each carries its own proofs. The `vfq-verify`
 //! crate checks them.
 
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::SignedCheckpoint;
@@ -95,14 +97,14 @@ pub struct NonceProof {
 
 /// A checkpoint and the state that it seals: what a server needs to build updates.
 #[derive(Debug, Clone)]
-pub struct SealedState {
+pub struct SealedState<State = RegistryState> {
     /// The checkpoint.
     pub checkpoint: SealedCheckpoint,
     /// The state after the checkpoint's last leaf.
-    pub state: RegistryState,
+    pub state: State,
 }
 
-impl SealedState {
+impl<State: Borrow<RegistryState>> SealedState<State> {
     /// Builds the update for a party that knows the prefix in `prefix_proof`, or nothing.
     ///
     /// Returns `None` if `scope` names an owner that is not enrolled.
@@ -114,8 +116,8 @@ impl SealedState {
     ) -> Option<StateUpdate> {
         let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
         let delta = match scope {
-            SyncScope::Full => self.state.delta_since(known_size),
-            SyncScope::Owner(owner) => self.state.owner_delta_since(owner, known_size)?,
+            SyncScope::Full => self.state.borrow().delta_since(known_size),
+            SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
         };
         Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })
     }

@@ -3,7 +3,8 @@
 use vfq_client::{ANSWER_FORMAT, Answer, AnswerStats, SavedAnswer, verify_answer_file};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::keys::Signed;
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
+use vfq_report::build_reports;
 use vfq_sql::{PlanOptions, parse_query, plan_query};
 use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
 
@@ -59,7 +60,7 @@ fn check_answer(input: &[u8]) -> Option<()> {
     let saved = decode::<SavedAnswer>(input).ok()?;
     let signed = Signed::sign(saved, FIXTURE.trust.network(), &derive_key("analyst", 0));
     let answer = verify_answer_file(ANSWER_FORMAT.encode(&signed).into(), &FIXTURE.trust).ok()?;
-    assert_eq!(answer.build_reports(None).len(), answer.tables().len());
+    assert_eq!(build_reports(&answer, None).len(), answer.tables().len());
     if answer.excluded().is_empty()
         && let Ok(Some(expected)) = run_query(&answer.summary().statements[0].statement.sql)
     {

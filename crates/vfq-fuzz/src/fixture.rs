@@ -4,10 +4,10 @@ use std::sync::LazyLock;
 
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::TestRegistry;
+use vfq_replica::testing::TestRegistry;
+use vfq_rows::RowBatch;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::{Trust, VerifiedState};

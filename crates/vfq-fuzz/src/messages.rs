@@ -5,7 +5,6 @@ use serde::de::DeserializeOwned;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::MemberId;
 use vfq_core::round::{Lane, LaneId, RoundId};
-use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, SealedState, SyncScope};
 use vfq_net::proofs::{
     MissingReason, Outcome, ProofChunk, ProofRequest, ProofTarget, ProveRequest, decode_items,
@@ -17,6 +16,7 @@ use vfq_net::protocol::{
 use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_registry::fuzzing::{check_peer_message, record_cluster};
+use vfq_replica::Rejection;
 
 use crate::Target;
 use crate::fixture::{FIXTURE, OWNER};

@@ -11,15 +11,14 @@ use vfq_core::predicate::Predicate;
 use vfq_core::schema::Attribute;
 use vfq_core::state::{OwnerState, RegistryState, StandingView};
 use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
-use vfq_core::testing::derive_key;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_replica::testing::derive_key;
+use vfq_replica::verify_evidence;
 use vfq_row_proof::{Layout, encode_transition};
 use vfq_tree::ViewBuilder;
-use vfq_verify::{
-    SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState, verify_evidence,
-};
+use vfq_verify::{SyncError, VerifiedCheckpoint, VerifiedOwnerState, VerifiedState};
 
 use crate::Target;
 use crate::fixture::{FIXTURE, Fixture, OWNER};

@@ -12,7 +12,7 @@ use vfq_core::round::{
     hash_encoded_scan,
 };
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::round::SavedResults;
 use vfq_verify::{Trust, VerifiedState};
 

@@ -45,7 +45,7 @@ fn build_seeds() -> Vec<Vec<u8>> {
 fn check_input(input: &[u8]) -> Option<()> {
     let (scan, bytes): (RowScan, Vec<u8>) = decode(input).ok()?;
     let (codec, mut expected) = (CellCodec::new(&scan, get_schema()).ok()?, Cells::new());
-    scan.add_rows(&FIXTURE.rows, &mut expected);
+    FIXTURE.rows.add_to_cells(&scan, &mut expected);
     assert_eq!(evaluate_scan(&scan), codec.encode_cells(&expected));
 
     let cells = codec.decode_cells(&bytes, INDEX.row_count());

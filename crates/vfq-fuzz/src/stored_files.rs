@@ -9,15 +9,15 @@ use std::path::Path;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Genesis;
 use vfq_core::hash::Hash;
-use vfq_core::rows::{RowBatch, RowSource};
-use vfq_core::state::RegistryState;
 use vfq_core::sync::PrefixProof;
-use vfq_core::testing::{build_genesis, derive_key};
 use vfq_files::FileFormat;
 use vfq_files::fixtures::get_fixture_path;
 use vfq_owner::fuzzing::{list_journaled_versions, read_payloads, write_payloads};
 use vfq_owner::{StoredRows, read_query_log};
 use vfq_registry::fuzzing::{check_wal, record_cluster};
+use vfq_replica::Replica;
+use vfq_replica::testing::{build_genesis, derive_key};
+use vfq_rows::{RowBatch, RowSource};
 use vfq_sql::describe_view;
 use vfq_verify::ForkEvidence;
 
@@ -134,8 +134,8 @@ fn check_query_log(directory: &Path) -> Option<()> {
 /// The state of an accepted genesis survives a snapshot.
 fn check_genesis(input: &[u8]) -> Option<()> {
     let genesis = decode::<Genesis>(input).ok()?.sign(&derive_key("steward", 0));
-    let state = RegistryState::from_genesis(&genesis).ok()?;
-    assert_eq!(decode::<RegistryState>(&encode(&state)).unwrap().root(), state.root());
+    let state = Replica::from_genesis(&genesis).ok()?;
+    assert_eq!(decode::<Replica>(&encode(&state)).unwrap().root(), state.root());
     Some(())
 }
 

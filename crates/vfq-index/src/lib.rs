@@ -12,8 +12,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use vfq_core::row_scan::{CellCodec, RowScan, RowScanError};
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
+use vfq_rows::RowBatch;
 
 pub use self::evaluation::Scratch;
 use self::segment::Segment;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use vfq_core::rows::{Column, NULL_INTEGER};
+use vfq_rows::{Column, NULL_INTEGER};
 
 use crate::date::find_time_of_day;
 use crate::error::{FieldError, Position, ValueError};

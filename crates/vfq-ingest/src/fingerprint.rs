@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::{SipHasher13, SipHasher24};
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
+use vfq_rows::RowBatch;
 
 use crate::error::Position;
 use crate::mapping::normalize_name;

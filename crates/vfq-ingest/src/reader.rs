@@ -6,8 +6,8 @@ use std::io::Read;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::{Attribute, ValueType};
+use vfq_rows::RowBatch;
 
 use crate::IngestOptions;
 use crate::column::ColumnReader;

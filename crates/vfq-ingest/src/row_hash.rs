@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 /// Stands for a missing date in [`list_dates`].
 pub const NULL_DATE: i32 = i32::MIN;

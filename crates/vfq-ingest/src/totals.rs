@@ -3,7 +3,7 @@
 //! A label can be in any column, mapped or not. Data has such words too ("Total knee replacement"),
 //! so only an unmistakable totals row is skipped, and every doubtful one is an error.
 
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use crate::error::{IngestError, Position};
 use crate::mapping::MappedColumn;

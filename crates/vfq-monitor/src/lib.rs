@@ -11,11 +11,12 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
-use vfq_core::state::{RegistryState, ReplayError};
 use vfq_core::sync::PrefixProof;
+use vfq_replica::{ReplayError, Replica};
 use vfq_verify::{CheckpointError, ForkEvidence, Trust, VerifiedCheckpoint};
 
 use crate::replay::Replay;
+
 pub use crate::source::{HttpSource, LogSource, SourceError, Tiles};
 
 /// Follows one history of the log.
@@ -87,7 +88,7 @@ impl Monitor {
     }
 
     /// Returns the state at that checkpoint.
-    pub fn state(&self) -> Option<&RegistryState> {
+    pub fn state(&self) -> Option<&Replica> {
         self.replay.state.as_ref()
     }
 

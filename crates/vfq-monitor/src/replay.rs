@@ -5,14 +5,14 @@ use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::{Entry, EntryDecoder};
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
-use vfq_core::state::{RegistryState, Rejection, ReplayError};
-use vfq_verify::{Trust, authenticate_write};
+use vfq_replica::{Rejection, ReplayError, Replica, authenticate_write};
+use vfq_verify::Trust;
 
 /// The result of replaying a prefix of the log. Its size does not grow with the log.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Replay {
     pub frontier: Frontier<LogHasher>,
-    pub state: Option<RegistryState>,
+    pub state: Option<Replica>,
     pub seal_count: u64,
     /// The tree size after the latest seal.
     pub sealed_size: u64,
@@ -52,7 +52,7 @@ impl Replay {
             (state @ None, Entry::Genesis(genesis))
                 if genesis.body.network() == trust.network() =>
             {
-                state.insert(RegistryState::from_genesis(genesis)?)
+                state.insert(Replica::from_genesis(genesis)?)
             }
             (None, _) => {
                 return Err(Rejection::Malformed(

@@ -4,8 +4,8 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, MerkleWindow, NodeReader, TreeHasher};
-use vfq_core::state::Rejection;
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::Rejection;
+use vfq_replica::testing::{TestRegistry, derive_key};
 
 use super::*;
 

@@ -9,6 +9,7 @@ pub mod frame;
 pub mod limits;
 mod link;
 mod listener;
+pub mod mac;
 pub mod proofs;
 pub mod protocol;
 mod registry_client;

@@ -15,8 +15,8 @@ use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{Frontier, LogHasher};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, LogProof, Round, RoundId, RoundRequest};
-use vfq_core::state::{RegistryState, Rejection};
 use vfq_core::sync::{Nonce, PrefixProof, Receipt, SealedCheckpoint, StateUpdate, SyncScope};
+use vfq_replica::{Rejection, Replica};
 
 use crate::proofs::{ProofChunk, ProveRequest};
 use crate::request_parts::RequestPart;
@@ -172,7 +172,7 @@ pub enum Response {
         /// The checkpoint.
         checkpoint: Box<SealedCheckpoint>,
         /// The state that it seals.
-        state: Box<RegistryState>,
+        state: Box<Replica>,
         /// The frontier of the log at that checkpoint.
         frontier: Frontier<LogHasher>,
     },

@@ -6,11 +6,12 @@ use smallvec::SmallVec;
 use vfq_core::encoding::serialize_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{MacTag, PublicKey, Signature};
+use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundProof};
 use vfq_core::sync::StateUpdate;
 
+use crate::mac::MacTag;
 use crate::proofs::ProofChunk;
 pub use crate::scan_compression::{compress_scan, expand_scan};
 

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio_util::sync::CancellationToken;
-use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
+use vfq_rows::RowBatch;
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::config::Interceptor;

@@ -14,10 +14,10 @@ use tokio_util::sync::CancellationToken;
 use vfq_core::hash::Hash;
 use vfq_core::ids::ViewId;
 use vfq_core::root::OwnerRoot;
-use vfq_core::rows::RowSource;
 use vfq_core::state::Catalog;
 use vfq_net::LinkOptions;
 use vfq_row_proof::{Layout, seal_segment};
+use vfq_rows::RowSource;
 
 use crate::aggregation::Aggregator;
 use crate::config::{Availability, OwnerConfig};

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::schema::Attribute;
 use vfq_core::view::View;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::{Endpoint, LinkShape, Prover};
+use vfq_rows::{RowBatch, RowSource};
 use vfq_tree::ViewMap;
 
 use crate::disclosure::DisclosurePolicy;

@@ -87,8 +87,8 @@ fn store_list(context: &Arc<Context>, path: &Path, endpoints: Vec<Endpoint>) {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::testing::derive_key;
     use vfq_files::fixtures::get_fixture_path;
+    use vfq_replica::testing::derive_key;
 
     use super::*;
 

@@ -14,12 +14,12 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_core::entry::Write;
-use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
 use vfq_net::assignment::select_coordinators;
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
+use vfq_replica::Rejection;
 use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 
 use crate::config::Availability;

@@ -1,7 +1,8 @@
 //! An owner's own limits on how finely answers describe its rows. They add to the network's limit.
 
 use serde::{Deserialize, Serialize};
-use vfq_core::disclosure::{DisclosureLimit, SINGLE_AGE, SINGLE_DAY, narrows_to, to_row_scan};
+use vfq_catalog::disclosure::{SINGLE_AGE, SINGLE_DAY, check_scan, narrows_to, to_row_scan};
+use vfq_core::entry::DisclosureLimit;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
 use vfq_core::view::ViewDefinition;
@@ -39,7 +40,7 @@ impl DisclosurePolicy {
             attributes.len()
         };
         let max_dimensions = self.max_dimensions.min(network_limit.max_dimensions);
-        DisclosureLimit { max_dimensions }.check_scan(scan, schema).is_ok()
+        check_scan(DisclosureLimit { max_dimensions }, scan, schema).is_ok()
             && self.max_attributes.is_none_or(|max_attributes| count_attributes() <= max_attributes)
             && (self.allow_single_day || !narrows_to(scan, schema, SINGLE_DAY))
             && (self.allow_single_age || !narrows_to(scan, schema, SINGLE_AGE))

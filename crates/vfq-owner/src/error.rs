@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::state::Rejection;
 use vfq_files::FileError;
+use vfq_replica::Rejection;
 
 /// The reason that an operation of an owner failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

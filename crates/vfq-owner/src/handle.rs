@@ -6,9 +6,9 @@ use tokio_util::sync::DropGuard;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::entry::Write;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::{Attribute, find_attribute};
-use vfq_core::state::Rejection;
+use vfq_replica::Rejection;
+use vfq_rows::RowBatch;
 use vfq_tree::ViewTree;
 use vfq_verify::VerifiedOwnerState;
 

@@ -9,9 +9,10 @@ use tokio::sync::OwnedMutexGuard;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
-use vfq_core::state::{Rejection, Suspension};
+use vfq_core::state::Suspension;
+use vfq_replica::Rejection;
+use vfq_rows::RowBatch;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::context::{Context, Progress};

@@ -148,7 +148,7 @@ mod tests {
     use vfq_core::ids::OwnerId;
     use vfq_core::keys::Signed;
     use vfq_core::root::OwnerRoot;
-    use vfq_core::testing::{TestRegistry, derive_key};
+    use vfq_replica::testing::{TestRegistry, derive_key};
     use vfq_tree::ViewMap;
 
     use super::*;

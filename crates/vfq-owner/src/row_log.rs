@@ -17,9 +17,9 @@ use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{self, Blake3Hasher, MerkleError, NodeReader, TreeHasher};
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::schema::{MAX_MAGNITUDE, MAX_ROW_COUNT};
-use vfq_core::state::MAX_ATTRIBUTES;
+use vfq_replica::MAX_ATTRIBUTES;
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 /// The number of rows that are encoded together, so that they stay in the first-level cache.
 const CHUNK_ROWS: usize = 128;

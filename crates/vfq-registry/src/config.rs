@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use vfq_core::entry::Genesis;
 use vfq_core::keys::Signed;
-use vfq_core::state::RegistryState;
 use vfq_files::{FileFormat, read_toml, resolve_path};
+use vfq_replica::Replica;
 
 use crate::RegistryError;
 
@@ -71,7 +71,7 @@ impl RegistryConfig {
 
 /// Validates `genesis` and writes the file that [`RegistryConfig::genesis_file`] names.
 pub fn write_genesis_file(path: &Path, genesis: &Signed<Genesis>) -> Result<(), RegistryError> {
-    RegistryState::from_genesis(genesis)
+    Replica::from_genesis(genesis)
         .map_err(|rejection| RegistryError::InvalidGenesis(Box::new(rejection)))?;
     Ok(GENESIS_FORMAT.write(path, genesis)?)
 }

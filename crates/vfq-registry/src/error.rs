@@ -4,8 +4,8 @@ use std::io;
 use std::path::PathBuf;
 
 use vfq_core::keys::PublicKey;
-use vfq_core::state::Rejection;
 use vfq_files::FileError;
+use vfq_replica::Rejection;
 
 use crate::{KeySetError, RecoveryRefusal};
 

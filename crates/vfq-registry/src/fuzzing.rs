@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use vfq_core::encoding::{decode, encode};
 use vfq_core::sync::Nonce;
-use vfq_core::testing::{build_genesis, derive_key};
 use vfq_files::record_log::scan_bytes;
+use vfq_replica::testing::{build_genesis, derive_key};
 
 use crate::archive::blocks::BlockStore;
 use crate::node::message::{PeerMessage, RaftMessage};

@@ -77,7 +77,7 @@ pub(crate) fn check_key_set(
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::testing::{build_genesis, derive_key};
+    use vfq_replica::testing::{build_genesis, derive_key};
 
     use super::*;
 

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use parking_lot::RwLock;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::keys::{MacKey, MacTag, PublicKey, SecretKey};
+use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::state::OwnerRecord;
+use vfq_net::mac::{MacKey, MacTag};
 
 /// Derives each key at its first use, and again when its owner has a new public key.
 pub(crate) struct MacKeys {
@@ -24,7 +25,7 @@ impl MacKeys {
         let public_key = owner.enrollment.body.public_key;
         let known = self.by_owner.read().get(&owner.id()).copied();
         let (_, key) = known.filter(|(other, _)| *other == public_key).unwrap_or_else(|| {
-            let entry = (public_key, self.own_key.derive_mac_key(&public_key));
+            let entry = (public_key, MacKey::derive(&self.own_key, &public_key));
             self.by_owner.write().insert(owner.id(), entry);
             entry
         });

@@ -7,6 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use vfq_catalog::disclosure::check_scan;
+use vfq_catalog::scan_cost::{ScanCost, estimate_scan_cost};
 use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
@@ -17,9 +19,10 @@ use vfq_core::round::{
     Lane, LaneId, LeafIndexes, LogOrder, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS, Manifest,
     ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, Round, RoundId, RoundRequest,
 };
-use vfq_core::row_scan::{RowScan, ScanCost};
-use vfq_core::state::{Principal, RegistryState, Rejection};
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::Principal;
 use vfq_net::rounds::SubmittedRoot;
+use vfq_replica::{Rejection, Replica, require_rounds};
 use vfq_verify::round::{KeyTable, SignatureCheck};
 
 use crate::mac_keys::MacKeys;
@@ -50,7 +53,7 @@ pub(crate) struct RecentRound {
     pub id: RoundId,
     pub content: Arc<Round>,
     manifest: Manifest,
-    state: RegistryState,
+    state: Replica,
     order: LogOrder,
     /// Shared by all rounds, so that each owner's key is decompressed once.
     shared_keys: Arc<Mutex<KeyTable>>,
@@ -83,7 +86,7 @@ pub(crate) struct AuthenticatedRoots {
 
 impl RecentRounds {
     /// Adds the round whose entry `state` has just admitted.
-    pub fn push_round(&mut self, content: Round, manifest: Manifest, state: &RegistryState) {
+    pub fn push_round(&mut self, content: Round, manifest: Manifest, state: &Replica) {
         self.order = self.order.update(state);
         Arc::make_mut(&mut self.rounds).push_back(Arc::new(RecentRound {
             id: RoundId(state.tree_size() - 1),
@@ -98,7 +101,7 @@ impl RecentRounds {
     }
 
     /// Removes the rounds that have expired in `state`.
-    pub fn expire_rounds(&mut self, state: &RegistryState) {
+    pub fn expire_rounds(&mut self, state: &Replica) {
         while self.rounds.front().is_some_and(|round| !state.is_round_open(round.id)) {
             Arc::make_mut(&mut self.rounds).pop_front();
         }
@@ -176,10 +179,10 @@ impl RecentRound {
 
 /// Checks `request` against `state`, and assigns each of its scans a lane and a cost.
 pub(crate) fn authenticate_request(
-    state: &RegistryState,
+    state: &Replica,
     request: Signed<RoundRequest>,
 ) -> Result<AuthenticatedRequest, Rejection> {
-    state.require_rounds()?;
+    require_rounds(state)?;
     let digest = request.body.compute_digest(state.network());
     let RoundRequest { analyst, issued_at_ms, scans, .. } = request.body;
     let member = state.get_member(analyst).ok_or(Rejection::InvalidSignature)?;
@@ -205,16 +208,16 @@ pub(crate) fn authenticate_request(
 }
 
 fn classify_scan(
-    state: &RegistryState,
+    state: &Replica,
     scan: Bytes,
     owners: OwnerSet,
 ) -> Result<ClassifiedScan, Rejection> {
     let schema = state.catalog().attributes();
     let decoded: RowScan = decode(&scan).map_err(reject_scan)?;
     decoded.validate(schema).map_err(reject_scan)?;
-    state.catalog().limits().disclosure.check_scan(&decoded, schema)?;
+    check_scan(state.catalog().limits().disclosure, &decoded, schema)?;
     let ScanCost { evaluation_us, result_bytes } =
-        decoded.estimate_cost(schema, state.compute_mean_row_count(&owners));
+        estimate_scan_cost(&decoded, schema, state.compute_mean_row_count(&owners));
     let is_fast = evaluation_us <= MAX_FAST_EVALUATION_US
         && result_bytes <= MAX_FAST_RESULT_BYTES
         && scan.len() <= MAX_FAST_SCAN_BYTES;

@@ -15,8 +15,8 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::round::{ResultRoots, Round};
-use vfq_core::state::{Applied, RegistryState, Rejection};
-use vfq_core::sync::{Nonce, SealedCheckpoint, SealedState};
+use vfq_core::sync::{Nonce, SealedCheckpoint};
+use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 
 use crate::archive::blocks::BlockStore;
 use crate::archive::{Archive, ArchiveHead};
@@ -79,7 +79,7 @@ pub(crate) struct AppliedBatch {
 
 /// The state and the log at one checkpoint.
 pub(crate) struct SealedLog {
-    pub sealed: SealedState,
+    pub sealed: SealedReplica,
     pub rounds: RecentRounds,
     pub archive: Archive,
 }
@@ -96,14 +96,14 @@ impl SealedLog {
 
 pub(crate) struct StateMachine {
     pub applied_id: LogId,
-    pub state: RegistryState,
+    pub state: Replica,
     rounds: RecentRounds,
     pub archive: Archive,
 }
 
 impl StateMachine {
     pub fn from_genesis(genesis: &Signed<Genesis>, store: Arc<BlockStore>) -> io::Result<Self> {
-        let state = RegistryState::from_genesis(genesis).map_err(io::Error::other)?;
+        let state = Replica::from_genesis(genesis).map_err(io::Error::other)?;
         let mut archive = Archive { store, head: ArchiveHead::default() };
         archive.append_entries(&genesis.to_leaves())?;
         Ok(Self { applied_id: LogId::default(), state, rounds: RecentRounds::default(), archive })
@@ -183,7 +183,7 @@ impl StateMachine {
             SignedCheckpoint { body, key_set: catalog.key_set().clone(), signatures: Vec::new() };
         let checkpoint = SealedCheckpoint { signed, seal, seal_proof };
         Ok(SealedLog {
-            sealed: SealedState { checkpoint, state: self.state.clone() },
+            sealed: SealedReplica { checkpoint, state: self.state.clone() },
             rounds: self.rounds.clone(),
             archive: self.archive.clone(),
         })

@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
-use vfq_core::default_catalog::CatalogSize;
+use vfq_catalog::default_views::CatalogSize;
 use vfq_core::ids::OwnerId;
-use vfq_core::rows::RowSource;
-use vfq_core::testing::TestRegistry;
+use vfq_replica::testing::TestRegistry;
+use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_tree::ViewMap;
 

@@ -6,14 +6,14 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vfq_core::default_catalog::CatalogSize;
+use vfq_catalog::default_views::CatalogSize;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::bind_plan;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{PlanOptions, parse_query, plan_query};

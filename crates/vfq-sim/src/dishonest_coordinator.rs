@@ -10,11 +10,12 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
 use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
-use vfq_core::state::{RecordsDelta, Rejection};
+use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::rounds::RoundUpdate;
+use vfq_replica::Rejection;
 
 /// One way in which a coordinator departs from the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::VariantArray)]

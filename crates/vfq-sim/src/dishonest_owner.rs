@@ -4,11 +4,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::decode;
 use vfq_core::ids::MemberId;
-use vfq_core::rows::RowBatch;
 use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_owner::Interceptor;
+use vfq_rows::RowBatch;
 use vfq_tree::ViewMap;
 use vfq_tree::forgery::Forgery;
 

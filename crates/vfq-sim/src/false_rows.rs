@@ -1,10 +1,10 @@
 //! The owner of `--false-rows`: its views and results misreport rows that it commits truthfully.
 
 use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
-use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::value::Value;
 use vfq_core::view::View;
 use vfq_owner::Interceptor;
+use vfq_rows::{Column, RowBatch, RowSource};
 
 /// The `diagnosis_code` that the owner reports for its false rows.
 pub const FALSE_CODE: &str = "A00.0";

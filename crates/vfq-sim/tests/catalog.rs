@@ -3,16 +3,16 @@
 //! With `--nocapture` the test prints its measurements, scaled to 4,000 owners.
 
 use rayon::prelude::*;
+use vfq_catalog::default_views::CatalogSize;
 use vfq_core::base_schema::build_base_schema;
-use vfq_core::default_catalog::CatalogSize;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::{BoundScan, Plan, bind_plan};
 use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
-use vfq_core::rows::RowSource;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::TestRegistry;
+use vfq_replica::testing::TestRegistry;
+use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
 use vfq_sql::{PlanOptions, Planned, parse_query, plan_query};

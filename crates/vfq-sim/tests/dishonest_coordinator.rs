@@ -10,6 +10,7 @@ use vfq_client::{QueryOptions, Session};
 use vfq_coordinator::CoordinatorOptions;
 use vfq_core::ids::OwnerId;
 use vfq_owner::Publication;
+use vfq_report::build_reports;
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::dishonest_coordinator::{CoordinatorBehavior, DishonestCoordinator};
 use vfq_sim::hooks::Hooks;
@@ -74,7 +75,7 @@ async fn check_query(
 
     let state = &answer.summary().state;
     let owners = state.owners().map(|record| cluster.directory.read_owner_rows(record));
-    let mut report = serde_json::to_value(&answer.build_reports(None)[0])?;
+    let mut report = serde_json::to_value(&build_reports(&answer, None)[0])?;
     let rows: Vec<_> = serde_json::from_value(report["rows"].take())?;
     check_answer(sql, state.catalog().attributes(), &owners.collect::<Result<Vec<_>, _>>()?, &rows)
 }

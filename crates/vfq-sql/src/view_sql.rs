@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use vfq_core::disclosure::to_row_scan;
+use vfq_catalog::disclosure::to_row_scan;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;

@@ -7,7 +7,7 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
-use vfq_core::default_catalog::SHARED_SLOT;
+use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_core::tree_format::{KeyBox, KeySpace, MAX_LEAF_CELLS, NULL_KEY, Split, count_bits};
 
 use crate::cells::{Cells, find_partition_point};

@@ -18,12 +18,14 @@ mod node_builder;
 mod node_writer;
 mod packing;
 mod page;
+mod prefix;
 mod prover;
 mod snapshot;
 mod view_map;
 mod view_tree;
 
 pub use builder::{BuildError, BuildPass, BuildTask, ViewBuilder};
+pub use prefix::PrefixFinder;
 pub use prover::ProveError;
 pub use snapshot::SnapshotError;
 pub use view_map::ViewMap;

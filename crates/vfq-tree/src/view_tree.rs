@@ -4,9 +4,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use vfq_core::hash::Hash;
-use vfq_core::rows::RowBatch;
 use vfq_core::tree_format::{BitWriter, HashInput, KeySpace, Leaf, MapRecord, NodeKind, Totals};
 use vfq_core::view::View;
+use vfq_rows::RowBatch;
 
 use crate::builder::ViewBuilder;
 use crate::cells::Cells;

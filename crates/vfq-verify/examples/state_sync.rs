@@ -12,7 +12,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::sync::{StateUpdate, SyncScope};
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::{Trust, VerifiedOwnerState, VerifiedState};
 
 const OWNER_COUNT: u32 = 4_000;

@@ -25,34 +25,29 @@
 //! | Module | Establishes | Relies on |
 //! | --- | --- | --- |
 //! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
-//! | `state`, `records` | The last leaf seals this catalog and these signed owner roots | `state` without its `*_rules` files, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
-//! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format` without `prefix`, `batch_hash`, `interner` |
+//! | `state`, `records` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
+//! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format`, `batch_hash`, `interner` |
 //! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
 //! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
-//! | [`fraud`], `admission` | An owner has contradicted or proved its claim; a write is authentic | No others |
-//!
-//! No verified result depends on the remaining modules: `cardinality`, `default_catalog`,
-//! `disclosure`, `rows` and `testing`.
+//! | [`fraud`] | An owner has contradicted or proved its claim | No others |
 #![forbid(unsafe_code)]
 
-mod admission;
 pub mod answer;
 mod checkpoint;
 mod fork;
 pub mod fraud;
 pub mod proof;
 mod records;
+mod root_context;
 pub mod round;
 pub mod row_proof;
 mod state;
 mod trust;
 
-pub use admission::{
-    authenticate_write, build_root_context, verify_detached_evidence, verify_evidence,
-};
 pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };
 pub use fork::{ForkError, ForkEvidence};
+pub use root_context::build_root_context;
 pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
 pub use trust::Trust;

@@ -3,6 +3,7 @@
 //! The registry quorum is trusted for one history and for which records are current. The records
 //! themselves are checked by [`RecordVerifier`].
 
+use std::borrow::Borrow;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -216,10 +217,11 @@ pub(crate) fn verify_sealed_checkpoint(
 /// state's records are not checked.
 pub fn verify_sealed_state(
     trust: &Trust,
-    sealed: &SealedState,
+    sealed: &SealedState<impl Borrow<RegistryState>>,
 ) -> Result<VerifiedCheckpoint, SyncError> {
     let checkpoint = verify_sealed_checkpoint(trust, &sealed.checkpoint)?;
-    check_sealed_state(trust, &sealed.checkpoint, sealed.state.root(), sealed.state.catalog())?;
+    let state = sealed.state.borrow();
+    check_sealed_state(trust, &sealed.checkpoint, state.root(), state.catalog())?;
     Ok(checkpoint)
 }
 

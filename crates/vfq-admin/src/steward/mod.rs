@@ -11,9 +11,9 @@ use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::{SecretKey, Signed};
-use vfq_core::state::RegistryState;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_registry::sign_next_key_set;
+use vfq_replica::Replica;
 
 use crate::configuration::update_config_file;
 use crate::registry_session::RegistrySession;
@@ -28,7 +28,7 @@ pub struct Steward {
     /// What the network file holds.
     stored_network: Network,
     /// The connection and the state from [`Self::connect`].
-    registry: Option<(RegistrySession, RegistryState)>,
+    registry: Option<(RegistrySession, Replica)>,
     _lock: File,
 }
 

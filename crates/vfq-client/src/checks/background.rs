@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
-use vfq_core::state::CHALLENGES_PER_MINUTE;
+use vfq_replica::CHALLENGES_PER_MINUTE;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::{AcceptedStatement, CommittedAnswer, MissingProofs};

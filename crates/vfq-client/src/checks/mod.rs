@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
 use vfq_core::row_scan::RowScan;
-use vfq_core::state::Rejection;
 use vfq_net::row_proofs::Priority;
+use vfq_replica::Rejection;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof};
@@ -83,7 +83,7 @@ impl Session {
     }
 
     /// Asks for a row proof of `claims`, which one owner has made at its root in `state`.
-    pub(crate) async fn check_claims(
+    pub async fn check_claims(
         &self,
         state: &VerifiedState,
         claims: &[Claim],
@@ -107,7 +107,8 @@ impl Session {
         Finding::Withheld(self.challenge_claim(claim.clone()).await)
     }
 
-    pub(crate) async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {
+    /// Reports `proof`, which is valid in `state`, and returns it as a finding.
+    pub async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {
         let report = self.report_fraud(&proof).await;
         Finding::Fraud { proof: Box::new(proof), state: state.clone(), report }
     }

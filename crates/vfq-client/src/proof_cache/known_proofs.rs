@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vfq_core::ids::OwnerId;
-use vfq_core::tree_format::PrefixFinder;
+use vfq_tree::PrefixFinder;
 use vfq_verify::answer::{AnswerVerifier, ScanProofs};
 use vfq_verify::proof::ViewCommitment;
 

@@ -1,6 +1,7 @@
 //! What an answer asks of a round.
 
 use bytes::Bytes;
+use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::encode;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::plan::BoundRowScan;
@@ -33,7 +34,8 @@ pub(super) fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedS
     let row_count = state.compute_mean_row_count(&OwnerSet::all());
     let sizes = verifier.round_scans().iter().map(|results| {
         let BoundRowScan { scan, targets, .. } = results.bound();
-        let cell_bytes = scan.estimate_cost(state.catalog().attributes(), row_count).result_bytes;
+        let cell_bytes =
+            estimate_scan_cost(scan, state.catalog().attributes(), row_count).result_bytes;
         targets.len() as u64 * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
     });
     sizes.sum()

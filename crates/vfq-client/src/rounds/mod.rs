@@ -16,14 +16,16 @@ use vfq_core::sync::Nonce;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::rounds::RoundUpdate;
 use vfq_net::{Link, LinkError};
+use vfq_replica::require_rounds;
 use vfq_verify::VerifiedState;
 use vfq_verify::round::VerifiedRound;
 
-pub use self::sampling::AuditedRound;
-pub(crate) use self::window::ResultWindow;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};
+
+pub use self::sampling::AuditedRound;
+pub(crate) use self::window::ResultWindow;
 
 /// The time without a round after which a second coordinator gets the same request.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -47,7 +49,7 @@ impl Session {
         scans: Vec<(Bytes, OwnerSet)>,
     ) -> Result<JoinedRound, QueryError> {
         let (synchronizer, known) = (self.synchronizer(), self.state());
-        known.require_rounds().map_err(QueryError::Rejected)?;
+        require_rounds(&known).map_err(QueryError::Rejected)?;
         let Some(Principal::Analyst(analyst)) = known.find_principal(&self.key().public_key())
         else {
             return Err(QueryError::Denied("the key belongs to no analyst".into()));

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use vfq_core::encoding::decode;
+use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
@@ -34,6 +34,21 @@ pub struct AuditedRound {
 }
 
 impl Session {
+    /// Returns a new round in which `owners` evaluate `scans`.
+    pub async fn start_round(
+        &self,
+        scans: &[RowScan],
+        owners: &[OwnerId],
+    ) -> Result<VerifiedRound, QueryError> {
+        let scans =
+            scans.iter().map(|scan| (encode(scan).into(), owners.iter().copied().collect()));
+        let scans = scans.collect();
+        self.get_recent_snapshot().await?;
+        let joined = self.join_round(scans).await?;
+        self.synchronizer().adopt_snapshot(&joined.snapshot, Some(&joined.known)).await?;
+        Ok(joined.round)
+    }
+
     /// Returns the first open round from `first` on, or with `None` the first that the session's
     /// state does not pass. Fails with [`QueryError::Unavailable`] if there is none for some seconds.
     ///

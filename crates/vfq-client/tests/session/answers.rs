@@ -4,7 +4,7 @@ use vfq_client::{CoverageScope, ErrorKind, QueryError, QueryOptions};
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 
 use crate::network::*;
 

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
-use vfq_core::testing::{ORIGIN, derive_key};
 use vfq_files::write_toml;
+use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::{ForkEvidence, Trust};
 
 use crate::network::*;

@@ -23,19 +23,19 @@ use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
 use vfq_core::root::RowCommitment;
 use vfq_core::row_scan::{CellCodec, RowScan};
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::Scan;
 use vfq_core::sync::PrefixProof;
-use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_net::row_proofs::{ProvedCells, RowProofOutcome, RowProofRequest};
 use vfq_net::{Endpoint, Listener, Responder, Service, serve_connection};
+use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{
     BlindingKey, CommittedRows, Layout, RootContext, SealedSegment, prove_scans, seal_segment,
 };
+use vfq_rows::{Column, RowBatch};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::{Trust, build_root_context};
 

@@ -3,7 +3,7 @@
 use vfq_client::{Answer, Session};
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 
 use crate::network::*;
 

@@ -11,10 +11,11 @@ use vfq_client::{
 use vfq_core::base_schema::{DAYS_SUPPLY, DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
-use vfq_core::rows::{Column, RowBatch};
-use vfq_core::testing::derive_key;
 use vfq_core::value::Value;
+use vfq_replica::testing::derive_key;
+use vfq_report::build_reports;
 use vfq_row_proof::{CommittedRows, Layout, prove_scans};
+use vfq_rows::{Column, RowBatch};
 use vfq_verify::row_proof::RowProof;
 
 use crate::network::*;
@@ -155,7 +156,7 @@ async fn saved_answer_shows_the_claims_of_the_owners_that_it_excludes() {
     for answer in [verify_answer_file(live.encode_file(), session.trust()).unwrap(), live] {
         assert_eq!(get_counts(&answer), [1_800]);
         assert_eq!(list_exclusions(&answer), ["3 no_row_proof", "7 cross_check_failed"]);
-        let report = answer.build_reports(None).remove(0);
+        let report = build_reports(&answer, None).remove(0);
         let claims = report.excluded.iter().map(|owner| owner.claimed_count.unwrap());
         assert_eq!((report.assurance, Vec::from_iter(claims)), (Assurance::Proved, vec![100, 101]));
     }

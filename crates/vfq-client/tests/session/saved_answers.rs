@@ -9,8 +9,8 @@ use vfq_client::{
 };
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{SecretKey, Signed};
-use vfq_core::testing::derive_key;
 use vfq_files::fixtures::get_fixture_path;
+use vfq_replica::testing::derive_key;
 use vfq_verify::Trust;
 use vfq_verify::answer::ReportedReason;
 use vfq_verify::answer::version1::SavedStatement;

@@ -17,10 +17,10 @@ use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
 use vfq_core::round::{Manifest, Round, RoundId};
-use vfq_core::state::{RegistryState, ReplayError};
-use vfq_core::sync::{SealedCheckpoint, SealedState};
+use vfq_core::sync::SealedCheckpoint;
 use vfq_net::protocol::{Request, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
+use vfq_replica::{ReplayError, Replica, SealedReplica};
 use vfq_verify::{
     ForkError, ForkEvidence, SyncError, Trust, VerifiedCheckpoint, verify_sealed_state,
 };
@@ -119,7 +119,7 @@ async fn follow_node(
     trust: &Trust,
     may_resume: bool,
 ) -> Result<Infallible, FollowError> {
-    let start_replica = |state, frontier: &_| Replica {
+    let start_replica = |state, frontier: &_| Replay {
         mirror,
         trust,
         state,
@@ -127,25 +127,25 @@ async fn follow_node(
         rounds: BTreeMap::new(),
     };
     let position = mirror.get_position().filter(|_| may_resume);
-    let mut replica = position.map(|(state, frontier)| start_replica(state, &frontier));
-    let known_size = replica.as_ref().map(|replica| replica.log.size());
+    let mut replay = position.map(|(state, frontier)| start_replica(state, &frontier));
+    let known_size = replay.as_ref().map(|replay| replay.log.size());
     let mut responses = link.send_request(known_size.map_or(Request::Follow, Request::FollowFrom));
     loop {
-        match (responses.receive_response().await?, &mut replica) {
-            (Response::Snapshot { checkpoint, state, frontier }, replica) => {
+        match (responses.receive_response().await?, &mut replay) {
+            (Response::Snapshot { checkpoint, state, frontier }, replay) => {
                 check_history(mirror, link, trust, &checkpoint.signed).await?;
-                let replica = replica.insert(start_replica(*state, &frontier));
-                replica.publish_checkpoint(*checkpoint, &frontier, &[], Vec::new())?;
+                let replay = replay.insert(start_replica(*state, &frontier));
+                replay.publish_checkpoint(*checkpoint, &frontier, &[], Vec::new())?;
             }
-            (Response::RoundContent(content), Some(replica)) => {
+            (Response::RoundContent(content), Some(replay)) => {
                 let manifest = content.to_manifest();
-                replica.rounds.insert(manifest.compute_digest(), (content, manifest));
+                replay.rounds.insert(manifest.compute_digest(), (content, manifest));
             }
             (Response::Entries { leaves, checkpoint }, _) if leaves.is_empty() => {
                 check_history(mirror, link, trust, &checkpoint).await?;
             }
-            (Response::Entries { leaves, checkpoint }, Some(replica)) => {
-                if !replica.apply_leaves(&leaves, *checkpoint)? {
+            (Response::Entries { leaves, checkpoint }, Some(replay)) => {
+                if !replay.apply_leaves(&leaves, *checkpoint)? {
                     return Err(FollowError::Superseded);
                 }
             }
@@ -185,16 +185,16 @@ async fn check_history(
 }
 
 /// The state and the end of the log according to one node.
-struct Replica<'a> {
+struct Replay<'a> {
     mirror: &'a Mirror,
     trust: &'a Trust,
-    state: RegistryState,
+    state: Replica,
     log: MerkleWindow<LogHasher>,
     /// The rounds of the next leaves, by the digest that their entries must hold.
     rounds: BTreeMap<Hash, (Arc<Round>, Manifest)>,
 }
 
-impl Replica<'_> {
+impl Replay<'_> {
     /// Replays `leaves`, and returns whether `checkpoint` advanced the mirror.
     fn apply_leaves(
         &mut self,
@@ -234,12 +234,12 @@ impl Replica<'_> {
         leaf_hashes: &[Hash],
         round_entries: Vec<RoundEntry>,
     ) -> Result<bool, FollowError> {
-        let sealed = SealedState { checkpoint, state: self.state.clone() };
+        let sealed = SealedReplica { checkpoint, state: self.state.clone() };
         let verified = verify_sealed_state(self.trust, &sealed)?;
         if (verified.size(), verified.root()) != (self.log.size(), self.log.root()) {
             return Err(FollowError::LogMismatch(verified.size()));
         }
-        let get_sequence = |sealed: &SealedState| sealed.checkpoint.signed.key_set.body.sequence;
+        let get_sequence = |sealed: &SealedReplica| sealed.checkpoint.signed.key_set.body.sequence;
         let sequence = get_sequence(&sealed);
         if let Some(latest) = self.mirror.get_latest()
             && verified.size() > latest.checkpoint.size()

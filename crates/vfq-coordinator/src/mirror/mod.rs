@@ -5,25 +5,26 @@ mod follower;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-pub use follower::{follow_key_set, follow_registry};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, broadcast, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
 use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
-use vfq_core::state::RegistryState;
-use vfq_core::sync::{PrefixProof, SealedState};
+use vfq_core::sync::PrefixProof;
+use vfq_replica::{Replica, SealedReplica};
 
 use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES};
+
+pub use follower::{follow_key_set, follow_registry};
 
 /// The number of checkpoints by which a subscriber may fall behind without missing one.
 const SUBSCRIPTION_CAPACITY: usize = 16;
 
 /// Holds only verified checkpoints, and never moves to an earlier one.
 pub struct Mirror {
-    latest: watch::Sender<Option<Arc<SealedState>>>,
-    checkpoints: broadcast::Sender<Arc<SealedState>>,
+    latest: watch::Sender<Option<Arc<SealedReplica>>>,
+    checkpoints: broadcast::Sender<Arc<SealedReplica>>,
     first_update_time: OnceLock<Instant>,
     updated_at: Mutex<Instant>,
     log: RwLock<MerkleWindow<LogHasher>>,
@@ -35,7 +36,7 @@ pub struct Mirror {
 
 /// A new checkpoint, with the entries about rounds since the previous one.
 pub struct RoundEvents {
-    pub sealed: Arc<SealedState>,
+    pub sealed: Arc<SealedReplica>,
     pub entries: Vec<RoundEntry>,
 }
 
@@ -45,7 +46,7 @@ pub enum RoundEntry {
         id: RoundId,
         content: Arc<Round>,
         manifest: Manifest,
-        state: Box<RegistryState>,
+        state: Box<Replica>,
     },
     ResultRoots {
         index: u64,
@@ -70,7 +71,7 @@ impl Mirror {
         (Arc::new(mirror), receiver)
     }
 
-    pub fn get_latest(&self) -> Option<Arc<SealedState>> {
+    pub fn get_latest(&self) -> Option<Arc<SealedReplica>> {
         self.latest.borrow().clone()
     }
 
@@ -85,7 +86,7 @@ impl Mirror {
     }
 
     /// Returns the latest checkpoint once it has at least `size` leaves. Cancel safe.
-    pub async fn wait_for_size(&self, size: u64) -> Arc<SealedState> {
+    pub async fn wait_for_size(&self, size: u64) -> Arc<SealedReplica> {
         let mut latest = self.latest.subscribe();
         loop {
             if let Some(sealed) = &*latest.borrow_and_update()
@@ -99,7 +100,7 @@ impl Mirror {
 
     /// [`Self::wait_for_size`] for a size that a client has seen. After the first epoch that size may
     /// belong to an abandoned history, so the result can be smaller.
-    pub async fn wait_for_client_size(&self, size: u64) -> Arc<SealedState> {
+    pub async fn wait_for_client_size(&self, size: u64) -> Arc<SealedReplica> {
         if self.wait_for_size(0).await.checkpoint.signed.epoch_number() == 0 {
             return self.wait_for_size(size).await;
         }
@@ -108,7 +109,7 @@ impl Mirror {
     }
 
     /// Returns a receiver of every later checkpoint.
-    pub fn subscribe(&self) -> broadcast::Receiver<Arc<SealedState>> {
+    pub fn subscribe(&self) -> broadcast::Receiver<Arc<SealedReplica>> {
         self.checkpoints.subscribe()
     }
 
@@ -125,7 +126,7 @@ impl Mirror {
     /// Proves the `entry` at `index` against `sealed`, if the mirror holds the log since its round.
     pub fn prove_entry(
         &self,
-        sealed: &SealedState,
+        sealed: &SealedReplica,
         index: u64,
         entry: ResultRoots,
     ) -> Option<EntryProof> {
@@ -138,7 +139,7 @@ impl Mirror {
     }
 
     /// Returns the latest state and its log's frontier. Only the publishing task may call this.
-    fn get_position(&self) -> Option<(RegistryState, Frontier<LogHasher>)> {
+    fn get_position(&self) -> Option<(Replica, Frontier<LogHasher>)> {
         Some((self.get_latest()?.state.clone(), self.log.read().frontier()))
     }
 
@@ -146,7 +147,7 @@ impl Mirror {
     /// not later than the current checkpoint.
     fn publish_checkpoint(
         &self,
-        sealed: SealedState,
+        sealed: SealedReplica,
         frontier: &Frontier<LogHasher>,
         leaf_hashes: &[Hash],
         mut entries: Vec<RoundEntry>,

@@ -25,20 +25,20 @@ use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::round::{
     EntryProof, Lane, LaneId, LeafIndexes, LogOrder, Manifest, Round, RoundId, RoundRequest,
 };
-use vfq_core::state::RegistryState;
-use vfq_core::sync::SealedState;
 use vfq_net::Responder;
 use vfq_net::protocol::{Request, RequestError};
 use vfq_net::rounds::ResultsRequest;
+use vfq_replica::{Replica, SealedReplica};
 
 use self::delivery::Delivery;
 use self::lane_run::LaneRun;
-pub use self::plan::LaneJob;
 use self::plan::LanePlan;
 use crate::admission::Account;
 use crate::limits::{MAX_REQUESTS_PER_SECOND, MAX_RESULT_MEMORY_BYTES};
 use crate::mirror::{RoundEntry, RoundEvents};
 use crate::requests::Backend;
+
+pub use self::plan::LaneJob;
 
 /// The time without effect after which a submission is repeated, since the leader may have failed.
 const RESUBMIT_DELAY: Duration = Duration::from_millis(250);
@@ -67,8 +67,8 @@ pub struct OpenRound {
     pub content: Arc<Round>,
     pub manifest: Manifest,
     /// `None` if the mirror has received no checkpoint that ends with the round's seal.
-    pub sealed: Option<Arc<SealedState>>,
-    state: RegistryState,
+    pub sealed: Option<Arc<SealedReplica>>,
+    state: Replica,
     order: LogOrder,
     lanes: [OpenLane; Lane::ALL.len()],
 }

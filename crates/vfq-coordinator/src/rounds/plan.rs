@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
+use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
@@ -59,7 +60,7 @@ impl LanePlan {
         let row_count = state.owners().map(|record| record.row_count()).max().unwrap_or(0);
         let scans = self.get_scans().iter().filter_map(|other| decode::<RowScan>(&other.scan).ok());
         let times_us = scans.filter(|scan| scan.validate(schema).is_ok()).map(|scan| {
-            let cost = scan.estimate_cost(schema, row_count);
+            let cost = estimate_scan_cost(&scan, schema, row_count);
             let result_bytes = cost.result_bytes.min(MAX_PROOF_BYTES as u64);
             cost.evaluation_us + result_bytes * 1_000 / ASSUMED_UPLINK_BYTES_PER_MS
         });

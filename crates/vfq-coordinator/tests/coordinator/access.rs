@@ -7,11 +7,11 @@ use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, LaneId, RoundId};
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::derive_key;
 use vfq_net::limits::MAX_SCAN_BYTES;
 use vfq_net::protocol::{Request, RequestError, SyncRequest};
 use vfq_net::rounds::ResultsRequest;
 use vfq_net::{LinkError, LinkStatus, Refusal};
+use vfq_replica::testing::derive_key;
 
 use crate::fixture::{build_request, collect_outcomes, start_network, wait_until};
 

@@ -8,7 +8,6 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use vfq_coordinator::limits::{MAX_BACKLOG, MAX_CONNECTIONS_PER_OWNER, MIN_BACKLOG_REQUESTS};
-use vfq_core::testing::derive_key;
 use vfq_net::frame::{FrameReader, FrameWriter};
 use vfq_net::limits::{MAX_CLIENT_FRAME_BYTES, MAX_PROOF_BYTES, MAX_SERVER_FRAME_BYTES};
 use vfq_net::proofs::MissingReason::{self, DataLost, Offline, Stalled, TooLarge};
@@ -17,6 +16,7 @@ use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
 use vfq_net::{LinkError, Prover, connect};
+use vfq_replica::testing::derive_key;
 
 use crate::fixture::{
     Host, LabelProver, Outcomes, build_request, collect_outcomes, run_with_timeout, start_network,

@@ -16,12 +16,12 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::sync::PrefixProof;
-use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{
     Endpoint, Link, LinkError, LinkOptions, Listener, Prover, Responder, serve_requests,
 };
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::Trust;
 
 pub const REGISTRY_SIZE: usize = 3;

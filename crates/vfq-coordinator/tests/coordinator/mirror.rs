@@ -5,11 +5,11 @@ use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
-use vfq_core::state::Rejection;
 use vfq_core::sync::{Nonce, SyncScope};
-use vfq_core::testing::{ORIGIN, derive_key};
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Link, LinkError, Refusal};
+use vfq_replica::Rejection;
+use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::{Trust, VerifiedState, verify_receipt};
 
 use crate::fixture::{

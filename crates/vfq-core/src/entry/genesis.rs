@@ -5,8 +5,6 @@ use serde::{Deserialize, Serialize};
 use super::{Entry, MemberEnrollment, OwnerEnrollment};
 use crate::base_schema::build_base_schema;
 use crate::checkpoint::{RegistryKeySet, VerifierKey, compute_network_id};
-use crate::default_catalog::{CatalogSize, build_default_views};
-use crate::disclosure::DisclosureLimit;
 use crate::format_version::{FormatVersion, Versioned};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signed};
@@ -75,8 +73,22 @@ impl Default for Limits {
     }
 }
 
+/// Which views may be built, and which row scans evaluated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DisclosureLimit {
+    /// The most dimensions of a view.
+    pub max_dimensions: usize,
+}
+
+impl Default for DisclosureLimit {
+    fn default() -> Self {
+        Self { max_dimensions: 5 }
+    }
+}
+
 impl Genesis {
-    /// Creates a genesis with the base schema, the default catalog and limits, and no members.
+    /// Creates a genesis with the base schema, the default limits, and no views or members.
     pub fn new(origin: &str, steward_key: &SecretKey, registry_keys: Vec<VerifierKey>) -> Self {
         let network = compute_network_id(origin, &steward_key.public_key());
         let key_set = RegistryKeySet {
@@ -92,7 +104,7 @@ impl Genesis {
             key_set: Signed::sign(key_set, network, steward_key),
             limits: Limits::default(),
             attributes: build_base_schema(),
-            views: build_default_views(CatalogSize::default()),
+            views: Vec::new(),
             members: Vec::new(),
             owners: Vec::new(),
         }

@@ -16,7 +16,7 @@ use crate::keys::Signed;
 use crate::round::ResultRoots;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use evidence::{ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject};
-pub use genesis::{Genesis, Limits};
+pub use genesis::{DisclosureLimit, Genesis, Limits};
 pub use write::{Action, Announcement, Request, RootUpdate, RowTransition, Write};
 
 /// The version of the leaf format. The network's format version selects the admission rules.

@@ -82,10 +82,8 @@ pub struct Announcement {
     pub attribute: Attribute,
 }
 
-/// An action with its author. It expires after [`REQUEST_LIFETIME_MS`], which bounds the time
+/// An action with its author. It expires after `REQUEST_LIFETIME_MS`, which bounds the time
 /// for which the registry must remember it to detect a replay.
-///
-/// [`REQUEST_LIFETIME_MS`]: crate::state::REQUEST_LIFETIME_MS
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// The key of an analyst or of the steward.

@@ -20,7 +20,7 @@ impl PublicKey {
         Some([&ephemeral_key[..], &masked].concat())
     }
 
-    pub(super) fn to_montgomery(self) -> Option<MontgomeryPoint> {
+    fn to_montgomery(self) -> Option<MontgomeryPoint> {
         Some(CompressedEdwardsY(self.0).decompress()?.to_montgomery())
     }
 }
@@ -34,8 +34,14 @@ impl SecretKey {
         (self.public_key().encrypt_bytes(&plaintext)? == ciphertext).then_some(plaintext)
     }
 
+    /// Returns the X25519 secret shared with `peer`, or `None` if `peer` is no point or has small
+    /// order.
+    pub fn derive_shared_secret(&self, peer: &PublicKey) -> Option<[u8; 32]> {
+        Some(self.multiply_point(peer.to_montgomery()?).0).filter(|secret| *secret != [0; 32])
+    }
+
     /// Multiplies `point` by the secret scalar.
-    pub(super) fn multiply_point(&self, point: MontgomeryPoint) -> MontgomeryPoint {
+    fn multiply_point(&self, point: MontgomeryPoint) -> MontgomeryPoint {
         let hash = Sha512::digest(self.to_seed());
         point.mul_clamped(*hash.first_chunk().expect("a scalar is shorter than the hash"))
     }

@@ -6,7 +6,6 @@
 
 mod batch;
 mod encryption;
-mod mac;
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,7 +15,6 @@ use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use serde::{Deserialize, Serialize};
 
 pub use self::batch::{DecompressedKey, SignatureBatch};
-pub use self::mac::{MacKey, MacTag};
 use crate::encoding::hex_or_raw;
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;

@@ -8,6 +8,8 @@ mod multiproof;
 mod proof;
 #[cfg(test)]
 mod tests;
+#[cfg(any(test, feature = "testing"))]
+mod uniform;
 mod window;
 
 use sha2::{Digest, Sha256};
@@ -19,6 +21,8 @@ pub use proof::{
     NodeReader, compute_root, compute_root_from_inclusion, prove_consistency, prove_inclusion,
     verify_consistency, verify_inclusion,
 };
+#[cfg(any(test, feature = "testing"))]
+pub use uniform::UniformTree;
 pub use window::MerkleWindow;
 
 /// The hash function of a tree. Leaves and inner nodes must have separate domains.

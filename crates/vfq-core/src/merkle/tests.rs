@@ -1,5 +1,4 @@
 use super::*;
-use crate::testing::UniformTree;
 
 const MAX_SIZE: u64 = 70;
 

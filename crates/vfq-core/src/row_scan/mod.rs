@@ -1,12 +1,11 @@
 //! Row scans: a filter, a grouping and sums on one owner's rows, independent of any view.
 //!
 //! An on-demand result states the cells of a row scan, and a row proof shows that they are true.
-//! [`RowScan::add_rows`] defines those cells.
+//! `vfq_rows::RowBatch::add_to_cells` defines those cells.
 
 mod accumulator;
 mod bits;
 mod cells;
-mod cost;
 mod keys;
 mod partition;
 #[cfg(test)]
@@ -18,14 +17,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::accumulator::{CellAccumulator, GroupSummary, MeasureMagnitude};
 pub use self::cells::{CellCodec, CellError};
-pub use self::cost::{MAX_DENSE_KEYS, MAX_SPLIT_CONDITIONS, ScanCost};
 pub use self::keys::KeyLayout;
 pub use self::partition::{Classes, Partition};
 use crate::aggregate::Aggregate;
 use crate::hash::{Hash, hash_value};
 use crate::ids::AttributeId;
 use crate::predicate::{MAX_PREDICATE_DEPTH, Predicate};
-use crate::rows::RowBatch;
 use crate::schema::Attribute;
 use crate::value::Value;
 use crate::view::{MAX_DIMENSIONS, MAX_MEASURES};
@@ -115,26 +112,6 @@ impl RowScan {
         match groups.iter().find(|group| !group.partition.is_valid_for(get_type(group.attribute))) {
             Some(group) => Err(RowScanError::InvalidPartition(group.attribute)),
             None => Ok(()),
-        }
-    }
-
-    /// Adds the matching rows of `batch` to `cells`, one row at a time. The scan must be valid.
-    pub fn add_rows(&self, batch: &RowBatch, cells: &mut Cells) {
-        for row_index in 0..batch.row_count {
-            let get_value = |attribute| batch.get_value(attribute, row_index);
-            if !self.filter.evaluate(&|attribute, set| set.contains(&get_value(attribute))) {
-                continue;
-            }
-            let key = self.groups.iter().map(|key| key.partition.apply(&get_value(key.attribute)));
-            let cell =
-                cells.entry(key.collect()).or_insert_with(|| Aggregate::zero(self.measures.len()));
-            cell.count += 1;
-            for (total, &measure) in cell.measures.iter_mut().zip(&self.measures) {
-                if let Value::Integer(value) = get_value(measure) {
-                    total.non_null_count += 1;
-                    total.sum += i128::from(value);
-                }
-            }
         }
     }
 }

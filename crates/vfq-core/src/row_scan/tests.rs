@@ -8,7 +8,6 @@ use crate::base_schema::*;
 use crate::level::Level;
 use crate::scan::GroupKey;
 use crate::schema::{MAX_MAGNITUDE, MAX_ROW_COUNT, ValueType};
-use crate::value_set::ValueSet;
 
 const WIDE_INTEGER: AttributeId = AttributeId(9);
 const EXACT: Partition = Partition::Level(Level::Exact);
@@ -176,20 +175,4 @@ fn summarize_cells(cells: &[Aggregate]) -> GroupSummary {
         max_count: cells.iter().map(|cell| cell.count).max().unwrap(),
         magnitudes: magnitudes.collect(),
     }
-}
-
-#[test]
-fn estimates_a_full_scan_for_filters_that_no_order_serves() {
-    let estimate_us = |filter| {
-        let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new() };
-        scan.estimate_cost(&build_base_schema(), 3_000_000).evaluation_us
-    };
-    let equals = |attribute, value: Value| Predicate::In(attribute, ValueSet::single(value));
-    let [diagnosis, drug] = [DIAGNOSIS_CODE, DRUG_CODE].map(|id| equals(id, "A10".into()));
-    let women_of_age =
-        |age: i64| Predicate::and([equals(AGE, age.into()), equals(SEX, "F".into())]);
-    assert!(estimate_us(women_of_age(18)) < 30);
-    assert!(estimate_us(Predicate::or([diagnosis.clone(), drug])) < 30);
-    assert!(estimate_us(Predicate::or([diagnosis, women_of_age(18)])) > 1_000);
-    assert!(estimate_us(Predicate::or((0..3).map(women_of_age))) > 1_000);
 }

@@ -112,23 +112,34 @@ pub struct CatalogDelta {
     pub coordinators: Vec<Row<Signed<MemberEnrollment>>>,
 }
 
+/// The scalar fields of a [`Catalog`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "EncodedCounters", from = "EncodedCounters")]
-pub(super) struct Counters {
+pub struct Counters {
+    /// The version of the rules.
     pub format_version: FormatVersion,
+    /// The number of log leaves applied.
     pub tree_size: u64,
+    /// The registry clock.
     pub clock_ms: u64,
+    /// The timestamp of the latest seal.
     pub timestamp_ms: u64,
+    /// The number of views ever declared.
     pub view_count: u32,
 }
 
 type EncodedCounters = (Versioned<u64>, u64, u64, u32);
 
+/// The identity, keys and limits of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Settings {
+pub struct Settings {
+    /// The name of the log.
     pub origin: String,
+    /// The steward's key.
     pub steward_key: PublicKey,
+    /// The keys that sign checkpoints.
     pub key_set: Signed<RegistryKeySet>,
+    /// The quotas and timeouts.
     pub limits: Limits,
 }
 
@@ -192,7 +203,7 @@ impl Catalog {
     }
 
     /// Returns the log index of the entry that defined or retired the attribute `id`.
-    pub(super) fn get_definition_index(&self, id: AttributeId) -> Option<u64> {
+    pub fn get_definition_index(&self, id: AttributeId) -> Option<u64> {
         self.attribute_table.get_row(id.0).map(|row| row.changed_at)
     }
 
@@ -232,7 +243,8 @@ impl Catalog {
 
 /// Hashing and synchronization.
 impl Catalog {
-    pub(super) fn new(format_version: FormatVersion, settings: Settings) -> Self {
+    /// Returns a catalog with `settings` and nothing else.
+    pub fn new(format_version: FormatVersion, settings: Settings) -> Self {
         let mut catalog = Self {
             counters: Counters {
                 format_version,
@@ -364,7 +376,13 @@ impl Catalog {
         self.settings.changed_at()
     }
 
-    pub(super) fn set_key_set(&mut self, key_set: Signed<RegistryKeySet>) {
+    /// Returns the counters for a change.
+    pub fn counters_mut(&mut self) -> &mut Counters {
+        &mut self.counters
+    }
+
+    /// Replaces the key set.
+    pub fn set_key_set(&mut self, key_set: Signed<RegistryKeySet>) {
         let settings = Settings { key_set, ..self.settings().clone() };
         self.settings.set(0, self.counters.tree_size, settings);
     }
@@ -376,21 +394,23 @@ impl Catalog {
         table.set(index as u32, self.counters.tree_size, enrollment);
     }
 
-    pub(super) fn push_attribute(&mut self, attribute: Attribute) -> AttributeId {
+    /// Adds `attribute`, and returns its identifier.
+    pub fn push_attribute(&mut self, attribute: Attribute) -> AttributeId {
         let index = self.attribute_table.len();
         self.attribute_table.set(index, self.counters.tree_size, attribute.clone());
         Arc::make_mut(&mut self.attributes).push(attribute);
         AttributeId(index)
     }
 
-    pub(super) fn retire_attribute(&mut self, id: AttributeId) {
+    /// Marks the attribute `id` as retired.
+    pub fn retire_attribute(&mut self, id: AttributeId) {
         let attribute = &mut Arc::make_mut(&mut self.attributes)[id.index()];
         *attribute = attribute.to_retired();
         self.attribute_table.set(id.0, self.counters.tree_size, attribute.clone());
     }
 
     /// Adds `view`, or replaces the record with its identifier.
-    pub(super) fn set_view(&mut self, view: Arc<View>, kind: ViewKind, estimated_cell_count: u64) {
+    pub fn set_view(&mut self, view: Arc<View>, kind: ViewKind, estimated_cell_count: u64) {
         let id = view.id;
         self.remove_view(id);
         let stored = StoredView {
@@ -409,19 +429,22 @@ impl Catalog {
         self.renew_view(id);
     }
 
-    pub(super) fn renew_view(&mut self, id: ViewId) {
+    /// Sets the renewal time of the view `id` to the registry clock.
+    pub fn renew_view(&mut self, id: ViewId) {
         let clock_ms = self.clock_ms();
         self.update_renewal_row(id, |record| record.renewed_at_ms = clock_ms);
     }
 
-    pub(super) fn record_cross_check(&mut self, id: ViewId, has_passed: bool) {
+    /// Records a reported cross-check of the view `id`.
+    pub fn record_cross_check(&mut self, id: ViewId, has_passed: bool) {
         let status = if has_passed { CrossCheckStatus::Passed } else { CrossCheckStatus::Failed };
         self.update_renewal_row(id, |record| {
             record.cross_check_status = record.cross_check_status.max(status);
         });
     }
 
-    pub(super) fn remove_view(&mut self, id: ViewId) {
+    /// Removes the view `id`, if it exists.
+    pub fn remove_view(&mut self, id: ViewId) {
         let Ok(index) = self.search_view(id) else { return };
         let record = Arc::make_mut(&mut self.views).remove(index);
         self.view_table.set(record.row_index, self.counters.tree_size, None);

@@ -3,19 +3,17 @@
 //! Applying a delta checks only its structure. The receiver must compare the resulting root with
 //! the one in a verified seal.
 
-use std::fmt;
-
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::owner_entry::{OwnerEntry, RecordDigests};
 use super::{
-    Catalog, CatalogDelta, DeltaError, KeyHolder, MemberRecord, OwnerRecord, RegistryState,
-    RootPatch, Row, RowProof, hash_state,
+    Catalog, CatalogDelta, KeyHolder, MemberRecord, OwnerRecord, RegistryState, RootPatch, Row,
+    RowProof, hash_state,
 };
-use crate::format_version::read_field;
 use crate::hash::Hash;
-use crate::ids::{MemberId, NetworkId, OwnerId};
+use crate::ids::{MemberId, NetworkId, OwnerId, ViewId};
+use crate::schema::AttributeError;
+use crate::view::ViewError;
 
 /// The changes to the state since some tree size.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +54,30 @@ pub struct OwnerState {
     record: OwnerRecord,
     owner_count: u32,
     root: Hash,
+}
+
+/// A delta does not describe a valid state.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants and their fields")]
+pub enum DeltaError {
+    #[error("row index {index} is outside {min_index}..={max_index}")]
+    RowIndex { index: u32, min_index: u32, max_index: u32 },
+    #[error("the path of row {index} is malformed")]
+    MalformedPath { index: u32 },
+    #[error("row {index} holds the enrollment or root of another identifier")]
+    WrongIdentifier { index: u32 },
+    #[error("the root patch of owner {index} is malformed, or there is no root to patch")]
+    InvalidPatch { index: u32 },
+    #[error("view {0} occurs twice")]
+    DuplicateView(ViewId),
+    #[error("the delta lacks the network settings")]
+    MissingSettings,
+    #[error("the delta has another scope than the one requested")]
+    WrongScope,
+    #[error(transparent)]
+    InvalidAttribute(#[from] AttributeError),
+    #[error(transparent)]
+    InvalidView(#[from] ViewError),
 }
 
 impl RegistryState {
@@ -200,44 +222,6 @@ impl OwnerState {
     /// Returns the root of the whole state.
     pub fn root(&self) -> Hash {
         self.root
-    }
-}
-
-/// A snapshot for a registry node: the whole state, with the recent requests and, from format
-/// version 2 on, the open rounds.
-impl Serialize for RegistryState {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let common = (self.delta_since(0), &self.recent_requests);
-        match self.require_rounds() {
-            Ok(()) => (common, &self.open_rounds).serialize(serializer),
-            Err(_) => (common,).serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for RegistryState {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(2, SnapshotVisitor)
-    }
-}
-
-struct SnapshotVisitor;
-
-impl<'de> Visitor<'de> for SnapshotVisitor {
-    type Value = RegistryState;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a snapshot of the registry state")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<RegistryState, A::Error> {
-        let (delta, recent_requests) = read_field(&mut fields)?;
-        let mut state = RegistryState::apply_delta(None, &delta).map_err(A::Error::custom)?;
-        state.recent_requests = recent_requests;
-        if state.require_rounds().is_ok() {
-            state.open_rounds = read_field(&mut fields)?;
-        }
-        Ok(state)
     }
 }
 

@@ -146,7 +146,8 @@ impl NextRoot {
 }
 
 impl OwnerRecord {
-    pub(super) fn new(enrollment: Signed<OwnerEnrollment>, enrollment_index: u64) -> Self {
+    /// Returns the record of an owner that has only been enrolled.
+    pub fn new(enrollment: Signed<OwnerEnrollment>, enrollment_index: u64) -> Self {
         Self {
             enrollment,
             enrollment_index,
@@ -247,7 +248,7 @@ impl OwnerRecord {
     }
 
     /// Like [`Self::get_next_root`], for a caller that has the digest of `root`.
-    pub(super) fn build_next_root(&self, root_digest: Option<Hash>) -> NextRoot {
+    pub fn build_next_root(&self, root_digest: Option<Hash>) -> NextRoot {
         NextRoot {
             version: self.root.as_ref().map_or(1, |root| root.body.version.saturating_add(1)),
             previous_root: root_digest.unwrap_or(Hash::ZERO),

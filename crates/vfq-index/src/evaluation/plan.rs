@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use smallvec::SmallVec;
+use vfq_catalog::scan_cost::MAX_DENSE_KEYS;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{CellCodec, MAX_DENSE_KEYS, RowScan};
+use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::view::MAX_MEASURES;
 
 use super::axis::{Axis, Piece};

@@ -11,10 +11,10 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{
     CellAccumulator, CellCodec, Cells, Partition, RowGrouping, RowScan, RowScanError,
 };
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::value::{MAX_DATE, MIN_DATE, Value};
 use vfq_core::value_set::ValueSet;
 use vfq_index::{EvaluationError, MAX_RESULT_CELLS, RowIndex, Scratch, Simd};
+use vfq_rows::{Column, RowBatch};
 
 use self::generator::Generator;
 
@@ -51,7 +51,7 @@ impl Fixture {
     /// Checks the result of `scan` and the refusal of smaller limits. Returns the number of cells.
     fn check_scan(&mut self, scan: &RowScan) -> usize {
         let (schema, mut cells) = (&self.generator.schema, Cells::new());
-        self.batches.iter().for_each(|batch| scan.add_rows(batch, &mut cells));
+        self.batches.iter().for_each(|batch| batch.add_to_cells(scan, &mut cells));
         let codec = CellCodec::new(scan, schema).unwrap();
         let expected = codec.encode_cells(&cells);
         assert!(codec.decode_cells(&expected, self.index.row_count()).as_ref() == Ok(&cells));

@@ -7,8 +7,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
+use vfq_rows::RowBatch;
 
 use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens};
 use super::profile::{Layout, StoredHash};

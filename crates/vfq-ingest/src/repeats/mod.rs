@@ -21,8 +21,8 @@ use std::path::Path;
 
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::Attribute;
+use vfq_rows::{Column, RowBatch};
 
 use self::decision::{Selection, select_rows};
 use self::index::HistoryIndex;

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::Attribute;
 use vfq_core::spelling::normalize_text;
 use vfq_core::value::Value;
 use vfq_files::FileFormat;
+use vfq_rows::{Column, RowBatch};
 
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::{FileColumns, SourceBatch};

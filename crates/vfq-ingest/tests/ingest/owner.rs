@@ -8,13 +8,13 @@ use std::path::Path;
 use futures::executor::block_on;
 use tempfile::TempDir;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 use vfq_ingest::repeats::{
     Declarations, EarlierLoad, FileLoad, FileProfile, History, LoadError, append_new_rows,
 };
 use vfq_ingest::{FileColumns, FingerprintKey, IngestError, IngestOptions, RowReader, SourceBatch};
 use vfq_owner::{ContentHasher, LoadId};
+use vfq_rows::RowBatch;
 
 use crate::support::{list_attributes, parse_options};
 

@@ -14,9 +14,9 @@ use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 use vfq_files::FileError;
+use vfq_rows::RowBatch;
 
 use super::server::serve_client;
 use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath, frame_stream};

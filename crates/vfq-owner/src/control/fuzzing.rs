@@ -6,8 +6,8 @@ use std::time::Duration;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
-use vfq_core::testing::{build_genesis, derive_key};
+use vfq_replica::testing::{build_genesis, derive_key};
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use super::server::decode_request;
 use super::{PROTOCOL_VERSION, Request};

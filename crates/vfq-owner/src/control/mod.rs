@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
+use vfq_rows::RowBatch;
 
 pub use self::client::ControlClient;
 pub use self::server::ControlListener;

@@ -5,14 +5,16 @@ mod results;
 
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
-use vfq_core::keys::{MacTag, PublicKey, Signable};
+use vfq_core::keys::{PublicKey, Signable};
 use vfq_core::round::{Opening, Refusal, ResultLeaf};
+use vfq_net::mac::{MacKey, MacTag};
 use vfq_net::proofs::{MissingReason, append_item};
 use vfq_net::rounds::{LaneRequest, LaneTask, MAX_LANE_SCANS};
 
-pub(crate) use self::recent_lanes::RecentLanes;
 use self::results::{Evaluator, list_attributes};
 use crate::link_prover::LinkProver;
+
+pub(crate) use self::recent_lanes::RecentLanes;
 
 /// The size of a leaf without its cells, at most.
 const LEAF_OVERHEAD_BYTES: usize = 34;
@@ -89,7 +91,7 @@ pub(crate) fn answer_lane(
 fn compute_tag(prover: &LinkProver, leader_key: PublicKey, digest: &Hash) -> MacTag {
     let mut keys = prover.leader_keys.lock();
     if keys.is_none_or(|(known, _)| known != leader_key) {
-        *keys = prover.identity.key.derive_mac_key(&leader_key).map(|key| (leader_key, key));
+        *keys = MacKey::derive(&prover.identity.key, &leader_key).map(|key| (leader_key, key));
     }
     keys.map(|(_, key)| key.compute_tag(digest)).unwrap_or_default()
 }

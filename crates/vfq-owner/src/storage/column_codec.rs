@@ -4,8 +4,8 @@
 use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
-use vfq_core::rows::{Column, NULL_INTEGER};
 use vfq_core::value::Value;
+use vfq_rows::{Column, NULL_INTEGER};
 
 use super::bit_packing::PackedIntegers;
 

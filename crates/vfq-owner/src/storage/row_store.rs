@@ -11,10 +11,10 @@ use std::sync::Arc;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_files::FileError;
 use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordReader, RecordWriter};
+use vfq_rows::{RowBatch, RowSource};
 
 use super::column_codec::encode_column;
 use super::stored_rows::{Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows};

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use vfq_core::encoding::decode;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_files::FileError;
 use vfq_files::record_log::{Extent, RecordReader, scan_records};
+use vfq_rows::{RowBatch, RowSource};
 
 use super::column_codec::decode_column;
 use super::row_store::MAX_BLOCK_ROWS;

@@ -8,13 +8,13 @@ use vfq_core::entry::Action;
 use vfq_core::entry::Write;
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::derive_key;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{Availability, Interceptor, OwnerHandle, OwnerOptions, WorkerPool};
+use vfq_replica::testing::derive_key;
+use vfq_rows::{Column, RowBatch};
 
 use crate::harness::*;
 

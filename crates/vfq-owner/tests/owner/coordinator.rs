@@ -10,8 +10,6 @@ use tokio::task::JoinSet;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::Write;
 use vfq_core::ids::MemberId;
-use vfq_core::state::Rejection;
-use vfq_core::testing::TestRegistry;
 use vfq_net::frame::FrameError;
 use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofRequest, decode_items};
@@ -20,7 +18,9 @@ use vfq_net::protocol::{
 };
 use vfq_net::row_proofs::{ProvedCells, RowProofTask, TaskCommand, TaskId, TaskReport};
 use vfq_net::{Connection, Listener};
-use vfq_verify::authenticate_write;
+use vfq_replica::Rejection;
+use vfq_replica::authenticate_write;
+use vfq_replica::testing::TestRegistry;
 
 pub const ANALYST: MemberId = MemberId(1);
 

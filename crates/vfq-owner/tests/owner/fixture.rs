@@ -7,10 +7,10 @@ use std::path::Path;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_core::rows::RowBatch;
 use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
 use vfq_owner::{LoadId, audit_owner};
-use vfq_verify::authenticate_write;
+use vfq_replica::authenticate_write;
+use vfq_rows::RowBatch;
 
 use crate::harness::*;
 use crate::oversight::list_queries;

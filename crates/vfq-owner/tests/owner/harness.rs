@@ -21,10 +21,8 @@ use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::state::{Catalog, OwnerRecord, StandingView};
-use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
 use vfq_core::view::{Dimension, View, ViewDefinition};
 pub use vfq_files::fixtures::copy_directory;
@@ -35,6 +33,8 @@ use vfq_owner::{
     ContentHasher, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, Publication, WorkerPool,
     start_owner,
 };
+use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_rows::{Column, RowBatch};
 use vfq_verify::Trust;
 use vfq_verify::proof::{ProofInput, ScanVerifier};
 

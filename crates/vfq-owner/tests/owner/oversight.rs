@@ -9,13 +9,13 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{View, ViewDefinition};
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{Finding, Interceptor, LoggedQuery, OwnerOptions, audit_owner, read_query_log};
+use vfq_rows::{Column, RowBatch};
 
 use crate::coordinator::ANALYST;
 use crate::harness::*;

@@ -7,12 +7,12 @@ use futures::StreamExt;
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
 use vfq_core::entry::{Action, Write};
 use vfq_core::keys::Signed;
-use vfq_core::testing::derive_key;
 use vfq_files::write_secret_key;
 use vfq_net::proofs::MissingReason;
 use vfq_owner::{
     Availability, OwnerConfig, OwnerError, OwnerHandle, OwnerOptions, RowLoss, start_owner,
 };
+use vfq_replica::testing::derive_key;
 
 use crate::harness::*;
 
@@ -29,10 +29,7 @@ async fn assert_missing_rows(network: &Network, owner: &OwnerHandle, missing_row
 }
 
 /// Loads `batches`, and returns the offset in the `rows` file of the second one.
-async fn load_with_offset(
-    network: &Network,
-    batches: &[vfq_core::rows::RowBatch],
-) -> (OwnerHandle, u64) {
+async fn load_with_offset(network: &Network, batches: &[vfq_rows::RowBatch]) -> (OwnerHandle, u64) {
     let owner = network.start_loaded_owner(&batches[..1]).await;
     let offset = read_file_length(&network.get_path("rows"));
     for batch in batches {

@@ -12,7 +12,6 @@ use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Cells, Partition, RowGrouping, RowScan};
-use vfq_core::rows::RowBatch;
 use vfq_core::state::OwnerStatus;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
@@ -20,6 +19,7 @@ use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport};
 use vfq_owner::{OwnerHandle, audit_owner};
 use vfq_row_proof::{ScanClaim, verify_scans};
+use vfq_rows::RowBatch;
 use vfq_verify::build_root_context;
 
 use crate::coordinator::ANALYST;
@@ -54,7 +54,7 @@ impl Network {
     /// Asserts that the owner proves `scan` at `root` to have the cells of `batches`.
     async fn assert_proved_scan(&self, root: &OwnerRoot, scan: RowScan, batches: &[RowBatch]) {
         let (catalog, mut expected) = (self.get_catalog(), Cells::new());
-        batches.iter().for_each(|batch| scan.add_rows(batch, &mut expected));
+        batches.iter().for_each(|batch| batch.add_to_cells(&scan, &mut expected));
         let codec = CellCodec::new(&scan, catalog.attributes()).unwrap();
         let scans = &[scan];
         let reply = self.request_row_proof(ANALYST, root.version, scans).await.unwrap();

@@ -5,8 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use vfq_client::report::DiscreditedOwner;
-use vfq_client::{Answer, Report};
+use vfq_client::Answer;
+use vfq_report::DiscreditedOwner;
+use vfq_report::Report;
+use vfq_report::build_reports;
 
 use super::event::{Outcome, StatementView};
 use super::failure::ErrorView;
@@ -85,7 +87,7 @@ impl RetainedAnswer {
     }
 
     fn build_reports(&self, min_cell_count: Option<u64>) -> Vec<Report> {
-        let mut reports = self.saved.get().unwrap_or(&self.answer).build_reports(min_cell_count);
+        let mut reports = build_reports(self.saved.get().unwrap_or(&self.answer), min_cell_count);
         reports.iter_mut().for_each(|report| report.discredited.clone_from(&self.discredited));
         reports
     }

@@ -14,9 +14,9 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use vfq_client::report::{escape_for_terminal, list_attributes};
 use vfq_client::{ErrorKind, QueryError, QueryOptions, QuerySettings, verify_answer_file};
 use vfq_core::table::Cell;
+use vfq_report::{escape_for_terminal, list_attributes, report_discredited_owners};
 use vfq_sql::{MAX_ANSWER_BYTES, MAX_SQL_BYTES, split_statements};
 
 use super::Console;
@@ -119,7 +119,8 @@ impl Console {
         retained: &RetainedAnswer,
         options: &QueryOptions,
     ) -> Result<Outcome, QueryError> {
-        let discredited = retained.answer.report_discredited_owners(&self.backend.session.state());
+        let discredited =
+            report_discredited_owners(&retained.answer, &self.backend.session.state());
         if let Some(error) = ErrorView::from_discredited(&discredited) {
             return Ok(error.into());
         }
@@ -138,7 +139,7 @@ impl Console {
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error),
             _ => retained.note = Some(OFFLINE_NOTE.to_owned()),
         }
-        retained.discredited = Some(retained.answer.report_discredited_owners(&session.state()));
+        retained.discredited = Some(report_discredited_owners(&retained.answer, &session.state()));
         Ok(retained)
     }
 }

@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use serde::Serialize;
-use vfq_client::report::{CheckpointReport, ExcludedOwner, ReportTable, escape_for_terminal};
-use vfq_client::{Assurance, Coverage, Progress, QueryError, Report};
+use vfq_client::{Assurance, Coverage, Progress, QueryError};
 use vfq_core::query::Term;
 use vfq_core::table::Cell;
+use vfq_report::{
+    CheckpointReport, ExcludedOwner, Report, ReportTable, build_refusal_reports,
+    escape_for_terminal,
+};
 
 use super::failure::ErrorView;
 
@@ -99,7 +102,7 @@ impl From<ErrorView> for Outcome {
 
 impl From<&QueryError> for Outcome {
     fn from(error: &QueryError) -> Self {
-        let reports = error.build_refusal_reports().unwrap_or_default();
+        let reports = build_refusal_reports(error).unwrap_or_default();
         Self {
             statements: reports.iter().map(Into::into).collect(),
             ..ErrorView::from(error).into()

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
-use vfq_client::report::{DiscreditedOwner, escape_for_terminal};
-use vfq_client::{ErrorKind, QueryError, Report};
+use vfq_client::{ErrorKind, QueryError};
+use vfq_report::{DiscreditedOwner, Report, build_refusal_reports, escape_for_terminal};
 use vfq_sql::SqlError;
 
 #[derive(Serialize)]
@@ -70,7 +70,7 @@ impl ErrorView {
 
 impl From<&QueryError> for ErrorView {
     fn from(error: &QueryError) -> Self {
-        if let Some(reports) = error.build_refusal_reports() {
+        if let Some(reports) = build_refusal_reports(error) {
             return explain_refusal(&reports);
         }
         let build_view = |title| Self::new(error.kind(), title, error);

@@ -2,9 +2,9 @@
 //!
 //! A query is recognized by its whole text, so no other condition is ever ignored.
 
-use vfq_client::report::Listing;
 use vfq_core::table::Cell;
 use vfq_core::table::CellType::{Integer, Text};
+use vfq_report::Listing;
 
 use super::types::{ScalarType, WireType};
 

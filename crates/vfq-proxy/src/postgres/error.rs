@@ -5,8 +5,8 @@ use std::io;
 
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::PgWireBackendMessage;
-use vfq_client::report::escape_for_terminal;
-use vfq_client::{ErrorKind, QueryError, Report, SettingError};
+use vfq_client::{ErrorKind, QueryError, SettingError};
+use vfq_report::{Report, build_refusal_reports, escape_for_terminal};
 use vfq_sql::{PlanningError, SqlError};
 
 /// The kind of an error. The codes of class `VF` end in the exit code of `vfq query`.
@@ -103,7 +103,7 @@ impl From<QueryError> for PostgresError {
             (_, ErrorKind::Unavailable) => SqlState::Unavailable,
             (_, ErrorKind::Other) => SqlState::Other,
         };
-        let detail = error.build_refusal_reports().map(|reports| {
+        let detail = build_refusal_reports(&error).map(|reports| {
             let summaries: String = reports.iter().map(Report::format_summary).collect();
             format!("\n{}", summaries.trim_end())
         });

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use vfq_client::{Answer, Assurance, QueryError, Report};
+use vfq_client::{Answer, Assurance, QueryError};
+use vfq_report::{Report, build_refusal_reports, build_reports};
 use vfq_sql::SqlError;
 
 use super::connection::Connection;
@@ -29,12 +30,12 @@ impl Connection<'_> {
                 return Err(locate_error(index, error));
             }
             Err(error) => {
-                self.last_reports = error.build_refusal_reports().unwrap_or_default();
+                self.last_reports = build_refusal_reports(&error).unwrap_or_default();
                 return Err(error.into());
             }
         };
         let schema = answer.summary().state.catalog().attributes();
-        let mut reports = answer.build_reports(self.settings.query.min_cell_count);
+        let mut reports = build_reports(&answer, self.settings.query.min_cell_count);
         if self.settings.sends_notices() {
             for report in &reports {
                 self.transport.queue_message(build_notice(describe_answer(report)));

@@ -1,9 +1,9 @@
 //! The results that the proxy gives without asking owners: settings, listings and the last answer.
 
-use vfq_client::Report;
-use vfq_client::report::{IncludedOwners, Listing, list_attributes, list_owners};
 use vfq_core::table::CellType::{Boolean, Float, Integer, Text};
 use vfq_core::table::{Cell, CellType};
+use vfq_report::Report;
+use vfq_report::{IncludedOwners, Listing, list_attributes, list_owners};
 
 use super::command::ShowTarget;
 use super::connection::Connection;

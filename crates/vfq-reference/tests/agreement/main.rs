@@ -10,8 +10,8 @@ use vfq_client::{ANSWER_FORMAT, SavedAnswer, verify_answer_file};
 use vfq_core::encoding::encode;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{SecretKey, Signable};
-use vfq_core::testing::{ORIGIN, derive_key};
 use vfq_reference::{Answer, StatementResult, verify_answer};
+use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::Trust;
 
 /// The error of the fast verifier and that of the reference verifier.

@@ -9,7 +9,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{NonceProof, PrefixProof, SealedCheckpoint};
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 use vfq_verify::Trust;
 use vfq_verify::answer::ReportedReason;
 

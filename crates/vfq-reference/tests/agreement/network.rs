@@ -20,13 +20,13 @@ use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
 };
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, ValueType};
 use vfq_core::state::StandingView;
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_core::value::Value;
+use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_row_proof::{BlindingKey, CommittedRows, Layout, SealedSegment, prove_scans, seal_segment};
+use vfq_rows::{Column, RowBatch};
 use vfq_sql::{PlanOptions, parse_query, parse_view, plan_query};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::answer::{
@@ -231,7 +231,7 @@ impl Network {
 
     pub fn encode_cells(&self, owner: OwnerId, scan: &RowScan) -> Vec<u8> {
         let mut cells = Cells::new();
-        scan.add_rows(&self.owners[&owner].claimed_rows, &mut cells);
+        self.owners[&owner].claimed_rows.add_to_cells(scan, &mut cells);
         CellCodec::new(scan, self.schema()).unwrap().encode_cells(&cells)
     }
 

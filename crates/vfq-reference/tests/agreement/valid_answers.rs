@@ -10,9 +10,9 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::plan::Plan;
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_core::value::Value;
 use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::answer::{CoverageScope, ReportedReason, Statement};
 
 use crate::network::{DISHONEST_OWNER, LARGE_OWNER, NETWORK, Network};

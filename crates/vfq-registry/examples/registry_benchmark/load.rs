@@ -11,12 +11,12 @@ use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::SecretKey;
-use vfq_core::merkle::{compute_root, prove_consistency};
+use vfq_core::merkle::{UniformTree, compute_root, prove_consistency};
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, RegistryState};
-use vfq_core::testing::{UniformTree, derive_key};
 use vfq_net::RegistryClient;
 use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_replica::testing::derive_key;
 
 use crate::{CLUSTER_SIZE, Topology};
 

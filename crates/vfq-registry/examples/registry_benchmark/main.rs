@@ -8,8 +8,8 @@ mod load;
 mod supervisor;
 
 use clap::Parser;
-use vfq_core::testing::derive_key;
 use vfq_net::Endpoint;
+use vfq_replica::testing::derive_key;
 
 const CLUSTER_SIZE: usize = 5;
 

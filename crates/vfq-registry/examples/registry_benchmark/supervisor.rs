@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::process::Command;
 use tokio::time::{Instant, sleep};
-use vfq_core::testing::{build_genesis, derive_key};
 use vfq_files::{create_private_directory, write_secret_key, write_toml};
 use vfq_net::{Endpoint, connect};
 use vfq_registry::{RegistryConfig, write_genesis_file};
+use vfq_replica::testing::{build_genesis, derive_key};
 
 use crate::{CLUSTER_SIZE, Port, Topology};
 

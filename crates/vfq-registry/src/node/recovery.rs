@@ -306,7 +306,7 @@ impl RecoveryReport {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::testing::build_genesis;
+    use vfq_replica::testing::build_genesis;
 
     use super::*;
 

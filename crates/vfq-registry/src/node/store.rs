@@ -187,7 +187,7 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::testing::{build_genesis, derive_key};
+    use vfq_replica::testing::{build_genesis, derive_key};
 
     use super::*;
     use crate::archive::blocks::BlockId;

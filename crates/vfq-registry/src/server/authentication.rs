@@ -14,10 +14,12 @@ use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SignatureBatch;
-use vfq_core::state::{Principal, RegistryState, Rejection};
+use vfq_core::state::Principal;
 use vfq_net::limits::MAX_EVIDENCE_BYTES;
 use vfq_net::protocol::RequestError;
-use vfq_verify::{authenticate_write, verify_detached_evidence, verify_evidence};
+use vfq_replica::{
+    Rejection, Replica, authenticate_write, verify_detached_evidence, verify_evidence,
+};
 
 use super::driver::{DriverHandle, Input};
 use crate::node::sequencer::{AuthenticatedWrite, WriteReply};
@@ -110,7 +112,7 @@ impl Authenticator {
     /// This can take a second, so it does not pass through the queue of all writes.
     pub async fn verify_detached_evidence(
         &self,
-        state: RegistryState,
+        state: Replica,
         write: Write,
         evidence: Bytes,
     ) -> Result<(), RequestError> {
@@ -199,7 +201,7 @@ async fn receive_batch<T>(
 }
 
 /// Rejects the writes that are not authentic, and returns the others.
-fn authenticate_batch(state: &RegistryState, writes: Vec<QueuedWrite>) -> Vec<AuthenticatedWrite> {
+fn authenticate_batch(state: &Replica, writes: Vec<QueuedWrite>) -> Vec<AuthenticatedWrite> {
     let mut batch = SignatureBatch::new();
     for queued in &writes {
         queued.write.queue_signature(&mut batch, state.network(), state.catalog().steward_key());

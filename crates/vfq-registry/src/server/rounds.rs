@@ -8,9 +8,9 @@ use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundId, RoundRequest};
-use vfq_core::state::Rejection;
 use vfq_net::protocol::{RequestError, Response};
 use vfq_net::rounds::SubmittedRoot;
+use vfq_replica::Rejection;
 
 use super::clients::{RequestResult, build_out_of_service_error, check_leadership};
 use super::driver::{DriverHandle, Input};

@@ -10,8 +10,8 @@ use vfq_core::entry::{Genesis, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::{PublicKey, Signature, SignatureBatch, Signed};
 use vfq_core::merkle::{LogHasher, MerkleWindow, TreeHasher, compute_root};
-use vfq_core::state::RegistryState;
 use vfq_core::sync::Receipt;
+use vfq_replica::Replica;
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt};
 
 use crate::archive::split_bundle;
@@ -109,7 +109,7 @@ impl Checker {
             return Err(Violation::LostCheckpoint { size });
         }
 
-        let mut state = RegistryState::from_genesis(genesis).unwrap();
+        let mut state = Replica::from_genesis(genesis).unwrap();
         for leaf in split_bundle(&bundle).skip(state.tree_size() as usize) {
             state.replay_leaf(leaf).map_err(report_unverifiable)?;
         }

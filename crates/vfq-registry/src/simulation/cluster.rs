@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use vfq_core::entry::Genesis;
 use vfq_core::keys::Signed;
 use vfq_core::sync::Nonce;
-use vfq_core::testing::{build_genesis, derive_key};
+use vfq_replica::testing::{build_genesis, derive_key};
 
 use super::checker::{Checker, Violation};
 use super::host::{Effects, Host, MARK_NAME};

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use vfq_core::keys::SecretKey;
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 
 use super::checker::Violation;
 use super::cluster::Cluster;

@@ -2,7 +2,7 @@
 
 use raft::eraftpb::{Message, MessageType};
 use vfq_core::keys::Signed;
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 
 use super::checker::{Checker, Violation};
 use super::cluster::Cluster;

@@ -15,7 +15,6 @@ use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, verify_consistency};
 use vfq_core::sync::Receipt;
-use vfq_core::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_files::{read_secret_key, write_secret_key};
 use vfq_net::protocol::RequestError;
 use vfq_net::{Endpoint, RegistryClient};
@@ -23,6 +22,7 @@ use vfq_registry::{
     FaultHook, NodeRole, NodeStatus, Registry, RegistryConfig, RegistryListeners, RegistryOptions,
     WriteFault, write_genesis_file,
 };
+use vfq_replica::testing::{ORIGIN, TestRegistry, build_genesis, derive_key};
 use vfq_verify::{Trust, verify_receipt};
 
 pub const OWNER_COUNT: u32 = 300;

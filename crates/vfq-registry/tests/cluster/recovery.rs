@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 
-use vfq_core::testing::derive_key;
 use vfq_files::{write_secret_key, write_toml};
 use vfq_registry::{
     NodeRole, RecoveryRefusal, RegistryError, WriteFault, force_recovery, sign_next_key_set,
 };
+use vfq_replica::testing::derive_key;
 
 use crate::harness::{Cluster, OWNER_COUNT, TestNode, wait_for};
 

@@ -7,11 +7,11 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};
-use vfq_core::state::Rejection;
-use vfq_core::testing::derive_key;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{ConnectError, Endpoint, Refusal, connect};
 use vfq_registry::{NodeRole, NodeStatus, Registry, RegistryConfig, RegistryOptions};
+use vfq_replica::Rejection;
+use vfq_replica::testing::derive_key;
 
 use crate::harness::{Cluster, OWNER_COUNT, retry_while_unavailable, submit_write, wait_for};
 

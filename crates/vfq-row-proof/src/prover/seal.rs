@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use vfq_core::encoding::encode;
 use vfq_core::ids::{NetworkId, OwnerId};
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch, RowSource};
 use vfq_core::schema::{Attribute, Domain};
+use vfq_rows::{Column, NULL_INTEGER, RowBatch, RowSource};
 
 use super::commit::{Page, commit_pages};
 use super::segment::{SealedSegment, SegmentWriter};

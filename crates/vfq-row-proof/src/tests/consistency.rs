@@ -11,10 +11,10 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_rows::{Column, RowBatch};
 
 use super::owner::{Owner, build_rows, count_value, load_base_rows};
 use super::random::Sampler;

@@ -7,9 +7,9 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_rows::{Column, RowBatch};
 
 use super::owner::{Owner, build_rows, count_value, load_base_rows};
 use super::random::{Sampler, build_wide_schema};

@@ -9,10 +9,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, RowScan};
-use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_rows::{Column, RowBatch, RowSource};
 
 use super::{Secret, run_cheating};
 use crate::*;
@@ -138,7 +138,7 @@ impl Owner {
         let proved = self.prove_scans(scans).unwrap();
         for (scan, cells) in scans.iter().zip(&proved.cells) {
             let mut expected = Cells::new();
-            scan.add_rows(rows, &mut expected);
+            rows.add_to_cells(scan, &mut expected);
             assert!(*cells == expected, "wrong cells for {scan:?}");
         }
         assert_eq!(self.verify_scans(scans, &proved), Ok(()));

@@ -8,10 +8,10 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, MAX_MAGNITUDE, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_rows::{Column, RowBatch};
 
 /// Characters at the edges of what codes and categories admit.
 pub const CHARACTERS: [char; 16] = [

@@ -4,8 +4,8 @@ use vfq_core::base_schema::AGE;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::rows::RowBatch;
 use vfq_core::value::Value;
+use vfq_rows::RowBatch;
 
 use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
 use super::{Secret, run_cheating};

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::row_scan::{Cells, RowScan};
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_rows::RowBatch;
 
 use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
 use super::random::{Sampler, build_wide_schema};

@@ -14,15 +14,16 @@ use clap::Parser;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
+use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::{Plan, bind_plan};
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
-use vfq_core::testing::TestRegistry;
 use vfq_index::{RowIndex, Scratch, Simd};
+use vfq_replica::testing::TestRegistry;
+use vfq_rows::{RowBatch, RowSource};
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sql::parse_query;
 
@@ -179,7 +180,8 @@ fn check_results(
         |Statement { scan, .. }| {
             let (mut cells, mut output) = (Cells::new(), Vec::new());
             for rows in [0..arguments.rows, arguments.rows..index.row_count()] {
-                arguments.read_rows(owner, rows, &mut |batch| scan.add_rows(batch, &mut cells))?;
+                arguments
+                    .read_rows(owner, rows, &mut |batch| batch.add_to_cells(scan, &mut cells))?;
             }
             index.evaluate(scan, schema, usize::MAX, &mut Scratch::default(), &mut output)?;
             let is_equal =
@@ -218,7 +220,7 @@ fn time_statements(
                 accumulator.add_cells(0, &output[range.clone()], index.row_count())?;
             }
             let addition_time = start.elapsed() / arguments.owners;
-            let cost = scan.estimate_cost(schema, arguments.rows);
+            let cost = estimate_scan_cost(scan, schema, arguments.rows);
             if arguments.each {
                 let times = results.clone().map(|(time, _)| time.as_secs_f64() * 1e6);
                 let sizes = results.clone().map(|(_, range)| range.len() as f64);

@@ -6,10 +6,10 @@ use rand_chacha::ChaCha8Rng;
 use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, DIAGNOSIS_CODE, SERVICE_DATE};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::row_scan::{Classes, Partition, RowGrouping};
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::testing::TestRegistry;
 use vfq_core::value::Value;
+use vfq_replica::testing::TestRegistry;
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_sim::data::{CodeList, Dataset};
 
 use crate::{Statement, bind_scan};

@@ -8,12 +8,13 @@ use std::time::Duration;
 use anyhow::bail;
 use parking_lot::Mutex;
 use vfq_client::{
-    BootClock, Clock, DEFAULT_MAX_UNPROVED_SHARE, ErrorKind, PROVE_NONE, QueryOptions, Report,
-    Session, SessionOptions,
+    BootClock, Clock, DEFAULT_MAX_UNPROVED_SHARE, ErrorKind, PROVE_NONE, QueryOptions, Session,
+    SessionOptions,
 };
 use vfq_core::ids::MemberId;
 use vfq_core::state::Principal;
 use vfq_files::read_secret_key;
+use vfq_report::{Report, build_refusal_reports, build_reports};
 
 use super::history::{QueryOutcome, QueryRequest};
 use crate::cluster::ClusterDirectory;
@@ -113,12 +114,12 @@ impl QueryClient for Analyst {
         let convert_report =
             |reports: Vec<Report>| serde_json::from_value(serde_json::to_value(reports.first())?);
         Ok(match self.session.query(&request.sql, &options).await {
-            Ok(answer) => QueryOutcome::Answered(convert_report(answer.build_reports(None))?),
+            Ok(answer) => QueryOutcome::Answered(convert_report(build_reports(&answer, None))?),
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 QueryOutcome::Unavailable(error.to_string())
             }
             Err(error) => {
-                QueryOutcome::Refused(convert_report(error.build_refusal_reports().ok_or(error)?)?)
+                QueryOutcome::Refused(convert_report(build_refusal_reports(&error).ok_or(error)?)?)
             }
         })
     }

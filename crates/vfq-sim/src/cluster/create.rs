@@ -11,9 +11,9 @@ use vfq_admin::{
     DEFAULT_MAX_ROWS, GENESIS_FILE, NETWORK_FILE, Network, Party, PartyRole, RosterRow,
     get_listen_address,
 };
+use vfq_catalog::default_views::build_default_views;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
-use vfq_core::default_catalog::build_default_views;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_files::{create_private_directory, generate_secret_key, write_secret_key, write_toml};

@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use vfq_client::Answer;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::{Attribute, OWNER_COLUMN_NAMES};
+use vfq_rows::RowBatch;
 
 use super::directory::ClusterDirectory;
 use crate::oracle::OwnerRows;

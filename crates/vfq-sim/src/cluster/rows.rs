@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::state::OwnerRecord;
 use vfq_owner::StoredRows;
+use vfq_rows::{RowBatch, RowSource};
 
 use super::directory::ClusterDirectory;
 use crate::data::OwnerData;

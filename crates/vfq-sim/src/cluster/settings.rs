@@ -2,8 +2,8 @@
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use vfq_catalog::default_views::CatalogSize;
 use vfq_core::checkpoint::MAX_REGISTRY_KEYS;
-use vfq_core::default_catalog::CatalogSize;
 use vfq_core::entry::Limits;
 use vfq_core::ids::OwnerId;
 

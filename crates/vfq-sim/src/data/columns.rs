@@ -17,7 +17,7 @@ use std::cell::OnceCell;
 use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
-use vfq_core::rows::NULL_INTEGER;
+use vfq_rows::NULL_INTEGER;
 
 use super::draws::{Draw, combine_columns, generate_draws};
 use super::model::{DiagnosisProfile, Model, OwnerProfile};

@@ -23,9 +23,9 @@ use vfq_core::base_schema::{
     SERVICE_DATE, SEX, build_base_schema,
 };
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::rows::{Column, RowBatch, RowSource};
 use vfq_core::schema::{Domain, MAX_ROW_COUNT};
 use vfq_core::value::Value;
+use vfq_rows::{Column, RowBatch, RowSource};
 
 pub use self::codes::CodeList;
 use self::columns::ColumnGenerator;

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use anyhow::Context;
 use rayon::prelude::*;
 use vfq_core::ids::OwnerId;
-use vfq_core::rows::RowSource;
 use vfq_core::schema::Attribute;
+use vfq_rows::RowSource;
 
 use self::scan::{GroupScan, Groups};
 use self::select::Select;
@@ -83,8 +83,8 @@ mod tests {
     use serde_json::json;
     use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, build_base_schema};
     use vfq_core::ids::AttributeId;
-    use vfq_core::rows::{Column, RowBatch};
     use vfq_core::value::Value::{self, Null};
+    use vfq_rows::{Column, RowBatch};
 
     use super::*;
 

@@ -11,9 +11,9 @@ use indexmap::IndexSet;
 use rust_decimal::Decimal;
 use rustc_hash::FxHashMap;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::{Attribute, ValueType, find_attribute};
 use vfq_core::value::Value;
+use vfq_rows::{Column, RowBatch};
 
 use super::OwnerRows;
 use super::expression::{Datum, Expression, Operator};

@@ -6,8 +6,8 @@
 use std::ops::Range;
 
 use vfq_core::ids::OwnerId;
-use vfq_core::rows::RowSource;
 use vfq_owner::OwnerOptions;
+use vfq_rows::RowSource;
 use walkdir::WalkDir;
 
 use crate::cluster::ClusterDirectory;

@@ -12,10 +12,10 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 use vfq_core::hash::hash_value;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::rows::Column;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::LinkShape;
 use vfq_owner::{Availability, LoadId, OwnerError, OwnerHandle, Publication};
+use vfq_rows::Column;
 
 use crate::data::{Dataset, OwnerData};
 use crate::hooks::{Change, Hooks, OwnerWrite};

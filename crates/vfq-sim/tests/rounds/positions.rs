@@ -8,7 +8,7 @@ use vfq_core::base_schema::AGE;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::keys::{MacTag, PublicKey, Signed};
+use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::merkle::PrunedTree;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::predicate::Predicate;
@@ -17,16 +17,18 @@ use vfq_core::round::{
     hash_encoded_scan,
 };
 use vfq_core::row_scan::RowScan;
-use vfq_core::state::{Principal, Rejection};
+use vfq_core::state::Principal;
 use vfq_core::sync::Nonce;
 use vfq_core::value_set::ValueSet;
 use vfq_files::read_secret_key;
+use vfq_net::mac::MacTag;
 use vfq_net::proofs::{Outcome, decode_items};
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, Response, ServerMessage,
 };
 use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, SubmittedRoot, compress_scan};
 use vfq_net::{Listener, RegistryClient};
+use vfq_replica::Rejection;
 use vfq_sim::cluster::ClusterSettings;
 
 use crate::{Network, OWNER_COUNT};

@@ -6,7 +6,8 @@
 //!
 //! Sizes are derived from definitions, so a declarer's own estimate cannot attract queries.
 
-use vfq_core::cardinality::{estimate_cell_count, estimate_key_count};
+use vfq_catalog::cardinality::{estimate_cell_count, estimate_key_count};
+use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::row_scan::RowScan;
 use vfq_core::scan::Scan;
@@ -87,7 +88,7 @@ impl<'a> CostModel<'a> {
 
     pub fn estimate_result_bytes(&self, scan: &RowScan) -> u64 {
         RESULT_OVERHEAD_BYTES
-            + scan.estimate_cost(self.schema, self.mean_row_count as u64).result_bytes
+            + estimate_scan_cost(scan, self.schema, self.mean_row_count as u64).result_bytes
     }
 
     pub fn estimate_proof_bytes(&self, view: &View, scan: &Scan) -> u64 {

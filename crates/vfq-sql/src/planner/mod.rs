@@ -7,8 +7,8 @@ mod cost;
 mod selectivity;
 mod view_choice;
 
-use vfq_core::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
-use vfq_core::disclosure::DisclosureError;
+use vfq_catalog::cardinality::{REFERENCE_ROW_COUNT, estimate_cell_count};
+use vfq_catalog::disclosure::{DisclosureError, check_scan};
 use vfq_core::plan::{Decomposition, Plan, PlanError, bind_plan};
 use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
@@ -17,10 +17,11 @@ use vfq_core::tree_format::MAX_PROOF_BYTES;
 use vfq_core::view::ViewDefinition;
 
 use self::cost::CostModel;
-pub use self::cost::{estimate_proof_bytes, estimate_result_bytes};
 use self::selectivity::estimate_filter_share;
 use self::view_choice::{build_minimal_view, choose_views};
 use crate::describe_view;
+
+pub use self::cost::{estimate_proof_bytes, estimate_result_bytes};
 
 /// The largest estimated answer that is fetched.
 pub const MAX_ANSWER_BYTES: u64 = 256_000_000;
@@ -79,7 +80,7 @@ pub fn plan_query(
     let (catalog, decomposition) = (state.catalog(), Decomposition::new(query, state)?);
     let (schema, costs) = (catalog.attributes(), CostModel::new(state));
     for subquery in &decomposition.subqueries {
-        catalog.limits().disclosure.check_scan(&subquery.build_row_scan(), schema)?;
+        check_scan(catalog.limits().disclosure, &subquery.build_row_scan(), schema)?;
     }
     let standing = choose_views(query, &decomposition, state, &costs, options).map(|choices| {
         let sizes = decomposition.subqueries.iter().zip(&choices).map(|(subquery, choice)| {

@@ -1,6 +1,6 @@
 //! Estimates the shares of keys and of rows that conditions select.
 
-use vfq_core::cardinality::{estimate_key_count, estimate_max_key};
+use vfq_catalog::cardinality::{estimate_key_count, estimate_max_key};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;

@@ -8,8 +8,8 @@ use vfq_core::plan::{
     Resolution, bind_plan,
 };
 use vfq_core::row_scan::Cells;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::{GroupKey, GroupTotals};
+use vfq_rows::{Column, RowBatch};
 
 use crate::network::Network;
 
@@ -34,7 +34,7 @@ impl Owner {
         let compute_totals = |BoundRowScan { scan, .. }: &BoundRowScan| -> GroupTotals {
             scan.validate(self.network.schema()).unwrap();
             let mut cells = Cells::new();
-            scan.add_rows(&self.rows, &mut cells);
+            self.rows.add_to_cells(scan, &mut cells);
             cells
                 .into_iter()
                 .map(|(values, cell)| (GroupKey { partition: 0, values }, cell))

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use vfq_core::default_catalog::SHARED_SLOT;
+use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_core::entry::Action;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{OwnerId, ViewId};
@@ -10,7 +10,7 @@ use vfq_core::query::Query;
 use vfq_core::root::VIEW_SLOT_COUNT;
 use vfq_core::schema::Attribute;
 use vfq_core::state::StandingView;
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::{
     PlanOptions, Planned, PlanningError, estimate_view_cells, parse_query, parse_view, plan_query,
 };

@@ -2,9 +2,9 @@
 
 use multiversion::multiversion;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::NULL_INTEGER;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
+use vfq_rows::NULL_INTEGER;
 
 /// Up to this many vectorized comparisons are faster than a table lookup.
 const MAX_COMPARED_STEPS: usize = 12;

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::hint::select_unpredictable;
 
-use vfq_core::rows::NULL_INTEGER;
+use vfq_rows::NULL_INTEGER;
 
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, KeyFormat, ROW_INDEX_BITS};

@@ -20,8 +20,8 @@ mod value_codes;
 use std::io;
 use std::sync::Arc;
 
-use vfq_core::rows::{RowBatch, RowSource};
 use vfq_core::view::View;
+use vfq_rows::{RowBatch, RowSource};
 
 pub use self::pass::{BuildError, BuildPass, BuildTask};
 use crate::cells::Cells;

@@ -6,8 +6,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::view::View;
+use vfq_rows::RowBatch;
 
 use super::CHUNK_ROWS;
 use super::cell_run::{CellRun, ROW_INDEX_BITS};

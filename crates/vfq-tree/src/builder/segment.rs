@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::{Column, NULL_INTEGER, RowBatch};
 use vfq_core::view::{Dimension, View, ViewDefinition};
+use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 
 use super::cell_run::{CellRun, KeyFormat};
 use super::condition::TestedColumn;

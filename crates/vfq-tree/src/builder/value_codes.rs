@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use multiversion::multiversion;
 use rustc_hash::FxHashMap;
-use vfq_core::rows::{Column, NULL_INTEGER};
 use vfq_core::schema::MAX_MAGNITUDE;
 use vfq_core::value::Value;
+use vfq_rows::{Column, NULL_INTEGER};
 
 use super::selection::Selection;
 

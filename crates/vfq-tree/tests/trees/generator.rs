@@ -9,12 +9,12 @@ use vfq_core::base_schema::build_base_schema;
 use vfq_core::ids::{AttributeId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::{Grouping, Scan};
 use vfq_core::schema::{Attribute, CodeSystem, Domain, MAX_MAGNITUDE, ValueType};
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, MAX_DIMENSIONS, MAX_MEASURES, View, ViewDefinition};
+use vfq_rows::{Column, RowBatch};
 
 const LEVELS: [Level; 14] = [
     Level::Exact,

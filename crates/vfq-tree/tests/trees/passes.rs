@@ -7,10 +7,10 @@ use rand::Rng;
 use vfq_core::base_schema::{AGE, DAYS_SUPPLY, DISPENSE_AMOUNT, SERVICE_DATE};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::GroupTotals;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::View;
+use vfq_rows::{Column, RowBatch};
 use vfq_tree::{BuildError, BuildPass, BuildTask, ViewMap, ViewTree};
 
 use crate::generator::Generator;

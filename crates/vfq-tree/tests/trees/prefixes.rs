@@ -1,6 +1,6 @@
 //! The prefix that two proofs of one tree share, as found from one of them.
 
-use vfq_core::tree_format::PrefixFinder;
+use vfq_tree::PrefixFinder;
 
 use crate::generator::Generator;
 use crate::support::TestOwner;

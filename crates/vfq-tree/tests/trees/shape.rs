@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
+use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_core::base_schema::{DAYS_SUPPLY, DISPENSE_AMOUNT};
-use vfq_core::default_catalog::SHARED_SLOT;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::scan::Scan;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::View;
+use vfq_rows::{Column, RowBatch};
 use vfq_tree::ViewBuilder;
 
 use crate::support::{TestOwner, build_view};

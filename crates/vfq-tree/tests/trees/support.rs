@@ -9,9 +9,9 @@ use vfq_core::ids::{AttributeId, OwnerId, ViewId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::{OwnerRoot, VIEW_SLOT_COUNT};
-use vfq_core::rows::RowBatch;
 use vfq_core::scan::{GroupKey, GroupTotals, Grouping, Scan};
 use vfq_core::view::{Dimension, View, ViewDefinition};
+use vfq_rows::RowBatch;
 use vfq_tree::{ViewBuilder, ViewMap, ViewTree};
 use vfq_verify::proof::{ProofError, ProofInput, ScanVerifier};
 

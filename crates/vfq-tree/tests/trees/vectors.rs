@@ -6,8 +6,8 @@ use vfq_core::base_schema::{
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::value::Value;
+use vfq_rows::{Column, RowBatch};
 
 use crate::support::{TestOwner, build_full_scan, build_view};
 

@@ -154,6 +154,7 @@ pub fn verify_scan(
     Ok(verifier)
 }
 
-pub(crate) fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
+/// Returns the view `id` that evidence names.
+pub fn get_view(catalog: &Catalog, id: ViewId) -> Result<&Arc<View>, EvidenceError> {
     catalog.get_view(id).map(|record| &record.view).ok_or(EvidenceError::UnknownView(id))
 }

@@ -8,7 +8,7 @@ use vfq_core::keys::Signed;
 use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
-use vfq_core::testing::{TestRegistry, derive_key};
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::parse_query;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, Statement, VerifiedAnswer,

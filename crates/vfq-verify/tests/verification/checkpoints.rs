@@ -2,7 +2,7 @@ use vfq_core::checkpoint::SignedCheckpoint;
 use vfq_core::entry::Write;
 use vfq_core::keys::Signed;
 use vfq_core::sync::{Receipt, SyncScope};
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 use vfq_verify::{
     CheckpointError, SyncError, Trust, VerifiedCheckpoint, VerifiedState, verify_receipt,
 };

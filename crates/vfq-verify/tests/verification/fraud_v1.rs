@@ -4,13 +4,14 @@ use vfq_core::entry::{Action, EvidenceSubject, Genesis, OwnerEnrollment, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{OwnerId, ViewId};
 use vfq_core::keys::Signed;
-use vfq_core::state::Rejection;
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_core::view::MAX_DIMENSIONS;
+use vfq_replica::Rejection;
+use vfq_replica::authenticate_write;
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::fraud::version1::{AttributeRange, FraudProof, Opening, derive_scans};
 use vfq_verify::fraud::{EvidenceError, LoggedRoot};
-use vfq_verify::{Trust, VerifiedState, authenticate_write};
+use vfq_verify::{Trust, VerifiedState};
 
 use crate::{OWNER, SLOTS, build_single_view_genesis, publish_values, verify_state};
 

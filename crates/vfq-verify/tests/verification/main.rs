@@ -13,12 +13,12 @@ use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::root::VIEW_SLOT_COUNT;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::state::StandingView;
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, build_genesis};
 use vfq_core::value::Value;
 use vfq_core::view::{Dimension, ViewDefinition};
+use vfq_replica::testing::{TestRegistry, build_genesis};
+use vfq_rows::{Column, RowBatch};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::{Trust, VerifiedState};
 

@@ -17,8 +17,8 @@ use vfq_core::round::{
 };
 use vfq_core::row_scan::RowScan;
 use vfq_core::sync::Nonce;
-use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_core::value_set::ValueSet;
+use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::round::{
     KeyTable, LaneVerifier, RoundError, SavedResults, SignatureCheck, VerifiedResult, VerifiedRound,
 };

@@ -6,7 +6,7 @@ use vfq_core::keys::{PublicKey, SecretKey, Signed};
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::{DeltaError, OwnerRecord, RecordsDelta, RegistryState, Row};
 use vfq_core::sync::{Nonce, PrefixProof, SealedCheckpoint, StateUpdate, SyncScope};
-use vfq_core::testing::{ORIGIN, TestRegistry, derive_key};
+use vfq_replica::testing::{ORIGIN, TestRegistry, derive_key};
 use vfq_verify::{ForkError, ForkEvidence, SyncError, VerifiedOwnerState, VerifiedState};
 
 use crate::{OWNER, SLOTS, start_session, verify_state};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use futures::StreamExt;
-use vfq_client::audit::{AuditOptions, AuditOutcome, AuditReport, Auditor};
+use vfq_audit::{AuditOptions, AuditOutcome, AuditReport, Auditor};
 use vfq_client::{ClientConfig, Finding, FraudReport, QueryError, Session};
 use vfq_core::ids::OwnerId;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use vfq_client::{Answer, ErrorKind, ExclusionReason, QueryOptions, Session};
 use vfq_core::ids::OwnerId;
+use vfq_report::build_reports;
 use vfq_sim::demo::{DemoNetwork, FORGED_ROW_COUNT, FORGING_OWNER, LYING_OWNER, OFFLINE_OWNER};
 use vfq_sim::false_rows::FALSE_CODE;
 use vfq_verify::answer::ReportedReason;
@@ -108,7 +109,7 @@ async fn print_answer(session: &Session, sql: &str) -> CommandResult<Answer> {
     let answer = session
         .query(sql, &QueryOptions { grace_period: GRACE_PERIOD, ..Default::default() })
         .await?;
-    AnswerOutput::default().print_reports(&answer.build_reports(None))?;
+    AnswerOutput::default().print_reports(&build_reports(&answer, None))?;
     writeln!(io::stdout())?;
     Ok(answer)
 }

@@ -1,6 +1,6 @@
 //! `vfq attributes` and `vfq owners`: list parts of the verified registry state.
 
-use vfq_client::report::{Listing, list_attributes, list_owners};
+use vfq_report::{Listing, list_attributes, list_owners};
 use vfq_verify::VerifiedState;
 
 use super::session::{ConfigArgument, fetch_state};

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Report, Session};
+use vfq_client::{ExclusionReason, QueryOptions, QuerySettings, Session};
+use vfq_report::{Report, build_refusal_reports, build_reports};
 
 use super::session::{ConfigArgument, open_session};
 use crate::exit::{CommandResult, Failure};
@@ -76,11 +77,11 @@ impl QueryCommand {
                 if let Some(path) = &self.save {
                     answer.save(path)?;
                 }
-                let reports = answer.build_reports(self.output.min_cell_count);
+                let reports = build_reports(&answer, self.output.min_cell_count);
                 Ok(self.output.print_reports(&reports)?)
             }
             Err(error) => {
-                if let Some(reports) = error.build_refusal_reports() {
+                if let Some(reports) = build_refusal_reports(&error) {
                     self.output.print_reports(&reports)?;
                     self.suggest_holders_only(&reports);
                 }

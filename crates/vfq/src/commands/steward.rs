@@ -8,7 +8,7 @@ use vfq_admin::{
     Change, Enrollment, Membership, NETWORK_FILE, Party, PartyDirectory, PartyRole, Problems,
     Roster, RosterRow, Steward,
 };
-use vfq_core::default_catalog::{CatalogSize, build_default_views};
+use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::NetworkId;

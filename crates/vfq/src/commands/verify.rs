@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use vfq_client::verify_saved_answer;
 use vfq_files::read_toml;
+use vfq_report::{build_reports, report_discredited_owners};
 
 use super::session::fetch_state;
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -29,14 +30,14 @@ impl VerifyCommand {
     pub fn run(self) -> CommandResult {
         let trust = read_toml(&self.trust).map_err(Failure::usage)?;
         let answer = verify_saved_answer(&self.answer_file, &trust)?;
-        let mut reports = answer.build_reports(self.output.min_cell_count);
+        let mut reports = build_reports(&answer, self.output.min_cell_count);
         let mut discredited = Vec::new();
         if let Some(path) = &self.config {
             let current = fetch_state(path)?;
             if current.network() != trust.network() {
                 return Err(Failure::usage(anyhow!("{} names another network", path.display())));
             }
-            discredited = answer.report_discredited_owners(&current);
+            discredited = report_discredited_owners(&answer, &current);
             reports.iter_mut().for_each(|report| report.discredited = Some(discredited.clone()));
         }
         AnswerOutput { shows_statement: true, ..self.output }.print_reports(&reports)?;

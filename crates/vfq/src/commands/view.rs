@@ -5,11 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use serde_json::json;
+use vfq_catalog::default_views::SHARED_SLOT;
 use vfq_client::{QueryError, Session};
-use vfq_core::default_catalog::SHARED_SLOT;
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
-use vfq_core::state::{ATTRIBUTE_VIEW_SLOT, Rejection, StandingView};
+use vfq_core::state::StandingView;
+use vfq_replica::{ATTRIBUTE_VIEW_SLOT, Rejection};
 use vfq_sql::{describe_view, estimate_view_cells, parse_view};
 
 use super::listing::ListingCommand;

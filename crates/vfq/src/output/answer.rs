@@ -2,8 +2,8 @@
 
 use std::io::{self, BufWriter, Write};
 
-use vfq_client::Report;
-use vfq_client::report::escape_for_terminal;
+use vfq_report::Report;
+use vfq_report::escape_for_terminal;
 
 use super::{Format, write_json};
 

@@ -9,12 +9,14 @@ use std::io::{self, BufWriter, Write};
 use anyhow::anyhow;
 use serde::Serialize;
 use vfq_client::QueryError;
-pub use vfq_client::report::escape_for_terminal;
-use vfq_client::report::{Field, Grid};
+use vfq_report::{Field, Grid, format_with_excerpt};
+
+use crate::exit::Failure;
+
+pub use vfq_report::escape_for_terminal;
 
 pub use self::answer::AnswerOutput;
 pub use self::progress::{ProgressDisplay, replace_terminal_line};
-use crate::exit::Failure;
 
 const MAX_TABLE_TEXT_CHARACTERS: usize = 240;
 
@@ -104,7 +106,7 @@ pub fn write_json(value: &impl Serialize, output: &mut impl Write) -> io::Result
 /// Converts `error`, adding an excerpt of the statement if the error has a position in it.
 pub fn locate_sql_error(error: QueryError) -> Failure {
     match error {
-        QueryError::Sql { .. } => Failure::usage(anyhow!(error.format_with_excerpt())),
+        QueryError::Sql { .. } => Failure::usage(anyhow!(format_with_excerpt(&error))),
         _ => error.into(),
     }
 }

@@ -8,9 +8,10 @@ use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
-use vfq_core::state::{OwnerRecord, OwnerStatus, Rejection};
-use vfq_core::testing::derive_key;
+use vfq_core::state::{OwnerRecord, OwnerStatus};
 use vfq_owner::Availability;
+use vfq_replica::Rejection;
+use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{
     AnswerEvidence, ChallengeEvidence, ChallengeTask, Contradiction, EvidenceError, FraudProof,
 };

@@ -9,9 +9,9 @@ use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::state::OwnerStatus;
-use vfq_core::testing::derive_key;
 use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
 use vfq_files::write_secret_key;
+use vfq_replica::testing::derive_key;
 
 use crate::network::{CATEGORY_VIEW, Network, OWNER, wait_for};
 use crate::owners::Forger;

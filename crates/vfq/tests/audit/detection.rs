@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use vfq_client::audit::{AuditOutcome, AuditReport};
+use vfq_audit::{AuditOutcome, AuditReport};
 use vfq_client::{Finding, FraudReport, SessionOptions};
 use vfq_core::base_schema::{AGE, DISPENSE_AMOUNT, PAYER};
 use vfq_core::state::OwnerStatus;

@@ -2,10 +2,10 @@
 
 use std::slice::from_ref;
 
-use vfq_client::audit::AuditOutcome;
+use vfq_audit::AuditOutcome;
+use vfq_catalog::default_views::{CatalogSize, build_default_views};
 use vfq_client::{Finding, QueryError};
 use vfq_core::base_schema::{AGE, PAYER};
-use vfq_core::default_catalog::{CatalogSize, build_default_views};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::entry::{Action, EvidenceSubject, OwnerEnrollment, Write};
 use vfq_core::ids::OwnerId;
@@ -13,10 +13,11 @@ use vfq_core::keys::Signed;
 use vfq_core::predicate::Predicate;
 use vfq_core::round::ResultLeaf;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_core::state::{OwnerStatus, Rejection};
-use vfq_core::testing::derive_key;
+use vfq_core::state::OwnerStatus;
 use vfq_core::value_set::ValueSet;
 use vfq_owner::Availability;
+use vfq_replica::Rejection;
+use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{Claim, ClaimOpening, Contradiction, EvidenceError, FraudProof};
 use vfq_verify::round::RoundError;
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tempfile::TempDir;
-use vfq_client::audit::{AuditOptions, Auditor};
+use vfq_audit::{AuditOptions, Auditor};
 use vfq_client::{
     Answer, ClientConfig, PROVE_NONE, QueryError, QueryOptions, Session, SessionOptions,
 };
@@ -20,7 +20,6 @@ use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{OwnerRecord, StandingView};
-use vfq_core::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_files::{write_secret_key, write_toml};
 use vfq_net::protocol::{Request, Response};
@@ -30,6 +29,7 @@ use vfq_owner::{Interceptor, OwnerConfig, OwnerHandle, OwnerOptions, WorkerPool,
 use vfq_registry::{
     Registry, RegistryConfig, RegistryListeners, RegistryOptions, write_genesis_file,
 };
+use vfq_replica::testing::{ORIGIN, build_genesis, derive_key};
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::Trust;
 use vfq_verify::fraud::Claim;

@@ -7,11 +7,11 @@ use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
-use vfq_core::rows::{Column, RowBatch};
 use vfq_core::schema::Attribute;
 use vfq_core::value::Value;
 use vfq_core::view::View;
 use vfq_owner::{CHALLENGER, Interceptor};
+use vfq_rows::{Column, RowBatch};
 
 /// Misreports one attribute of its first rows.
 #[derive(Clone, Copy)]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use vfq_client::{ClientConfig, QueryError, QueryOptions, Session};
-use vfq_core::testing::derive_key;
+use vfq_replica::testing::derive_key;
 
 use crate::harness::{TestCluster, wait_until};
 

@@ -4,10 +4,10 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::HashMap;
 
-use vfq_client::report::ReportTable;
 use vfq_core::query::{GroupExpression, Query, Term};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::table::{Cell, CellType};
+use vfq_report::ReportTable;
 
 use super::ChartError;
 use super::axis::{CellKey, build_key, compare_cells, list_buckets, list_distinct};

@@ -14,10 +14,10 @@ use charts_rs::{
     SeriesCategory, Symbol, TextConfig,
 };
 use serde::Serialize;
-use vfq_client::Report;
-use vfq_client::report::{ReportTable, escape_for_terminal};
 use vfq_core::schema::Attribute;
 use vfq_core::table::{Cell, CellType};
+use vfq_report::Report;
+use vfq_report::{ReportTable, escape_for_terminal};
 use vfq_sql::{SqlError, parse_query};
 
 use self::axis::fit_value_axis;

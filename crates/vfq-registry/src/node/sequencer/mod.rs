@@ -13,9 +13,9 @@ use tokio::sync::oneshot;
 use vfq_core::entry::MAX_NONCE_ROOTS;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
-use vfq_core::state::{Applied, RegistryState, Rejection};
 use vfq_core::sync::{Nonce, Receipt};
 use vfq_net::protocol::RequestError;
+use vfq_replica::{Applied, Rejection, Replica};
 
 use self::root_queue::RootQueue;
 use self::round_queue::RoundQueue;
@@ -64,7 +64,7 @@ pub(super) struct Sequencer {
     rounds: RoundQueue,
     result_roots: RootQueue,
     /// The state at the latest checkpoint, once that includes every batch of earlier terms.
-    state: Option<RegistryState>,
+    state: Option<Replica>,
 }
 
 /// An applied or rejected write that waits for a checkpoint of at least `tree_size` leaves.
@@ -214,7 +214,7 @@ impl Sequencer {
 mod tests {
     use std::sync::Arc;
 
-    use vfq_core::testing::{build_genesis, derive_key};
+    use vfq_replica::testing::{build_genesis, derive_key};
 
     use super::*;
     use crate::archive::blocks::BlockStore;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::{LaneId, ResultRoots};
-use vfq_core::state::RegistryState;
+use vfq_replica::Replica;
 
 use crate::rounds::{AuthenticatedRoots, RecentRound};
 
@@ -31,7 +31,7 @@ impl RootQueue {
 
     /// Queues the first root of each owner, and returns their number. `state` is that of the
     /// latest checkpoint.
-    pub fn add_roots(&mut self, roots: AuthenticatedRoots, state: &RegistryState) -> usize {
+    pub fn add_roots(&mut self, roots: AuthenticatedRoots, state: &Replica) -> usize {
         let AuthenticatedRoots { round, lane, mut digests } = roots;
         let lane = LaneId { round: round.id, lane };
         let Some(admitted) = state.get_admitted_owners(lane) else { return 0 };

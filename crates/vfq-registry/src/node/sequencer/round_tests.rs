@@ -7,8 +7,8 @@ use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, Round};
-use vfq_core::state::RegistryState;
-use vfq_core::testing::TestRegistry;
+use vfq_replica::Replica;
+use vfq_replica::testing::TestRegistry;
 
 use super::round_queue::RoundQueue;
 use crate::node::count_ticks;
@@ -18,7 +18,7 @@ const OWNER_COUNT: u32 = 20;
 /// The cost of a typical statement.
 const COST_US: u64 = 250;
 
-fn build_state() -> RegistryState {
+fn build_state() -> Replica {
     let mut registry = TestRegistry::new(OWNER_COUNT);
     for owner in (0..OWNER_COUNT).map(OwnerId) {
         registry.publish_root(owner, 1, [Hash::ZERO; _]).unwrap();

@@ -6,14 +6,14 @@ use anyhow::{Context, bail};
 use vfq_core::entry::{Entry, EntryDecoder};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, TreeHasher};
-use vfq_core::state::RegistryState;
+use vfq_replica::Replica;
 
 pub(super) struct ReplayedLog {
     leaf_hashes: Vec<Hash>,
     /// The root at each size at which the log ends with a seal.
     sealed_roots: HashMap<u64, Hash>,
-    states: HashMap<u64, RegistryState>,
-    pub final_state: RegistryState,
+    states: HashMap<u64, Replica>,
+    pub final_state: Replica,
 }
 
 impl ReplayedLog {
@@ -49,15 +49,15 @@ impl ReplayedLog {
         self.sealed_roots.get(&size).copied()
     }
 
-    pub fn get_state(&self, size: u64) -> anyhow::Result<&RegistryState> {
+    pub fn get_state(&self, size: u64) -> anyhow::Result<&Replica> {
         self.states.get(&size).with_context(|| format!("the log has no seal at size {size}"))
     }
 }
 
-fn read_genesis(leaves: &[Vec<u8>]) -> anyhow::Result<RegistryState> {
+fn read_genesis(leaves: &[Vec<u8>]) -> anyhow::Result<Replica> {
     let mut decoder = EntryDecoder::default();
     match leaves.iter().find_map(|leaf| decoder.push_leaf(leaf).transpose()).transpose()? {
-        Some(Entry::Genesis(genesis)) => Ok(RegistryState::from_genesis(&genesis)?),
+        Some(Entry::Genesis(genesis)) => Ok(Replica::from_genesis(&genesis)?),
         _ => bail!("its {} leaves do not start with a genesis", leaves.len()),
     }
 }

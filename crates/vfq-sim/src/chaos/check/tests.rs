@@ -6,9 +6,9 @@ use serde_json::json;
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
-use vfq_core::testing::{TestRegistry, derive_key};
 use vfq_owner::Publication;
 use vfq_registry::NodeRole;
+use vfq_replica::testing::{TestRegistry, derive_key};
 
 use super::promises::describe_root;
 use super::*;

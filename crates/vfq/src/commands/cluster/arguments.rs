@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use vfq_core::default_catalog::CatalogSize;
+use vfq_catalog::default_views::CatalogSize;
 use vfq_core::ids::OwnerId;
 use vfq_sim::cluster::{ClusterDirectory, ClusterSettings, LoadSettings, Placement, RemoteHosts};
 

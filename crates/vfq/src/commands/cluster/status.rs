@@ -1,6 +1,6 @@
 //! The table of `vfq cluster status`.
 
-use vfq_client::report::{Field, Grid};
+use vfq_report::{Field, Grid};
 use vfq_sim::cluster::{ClusterStatus, ProcessStatus};
 
 pub fn format_status_table(status: &ClusterStatus) -> String {

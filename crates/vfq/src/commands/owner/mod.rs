@@ -13,8 +13,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use vfq_core::state::Rejection;
 use vfq_owner::{ControlClient, OwnerConfig, OwnerError, OwnerOptions, Publication, start_owner};
+use vfq_replica::Rejection;
 
 use crate::exit::{CommandResult, Failure, FailureKind};
 use crate::output::ReportFormat;

@@ -3,8 +3,8 @@
 use std::io;
 
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat, Utc};
-use vfq_client::report::escape_for_spreadsheet;
 use vfq_owner::{CHALLENGER, LoggedQuery, fetch_member_names, read_query_log};
+use vfq_report::escape_for_spreadsheet;
 use vfq_sql::describe_view;
 
 use super::{ConfigArgument, classify_error};

@@ -8,11 +8,11 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use vfq_core::ids::AttributeId;
-use vfq_core::rows::RowBatch;
 use vfq_core::schema::Attribute;
 use vfq_ingest::repeats::{EarlierLoad, FileLoad, FileProfile, History, LoadError};
 use vfq_ingest::{FileColumns, SourceBatch};
 use vfq_owner::{ControlClient, LoadDescription, OwnerConfig};
+use vfq_rows::RowBatch;
 
 use super::input::{Input, ReadReport, Schema};
 use crate::commands::owner::classify_error;

@@ -1,0 +1,166 @@
+//! Remote audits: row proofs of samples of each owner's views and results.
+//!
+//! An auditor is an ordinary analyst, and nobody trusts it. It can only submit fraud proofs, which
+//! the registry verifies, and challenges, which an honest owner can always answer.
+//! `docs/audit.md` describes what audits detect.
+
+mod owner_audit;
+mod round_audit;
+mod scans;
+mod throttle;
+
+use std::num::{NonZeroU32, NonZeroU64};
+use std::time::Duration;
+
+use futures::{Stream, StreamExt, stream};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, sleep_until};
+use vfq_client::{AnswerStats, Finding, QueryError, Session};
+use vfq_core::encoding::count_encoded_bytes;
+use vfq_core::ids::OwnerId;
+use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
+use vfq_row_proof::estimate_proving_cost_us;
+use vfq_verify::VerifiedState;
+use vfq_verify::fraud::Claim;
+
+use self::throttle::Throttle;
+
+/// The most audits in progress. Half of them can be waiting for the answer to a challenge.
+const MAX_CONCURRENT_AUDITS: usize = 16;
+/// The least time between the starts of two sweeps over all owners.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
+/// The delay between samples of other analysts' rounds.
+const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The settings of an [`Auditor`].
+#[derive(Debug, Clone)]
+pub struct AuditOptions {
+    /// The mean download rate.
+    pub bytes_per_second: NonZeroU64,
+    /// The mean CPU use of the auditor and, as estimated, of the owners, in percent of one core.
+    pub cpu_percent: NonZeroU32,
+}
+
+impl Default for AuditOptions {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: NonZeroU64::new(1_000_000).expect("the literal is positive"),
+            cpu_percent: NonZeroU32::new(50).expect("the literal is positive"),
+        }
+    }
+}
+
+impl AuditOptions {
+    /// Returns limits for an audit that someone waits for. The defaults suit one that never ends.
+    pub fn for_foreground() -> Self {
+        Self {
+            bytes_per_second: NonZeroU64::new(10_000_000).expect("the literal is positive"),
+            cpu_percent: NonZeroU32::new(200).expect("the literal is positive"),
+        }
+    }
+}
+
+/// Audits owners through one session.
+pub struct Auditor {
+    session: Session,
+    throttle: Throttle,
+}
+
+/// The result of auditing one owner.
+#[derive(Debug)]
+pub struct AuditReport {
+    /// The owner.
+    pub owner: OwnerId,
+    /// What the audit found.
+    pub outcome: AuditOutcome,
+    /// The size of the claims and proofs received.
+    pub downloaded_bytes: u64,
+}
+
+/// How an audit has ended.
+#[derive(Debug)]
+pub enum AuditOutcome {
+    /// The owner's claims were checked. [`Finding::Withheld`] with a log index means that the owner
+    /// has missed the deadline of that challenge.
+    Checked(Finding),
+    /// The owner gave no row proof, but answered the challenge at this log index.
+    ChallengeAnswered(u64),
+    /// The owner made no claim.
+    Unreachable,
+    /// Answers already exclude the owner.
+    Excluded(OwnerStatus),
+}
+
+impl Auditor {
+    /// Creates an auditor.
+    pub fn new(session: Session, options: AuditOptions) -> Self {
+        Self { session, throttle: Throttle::new(options) }
+    }
+
+    /// Audits each of `owners` once.
+    pub fn audit_owners(
+        &self,
+        owners: impl Stream<Item = OwnerId>,
+    ) -> impl Stream<Item = Result<AuditReport, QueryError>> {
+        owners.map(|owner| self.audit_owner(owner)).buffer_unordered(MAX_CONCURRENT_AUDITS)
+    }
+
+    /// Audits without end: all owners in random order, and samples of other analysts' rounds.
+    pub fn audit_continuously(&self) -> impl Stream<Item = Result<AuditReport, QueryError>> {
+        let sweeps = stream::unfold(Instant::now(), move |start_time| async move {
+            sleep_until(start_time).await;
+            let mut owners = Vec::from_iter(self.session.state().owners().map(OwnerRecord::id));
+            owners.shuffle(&mut rand::rng());
+            Some((stream::iter(owners), Instant::now() + MIN_SWEEP_INTERVAL))
+        });
+        let rounds = stream::repeat(()).filter_map(move |()| async move {
+            sleep(ROUND_SAMPLE_INTERVAL).await;
+            self.audit_next_round().await.transpose()
+        });
+        stream::select(self.audit_owners(sweeps.flatten()), rounds)
+    }
+
+    /// Checks `claims`, which one owner has made at its root in `state`. `reserved_cost` is the
+    /// part of the owner's cost that the throttle has been charged.
+    async fn audit_claims(
+        &self,
+        state: &VerifiedState,
+        claims: &[Claim],
+        reserved_cost: Duration,
+    ) -> Result<AuditReport, QueryError> {
+        let (owner, mut stats) = (claims[0].owner(), AnswerStats::default());
+        let finding = self.session.check_claims(state, claims, &mut stats).await;
+        let scans = Vec::from_iter(claims.iter().map(|claim| claim.scan().clone()));
+        let cost_us = estimate_proving_cost_us(&scans, claims[0].root.signed.body.row_count);
+        let cost = Duration::from_micros(cost_us).saturating_sub(reserved_cost);
+        let claim_sizes = claims.iter().map(|claim| count_encoded_bytes(&claim.opening));
+        let downloaded_bytes = stats.answer_bytes + claim_sizes.sum::<usize>() as u64;
+        self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
+        let outcome = match finding {
+            Finding::Withheld(Ok(index)) => self.wait_for_challenge(owner, index).await?,
+            finding => AuditOutcome::Checked(finding),
+        };
+        Ok(AuditReport { owner, outcome, downloaded_bytes })
+    }
+
+    async fn wait_for_challenge(
+        &self,
+        owner: OwnerId,
+        index: u64,
+    ) -> Result<AuditOutcome, QueryError> {
+        loop {
+            let state = self.session.sync().await?;
+            let record = state.get_owner(owner).expect("an audited owner is enrolled");
+            let mut challenges = record.challenges.list_open();
+            let challenge = challenges.find(|challenge| challenge.entry_index == index);
+            match (challenge.map(|challenge| challenge.status), record.get_status()) {
+                (Some(ChallengeStatus::Pending), _) => {}
+                (Some(_), _) => return Ok(AuditOutcome::Checked(Finding::Withheld(Ok(index)))),
+                (None, OwnerStatus::Active) => return Ok(AuditOutcome::ChallengeAnswered(index)),
+                (None, status) => return Ok(AuditOutcome::Excluded(status)),
+            }
+            sleep(CHALLENGE_POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Obtains one owner's claims about random scans, from its views and in a round.
+
+use futures::future::{join_all, try_join_all};
+use rand::seq::IteratorRandom;
+use vfq_client::QueryError;
+use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::OwnerStatus;
+use vfq_core::view::View;
+use vfq_replica::Rejection;
+use vfq_verify::VerifiedState;
+use vfq_verify::fraud::Claim;
+use vfq_verify::round::VerifiedRound;
+
+use crate::scans::{AuditScans, refine_group};
+use crate::{AuditOutcome, AuditReport, Auditor};
+
+impl Auditor {
+    /// Has `owner` commit to random scans of its views and its rows, and then prove all of them.
+    pub async fn audit_owner(&self, owner: OwnerId) -> Result<AuditReport, QueryError> {
+        let known = self.session.get_recent_state().await?;
+        let record =
+            known.get_owner(owner).ok_or(QueryError::Rejected(Rejection::UnknownOwner(owner)))?;
+        let build_report = |outcome| Ok(AuditReport { owner, outcome, downloaded_bytes: 0 });
+        if record.get_status() != OwnerStatus::Active {
+            return build_report(AuditOutcome::Excluded(record.get_status()));
+        }
+        let scans = AuditScans::draw(known.catalog(), record, &mut rand::rng());
+        self.throttle.reserve_cost(scans.estimate_cost()).await;
+
+        let owners = &[owner];
+        let round = &self.session.start_round(&scans.round_scans, owners).await?;
+        let results =
+            scans.round_scans.iter().map(|scan| self.fetch_result_claims(round, scan, owners));
+        let views = scans
+            .view_scans
+            .iter()
+            .map(|(view, scan)| self.sample_view(round.state(), owner, view, scan));
+        let (results, views) = tokio::join!(try_join_all(results), join_all(views));
+        let claims = Vec::from_iter(views.into_iter().chain(results?).flatten());
+        if claims.is_empty() {
+            return build_report(AuditOutcome::Unreachable);
+        }
+        self.audit_claims(round.state(), &claims, scans.estimate_cost()).await
+    }
+
+    async fn fetch_result_claims(
+        &self,
+        round: &VerifiedRound,
+        scan: &RowScan,
+        owners: &[OwnerId],
+    ) -> Result<Vec<Claim>, QueryError> {
+        let results = self.session.fetch_round_results(round, scan, owners).await?;
+        Ok(results.iter().filter_map(|result| Claim::from_result(result, scan)).collect())
+    }
+
+    /// Returns the claim about `scan`, and if that is coarser than `view`, one about the cells of a
+    /// random group.
+    async fn sample_view(
+        &self,
+        state: &VerifiedState,
+        owner: OwnerId,
+        view: &View,
+        scan: &RowScan,
+    ) -> Vec<Claim> {
+        let Some((claim, cells)) = self.session.fetch_view_claim(state, owner, view, scan).await
+        else {
+            return Vec::new();
+        };
+        let refined =
+            cells.keys().choose(&mut rand::rng()).map(|key| refine_group(view, scan, key));
+        let Some(refined) = refined.filter(|refined| refined.groups != scan.groups) else {
+            return vec![claim];
+        };
+        let refined_claim = self.session.fetch_view_claim(state, owner, view, &refined).await;
+        refined_claim.into_iter().map(|(claim, _)| claim).chain([claim]).collect()
+    }
+}

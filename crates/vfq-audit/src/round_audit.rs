@@ -1,0 +1,78 @@
+//! Samples the results that owners have given other analysts, to whom alone they might lie.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use vfq_client::{AuditedRound, QueryError};
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::OwnerRecord;
+use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
+use vfq_verify::round::VerifiedResult;
+
+use crate::{AuditOutcome, AuditReport, Auditor};
+
+/// The most owners whose results one sample compares.
+const MAX_COMPARED_OWNERS: usize = 256;
+/// The approximate size of a result without its cells.
+const RESULT_OVERHEAD_BYTES: usize = 256;
+
+impl Auditor {
+    /// Audits a random scan of the next round, if there is one within some seconds.
+    ///
+    /// Many owners evaluate the scan again, which costs each microseconds and exposes one that gives
+    /// analysts different results. Then one of them proves its first result.
+    pub async fn audit_next_round(&self) -> Result<Option<AuditReport>, QueryError> {
+        self.throttle.reserve_cost(Duration::ZERO).await;
+        let AuditedRound { round, scans } = match self.session.get_round(None).await {
+            Err(QueryError::Unavailable(_)) => return Ok(None),
+            result => result?,
+        };
+        let roots = round.state().owners().filter_map(OwnerRecord::active_root);
+        let active_owners = Vec::from_iter(roots.map(|root| root.owner));
+        let list_active = |asked: &OwnerSet| {
+            Vec::from_iter(active_owners.iter().copied().filter(|&owner| asked.contains(owner)))
+        };
+        // Scans are weighted by their owners, so every contribution is equally likely.
+        let sample =
+            scans.choose_weighted(&mut rand::rng(), |(_, asked)| list_active(asked).len() as u32);
+        let Ok((scan, asked)) = sample else { return Ok(None) };
+        let owners =
+            list_active(asked).into_iter().choose_multiple(&mut rand::rng(), MAX_COMPARED_OWNERS);
+        let results = self.session.fetch_round_results(&round, scan, &owners).await?;
+        let repeated_round = self.session.start_round(std::slice::from_ref(scan), &owners).await?;
+        let repeated = self.session.fetch_round_results(&repeated_round, scan, &owners).await?;
+        let digest = scan.compute_digest();
+        let cells = results.iter().chain(&repeated).flat_map(|result| result.get_cells(&digest));
+        let size_bytes: usize = cells.map(|cells| RESULT_OVERHEAD_BYTES + cells.len()).sum();
+        self.throttle.charge_cost(Duration::ZERO, size_bytes as u64);
+
+        let find_fraud = |first: &VerifiedResult| {
+            let second = repeated.iter().find(|second| second.owner() == first.owner())?;
+            let is_different = first.get_cells(&digest) != second.get_cells(&digest);
+            is_different.then(|| self.prove_equivocation(scan, first, second))?
+        };
+        if let Some(proof) = results.iter().find_map(find_fraud) {
+            let owner = proof.claim.owner();
+            let outcome =
+                AuditOutcome::Checked(self.session.record_fraud(round.state(), proof).await);
+            return Ok(Some(AuditReport { owner, outcome, downloaded_bytes: size_bytes as u64 }));
+        }
+        let claim =
+            results.choose(&mut rand::rng()).and_then(|result| Claim::from_result(result, scan));
+        let Some(claim) = claim else { return Ok(None) };
+        self.audit_claims(round.state(), &[claim], Duration::ZERO).await.map(Some)
+    }
+
+    /// Results can also differ because the owner has appended rows, or refused the scan.
+    fn prove_equivocation(
+        &self,
+        scan: &RowScan,
+        first: &VerifiedResult,
+        second: &VerifiedResult,
+    ) -> Option<FraudProof> {
+        let contradiction = Contradiction::Claim(Claim::from_result(second, scan)?.into());
+        let proof = FraudProof { claim: Claim::from_result(first, scan)?, contradiction };
+        proof.verify(self.session.trust(), first.round().state().catalog()).is_ok().then_some(proof)
+    }
+}

@@ -1,0 +1,8 @@
+//! Which views and scans a network has and allows, and what they are expected to cost.
+//!
+//! Everything here is computed from the schema alone, and no verified result depends on it.
+
+pub mod cardinality;
+pub mod default_views;
+pub mod disclosure;
+pub mod scan_cost;

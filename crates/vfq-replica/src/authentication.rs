@@ -1,0 +1,117 @@
+//! The checks on a write that precede [`Replica::apply_write`].
+//!
+//! They need no exclusive access to the state, so they can run in parallel on any recent state.
+//! They depend only on facts that never change, such as the scan of the challenge at a log index.
+//! `apply_write` checks what can change, such as whether that challenge is still open.
+
+use vfq_core::encoding::decode;
+use vfq_core::entry::{Action, ChallengeAnswerV1, Request, RootUpdate, Write};
+use vfq_core::keys::Signed;
+use vfq_core::state::{Catalog, RegistryState};
+use vfq_row_proof::verify_transition;
+use vfq_verify::fraud::{
+    AnswerEvidence, ChallengeEvidence, EvidenceError, FraudProof, get_view, verify_scan, version1,
+};
+use vfq_verify::{Trust, build_root_context};
+
+use crate::{Rejection, Replica};
+
+/// Verifies the signature of `write` and any evidence that it carries.
+pub fn authenticate_write(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
+    let signature_result = write.verify_signature(state.network(), state.catalog().steward_key());
+    signature_result.map_err(|_| Rejection::InvalidSignature)?;
+    verify_evidence(state, write)
+}
+
+/// Verifies the proofs in a root update, a fraud report or a challenge answer.
+///
+/// A caller that checks signatures with `Write::queue_signature` must also call this.
+pub fn verify_evidence(state: &RegistryState, write: &Write) -> Result<(), Rejection> {
+    match write {
+        Write::UpdateRoot(update) => verify_row_transition(state, update),
+        Write::AnswerChallengeV1(answer) => verify_challenge_answer_v1(state, &answer.body),
+        Write::Request(request) => verify_fraud_report(state.catalog(), &request.body.action),
+        _ => Ok(()),
+    }
+}
+
+/// Verifies the `evidence` of a `write` for which `Write::needs_detached_evidence` holds.
+pub fn verify_detached_evidence(
+    state: &Replica,
+    write: &Write,
+    evidence: &[u8],
+) -> Result<(), Rejection> {
+    // Evidence costs much more to verify than the signature and the admission rules.
+    authenticate_write(state, write)?;
+    state.clone().apply_write(write)?;
+    let catalog = state.catalog();
+    match write {
+        Write::Request(Signed {
+            body: Request { action: Action::Challenge(request), .. }, ..
+        }) => {
+            let evidence: ChallengeEvidence = decode(evidence).map_err(reject_evidence)?;
+            let derived =
+                evidence.derive_request(&Trust::from_catalog(catalog), catalog, request.owner_key);
+            check_match(derived.map(|derived| derived == *request))
+        }
+        Write::AnswerChallenge(answer) => {
+            let evidence: AnswerEvidence = decode(evidence).map_err(reject_evidence)?;
+            evidence.verify(&answer.body, catalog).map_err(reject_evidence)
+        }
+        _ => Err(reject_evidence("the write has no detached evidence")),
+    }
+}
+
+fn verify_row_transition(state: &RegistryState, update: &RootUpdate) -> Result<(), Rejection> {
+    let (root, transition) = (&update.root.body, &update.row_transition);
+    let logged = state.get_owner(root.owner).and_then(|record| record.root.as_ref());
+    // Versions never fall, so such a root is a retry or a conflict, and is never logged.
+    let is_outdated = logged.is_some_and(|logged| root.version <= logged.body.version);
+    match build_root_context(state.network(), root).filter(|_| !is_outdated) {
+        Some(context) => {
+            verify_transition(&context, transition.base, &transition.proof).map_err(reject_evidence)
+        }
+        None => Ok(()),
+    }
+}
+
+fn verify_challenge_answer_v1(
+    state: &RegistryState,
+    answer: &ChallengeAnswerV1,
+) -> Result<(), Rejection> {
+    let challenge = (state.get_owner(answer.owner).and_then(|record| record.challenges.as_v1()))
+        .filter(|challenge| challenge.entry_index == answer.challenge_index)
+        .ok_or(Rejection::UnknownChallenge(answer.challenge_index))?;
+    if let Some(proof) = &answer.proof {
+        let view = get_view(state.catalog(), challenge.scan.view).map_err(reject_evidence)?;
+        verify_scan(view, &challenge.scan, &answer.root.body, proof).map_err(reject_evidence)?;
+    }
+    Ok(())
+}
+
+fn verify_fraud_report(catalog: &Catalog, action: &Action) -> Result<(), Rejection> {
+    let trust = &Trust::from_catalog(catalog);
+    check_match(match action {
+        Action::ReportFraud { subject, evidence } => {
+            let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
+            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
+        }
+        Action::ReportFraudV1 { subject, evidence } => {
+            let proof: version1::FraudProof = decode(evidence).map_err(reject_evidence)?;
+            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
+        }
+        _ => return Ok(()),
+    })
+}
+
+/// Fails unless evidence is valid and matches its write.
+fn check_match(is_match: Result<bool, EvidenceError>) -> Result<(), Rejection> {
+    match is_match.map_err(reject_evidence)? {
+        true => Ok(()),
+        false => Err(reject_evidence(EvidenceError::UnrelatedWrite)),
+    }
+}
+
+fn reject_evidence(reason: impl ToString) -> Rejection {
+    Rejection::InvalidEvidence(reason.to_string())
+}

@@ -1,0 +1,194 @@
+//! The admission rules for roots, announcements, resets, suspensions and challenges.
+
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::entry::{Announcement, RootUpdate};
+use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::PublicKey;
+use vfq_core::merkle::{Blake3Hasher, verify_consistency};
+use vfq_core::root::MAX_SEGMENT_COUNT;
+use vfq_core::schema::find_attribute;
+use vfq_core::state::{
+    AnnouncedAttribute, Challenges, NextRoot, OwnerRecord, RootState, Suspension,
+};
+
+use crate::catalog_rules::adopt_attribute;
+use crate::error::check_limit;
+use crate::{Admission, Rejection, Replica, catalog_rules};
+
+/// The most attributes that one owner can define, so that it cannot use up those of the whole
+/// network. Adopted and retired attributes do not count.
+pub const MAX_ATTRIBUTES_PER_AUTHOR: u64 = 256;
+
+impl Replica {
+    pub(crate) fn update_root(&mut self, update: &RootUpdate) -> Result<Admission, Rejection> {
+        let root = &update.root.body;
+        let record = self.require_owner(root.owner)?;
+        if record.root.as_ref() == Some(&update.root) && record.root_state != RootState::Reset {
+            return Ok(Admission::Repeated(record.root_index));
+        }
+        authorize_owner(record, &update.public_key)?;
+        let next = record.build_next_root(self.get_root_digest(root.owner));
+        if (root.version, root.previous_root) != (next.version, next.previous_root) {
+            return Err(build_root_conflict(&next));
+        }
+        check_limit("row_count", root.row_count, record.enrollment.body.max_rows)?;
+        check_limit("view_count", root.view_count.into(), self.catalog().view_count().into())?;
+        check_limit(
+            "attribute_count",
+            root.attribute_count.into(),
+            record.attributes.len() as u64,
+        )?;
+        if let Some(current) = record.current_root() {
+            check_no_decrease("view_count", current.view_count, root.view_count)?;
+            check_no_decrease("attribute_count", current.attribute_count, root.attribute_count)?;
+        }
+        let (logged_row_count, row_count) = (next.base_row_count, root.row_count);
+        verify_consistency::<Blake3Hasher>(
+            logged_row_count,
+            &next.base_row_log_root,
+            row_count,
+            &root.row_log_root,
+            &update.row_log_proof,
+        )
+        .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
+
+        let mut record = OwnerRecord {
+            root: Some(update.root.clone()),
+            root_index: self.tree_size(),
+            root_enrollment: None,
+            root_state: self.check_row_commitment(update, &next)?,
+            ..record.clone()
+        };
+        for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
+            uncommitted.first_row_index = row_count;
+        }
+        record.challenges = self.apply_timeout_v1(record.challenges, 1);
+        self.state.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    /// An owner that has yet to commit to its rows can publish roots, which no answer uses. So a
+    /// root that was signed before the upgrade is still admitted after it.
+    fn check_row_commitment(
+        &self,
+        update: &RootUpdate,
+        next: &NextRoot,
+    ) -> Result<RootState, Rejection> {
+        let (root, base) = (&update.root.body, next.get_transition_base());
+        let violation = match (self.catalog().format_version(), &root.row_commitment) {
+            (FormatVersion::V1, None) => return Ok(RootState::Usable),
+            (FormatVersion::V1, Some(_)) => "a row commitment needs format version 2",
+            (_, None) if base.is_none() => return Ok(RootState::LacksRowCommitment),
+            (_, None) => "the root lacks a row commitment, but the logged root has one",
+            (_, Some(_)) if update.row_transition.base != base => {
+                "the row transition does not start from the logged row commitment"
+            }
+            (_, Some(commitment)) => {
+                let segment_count = commitment.segment_row_counts.len() as u64;
+                check_limit("segment count", segment_count, MAX_SEGMENT_COUNT as u64)?;
+                return Ok(RootState::Usable);
+            }
+        };
+        Err(Rejection::Malformed(violation.into()))
+    }
+
+    /// Raises the format version, after which every current root lacks its row commitment.
+    pub(crate) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
+        catalog_rules::upgrade_format(self.state.catalog_mut(), version)?;
+        for record in self.state.clone().owners() {
+            if record.current_root().is_some() {
+                self.state.set_owner(OwnerRecord {
+                    root_state: RootState::LacksRowCommitment,
+                    challenges: Challenges::None,
+                    ..record.clone()
+                });
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn announce_attribute(
+        &mut self,
+        announcement: &Announcement,
+    ) -> Result<Admission, Rejection> {
+        let mut record = self.require_owner(announcement.owner)?.clone();
+        authorize_owner(&record, &announcement.public_key)?;
+        if find_attribute(self.catalog().attributes(), &announcement.attribute.name).is_none() {
+            let defined = record.attributes.iter().filter(|held| {
+                self.catalog().get_definition_index(held.attribute) == Some(held.entry_index)
+            });
+            let defined_count = defined.count() as u64 + 1;
+            check_limit(
+                "the owner's defined attribute count",
+                defined_count,
+                MAX_ATTRIBUTES_PER_AUTHOR,
+            )?;
+        }
+        let attribute = adopt_attribute(self.state.catalog_mut(), &announcement.attribute)?;
+        if attribute.index() < BASE_ATTRIBUTE_COUNT {
+            return Err(Rejection::BaseAttribute(announcement.attribute.name.clone()));
+        }
+        let (entry_index, first_row_index) = (self.tree_size(), record.row_count());
+        match record.attributes.iter_mut().find(|announced| announced.attribute == attribute) {
+            Some(announced) if announced.entry_index > record.enrollment_index => {
+                return Ok(Admission::Repeated(announced.entry_index));
+            }
+            // The original entry may name a replaced key, so it is no receipt for this write.
+            Some(announced) => announced.entry_index = entry_index,
+            None => record.attributes.push(AnnouncedAttribute {
+                attribute,
+                first_row_index,
+                entry_index,
+            }),
+        }
+        self.state.set_owner(record);
+        Ok(Admission::New)
+    }
+
+    pub(crate) fn reset_owner(&mut self, owner: OwnerId) -> Result<(), Rejection> {
+        let mut record = self.require_owner(owner)?.clone();
+        record.reset_count += 1;
+        record.root_state = RootState::Reset;
+        record.withdrawn_views.clear();
+        record.challenges = Challenges::None;
+        record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
+        self.state.set_owner(record);
+        Ok(())
+    }
+
+    pub(crate) fn require_owner(&self, owner: OwnerId) -> Result<&OwnerRecord, Rejection> {
+        self.get_owner(owner).ok_or(Rejection::UnknownOwner(owner))
+    }
+}
+
+pub(crate) fn authorize_owner(
+    record: &OwnerRecord,
+    public_key: &PublicKey,
+) -> Result<(), Rejection> {
+    let enrollment = &record.enrollment.body;
+    if enrollment.is_revoked || enrollment.public_key != *public_key {
+        return Err(Rejection::Unauthorized(*public_key));
+    }
+    check_not_suspended(record)
+}
+
+pub(crate) fn build_root_conflict(next: &NextRoot) -> Rejection {
+    Rejection::RootConflict { current_version: next.version - 1, current_root: next.previous_root }
+}
+
+pub(crate) fn check_not_suspended(record: &OwnerRecord) -> Result<(), Rejection> {
+    match record.find_suspension(record.reset_count) {
+        Some(&Suspension { entry_index, .. }) => {
+            Err(Rejection::OwnerSuspended { owner: record.id(), entry_index })
+        }
+        None => Ok(()),
+    }
+}
+
+fn check_no_decrease(name: &str, logged: u32, next: u32) -> Result<(), Rejection> {
+    if next < logged {
+        return Err(Rejection::Malformed(format!("{name} {next} is below the logged {logged}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,49 @@
+//! The encoding of a whole replica, as registry nodes store and send it.
+
+use std::fmt;
+
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use vfq_core::format_version::read_field;
+use vfq_core::state::RegistryState;
+
+use crate::{Replica, require_rounds};
+
+/// A snapshot for a registry node: the whole state, with the recent requests and, from format
+/// version 2 on, the open rounds.
+impl Serialize for Replica {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let common = (self.delta_since(0), &self.recent_requests);
+        match require_rounds(self) {
+            Ok(()) => (common, &self.open_rounds).serialize(serializer),
+            Err(_) => (common,).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Replica {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, SnapshotVisitor)
+    }
+}
+
+struct SnapshotVisitor;
+
+impl<'de> Visitor<'de> for SnapshotVisitor {
+    type Value = Replica;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a snapshot of the registry state")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Replica, A::Error> {
+        let (delta, recent_requests) = read_field(&mut fields)?;
+        let mut replica =
+            Replica::from(RegistryState::apply_delta(None, &delta).map_err(A::Error::custom)?);
+        replica.recent_requests = recent_requests;
+        if require_rounds(&replica).is_ok() {
+            replica.open_rounds = read_field(&mut fields)?;
+        }
+        Ok(replica)
+    }
+}

@@ -1,0 +1,119 @@
+use vfq_core::entry::{ChallengeAnswer, ChallengeRequest};
+
+use super::*;
+
+fn sign_challenge(registry: &TestRegistry, analyst: u32, request: ChallengeRequest) -> Write {
+    let (action, key) = (Action::Challenge(request), derive_key("analyst", analyst));
+    Write::sign_request(action, registry.state().catalog(), &key)
+}
+
+fn sign_answer(registry: &TestRegistry, challenge_index: u64, claim_digest: Hash) -> Write {
+    let key = derive_key("owner", 0);
+    let answer = ChallengeAnswer {
+        owner: OWNER,
+        public_key: key.public_key(),
+        challenge_index,
+        claim_digest,
+    };
+    Write::AnswerChallenge(Signed::sign(answer, registry.state().network(), &key))
+}
+
+fn assert_status_after(registry: &mut TestRegistry, duration_ms: u64, expected: OwnerStatus) {
+    registry.advance_clock(duration_ms);
+    assert_eq!(registry.get_record().get_status(), expected);
+}
+
+#[test]
+fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
+    let mut registry =
+        TestRegistry::from_genesis(Genesis { views: Vec::new(), ..build_genesis(1) });
+    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    let request = ChallengeRequest { proving_time_ms: 100_000, ..registry.build_challenge(OWNER) };
+    let indexes = [0, 1].map(|analyst| {
+        registry.submit_with_retry(sign_challenge(&registry, analyst, request.clone()))
+    });
+    for (index, duration_ms) in indexes.into_iter().zip([127_000, 94_000]) {
+        assert_status_after(&mut registry, duration_ms, OwnerStatus::Active);
+        assert_status_after(&mut registry, 6_000, OwnerStatus::ChallengeOverdue);
+        let other_claim = sign_answer(&registry, index, Hash([1; 32]));
+        assert_rejected!(registry, other_claim, Rejection::UnknownChallenge(_));
+        registry.submit(&sign_answer(&registry, index, Hash::ZERO)).unwrap();
+        assert_eq!(registry.get_record().get_status(), OwnerStatus::Active);
+    }
+    registry.advance_clock(1_000);
+    assert_eq!(registry.get_record().challenges, Challenges::None);
+    // This test vector fixes the encodings of both writes and of the owner's record.
+    assert_eq!(
+        registry.log().root().to_string(),
+        "fd6124f2c75bc50e863cc509bed2e3d058f19c27a1741c7251e77d5f9e04bac9"
+    );
+}
+
+#[test]
+fn quota_bounds_the_challenges_and_bytes_of_one_analyst_only() {
+    let mut registry = TestRegistry::new(CHALLENGES_PER_MINUTE + 1);
+    let sign_sized = |registry: &TestRegistry, analyst, owner, size_bytes| {
+        let (encrypted_task, base) = (vec![0; size_bytes].into(), registry.build_challenge(owner));
+        sign_challenge(registry, analyst, ChallengeRequest { encrypted_task, ..base })
+    };
+    let index = registry.submit(&sign_sized(&registry, 0, OWNER, 1)).unwrap().index;
+    registry.submit_with_retry(sign_answer(&registry, index, Hash::ZERO));
+    assert_rejected!(
+        registry,
+        sign_sized(&registry, 0, OWNER, 1),
+        Rejection::RecentChallenge { .. }
+    );
+    for owner in (1..CHALLENGES_PER_MINUTE).map(OwnerId) {
+        registry.submit(&sign_sized(&registry, 0, owner, 1)).unwrap();
+    }
+    let last = OwnerId(CHALLENGES_PER_MINUTE);
+    assert_rejected!(registry, sign_sized(&registry, 0, last, 1), Rejection::QuotaExceeded { .. });
+    registry.submit(&sign_sized(&registry, 1, OWNER, 1)).unwrap();
+
+    registry.advance_clock(61_000);
+    let oversized = sign_sized(&registry, 0, OWNER, 600_000);
+    assert_rejected!(registry, oversized, Rejection::LimitExceeded { .. });
+    registry.submit(&sign_sized(&registry, 0, OWNER, 320 << 10)).unwrap();
+    registry.advance_clock(590_000);
+    assert_rejected!(registry, sign_sized(&registry, 0, last, 1), Rejection::QuotaExceeded { .. });
+    registry.advance_clock(10_000);
+    registry.submit(&sign_sized(&registry, 0, last, 1)).unwrap();
+}
+
+#[test]
+fn challenge_ends_once_a_reset_or_a_new_key_makes_it_unanswerable() {
+    let mut registry = TestRegistry::new(1);
+    let request = registry.build_challenge(OWNER);
+    registry.submit(&sign_challenge(&registry, 0, request.clone())).unwrap();
+    registry.submit(&registry.sign_owner_change(|body| body.region = "south".into())).unwrap();
+    assert_status_after(&mut registry, 40_000, OwnerStatus::ChallengeOverdue);
+    for write in [
+        registry.sign_action("steward", Action::ResetOwner(OWNER)),
+        registry.sign_owner_change(|body| body.public_key = derive_key("new", 0).public_key()),
+    ] {
+        let mut registry = registry.clone();
+        registry.submit(&write).unwrap();
+        assert_eq!(registry.get_record().challenges, Challenges::None);
+        assert_rejected!(
+            registry,
+            sign_challenge(&registry, 1, request.clone()),
+            Rejection::OutOfSequence { .. } | Rejection::Unauthorized(_)
+        );
+    }
+}
+
+#[test]
+fn upgrade_ends_the_challenges_of_version_1_and_refuses_its_writes() {
+    let mut registry = TestRegistry::with_format_version(1, FormatVersion::V1);
+    registry.publish_root(OWNER, 1, SLOTS).unwrap();
+    let too_early = sign_challenge(&registry, 0, registry.build_challenge(OWNER));
+    assert_rejected!(registry, too_early, Rejection::OutOfSequence { .. });
+    let challenge = Action::ChallengeV1 { owner: OWNER, view: ViewId(0), keys: Vec::new() };
+    registry.submit(&registry.sign_action("analyst", challenge.clone())).unwrap();
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V2))).unwrap();
+    assert_eq!(registry.get_record().challenges, Challenges::None);
+    for action in [challenge, build_fraud_report(ViewId(0), 0)] {
+        let write = registry.sign_action("analyst", action);
+        assert_rejected!(registry, write, Rejection::OutOfSequence { .. });
+    }
+}

@@ -1,0 +1,203 @@
+//! Answers, refusals and listings as every interface presents them: JSON, tables and CSV.
+
+mod excerpt;
+mod grid;
+mod listing;
+mod summary;
+mod table;
+
+use std::collections::BTreeMap;
+
+use serde::{Serialize, Serializer};
+use vfq_client::{Answer, AnswerStats, Assurance, Basis, Coverage, CoverageScope, QueryError};
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::ids::OwnerId;
+use vfq_verify::VerifiedState;
+use vfq_verify::answer::{AnswerSummary, StatementSummary};
+
+pub use self::excerpt::format_with_excerpt;
+pub use self::grid::{Field, Grid, escape_for_spreadsheet, escape_for_terminal};
+pub use self::listing::{Listing, list_attributes, list_owners};
+pub use self::table::{Masking, ReportTable};
+
+/// One statement's answer or refusal. `docs/querying.md` describes the fields.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "the fields are the documented JSON members")]
+pub struct Report {
+    pub sql: String,
+    pub min_coverage: f64,
+    pub coverage_scope: CoverageScope,
+    pub basis: Basis,
+    pub assurance: Assurance,
+    pub max_unproved_share: f64,
+    /// For a saved answer, the name of the analyst who signed it. Format version 1 has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved_by: Option<Option<String>>,
+    /// The result. A refusal has none.
+    #[serde(flatten)]
+    pub table: Option<ReportTable>,
+    pub checkpoint: CheckpointReport,
+    pub coverage: Coverage,
+    pub coverage_by_region: BTreeMap<String, Coverage>,
+    pub coverage_by_kind: BTreeMap<String, Coverage>,
+    pub max_excluded_count: u64,
+    pub predating_rows: BTreeMap<String, u64>,
+    pub included: IncludedOwners,
+    pub excluded: Vec<ExcludedOwner>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub discredited: Option<Vec<DiscreditedOwner>>,
+    pub stats: StatsReport,
+}
+
+/// The checkpoint of an answer.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "the fields are the documented JSON members")]
+pub struct CheckpointReport {
+    pub size: u64,
+    pub root: String,
+    pub timestamp_ms: u64,
+}
+
+/// The owners that a result counts. Their roots are hashed only when they are listed.
+#[derive(Debug, Clone)]
+pub struct IncludedOwners {
+    state: VerifiedState,
+    owners: Vec<OwnerId>,
+    /// Those of `owners` that have a row proof, ascending.
+    proved: Vec<OwnerId>,
+}
+
+/// An owner that a statement selects but that its result does not count.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "the fields are the documented JSON members")]
+pub struct ExcludedOwner {
+    pub owner_id: OwnerId,
+    pub reason: String,
+    pub reason_verified: bool,
+    pub row_count: u64,
+    pub kind: String,
+    pub region: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub claimed_count: Option<u64>,
+}
+
+/// An included owner that a later fraud proof discredits.
+#[derive(Debug, Clone, Serialize, thiserror::Error)]
+#[error(
+    "the answer includes owner {owner_id}, which the fraud proof at log index {log_index} has \
+     since suspended"
+)]
+pub struct DiscreditedOwner {
+    /// The owner.
+    pub owner_id: OwnerId,
+    /// The log index of the fraud proof.
+    pub log_index: u64,
+}
+
+/// The cost of an answer.
+#[derive(Debug, Clone, Serialize)]
+#[allow(missing_docs, reason = "the fields are the documented JSON members")]
+pub struct StatsReport {
+    pub answer_bytes: u64,
+    pub verify_ms: f64,
+    pub latency_ms: f64,
+}
+
+impl Serialize for IncludedOwners {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.to_listing().serialize(serializer)
+    }
+}
+
+/// Returns the included owners that a fraud proof in the `current` state discredits.
+pub fn report_discredited_owners(
+    answer: &Answer,
+    current: &VerifiedState,
+) -> Vec<DiscreditedOwner> {
+    let owners = answer.list_discredited_owners(current).into_iter();
+    owners.map(|(owner_id, log_index)| DiscreditedOwner { owner_id, log_index }).collect()
+}
+
+/// Returns one report for each statement. With `min_cell_count`, every count, sum and average
+/// over at least one but fewer than that many records is masked.
+pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
+    let mut reports = build_summary_reports(answer.summary(), &answer.stats);
+    let author = answer.saved_by().and_then(|member| answer.summary().state.get_member(member));
+    for (report, table) in reports.iter_mut().zip(answer.tables()) {
+        report.saved_by =
+            answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
+        report.table = Some(ReportTable::new(table, min_cell_count));
+        for owner in &mut report.excluded {
+            owner.claimed_count.take_if(|count| (1..min_cell_count.unwrap_or(0)).contains(count));
+        }
+    }
+    reports
+}
+
+/// Returns the reports of a refusal for coverage, which have no `columns` and no `rows`.
+pub fn build_refusal_reports(error: &QueryError) -> Option<Vec<Report>> {
+    let QueryError::Refused { summary, stats } = error else { return None };
+    Some(build_summary_reports(summary, stats))
+}
+
+fn build_summary_reports(summary: &AnswerSummary, stats: &AnswerStats) -> Vec<Report> {
+    summary.statements.iter().map(|statement| build_report(summary, statement, stats)).collect()
+}
+
+fn build_report(
+    summary: &AnswerSummary,
+    statement: &StatementSummary,
+    stats: &AnswerStats,
+) -> Report {
+    let (state, owners) = (&summary.state, &statement.owners);
+    let excluded = owners.excluded.iter().map(|exclusion| {
+        let record =
+            state.get_owner(exclusion.owner).expect("exclusions are derived from the state");
+        ExcludedOwner {
+            owner_id: exclusion.owner,
+            reason: exclusion.reason.to_string(),
+            reason_verified: exclusion.reason.is_verified(),
+            row_count: exclusion.row_count,
+            kind: record.enrollment.body.kind.to_string(),
+            region: record.enrollment.body.region.to_string(),
+            claimed_count: statement.claimed_counts.get(&exclusion.owner).copied(),
+        }
+    });
+    let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+    let predating_rows = announced.map(|&id| {
+        let name = state.catalog().attributes()[id.index()].name.clone();
+        (name, owners.count_predating_rows(state, id))
+    });
+    Report {
+        sql: statement.statement.sql.clone(),
+        min_coverage: summary.policy.min_coverage,
+        coverage_scope: summary.policy.scope,
+        basis: statement.basis,
+        assurance: statement.assurance(),
+        max_unproved_share: summary.max_unproved_share,
+        saved_by: None,
+        table: None,
+        checkpoint: CheckpointReport {
+            size: state.checkpoint().size(),
+            root: state.checkpoint().body().format_root(),
+            timestamp_ms: state.seal().timestamp_ms,
+        },
+        coverage: owners.coverage,
+        coverage_by_region: owners.compute_coverage_by(state, |owner| &owner.region),
+        coverage_by_kind: owners.compute_coverage_by(state, |owner| &owner.kind),
+        max_excluded_count: owners.count_excluded_rows(),
+        predating_rows: predating_rows.collect(),
+        included: IncludedOwners {
+            state: state.clone(),
+            owners: owners.included.clone(),
+            proved: statement.proved.clone(),
+        },
+        excluded: excluded.collect(),
+        discredited: None,
+        stats: StatsReport {
+            answer_bytes: stats.answer_bytes,
+            verify_ms: stats.verify_cpu_time.as_micros() as f64 / 1e3,
+            latency_ms: stats.latency.as_micros() as f64 / 1e3,
+        },
+    }
+}

@@ -1,0 +1,151 @@
+//! Describes an answer's checkpoint, coverage and exclusions in words.
+
+use std::collections::BTreeMap;
+
+use chrono::DateTime;
+use vfq_client::{
+    Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE,
+};
+use vfq_verify::answer::MAX_UNPROVED_RECORDS;
+
+use crate::{Report, escape_for_terminal};
+
+impl Report {
+    /// Returns the summary as aligned lines that are safe to print to a terminal.
+    pub fn format_summary(&self) -> String {
+        let lines = self.list_summary_lines().into_iter();
+        lines.map(|(label, text)| format!("{label:<11} {}\n", escape_for_terminal(&text))).collect()
+    }
+
+    /// Returns the label and the text of each line. A line without a label continues the last one.
+    pub fn list_summary_lines(&self) -> Vec<(&'static str, String)> {
+        let Self { checkpoint, stats, .. } = self;
+        let time = DateTime::from_timestamp((checkpoint.timestamp_ms / 1000) as i64, 0);
+        let time = time.unwrap_or_default();
+        let scope = match self.coverage_scope {
+            CoverageScope::All => "",
+            CoverageScope::Holders => ", among the owners that hold the attributes",
+        };
+        let mut lines = vec![
+            ("Checkpoint", format!("size {}, root {}, {time}", checkpoint.size, checkpoint.root)),
+            ("Coverage", format!("{}{scope}", self.coverage)),
+        ];
+        if self.coverage.owners < 1.0 {
+            lines.push(("", describe_groups("region", &self.coverage_by_region)));
+            lines.push(("", describe_groups("kind", &self.coverage_by_kind)));
+        }
+        for (index, text) in describe_exclusions(self).into_iter().enumerate() {
+            lines.push((if index == 0 { "Excluded" } else { "" }, text));
+        }
+        for (name, row_count) in self.predating_rows.iter().filter(|(_, count)| **count > 0) {
+            lines.push((
+                "Note",
+                format!("{row_count} covered rows predate {name} and hold NULL in it"),
+            ));
+        }
+        if let Some(masking) = self.table.as_ref().and_then(|table| table.masking.as_ref()) {
+            let (cell_count, limit) = (masking.cells.len(), masking.min_cell_count);
+            lines.push(("Masked", format!("cells of fewer than {limit} records: {cell_count}")));
+        }
+        if let Some(owners) = &self.discredited {
+            let ids: Vec<_> = owners.iter().map(|owner| owner.owner_id.0).collect();
+            lines.push((
+                "Fraud",
+                format!("included owners discredited since: {}", format_ids(&ids)),
+            ));
+        }
+        if self.table.is_some() {
+            lines.push(("Freshness", self.describe_freshness()));
+            let source =
+                if self.basis == Basis::Standing { "standing views" } else { "on-demand results" };
+            let (size_kb, time_ms) = (stats.answer_bytes as f64 / 1e3, stats.verify_ms);
+            lines.push(("Basis", format!("{source}; {size_kb:.1} kB checked in {time_ms:.1} ms")));
+            let labels = [self.get_assurance_label(), ""];
+            lines.extend(labels.into_iter().zip(self.describe_assurance()));
+        }
+        lines
+    }
+
+    /// Returns "Verified" if every included owner has a row proof, and otherwise "Committed".
+    pub fn get_assurance_label(&self) -> &'static str {
+        match self.assurance {
+            Assurance::Proved => "Verified",
+            Assurance::Committed => "Committed",
+        }
+    }
+
+    /// Says who has a row proof, and what the others could have done.
+    pub fn describe_assurance(&self) -> Vec<String> {
+        let (proved_count, owner_count) = (self.included.proved.len(), self.included.owners.len());
+        if self.assurance == Assurance::Proved {
+            return vec![
+                "every included owner has proved its contribution against its rows".into(),
+            ];
+        }
+        let percentage = (self.max_unproved_share * 1e8).round() / 1e6;
+        vec![
+            format!(
+                "{proved_count} of {owner_count} owners have proved their contribution against their rows"
+            ),
+            if self.max_unproved_share == PROVE_NONE {
+                "any other could report any count up to its number of rows".into()
+            } else {
+                format!(
+                    "any other could under-report, or add up to {percentage}% or \
+                     {MAX_UNPROVED_RECORDS} records to a value"
+                )
+            },
+        ]
+    }
+
+    fn describe_freshness(&self) -> String {
+        let age = format!("at most {} s old", MAX_CHECKPOINT_AGE.as_secs());
+        match &self.saved_by {
+            Some(Some(name)) => {
+                format!("{age} when accepted, according to {name}, who signed the file")
+            }
+            Some(None) => {
+                "not known; the file is unsigned, so a holder could have removed owners".into()
+            }
+            None if self.max_unproved_share == PROVE_ALL => {
+                format!("{age} when accepted, before the row proofs")
+            }
+            None => format!("{age} when accepted"),
+        }
+    }
+}
+
+fn describe_groups(key_name: &str, groups: &BTreeMap<String, Coverage>) -> String {
+    let parts = groups.iter().map(|(name, Coverage { included, in_scope, .. })| {
+        format!("{name} {}/{}", included.owner_count, in_scope.owner_count)
+    });
+    format!("by {key_name}: {}", parts.collect::<Vec<_>>().join(", "))
+}
+
+fn describe_exclusions(report: &Report) -> Vec<String> {
+    let mut ids_by_reason = BTreeMap::<_, Vec<_>>::new();
+    for owner in &report.excluded {
+        let source = if owner.reason_verified { "verified" } else { "reported" };
+        ids_by_reason.entry((&owner.reason, source)).or_default().push(owner.owner_id.0);
+    }
+    let mut lines: Vec<_> = (ids_by_reason.iter())
+        .map(|((reason, source), ids)| format!("{reason} ({source}): {}", format_ids(ids)))
+        .collect();
+    lines.extend(report.excluded.iter().filter_map(|owner| {
+        Some(format!("owner {} had claimed a count of {}", owner.owner_id, owner.claimed_count?))
+    }));
+    lines.push(match report.max_excluded_count {
+        _ if lines.is_empty() => "none".to_owned(),
+        row_count => format!("these owners could add at most {row_count} to a count"),
+    });
+    lines
+}
+
+/// Lists the ascending `ids`, with runs written as ranges.
+fn format_ids(ids: &[u32]) -> String {
+    let runs = ids.chunk_by(|left, right| left + 1 == *right).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    runs.reduce(|list, run| list + ", " + &run).unwrap_or_else(|| "none".to_owned())
+}

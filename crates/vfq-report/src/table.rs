@@ -1,0 +1,107 @@
+//! A statement's result as an analyst sees it: masked, and as text.
+
+use serde::{Serialize, Serializer};
+use vfq_core::query::Term;
+use vfq_core::table::{Cell, ResultColumn, ResultTable};
+
+use crate::{Field, Grid};
+
+/// The width of the longest histogram bar, in characters.
+const BAR_WIDTH: f64 = 30.0;
+/// Blocks of 0 to 7 eighths of a character.
+const PARTIAL_BLOCKS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
+
+/// A result in which masked cells are NULL.
+#[derive(Debug, Clone, Serialize)]
+pub struct ReportTable {
+    /// The columns. They serialize as their names.
+    #[serde(serialize_with = "serialize_names")]
+    pub columns: Vec<ResultColumn>,
+    /// The rows.
+    pub rows: Vec<Vec<Cell>>,
+    /// The masked cells, if masking was requested.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub masking: Option<Masking>,
+}
+
+/// The cells that were replaced by NULL because they summarize too few records.
+#[derive(Debug, Clone, Serialize)]
+pub struct Masking {
+    /// The fewest records that a visible cell summarizes, unless it summarizes none.
+    pub min_cell_count: u64,
+    /// The row index and the column index of each masked cell.
+    pub cells: Vec<(usize, usize)>,
+}
+
+impl ReportTable {
+    pub(super) fn new(table: &ResultTable, min_cell_count: Option<u64>) -> Self {
+        let mut rows: Vec<_> = table.rows.iter().map(|row| row.cells.clone()).collect();
+        let masking = min_cell_count.map(|count| find_small_cells(table, count));
+        for &(row, column) in masking.iter().flat_map(|masking| &masking.cells) {
+            rows[row][column] = Cell::Null;
+        }
+        Self { columns: table.columns.clone(), rows, masking }
+    }
+
+    /// Returns the row index and the column index of each masked cell.
+    pub fn masked_cells(&self) -> &[(usize, usize)] {
+        self.masking.as_ref().map_or(&[], |masking| &masking.cells)
+    }
+
+    /// Returns the rows as CSV, in which a masked cell is empty.
+    pub fn format_csv(&self) -> String {
+        self.build_grid().format_csv()
+    }
+
+    /// Returns the rows as an aligned table with histogram bars, in which a masked cell is `*`.
+    pub fn format_table(&self) -> String {
+        let mut grid = self.build_grid();
+        for &(row, column) in self.masked_cells() {
+            grid.rows[row][column] = Field::number("*");
+        }
+        if let Some(bars) = self.draw_bars() {
+            grid.column_names.push(String::new());
+            grid.rows.iter_mut().zip(bars).for_each(|(row, bar)| row.push(Field::Text(bar)));
+        }
+        grid.format_table()
+    }
+
+    fn build_grid(&self) -> Grid {
+        Grid::from_cells(self.columns.iter().map(|column| column.name.as_str()), &self.rows)
+    }
+
+    /// Draws the first count or sum, if there are several rows and none is negative.
+    fn draw_bars(&self) -> Option<impl Iterator<Item = String>> {
+        let is_additive = |term| matches!(term, Term::CountRows | Term::Count(_) | Term::Sum(_));
+        let index = self.columns.iter().position(|column| is_additive(column.term))?;
+        let values = self.rows.iter().map(move |row| row[index].to_float().unwrap_or(0.0));
+        let max_value = values.clone().fold(0.0, f64::max);
+        if values.len() < 2 || max_value == 0.0 || values.clone().any(|value| value < 0.0) {
+            return None;
+        }
+        Some(values.map(move |value| {
+            let eighths = (value / max_value * BAR_WIDTH * 8.0).round() as usize;
+            "█".repeat(eighths / 8) + PARTIAL_BLOCKS[eighths % 8]
+        }))
+    }
+}
+
+fn serialize_names<S: Serializer>(
+    columns: &[ResultColumn],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(columns.iter().map(|column| &column.name))
+}
+
+fn find_small_cells(table: &ResultTable, min_cell_count: u64) -> Masking {
+    let mut cells = Vec::new();
+    for (row_index, row) in table.rows.iter().enumerate() {
+        for (column_index, column) in table.columns.iter().enumerate() {
+            let is_aggregate = !matches!(column.term, Term::Key(_) | Term::Constant { .. });
+            if is_aggregate && (1..min_cell_count).contains(&row.record_counts[column_index]) {
+                cells.push((row_index, column_index));
+            }
+        }
+    }
+    Masking { min_cell_count, cells }
+}
