@@ -10,8 +10,19 @@ The [trust model](../docs/trust-model.md#when-a-row-proof-is-required) states th
 | A sum counts by its absolute value | A negative lie is as harmful as a positive one |
 | The rule is applied again after each exclusion | A large liar that is then excluded would otherwise hide a smaller accomplice |
 | Rows that differ only in `owner_id` are one cell | Every owner would otherwise have all of a cell, and need a proof |
-| Only returned cells and the total count | A top-20 table would otherwise need the proofs of every rare code. The price is that a lie can remove a row under `HAVING` or `LIMIT` from a Committed answer |
+| Only deciding cells and the total count | A top-20 table would otherwise need the proofs of every rare code |
 | A proved answer is fresh when its contributions are complete | Thousands of proofs can take over 10 s, and they concern fixed roots |
+
+## Dropped rows
+
+The first rule covered only returned cells, so a lie of any size could remove a row: 100 false records fail
+`HAVING COUNT(*) <= 2000`, and one negative amount drops a row from `ORDER BY SUM(amount) DESC LIMIT 10`.
+
+| Option | Verdict |
+| --- | --- |
+| Apply the rule to every cell | Right, but each code in which a specialty clinic is large then costs a proof, even far below a top 20 |
+| Evaluate the statement again without each large contribution | The fewest proofs, but two owners can keep a row out that neither's removal brings back, and it costs an evaluation for each owner |
+| Bound each term over all subsets of the contributions (chosen) | One pass over the groups, and right for any number of liars. It never needs more proofs than the statement without `HAVING` and `LIMIT` |
 
 ## Saved answers
 

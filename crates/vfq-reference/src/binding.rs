@@ -8,6 +8,7 @@ use anyhow::Result;
 use serde::{Serialize, de::DeserializeOwned};
 use vfq_core::plan::{BoundPlan, bind_plan};
 pub use vfq_core::plan::{Evaluation, Plan};
+use vfq_core::scan::GroupKey;
 use vfq_core::state::RegistryState;
 use vfq_core::sync::StateUpdate;
 pub use vfq_core::table::ResultTable;
@@ -65,9 +66,24 @@ impl Statement {
         self.scans.iter().filter(move |scan| scan.targets.contains_key(&owner))
     }
 
-    /// Computes the table from the `groups` of each scan, and which returned cell each adds to.
+    /// Computes the table from the `groups` of each scan, and which deciding cell each adds to.
     pub fn evaluate_groups(&self, groups: &[Groups]) -> Result<Evaluation> {
-        Ok(self.plan.evaluate(&convert_type::<Vec<_>>(&groups)?)?)
+        let mut absolute_sums = BTreeMap::<_, u128>::new();
+        for (scan_index, scan) in self.scans.iter().enumerate() {
+            for (owner, cells) in &scan.contributions {
+                for (key, totals) in cells {
+                    for (index, (_, sum)) in totals.measures.iter().enumerate() {
+                        let key = (scan_index, (scan.targets[owner], key), index);
+                        *absolute_sums.entry(key).or_default() += sum.unsigned_abs();
+                    }
+                }
+            }
+        }
+        let absolute_sums: BTreeMap<(usize, GroupKey, usize), u128> = convert_type(&absolute_sums)?;
+        let groups = convert_type::<Vec<_>>(&groups)?;
+        Ok(self
+            .plan
+            .evaluate(&groups, &|scan, key, index| absolute_sums[&(scan, key.clone(), index)])?)
     }
 }
 

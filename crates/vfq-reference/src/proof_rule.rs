@@ -32,7 +32,7 @@ pub fn list_required_owners(
     owners
 }
 
-/// Applies the rule to one scan. `cell_indexes` has the returned cell of each of its groups.
+/// Applies the rule to one scan. `cell_indexes` has the deciding cell of each of its groups.
 fn list_large_contributors(
     share: f64,
     exempt_record_count: f64,
@@ -44,7 +44,7 @@ fn list_large_contributors(
     };
     let is_large_count = |own: u64, total: u64| is_large(own as f64, total as f64, 1.0);
 
-    // Absolute totals by (cell, owner), where `None` stands for all returned cells or all owners.
+    // Absolute totals by (cell, owner), where `None` stands for all deciding cells or all owners.
     let mut sums = BTreeMap::<(Option<usize>, Option<usize>), Totals>::new();
     let cell_by_group = BTreeMap::from_iter(groups.keys().zip(cell_indexes));
     let total_count = groups.values().map(|totals| totals.count).sum();

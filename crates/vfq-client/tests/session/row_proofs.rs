@@ -95,13 +95,44 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
 }
 
 #[tokio::test]
-async fn only_a_proved_answer_detects_a_lie_that_removes_its_row_from_the_result() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 100);
-    let session = network.connect().await;
-    let sql = "SELECT COUNT(*) FROM records GROUP BY diagnosis_code HAVING COUNT(*) <= 2000";
-    for (share, expected) in [(SHARE, 2), (PROVE_ALL, 3)] {
-        let answer = session.query(sql, &require_share(share)).await.unwrap();
-        assert_eq!(answer.table().rows.len(), expected);
+async fn proves_a_lie_that_may_have_dropped_its_row() {
+    let recode = || (DIAGNOSIS_CODE, Value::from("E11.9"), 100);
+    let (lower_sum, raise_sum) =
+        (|| (DAYS_SUPPLY, Value::from(-9_999), 1), || (DAYS_SUPPLY, Value::from(9_999), 1));
+    for ((attribute, value, count), clauses, expected) in [
+        (recode(), "HAVING COUNT(*) <= 2000", true),
+        (recode(), "HAVING COUNT(*) BETWEEN 1000 AND 2000", true),
+        (recode(), "HAVING COUNT(*) > 2100", false),
+        (recode(), "HAVING COUNT(*) <= 2000 AND diagnosis_code <> 'E11.9'", false),
+        (recode(), "HAVING 4000 - COUNT(*) >= 2000", true),
+        (recode(), "ORDER BY COUNT(*) LIMIT 2", true),
+        (recode(), "ORDER BY COUNT(*) DESC LIMIT 1 OFFSET 1", true),
+        (recode(), "ORDER BY diagnosis_code DESC LIMIT 1", false),
+        (lower_sum(), "ORDER BY ROUND(SUM(days_supply), -3) DESC, sex DESC LIMIT 1", true),
+        (lower_sum(), "ORDER BY ROUND(SUM(days_supply), -3) DESC, sex LIMIT 1", false),
+        (lower_sum(), "HAVING ROUND(SUM(days_supply), -1) > 1000", true),
+        (lower_sum(), "HAVING ROUND(SUM(days_supply), -1) > 100000", false),
+        (raise_sum(), "ORDER BY SUM(days_supply) LIMIT 1", true),
+        (raise_sum(), "ORDER BY AVG(days_supply) LIMIT 1", true),
+        (raise_sum(), "HAVING SUM(days_supply) + COUNT(*) < 0", false),
+    ] {
+        let network = start_with_lie(attribute, value, count);
+        let key = if attribute == DAYS_SUPPLY { "sex" } else { "diagnosis_code" };
+        let sql = format!("SELECT COUNT(*) FROM records GROUP BY {key} {clauses}");
+        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn proves_a_single_record_whose_extreme_drops_a_row() {
+    for (clauses, expected) in [
+        ("HAVING MAX(diagnosis_code) < 'Z00'", true),
+        ("HAVING MAX(diagnosis_code) > 'Z99.1'", false),
+        ("HAVING COUNT(*) < 10", false),
+    ] {
+        let network = start_with_lie(DIAGNOSIS_CODE, "Z99.0".into(), 1);
+        let sql = format!("SELECT MAX(diagnosis_code) FROM records {clauses}");
+        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
 use crate::aggregate::{Aggregate, MeasureTotal};
-use crate::query::{OwnerColumn, Query, QueryColumn, Term};
+use crate::query::{Formula, HavingColumn, OwnerColumn, Query, QueryColumn, SortKey, Term};
 use crate::row_scan::RowScan;
 use crate::scan::{GroupKey, GroupTotals};
 use crate::table::{Cell, ResultRow, ResultTable};
@@ -17,10 +17,11 @@ use crate::value::Value;
 pub struct Evaluation {
     /// The result.
     pub table: ResultTable,
-    /// For each scan and each of its groups in key order, the returned cell that the group adds
-    /// to, if any. Returned rows that differ only in a key on `owner_id` count as one cell.
+    /// For each scan and each of its groups in key order, the deciding cell that the group adds
+    /// to, if any. That is a returned row, or a dropped one that false contributions may have kept
+    /// from being returned or skipped. Rows that differ only in a key on `owner_id` are one cell.
     pub cell_indexes: Vec<Vec<Option<usize>>>,
-    /// The same, where a cell is the records that have a returned row's minimum or maximum. A scan
+    /// The same, where a cell is the records that have a deciding minimum or maximum. A scan
     /// that is no histogram has no entries.
     pub extreme_indexes: Vec<Vec<Option<usize>>>,
 }
@@ -46,26 +47,34 @@ impl BoundPlan {
     }
 
     /// Builds the result from `scan_totals`, the totals of each of `row_scans`.
-    pub fn evaluate(&self, scan_totals: &[GroupTotals]) -> Result<Evaluation, EvaluationError> {
+    /// `get_absolute_sum` maps a scan's index, a group and a measure's index to the total of the
+    /// absolute values of the owners' sums.
+    pub fn evaluate(
+        &self,
+        scan_totals: &[GroupTotals],
+        get_absolute_sum: &dyn Fn(usize, &GroupKey, usize) -> u128,
+    ) -> Result<Evaluation, EvaluationError> {
         assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
         let query = &self.query;
         let list_keys = |(index, totals)| self.list_result_keys(index, totals);
         let scan_keys: Vec<_> = scan_totals.iter().enumerate().map(list_keys).collect();
-        let groups = self.merge_totals(scan_totals, &scan_keys).into_iter();
+        let groups = self.merge_totals(scan_totals, &scan_keys, get_absolute_sum).into_iter();
         let groups: Vec<_> =
             groups.map(|(keys, totals)| ResultGroup::new(self, keys, totals)).collect();
 
-        let sort_terms =
-            query.order.iter().map(|key| key.term).chain((0..query.groups.len()).map(Term::Key));
+        let tie_breakers = (0..query.groups.len()).map(Term::Key);
+        let tie_breakers =
+            tie_breakers.map(|term| SortKey { term, is_descending: false, has_nulls_first: false });
+        let sort_keys = Vec::from_iter(query.order.iter().copied().chain(tie_breakers));
         let kept = self.evaluate_groups(&groups, |group| {
             if !group.evaluate_condition(&query.having)? {
                 return Ok(None);
             }
-            let sort_cells = sort_terms.clone().map(|term| group.evaluate_term(term));
+            let sort_cells = sort_keys.iter().map(|key| group.evaluate_term(key.term));
             Ok(Some((sort_cells.collect::<Result<Vec<_>, _>>()?, group)))
         })?;
         let mut kept: Vec<_> = kept.into_iter().flatten().collect();
-        kept.sort_by(|(left, _), (right, _)| self.compare_rows(left, right));
+        kept.sort_by(|(left, _), (right, _)| compare_rows(&sort_keys, left, right));
         let [offset, limit] = [query.offset, query.limit.unwrap_or(u64::MAX)]
             .map(|count| count.try_into().unwrap_or(usize::MAX));
         let returned = kept.iter().skip(offset).take(limit).map(|&(_, group)| group);
@@ -80,12 +89,24 @@ impl BoundPlan {
                 record_counts: terms.clone().map(|term| group.count_records(term)).collect(),
             })
         })?;
+        let last_row = kept.get(offset.saturating_add(limit).saturating_sub(1));
+        let is_candidate = |group: &&ResultGroup| {
+            group.may_satisfy_having()
+                && last_row.is_none_or(|(row, _)| group.may_precede(&sort_keys, row))
+        };
+        let selecting_formulas = self.list_selecting_formulas();
+        let candidates = if rows.len() < groups.len() { &groups[..] } else { &[] };
+        let deciding = (returned.map(|group| (group, &query.formulas))).chain(
+            candidates.iter().filter(is_candidate).map(|group| (group, &selecting_formulas)),
+        );
         let mut cells = BTreeMap::new();
         let mut extremes = BTreeMap::new();
-        for group in returned {
+        for (group, formulas) in deciding {
             let next_index = cells.len();
             let index = *cells.entry(self.omit_owner_id(group.keys)).or_insert(next_index);
-            for (source, key, is_maximum) in group.list_extremes() {
+            for (source, key, is_maximum) in
+                formulas.iter().filter_map(|formula| group.find_extreme(formula))
+            {
                 extremes.insert((group.keys, source, key), 2 * index + usize::from(is_maximum));
             }
         }
@@ -143,6 +164,21 @@ impl BoundPlan {
         Err(EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())))
     }
 
+    /// Returns the formulas on which `HAVING` or `ORDER BY` depends.
+    fn list_selecting_formulas(&self) -> Vec<Formula> {
+        let Query { having, order, formulas, .. } = &self.query;
+        let mut terms = BTreeSet::from_iter(order.iter().map(|key| key.term));
+        terms.extend(having.columns().into_iter().flat_map(HavingColumn::terms));
+        let mut selecting = Vec::new();
+        for (index, formula) in formulas.iter().enumerate().rev() {
+            if terms.contains(&Term::Formula(index)) {
+                terms.extend(formula.operation.list_operands());
+                selecting.push(formula.clone());
+            }
+        }
+        selecting
+    }
+
     fn omit_owner_id<'a>(&self, keys: &'a [Value]) -> Vec<&'a Value> {
         let columns =
             self.query.groups.iter().map(|group| group.as_scalar().map(|scalar| scalar.column));
@@ -173,6 +209,7 @@ impl BoundPlan {
         &self,
         scan_totals: &'a [GroupTotals],
         scan_keys: &'a [Vec<Vec<Value>>],
+        get_absolute_sum: &dyn Fn(usize, &GroupKey, usize) -> u128,
     ) -> BTreeMap<&'a [Value], Totals<'a>> {
         let mut groups = BTreeMap::<&[Value], Totals>::new();
         if self.query.groups.is_empty() {
@@ -184,30 +221,30 @@ impl BoundPlan {
                 let totals = groups.entry(keys).or_default();
                 let last_key = self.partitions[key.partition as usize].last();
                 let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
+                let get_absolute_sum = |measure_index| get_absolute_sum(index, key, measure_index);
                 for &source in &self.sources[index] {
-                    add_cell(totals, source, scan, (key, aggregate), owner_id);
+                    add_cell(totals, source, scan, (key, aggregate), owner_id, get_absolute_sum);
                 }
             }
         }
         groups
     }
+}
 
-    /// Compares by the sort keys, then by the group keys in ascending order with NULL last.
-    fn compare_rows(&self, left: &[Cell], right: &[Cell]) -> Ordering {
-        let directions =
-            self.query.order.iter().map(|key| (key.is_descending, key.has_nulls_first));
-        let directions = directions.chain(std::iter::repeat((false, false)));
-        let mut orderings = left.iter().zip(right).zip(directions).map(
-            |((left, right), (is_descending, has_nulls_first))| {
-                let (ordering, is_reversed) = match left.compare(right) {
-                    Some(ordering) => (ordering, is_descending),
-                    None => ((*left == Cell::Null).cmp(&(*right == Cell::Null)), has_nulls_first),
-                };
-                if is_reversed { ordering.reverse() } else { ordering }
-            },
-        );
-        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+impl SortKey {
+    pub(super) fn compare_cells(&self, left: &Cell, right: &Cell) -> Ordering {
+        let (ordering, is_reversed) = match left.compare(right) {
+            Some(ordering) => (ordering, self.is_descending),
+            None => ((*left == Cell::Null).cmp(&(*right == Cell::Null)), self.has_nulls_first),
+        };
+        if is_reversed { ordering.reverse() } else { ordering }
     }
+}
+
+fn compare_rows(sort_keys: &[SortKey], left: &[Cell], right: &[Cell]) -> Ordering {
+    let cells = sort_keys.iter().zip(left).zip(right);
+    let mut orderings = cells.map(|((key, left), right)| key.compare_cells(left, right));
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
 }
 
 /// Returns the part of `key` that is a range of the histogram `source`, if that is a histogram.
@@ -223,6 +260,7 @@ fn add_cell<'a>(
     scan: &RowScan,
     (key, aggregate): (&'a GroupKey, &Aggregate),
     owner_id: Option<i64>,
+    get_absolute_sum: impl Fn(usize) -> u128,
 ) {
     let addend = match source.1 {
         Quantity::Histogram(_) => {
@@ -234,8 +272,10 @@ fn add_cell<'a>(
             return;
         }
         Quantity::Measure(id) => {
-            let index = scan.measures.binary_search(&id);
-            aggregate.measures[index.expect("binding gave the scan its measures")]
+            let index =
+                scan.measures.binary_search(&id).expect("binding gave the scan its measures");
+            *totals.absolute_sums.entry(source).or_default() += get_absolute_sum(index) as i128;
+            aggregate.measures[index]
         }
         Quantity::Values(_) | Quantity::Rows => {
             let sum = i128::from(aggregate.count) * i128::from(owner_id.unwrap_or(0));

@@ -11,6 +11,7 @@ mod key_mapping;
 mod owner_classes;
 mod result_group;
 mod subquery;
+mod term_bounds;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -18,6 +18,8 @@ pub(super) struct Totals<'a> {
     /// The sum of [`Quantity::Rows`] is that of `owner_id` if the query aggregates it. Any other
     /// quantity that only counts has a sum of 0.
     pub measures: BTreeMap<Source, MeasureTotal>,
+    /// For each [`Quantity::Measure`], the total of the absolute values of the owners' sums.
+    pub absolute_sums: BTreeMap<Source, i128>,
     /// For each [`Quantity::Histogram`], the count of each key of its attribute.
     pub histograms: BTreeMap<Source, BTreeMap<&'a Value, u64>>,
 }
@@ -42,9 +44,9 @@ struct FormulaResult {
 
 /// One result group, with the value of each formula.
 pub(super) struct ResultGroup<'a> {
-    plan: &'a BoundPlan,
+    pub plan: &'a BoundPlan,
     pub keys: &'a [Value],
-    totals: Totals<'a>,
+    pub totals: Totals<'a>,
     formulas: Vec<FormulaResult>,
     /// The ranges with several values that hold an order statistic, each with its histogram's index.
     pub coarse_ranges: Vec<(usize, ValueRange)>,
@@ -115,9 +117,9 @@ impl<'a> ResultGroup<'a> {
         }
     }
 
-    /// Iterates over the histogram and the key of each minimum (false) and maximum (true).
-    pub fn list_extremes(&self) -> impl Iterator<Item = (Source, &'a Value, bool)> {
-        self.plan.query.formulas.iter().filter_map(|formula| match formula.operation {
+    /// Returns the histogram and the key of `formula`, if it is a minimum (false) or a maximum (true).
+    pub fn find_extreme(&self, formula: &Formula) -> Option<(Source, &'a Value, bool)> {
+        match formula.operation {
             Operation::OrderStatistic {
                 attribute,
                 rank: rank @ (Rank::MIN | Rank::MAX),
@@ -130,10 +132,10 @@ impl<'a> ResultGroup<'a> {
                 Some((source, *key?, is_maximum))
             }
             _ => None,
-        })
+        }
     }
 
-    fn evaluate_filtered_term(
+    pub fn evaluate_filtered_term(
         &self,
         term: Term,
         filter_index: Option<usize>,

@@ -81,7 +81,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         }
         proved_counts.push(saved.row_proofs[0].len());
     }
-    assert_eq!(proved_counts, [4, 1, 2, 0, 2, 3, 5, 0]);
+    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 3, 5, 0]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Owner {
                 .map(|(values, cell)| (GroupKey { partition: 0, values }, cell))
                 .collect()
         };
-        bound.evaluate(&Vec::from_iter(bound.row_scans.iter().map(compute_totals)))
+        bound.evaluate(&Vec::from_iter(bound.row_scans.iter().map(compute_totals)), &|_, _, _| 0)
     }
 
     /// Refines `plan` until it has a result. Returns that and the number of plans tried.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundPlan;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
+use vfq_core::scan::GroupKey;
 use vfq_core::state::OwnerRecord;
 use vfq_core::table::ResultTable;
 
@@ -113,9 +114,15 @@ impl AcceptedStatement {
                 .map(|index| self.summarize_scan(index, included))
                 .collect()
         });
+        let get_absolute_sum = |scan_index: usize, key: &GroupKey, measure_index: usize| {
+            summaries[scan_index].groups[key].magnitudes[measure_index].total_absolute_sum
+        };
         let evaluation = self
             .plan
-            .evaluate(&Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)))
+            .evaluate(
+                &Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)),
+                &get_absolute_sum,
+            )
             .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error })?;
         if max_unproved_share == PROVE_NONE {
             return Ok((evaluation.table, BTreeSet::new()));

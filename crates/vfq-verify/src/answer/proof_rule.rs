@@ -1,7 +1,7 @@
 //! The rule that decides which contributions an answer may count only with a row proof.
 //!
 //! With `max_unproved_share` of 0.05, that is a contribution that adds more than 5% of the other
-//! owners' total, and more than [`MAX_UNPROVED_RECORDS`] records, to a returned cell or to the
+//! owners' total, and more than [`MAX_UNPROVED_RECORDS`] records, to a deciding cell or to the
 //! total count of a scan. `docs/trust-model.md` states the whole rule.
 
 use std::collections::BTreeMap;
@@ -23,13 +23,13 @@ pub const MAX_UNPROVED_RECORDS: u64 = 25;
 pub(super) struct ProofRule<'a> {
     max_unproved_share: f64,
     max_unproved_records: u64,
-    /// The returned cell of each group that has one.
+    /// The deciding cell of each group that has one.
     cell_indexes: BTreeMap<&'a GroupKey, usize>,
-    /// The totals of all included owners in each returned cell.
+    /// The totals of all included owners in each deciding cell.
     cells: BTreeMap<usize, Magnitudes>,
     /// The sum of `cells`.
     returned_total: Magnitudes,
-    /// The count of all groups, returned or not.
+    /// The count of all groups, deciding or not.
     total_count: u64,
 }
 

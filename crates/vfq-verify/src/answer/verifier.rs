@@ -310,7 +310,8 @@ impl AnswerVerifier {
         let select_totals = |(index, summary): (_, ScanSummary)| {
             summary.select_measures(&statement.plan, index).to_totals()
         };
-        let evaluation = statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals)));
+        let evaluation =
+            statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals)), &|_, _, _| 0);
         let sql = statement.statement.sql.clone();
         Ok(evaluation.map_err(|error| AnswerError::Evaluation { sql, error })?.table)
     }
