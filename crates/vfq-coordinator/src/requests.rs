@@ -187,7 +187,11 @@ impl RequestHandler {
             (Request::ProveRows(request), Principal::Analyst(analyst)) => {
                 backend.require_recent_checkpoint()?;
                 let alter = |response| backend.apply_fault_hook(response);
-                backend.row_proofs.collect_proofs(analyst, request, &responder, &alter).await?;
+                let state = &backend.mirror.wait_for_size(0).await.state;
+                backend
+                    .row_proofs
+                    .collect_proofs(analyst, request, state, &responder, &alter)
+                    .await?;
                 Response::Done
             }
             (Request::ListMembers, _) => self.list_members(),

@@ -26,7 +26,7 @@ pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
 /// An analyst's request for one row proof from each of several owners.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowProofRequest {
-    /// An encoded list of [`RowScan`]s, which the coordinator does not parse.
+    /// An encoded list of [`RowScan`]s.
     pub scans: Bytes,
     /// Distinct owners, each with the version of its root to prove against.
     pub targets: Vec<(OwnerId, u64)>,
@@ -111,7 +111,7 @@ pub enum TaskReport {
     },
     /// Ends the task without a proof.
     Missing(MissingReason),
-    /// See [`RowProofOutcome::Busy`].
+    /// Ends the task because the analyst's queue is full. The coordinator starts it again.
     Busy,
 }
 

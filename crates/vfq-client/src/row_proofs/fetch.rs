@@ -38,6 +38,9 @@ const COST_TOLERANCE: u32 = 10;
 /// The other coordinator is asked after this fraction of the timeout, in case the first only
 /// pretends that the owner is working.
 const HEDGE_DIVISOR: u32 = 4;
+/// Coordinators end an awaited task if its owner makes no progress. So while neither has, the task is
+/// probably in the owner's queue, and the timeout is this many times as long.
+const QUEUE_TOLERANCE: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The index of a list of scans, and an owner that must prove it.
@@ -181,7 +184,7 @@ impl<'a> ProofFetch<'a> {
             let start = proof_times
                 .get(&owner)
                 .map_or(self.last_proof_time, |&time| time.max(self.last_proof_time));
-            let is_pending = task.poll(now, now.saturating_duration_since(start));
+            let is_pending = task.poll(now, now.saturating_duration_since(start), self.priority);
             if !is_pending {
                 self.output.missing_owners.push(owner);
             }
@@ -299,7 +302,7 @@ impl Task {
     }
 
     /// Applies the timeouts after `waiting_time` without a proof, and returns whether to wait on.
-    fn poll(&mut self, now: Instant, waiting_time: Duration) -> bool {
+    fn poll(&mut self, now: Instant, waiting_time: Duration, priority: Priority) -> bool {
         let mut needs_second = waiting_time > self.timeout / HEDGE_DIVISOR;
         for attempt in &mut self.attempts {
             if let Attempt::Sent { last_reply_time, is_accepted, .. } = *attempt {
@@ -325,8 +328,11 @@ impl Task {
                 }
             }
         }
+        let is_queued =
+            priority != Priority::Background && !self.attempts.contains(&Attempt::Failed);
+        let timeout = self.timeout * if is_queued { QUEUE_TOLERANCE } else { 1 };
         self.attempts.contains(&Attempt::Verifying)
-            || (self.attempts != [Attempt::Failed; 2] && waiting_time <= self.timeout)
+            || (self.attempts != [Attempt::Failed; 2] && waiting_time <= timeout)
     }
 }
 

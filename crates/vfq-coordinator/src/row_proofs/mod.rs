@@ -1,12 +1,16 @@
 //! Relays requests for row proofs to owners, and their proofs to analysts.
 //!
 //! Owners schedule the proving themselves. The relay bounds what one analyst can make it send and
-//! hold: the rate of tasks, and the bytes of proofs that the analyst has not read.
+//! hold: the rate of tasks, and the bytes of proofs that the analyst has not read. It also
+//! bounds the time for which an owner can keep analysts waiting.
 
+mod deadlines;
 mod subscription;
+mod task_timer;
 
 use std::collections::HashSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -17,17 +21,21 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use vfq_core::encoding::decode;
 use vfq_core::ids::{MemberId, OwnerId};
-use vfq_core::state::MAX_ENROLLMENTS;
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RegistryState};
 use vfq_net::Responder;
 use vfq_net::limits::MAX_SCAN_BYTES;
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::{RequestError, Response};
 use vfq_net::row_proofs::{
-    HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, PART_BYTES, RowProofOutcome, RowProofRequest,
-    RowProofTask, TaskReport,
+    HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, PART_BYTES, Priority, RowProofOutcome,
+    RowProofRequest, RowProofTask, TaskReport,
 };
+use vfq_row_proof::estimate_proving_cost_us;
 
+use self::deadlines::OwnerAccount;
 use self::subscription::Subscriptions;
+use self::task_timer::{RequestProgress, TaskTimer};
 
 /// The rate at which one analyst's scans may reach any one owner.
 const SCAN_BYTES_PER_OWNER_SECOND: f64 = (256 << 10) as f64;
@@ -42,6 +50,10 @@ const WINDOW_BYTES: usize = 4 << 20;
 /// The most of the window that one owner can hold.
 const MAX_OWNER_WINDOW_BYTES: usize = WINDOW_BYTES / 32;
 const UNSENT_BYTES_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The delay before a task is started again at an owner that was busy.
+const RESTART_DELAY: Duration = Duration::from_millis(200);
+
+type SharedAccount = Arc<Mutex<OwnerAccount>>;
 
 /// The state of the relay.
 #[derive(Default)]
@@ -49,6 +61,7 @@ pub struct RowProofRelay {
     pub subscriptions: Subscriptions,
     /// When each analyst's requests would end at the sustained rate (generic cell rate algorithm).
     charged_until: Mutex<FxHashMap<MemberId, Instant>>,
+    owner_accounts: Mutex<FxHashMap<(OwnerId, Priority), SharedAccount>>,
 }
 
 /// The way back to the analyst of one request.
@@ -56,6 +69,7 @@ struct Delivery<'a> {
     responder: &'a Responder,
     alter_response: &'a (dyn Fn(Response) -> Response + Sync),
     window: Semaphore,
+    progress: RequestProgress,
 }
 
 impl RowProofRelay {
@@ -65,6 +79,7 @@ impl RowProofRelay {
         &self,
         analyst: MemberId,
         request: RowProofRequest,
+        state: &RegistryState,
         responder: &Responder,
         alter_response: &(dyn Fn(Response) -> Response + Sync),
     ) -> Result<(), RequestError> {
@@ -72,13 +87,24 @@ impl RowProofRelay {
         self.charge_request(analyst, &request, Instant::now())?;
         let RowProofRequest { scans, targets, priority } = request;
         let first_part_bytes = PART_BYTES.min(WINDOW_BYTES / targets.len().max(1)) as u32;
-        let delivery =
-            &Delivery { responder, alter_response, window: Semaphore::new(WINDOW_BYTES) };
+        let delivery = &Delivery {
+            responder,
+            alter_response,
+            window: Semaphore::new(WINDOW_BYTES),
+            progress: RequestProgress::default(),
+        };
+        // An owner refuses malformed scans at once.
+        let decoded_scans: Vec<RowScan> = decode(&scans).unwrap_or_default();
         let relays = targets.into_iter().map(|(owner, version)| {
             let task =
                 RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
+            let row_count = state.get_owner(owner).map_or(0, OwnerRecord::row_count);
+            let cost = Duration::from_micros(estimate_proving_cost_us(&decoded_scans, row_count));
             async move {
-                let result = self.run_task(owner, task, delivery).await;
+                let result = match state.get_owner(owner) {
+                    Some(_) => self.run_timed_task(owner, task, cost, delivery).await,
+                    None => Err(MissingReason::Offline),
+                };
                 delivery.send_outcome(owner, result.unwrap_or_else(RowProofOutcome::Missing));
             }
         });
@@ -105,20 +131,48 @@ impl RowProofRelay {
         Ok(())
     }
 
-    /// Returns the final outcome of `task`.
-    async fn run_task(
+    /// Returns the final outcome of `task`, which is `Stalled` if `owner` withholds row proofs.
+    async fn run_timed_task(
         &self,
         owner: OwnerId,
         task: RowProofTask,
+        estimated_cost: Duration,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
-        let mut task = self.subscriptions.start_task(owner, task)?;
+        let account = self.owner_accounts.lock().entry((owner, task.priority)).or_default().clone();
+        let Some(timer) = TaskTimer::new(account, task.analyst) else {
+            return Ok(RowProofOutcome::Busy);
+        };
+        let refusal = timer.wait_for_refusal(owner, estimated_cost, &delivery.progress);
+        tokio::select! {
+            biased;
+            () = refusal, if task.priority != Priority::Background => Err(MissingReason::Stalled),
+            result = self.run_task(owner, &task, delivery) => {
+                result.inspect(|_| delivery.progress.record_proof())
+            }
+        }
+    }
+
+    async fn run_task(
+        &self,
+        owner: OwnerId,
+        task: &RowProofTask,
+        delivery: &Delivery<'_>,
+    ) -> Result<RowProofOutcome, MissingReason> {
+        let start_task = || self.subscriptions.start_task(owner, task.clone());
+        let mut task = start_task()?;
         let (mut reply, mut window_share) = (Vec::new(), None);
         loop {
             let (bytes, remaining_bytes) = match task.receive_report().await? {
                 TaskReport::Part { bytes, remaining_bytes } => (bytes, remaining_bytes as usize),
                 TaskReport::Missing(reason) => return Err(reason),
-                TaskReport::Busy => return Ok(RowProofOutcome::Busy),
+                // The timer must keep running, or an owner could be busy forever.
+                TaskReport::Busy => {
+                    delivery.send_outcome(owner, RowProofOutcome::Accepted);
+                    sleep(RESTART_DELAY).await;
+                    (task, reply, window_share) = (start_task()?, Vec::new(), None);
+                    continue;
+                }
                 TaskReport::Accepted => {
                     delivery.send_outcome(owner, RowProofOutcome::Accepted);
                     continue;

@@ -6,8 +6,8 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::row_proofs::{
-    PART_BYTES, Priority, ProvedCells, RowProofOutcome, RowProofRequest, TaskCommand, TaskId,
-    TaskReport,
+    HEARTBEAT_INTERVAL, PART_BYTES, Priority, ProvedCells, RowProofOutcome, RowProofRequest,
+    TaskCommand, TaskId, TaskReport,
 };
 use vfq_net::{Link, LinkError, ResponseStream};
 
@@ -113,4 +113,52 @@ async fn refuses_repeated_targets_and_other_roles() {
     {
         assert_eq!(responses.receive_response().await.unwrap_err(), RequestError::Forbidden.into());
     }
+}
+
+#[tokio::test]
+async fn stops_asking_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slowly() {
+    let proof = Bytes::from(encode(&ProvedCells { cells: Vec::new(), proof: Bytes::new() }));
+    // Each behavior is a number of heartbeats, followed by a report.
+    let behaviors = [
+        (0, TaskReport::Busy),
+        (1, TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 1 << 20 }),
+        (8, TaskReport::Part { bytes: proof, remaining_bytes: 0 }),
+    ];
+    let (_network, host, _coordinator) = start_network(3).await;
+    let check_owner = async |(index, (heartbeat_count, report)): (u32, (u32, TaskReport))| {
+        let (mut owner, analyst) =
+            (MockOwner::connect(&host, index).await, host.connect("analyst", 0));
+        let serve_tasks = async {
+            loop {
+                let (id, _) = owner.receive_command().await;
+                for _ in 0..heartbeat_count {
+                    owner.send_report(id, TaskReport::Accepted).await;
+                    tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                }
+                owner.send_report(id, report.clone()).await;
+            }
+        };
+        let request_proof = async || {
+            let mut outcomes = request_proofs(&analyst, &[index]);
+            loop {
+                match outcomes.receive_response().await.unwrap() {
+                    Response::RowProof(_, RowProofOutcome::Accepted) => {}
+                    Response::RowProof(_, outcome) => return outcome,
+                    other => panic!("unexpected response {other:?}"),
+                }
+            }
+        };
+        let stalled = RowProofOutcome::Missing(MissingReason::Stalled);
+        tokio::select! {
+            () = serve_tasks => {}
+            () = async {
+                request_proof().await;
+                assert_eq!(request_proof().await, stalled, "owner {index}");
+            } => {}
+        }
+        // A request that reached the owner would now find it offline.
+        drop(owner);
+        assert_eq!(request_proof().await, stalled, "owner {index}");
+    };
+    futures::future::join_all((0..).zip(behaviors).map(check_owner)).await;
 }

@@ -9,3 +9,4 @@ mod framing;
 mod interfaces;
 mod network;
 mod owners;
+mod withholding;

@@ -13,8 +13,8 @@ use vfq_client::{
 };
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
-use vfq_core::entry::{Genesis, Role};
-use vfq_core::ids::{AttributeId, OwnerId, ViewId};
+use vfq_core::entry::{Genesis, MemberEnrollment, Role, Write};
+use vfq_core::ids::{AttributeId, MemberId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -249,6 +249,21 @@ impl Network {
         let mut config = ClientConfig::read(&self.directory.path().join("analyst.toml")).unwrap();
         config.key_file = write_key(&self.directory, "analyst", index);
         Session::connect_with(&config, options).await.unwrap()
+    }
+
+    /// Enrolls the analyst with `index`, which is the next after those of the genesis or of earlier calls.
+    pub async fn enroll_analyst(&self, index: u32) {
+        let (key, name) = (derive_key("analyst", index).public_key(), format!("analyst-{index}"));
+        let enrollment = MemberEnrollment::new(MemberId(2 + index), key, &name, Role::Analyst);
+        let enrollment =
+            Signed::sign(enrollment, self.genesis.network(), &derive_key("steward", 0));
+        // A coordinator returns the receipt once it has the write itself.
+        for endpoint in self.endpoints.clone() {
+            let link = Link::new(endpoint, derive_key("steward", 0), Default::default());
+            link.call(Request::Submit(Write::EnrollMember(enrollment.clone()).into()))
+                .await
+                .unwrap();
+        }
     }
 
     /// Returns the claim of `OWNER` about the only scan of `sql`.

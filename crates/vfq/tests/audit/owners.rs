@@ -1,7 +1,7 @@
 //! Dishonest owners.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
@@ -29,6 +29,10 @@ pub struct Forger {
 pub struct Withholder {
     pub answers_challenges: bool,
 }
+
+/// Answers only challenges, and counts the analysts' tasks.
+#[derive(Clone, Default)]
+pub struct TaskCounter(pub Arc<AtomicUsize>);
 
 /// Claims to have no matching rows in the rounds that it evaluates while the flag is set.
 #[derive(Clone, Default)]
@@ -76,6 +80,13 @@ impl Interceptor for Forger {
 impl Interceptor for Withholder {
     fn withholds_row_proof(&self, analyst: MemberId) -> bool {
         !(self.answers_challenges && analyst == CHALLENGER)
+    }
+}
+
+impl Interceptor for TaskCounter {
+    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        self.0.fetch_add(usize::from(analyst != CHALLENGER), Ordering::SeqCst);
+        analyst != CHALLENGER
     }
 }
 

@@ -1,0 +1,84 @@
+//! Runs the timer of one row-proof task, and charges its delay to the owner's account.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use vfq_core::ids::{MemberId, OwnerId};
+
+use super::deadlines::OwnerAccount;
+
+/// A task is due after this time, and [`COST_TOLERANCE`] times its estimated cost.
+const BASE_PROVING_TIME: Duration = Duration::from_secs(2);
+/// Allows for a processor without AVX-512, and for the upload.
+const COST_TOLERANCE: u32 = 6;
+/// Time is counted in ticks, so that a pause of the coordinator counts against no owner.
+const TICK: Duration = Duration::from_millis(250);
+
+/// What the tasks of one request share. An owner delays no request that would wait anyway.
+#[derive(Default)]
+pub struct RequestProgress {
+    /// Owners that share a machine or a link finish one after the other, so each proof restarts
+    /// the timers.
+    proof_count: AtomicU64,
+    /// The number of ticks of tasks that were not yet due.
+    timely_tick_count: AtomicU64,
+}
+
+/// A task in its owner's account. Dropping it removes the task.
+pub struct TaskTimer {
+    account: Arc<Mutex<OwnerAccount>>,
+    analyst: MemberId,
+    task_number: u64,
+}
+
+impl RequestProgress {
+    pub fn record_proof(&self) {
+        self.proof_count.fetch_add(1, Relaxed);
+    }
+}
+
+impl TaskTimer {
+    /// Returns `None` if `analyst` has too many tasks in `account`.
+    pub fn new(account: Arc<Mutex<OwnerAccount>>, analyst: MemberId) -> Option<Self> {
+        let task_number = account.lock().add_task(analyst)?;
+        Some(Self { account, analyst, task_number })
+    }
+
+    /// Returns once the analyst must no longer wait for `owner`, which can be at once.
+    pub async fn wait_for_refusal(
+        &self,
+        owner: OwnerId,
+        estimated_cost: Duration,
+        progress: &RequestProgress,
+    ) {
+        let proving_time = BASE_PROVING_TIME + estimated_cost * COST_TOLERANCE;
+        let read_progress =
+            || (progress.proof_count.load(Relaxed), progress.timely_tick_count.load(Relaxed));
+        let mut elapsed = Duration::ZERO;
+        while !self.account.lock().is_refused(self.analyst, Instant::now()) {
+            let before = read_progress();
+            sleep(TICK).await;
+            let (after, mut account, now) = (read_progress(), self.account.lock(), Instant::now());
+            if after.0 != before.0 || !account.is_timed(self.task_number) {
+                elapsed = Duration::ZERO;
+            } else if elapsed < proving_time {
+                elapsed += TICK;
+                progress.timely_tick_count.fetch_add(1, Relaxed);
+            } else if after == before
+                && !account.is_refused(self.analyst, now)
+                && account.charge_delay(self.analyst, TICK, now)
+            {
+                tracing::warn!(%owner, analyst = %self.analyst, "the owner withholds row proofs");
+            }
+        }
+    }
+}
+
+impl Drop for TaskTimer {
+    fn drop(&mut self) {
+        self.account.lock().remove_task(self.analyst, self.task_number);
+    }
+}
