@@ -1,30 +1,33 @@
-//! Measures sealing, row proofs and merges for one synthetic owner, on one thread.
+//! Measures sealing, row proofs and merges for one synthetic owner.
 
 use std::ops::Range;
-use std::path::PathBuf;
-use std::slice;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rand::SeedableRng;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use rustix::time::{ClockId, clock_gettime};
 use vfq_core::base_schema::*;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::level::Level;
+use vfq_core::plan::{Plan, bind_plan};
+use vfq_core::testing::TestRegistry;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value_set::ValueSet;
 use vfq_row_proof::*;
 use vfq_sim::data::{CodeList, Dataset, DatasetConfig, OwnerData};
+use vfq_sim::workload::{ScheduledQuery, read_workload};
+use vfq_sql::parse_query;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NETWORK: NetworkId = NetworkId(Hash::ZERO);
 const OWNER: OwnerId = OwnerId(0);
-const BATCH_SIZE: usize = 32;
 
 #[derive(Parser)]
 struct Options {
@@ -39,6 +42,14 @@ struct Options {
     /// Measure only the kinds of scan whose name contains this text.
     #[arg(long, default_value = "")]
     scans: String,
+    /// Measure statements sampled from this file of `vfq bench --workload` instead.
+    #[arg(long)]
+    workload: Option<PathBuf>,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
+    /// The number of proofs in a batch of the verifier.
+    #[arg(long, default_value_t = 32)]
+    batch_size: usize,
     /// The number of appends of 250 rows before the scans.
     #[arg(long, default_value_t = 0)]
     appends: u64,
@@ -53,6 +64,9 @@ struct Options {
     drug_codes: Option<PathBuf>,
 }
 
+/// The printed columns of one proof.
+type Sample = [f64; 5];
+
 #[derive(Default)]
 struct Version {
     layout: Layout,
@@ -61,6 +75,7 @@ struct Version {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
+    rayon::ThreadPoolBuilder::new().num_threads(options.threads).use_current_thread().build_global()?;
     if options.portable {
         run_without_simd(|| run_benchmark(&options))
     } else {
@@ -88,6 +103,15 @@ fn run_benchmark(options: &Options) -> anyhow::Result<()> {
             version.measure_appends("appends", &owner, &vec![250; options.appends as usize])?;
     }
     let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+    println!("| Scan | Prove, ms | Its CPU, ms | kB | Verify, ms | CPU in a batch, ms |");
+    if let Some(path) = &options.workload {
+        let statements = sample_statements(path, options.samples, &mut rng)?;
+        let mut samples = version.measure_scans(statements, options.batch_size)?;
+        for percentile in [10, 50, 75, 90, 99] {
+            print_percentile(&format!("Workload, p{percentile}"), &mut samples, percentile);
+        }
+        return Ok(());
+    }
     let mut sample_lists = |attribute, codes| -> Vec<_> {
         (0..options.samples).map(|_| sample_code_list(attribute, codes, &mut rng)).collect()
     };
@@ -103,7 +127,6 @@ fn run_benchmark(options: &Options) -> anyhow::Result<()> {
         ("by age and sex", vec![group(AGE, Level::Bucket(10)), group(SEX, Level::Exact)], vec![]),
         ("sum by month", vec![group(SERVICE_DATE, Level::Month)], vec![DISPENSE_AMOUNT]),
     ];
-    println!("| Scan in a date window, median | Prove, ms | kB | Verify, ms | In a batch, ms |");
     for (filter_name, filters) in &filters {
         for (shape_name, groups, measures) in &shapes {
             let create_scan = |filter: &Predicate<_>| RowScan {
@@ -113,11 +136,34 @@ fn run_benchmark(options: &Options) -> anyhow::Result<()> {
             };
             let name = format!("{filter_name}, {shape_name}");
             if name.contains(&options.scans) {
-                version.measure_scans(&name, filters.iter().map(create_scan))?;
+                let statements = filters.iter().map(|filter| vec![create_scan(filter)]).collect();
+                let mut samples = version.measure_scans(statements, options.batch_size)?;
+                print_percentile(&name, &mut samples, 50);
             }
         }
     }
     Ok(())
+}
+
+/// Returns the scans of each of `count` statements of the workload at `path`.
+fn sample_statements(path: &Path, count: usize, rng: &mut ChaCha8Rng) -> anyhow::Result<Vec<Vec<RowScan>>> {
+    let registry = TestRegistry::new(4);
+    let list_scans = |statement: &ScheduledQuery| {
+        let query = parse_query(&statement.sql, registry.state().catalog().attributes())?;
+        let plan = bind_plan(&query, &Plan::OnDemand, registry.state())?;
+        Ok(plan.row_scans.into_iter().map(|bound| bound.scan).collect())
+    };
+    read_workload(path)?.choose_multiple(rng, count).map(list_scans).collect()
+}
+
+/// Prints a table row with the `percentile` of each column of `samples`.
+fn print_percentile(name: &str, samples: &mut [Sample], percentile: usize) {
+    print!("| {name} |");
+    for column in 0..samples[0].len() {
+        samples.sort_by(|left, right| left[column].total_cmp(&right[column]));
+        print!(" {:.1} |", samples[samples.len() * percentile / 100][column]);
+    }
+    println!();
 }
 
 /// Returns 25 consecutive codes around one that is sampled by frequency.
@@ -135,9 +181,14 @@ fn sample_code_list(
 
 fn measure_cpu_ms<T>(function: impl FnOnce() -> T) -> (T, f64) {
     let read_clock =
-        || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     let start = read_clock();
     (function(), (read_clock() - start).as_secs_f64() * 1e3)
+}
+
+fn measure_latency_ms<T>(function: impl FnOnce() -> T) -> (T, f64) {
+    let start = Instant::now();
+    (function(), start.elapsed().as_secs_f64() * 1e3)
 }
 
 fn add_cpu_ms<T>(total_ms: &mut f64, function: impl FnOnce() -> T) -> T {
@@ -204,36 +255,20 @@ impl Version {
         Ok(self)
     }
 
-    fn measure_scans(
-        &self,
-        name: &str,
-        scans: impl Iterator<Item = RowScan>,
-    ) -> anyhow::Result<()> {
+    fn measure_scans(&self, statements: Vec<Vec<RowScan>>, batch_size: usize) -> anyhow::Result<Vec<Sample>> {
         let (context, schema, mut samples) = (self.get_context(), build_base_schema(), Vec::new());
-        for scan in scans {
-            let scans = slice::from_ref(&scan);
-            let (proved, prove_ms) = measure_cpu_ms(|| {
-                self.with_rows(|rows| prove_scans(&context, &schema, rows, scans))
-            });
+        for scans in &statements {
+            let prove = || self.with_rows(|rows| prove_scans(&context, &schema, rows, scans));
+            let ((proved, prove_ms), cpu_ms) = measure_cpu_ms(|| measure_latency_ms(prove));
             let ProvedCells { cells, proof } = &proved?;
             let claim = ScanClaim { context, scans, cells, proof };
-            let (result, verify_ms) = measure_cpu_ms(|| verify_scans(&schema, &claim));
+            let (result, verify_ms) = measure_latency_ms(|| verify_scans(&schema, &claim));
             let (results, batch_ms) =
-                measure_cpu_ms(|| verify_scan_batch(&schema, &[claim; BATCH_SIZE]));
+                measure_cpu_ms(|| verify_scan_batch(&schema, &vec![claim; batch_size]));
             results.into_iter().chain([result]).collect::<Result<(), _>>()?;
-            samples.push([
-                prove_ms,
-                proof.len() as f64 / 1e3,
-                verify_ms,
-                batch_ms / BATCH_SIZE as f64,
-            ]);
+            let size_kb = proof.len() as f64 / 1e3;
+            samples.push([prove_ms, cpu_ms, size_kb, verify_ms, batch_ms / batch_size as f64]);
         }
-        print!("| {name} |");
-        for column in 0..4 {
-            samples.sort_by(|left, right| left[column].total_cmp(&right[column]));
-            print!(" {:.1} |", samples[samples.len() / 2][column]);
-        }
-        println!();
-        Ok(())
+        Ok(samples)
     }
 }
