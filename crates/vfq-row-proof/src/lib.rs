@@ -37,8 +37,8 @@ pub use self::layout::{
     Layout, MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, RootContext, SegmentSummary,
 };
 pub use self::prover::{
-    BlindingKey, CommittedRows, ProvedCells, ProvedMerge, SealedSegment, SegmentSource,
-    encode_transition, prove_merge, prove_scans, run_without_simd, seal_segment,
+    BlindingKey, CommittedRows, InstructionSet, ProvedCells, ProvedMerge, SealedSegment,
+    SegmentSource, encode_transition, prove_merge, prove_scans, seal_segment,
 };
 pub use self::scan_proof::{ScanClaim, verify_scan_batch, verify_scans};
 pub use self::transition::{MAX_TRANSITION_PROOF_BYTES, verify_transition};

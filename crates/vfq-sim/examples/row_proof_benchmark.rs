@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use clap::Parser;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
@@ -14,10 +15,10 @@ use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::level::Level;
 use vfq_core::plan::{Plan, bind_plan};
-use vfq_core::testing::TestRegistry;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
 use vfq_core::value_set::ValueSet;
+use vfq_replica::testing::TestRegistry;
 use vfq_row_proof::*;
 use vfq_sim::data::{CodeList, Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{ScheduledQuery, read_workload};
@@ -53,9 +54,9 @@ struct Options {
     /// The number of appends of 250 rows before the scans.
     #[arg(long, default_value_t = 0)]
     appends: u64,
-    /// Prove without this project's AVX-512 kernels.
-    #[arg(long)]
-    portable: bool,
+    /// Selects a supported instruction set. 0 is the fastest.
+    #[arg(long, default_value_t = 0)]
+    simd: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long)]
@@ -75,15 +76,14 @@ struct Version {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    rayon::ThreadPoolBuilder::new().num_threads(options.threads).use_current_thread().build_global()?;
-    if options.portable {
-        run_without_simd(|| run_benchmark(&options))
-    } else {
-        run_benchmark(&options)
-    }
-}
-
-fn run_benchmark(options: &Options) -> anyhow::Result<()> {
+    let instruction_set = *(InstructionSet::list_supported().get(options.simd))
+        .context("--simd exceeds the number of supported instruction sets")?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(options.threads)
+        .use_current_thread()
+        .build_global()?;
+    rayon::broadcast(|_| instruction_set.select_for_thread());
+    println!("{instruction_set:?}, {} threads", options.threads);
     let row_count = options.rows + 250 * options.appends;
     let dataset = Dataset::new(DatasetConfig {
         seed: options.seed,
@@ -146,7 +146,11 @@ fn run_benchmark(options: &Options) -> anyhow::Result<()> {
 }
 
 /// Returns the scans of each of `count` statements of the workload at `path`.
-fn sample_statements(path: &Path, count: usize, rng: &mut ChaCha8Rng) -> anyhow::Result<Vec<Vec<RowScan>>> {
+fn sample_statements(
+    path: &Path,
+    count: usize,
+    rng: &mut ChaCha8Rng,
+) -> anyhow::Result<Vec<Vec<RowScan>>> {
     let registry = TestRegistry::new(4);
     let list_scans = |statement: &ScheduledQuery| {
         let query = parse_query(&statement.sql, registry.state().catalog().attributes())?;
@@ -255,7 +259,11 @@ impl Version {
         Ok(self)
     }
 
-    fn measure_scans(&self, statements: Vec<Vec<RowScan>>, batch_size: usize) -> anyhow::Result<Vec<Sample>> {
+    fn measure_scans(
+        &self,
+        statements: Vec<Vec<RowScan>>,
+        batch_size: usize,
+    ) -> anyhow::Result<Vec<Sample>> {
         let (context, schema, mut samples) = (self.get_context(), build_base_schema(), Vec::new());
         for scans in &statements {
             let prove = || self.with_rows(|rows| prove_scans(&context, &schema, rows, scans));

@@ -34,7 +34,6 @@ pub fn sum_fractions(session: &mut Session, mut series: Vec<Series>) -> Result<L
     // In descending order, each series starts at a multiple of its padded size.
     series.sort_by_key(|series| Reverse(series.table.chunk_bits()));
     let (mut sum, mut series) = (Linear::default(), series.into_iter().peekable());
-    let mut tree = session.is_prover().then(FractionTree::default);
     while series.peek().is_some() {
         let (mut leaves, mut chunk_count) = (Vec::new(), 0);
         while let Some(series) = series.next_if(|_| chunk_count < MAX_TREE_CHUNK_COUNT) {
@@ -43,20 +42,16 @@ pub fn sum_fractions(session: &mut Session, mut series: Vec<Series>) -> Result<L
             leaves.push((first_chunk, series));
         }
         let depth = CHUNK_ROW_BITS + chunk_count.next_power_of_two().ilog2() as usize;
-        sum = sum.add_scaled(ONE, &sum_tree(session, &leaves, depth, tree.as_mut())?);
+        sum = sum.add_scaled(ONE, &sum_tree(session, &leaves, depth)?);
     }
     Ok(sum)
 }
 
 /// Sums 2^`depth` fractions: each series of `leaves` from its first chunk, and 0/1 elsewhere.
-fn sum_tree(
-    session: &mut Session,
-    leaves: &[(usize, Series)],
-    depth: usize,
-    mut tree: Option<&mut FractionTree>,
-) -> Result<Linear> {
+fn sum_tree(session: &mut Session, leaves: &[(usize, Series)], depth: usize) -> Result<Linear> {
     let (mut sum, mut roots) = (Linear::default(), Vec::new());
-    let root_values = tree.as_mut().map(|tree| tree.build_layers(leaves, depth));
+    let mut tree = session.is_prover().then(|| FractionTree::new(leaves, depth));
+    let root_values = tree.as_ref().map(FractionTree::evaluate_root);
     for lane in 0..1 << LANE_BITS {
         let [quotient, denominator] = [0, 1]
             .map(|index| session.allocate_variable(root_values.map(|values| values[index][lane])));

@@ -7,6 +7,7 @@
 use std::mem::take;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use vfq_core::hash::Hash;
 
 use super::inner_product::{Message, Opening, RESPONSE_COUNT, Relation};
@@ -81,7 +82,10 @@ impl<'a> Session<'a> {
         let (value, blinding) = secret.unzip();
         let variable = self.allocate_variable(value);
         expose_to_tests!(Total(&mut self.values[..]));
-        self.exchange_message(0..1, blinding)?;
+        self.exchange_message(
+            0..1,
+            blinding.map(|blinding| self.commit_variables(0..1, blinding)),
+        )?;
         Ok(variable)
     }
 
@@ -131,10 +135,18 @@ impl<'a> Session<'a> {
             linear_constraints: &self.linear_constraints,
             quadratic_constraints: &mut self.quadratic_constraints,
         }));
+        let mut ranges = Vec::new();
         while start < self.variable_count {
             let end = self.variable_count.min((start / PAGE_SIZE + 1) * PAGE_SIZE);
-            self.exchange_message(start..end, self.is_prover().then(sample_scalar))?;
+            ranges.push(start..end);
             start = end;
+        }
+        let commit =
+            |variables: &Range<usize>| self.commit_variables(variables.clone(), sample_scalar());
+        let secrets: Option<Vec<_>> =
+            self.is_prover().then(|| ranges.par_iter().map(commit).collect());
+        for (index, variables) in ranges.into_iter().enumerate() {
+            self.exchange_message(variables, secrets.as_ref().map(|secrets| secrets[index]))?;
         }
         Ok(self.transcript.draw_challenge())
     }
@@ -172,15 +184,23 @@ impl<'a> Session<'a> {
         Ok(relation)
     }
 
+    /// Returns the commitment to `variables`, and `blinding`.
+    fn commit_variables(
+        &self,
+        variables: Range<usize>,
+        blinding: Scalar,
+    ) -> (EncodedPoint, Scalar) {
+        let terms = variables.map(|index| (index % PAGE_SIZE, self.values[index]));
+        (commit_scalars(terms.chain([(BLINDING_INDEX, blinding)])), blinding)
+    }
+
     fn exchange_message(
         &mut self,
         variables: Range<usize>,
-        blinding: Option<Scalar>,
+        secret: Option<(EncodedPoint, Scalar)>,
     ) -> Result<()> {
-        let commitment = self.transcript.exchange_bytes(blinding.map(|blinding| {
-            let terms = variables.clone().map(|index| (index % PAGE_SIZE, self.values[index]));
-            commit_scalars(terms.chain([(BLINDING_INDEX, blinding)]))
-        }))?;
+        let (commitment, blinding) = secret.unzip();
+        let commitment = self.transcript.exchange_bytes(commitment)?;
         self.messages.push(Message {
             variables,
             commitment,

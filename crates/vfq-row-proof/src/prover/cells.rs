@@ -1,5 +1,6 @@
 //! Evaluates a scan on committed chunks.
 
+use rayon::prelude::*;
 use smallvec::SmallVec;
 use vfq_core::aggregate::Aggregate;
 use vfq_core::row_scan::{Cells, RowScan};
@@ -42,10 +43,19 @@ impl<'a> CellBuilder<'a> {
         Self { plan, scan, filter, axes, cells: Vec::new() }
     }
 
-    /// Adds a chunk, which has one of `pages` for each of the plan's column groups.
-    pub fn add_chunk(&mut self, pages: &[Page], row_count: usize) {
-        let is_selected = self.evaluate_filter(self.filter, pages, row_count);
-        let rows: Vec<_> = (0..row_count).filter(|&row| is_selected[row]).collect();
+    /// Adds `chunks`. Each has a page for each of the plan's column groups, and its number of rows.
+    pub fn add_chunks(&mut self, chunks: &[(&[Page], usize)]) {
+        let select_rows = |&(pages, row_count): &(&[Page], usize)| -> Vec<_> {
+            let is_selected = self.evaluate_filter(self.filter, pages, row_count);
+            (0..row_count).filter(|&row| is_selected[row]).collect()
+        };
+        let selections: Vec<_> = chunks.par_iter().with_min_len(16).map(select_rows).collect();
+        for ((pages, _), rows) in chunks.iter().zip(selections) {
+            self.add_rows(pages, rows);
+        }
+    }
+
+    fn add_rows(&mut self, pages: &[Page], rows: Vec<usize>) {
         let get_column = |attribute| &self.plan.columns[self.plan.find_column(attribute)];
         let (mut cell_ids, mut value_indexes) = (vec![0; rows.len()], Vec::new());
         for (axis, grouping) in self.axes.iter_mut().zip(&self.scan.groups) {

@@ -1,35 +1,60 @@
 //! The values of a circuit's formulas at every position, and the sumcheck of their products.
 
+use std::array::from_fn;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use ark_ff::Field;
+use rayon::prelude::*;
 
-use super::fractions::create_round_weights;
+use super::fractions::{MAX_SHARD_COUNT, create_round_weights};
 use super::lookup::IndexedColumn;
 use super::packed::{
     CHUNK_PACKED_COUNT, Lanes, Multiplier, Packed, ProductSum, SplitEqTable, split_lanes,
     split_limbs,
 };
 use super::vector::{LANE_COUNT, Vector, Words, dispatch};
-use crate::argument::circuit::{Formula, Leaf, MAX_FACTOR_COUNT, Products, find_degree};
+use crate::argument::circuit::{Formula, Leaf, MAX_FACTOR_COUNT, Products, Step, find_degree};
 use crate::argument::lookup::Lookup;
 use crate::argument::sumcheck::SumcheckProver;
-use crate::argument::table::{LANE_BITS, Table};
+use crate::argument::table::{LANE_BITS, RowFunction, Table};
 use crate::field::{HALF, ONE, Scalar, ZERO};
 
-/// The values of a formula in a table's chunks. It is zero at every later position.
+/// The fewest values that repay a task for another thread.
+const MIN_TASK_VALUE_COUNT: usize = 1024;
+
+/// The values of a formula in some chunks. It is zero beyond the table's last.
 type Values = Vec<Packed>;
+
+/// The factors of each product, in an aligned range of chunks.
+type Shard = Vec<Vec<Values>>;
+
+/// A [`Formula`] whose steps are tabulated.
+enum Evaluator<'a> {
+    One,
+    Leaf {
+        /// For some columns: the value in each used interval, and the interval of each position.
+        tables: Vec<(Vec<Words>, &'a [[u32; LANE_COUNT]])>,
+        slot_weights: &'a [(usize, Scalar)],
+    },
+    Product {
+        factors: Vec<Self>,
+        is_complemented: bool,
+    },
+}
 
 pub struct CircuitWitness<'a> {
     /// The positions' intervals in each of `lookups`.
     pub columns: Vec<IndexedColumn>,
     table: &'a Table,
     lookups: &'a [Lookup<'a>],
+    row_mask: RowFunction,
 }
 
 /// The sumcheck of a weighted sum of products.
 pub struct ProductProver {
-    products: Vec<(Scalar, Vec<Values>)>,
+    shards: Vec<Shard>,
+    product_weights: Vec<Scalar>,
     point: Vec<Scalar>,
     lane_weights: Packed,
     degree: usize,
@@ -39,18 +64,27 @@ pub struct ProductProver {
 
 impl<'a> CircuitWitness<'a> {
     pub fn new(table: &'a Table, lookups: &'a [Lookup]) -> Self {
-        let columns = lookups.iter().map(|lookup| IndexedColumn::new(table, lookup)).collect();
-        Self { columns, table, lookups }
+        let columns = lookups.par_iter().map(|lookup| IndexedColumn::new(table, lookup)).collect();
+        Self { columns, table, lookups, row_mask: table.create_row_mask() }
     }
 
     pub fn start_sumcheck(&self, products: &Products, point: &[Scalar]) -> ProductProver {
-        let evaluate_all =
-            |factors: &[_]| factors.iter().map(|factor| self.evaluate_formula(factor)).collect();
+        let evaluators: Vec<_> =
+            products.par_iter().map(|(_, factors)| self.create_evaluators(factors)).collect();
+        let chunk_count = self.table.chunk_count();
+        let shard_size = chunk_count.next_power_of_two().div_ceil(MAX_SHARD_COUNT);
+        let evaluate_shard = |start: usize| {
+            let chunks = start..chunk_count.min(start + shard_size);
+            let evaluate = |factor| self.evaluate_formula(factor, &chunks);
+            evaluators.iter().map(|factors| factors.iter().map(evaluate).collect()).collect()
+        };
         ProductProver {
-            products: products
-                .iter()
-                .map(|&(weight, factors)| (weight, evaluate_all(factors)))
+            shards: (0..chunk_count)
+                .into_par_iter()
+                .step_by(shard_size)
+                .map(evaluate_shard)
                 .collect(),
+            product_weights: products.iter().map(|&(weight, _)| weight).collect(),
             point: point.to_vec(),
             lane_weights: split_lanes(point).1,
             degree: find_degree(products),
@@ -58,7 +92,38 @@ impl<'a> CircuitWitness<'a> {
         }
     }
 
-    fn evaluate_formula(&self, formula: &Formula) -> Values {
+    fn create_evaluators<'b>(&'b self, formulas: &'b [Formula]) -> Vec<Evaluator<'b>> {
+        let create_evaluator = |formula: &'b Formula| match formula {
+            Formula::One => Evaluator::One,
+            Formula::Leaf(Leaf { steps, slot_weights }) => {
+                let runs = steps.chunk_by(|left, right| left.column == right.column);
+                Evaluator::Leaf {
+                    tables: runs.map(|steps| self.tabulate_steps(steps)).collect(),
+                    slot_weights,
+                }
+            }
+            &Formula::Product { ref factors, is_complemented } => {
+                Evaluator::Product { factors: self.create_evaluators(factors), is_complemented }
+            }
+        };
+        formulas.iter().map(create_evaluator).collect()
+    }
+
+    /// `steps` must be on one column.
+    fn tabulate_steps(&self, steps: &[Step]) -> (Vec<Words>, &[[u32; LANE_COUNT]]) {
+        let (lookup, column) = (&self.lookups[steps[0].column], &self.columns[steps[0].column]);
+        let mut entries = vec![Words::default(); column.used_intervals.len()];
+        for step in steps {
+            let intervals = lookup.find_intervals(&step.pieces);
+            let [start, end] = [intervals.start, intervals.end].map(|bound| {
+                column.used_intervals.partition_point(|&used| (used as usize) < bound)
+            });
+            entries[start..end].fill(split_limbs(step.value));
+        }
+        (entries, column.position_intervals.as_chunks().0)
+    }
+
+    fn evaluate_formula(&self, formula: &Evaluator, chunks: &Range<usize>) -> Values {
         #[inline(always)]
         fn multiply_values<V: Vector>(values: &mut [Packed], factors: &[Packed]) {
             for (value, factor) in values.iter_mut().zip(factors) {
@@ -71,27 +136,6 @@ impl<'a> CircuitWitness<'a> {
                 *value = (minuend.load::<V>() - value.load()).add_reduced(Lanes::zero()).store();
             }
         }
-        match formula {
-            Formula::One => {
-                let mask = self.table.create_row_mask();
-                self.build_values(|chunk, output| self.table.evaluate_chunk(&mask, chunk, output))
-            }
-            Formula::Leaf(leaf) => self.evaluate_leaf(leaf),
-            Formula::Product { factors, is_complemented } => {
-                let mut values = self.evaluate_formula(&factors[0]);
-                for factor in factors[1..].iter().map(|factor| self.evaluate_formula(factor)) {
-                    dispatch!(multiply_values(&mut values, &factor));
-                }
-                if *is_complemented {
-                    let mask = self.evaluate_formula(&Formula::One);
-                    dispatch!(subtract_from(&mut values, &mask));
-                }
-                values
-            }
-        }
-    }
-
-    fn evaluate_leaf(&self, leaf: &Leaf) -> Values {
         #[inline(always)]
         fn add_entries<V: Vector>(
             entries: &[Words],
@@ -106,42 +150,48 @@ impl<'a> CircuitWitness<'a> {
                 *output = Lanes::gather(limbs).add_reduced(output.load()).store();
             }
         }
-        let mut tables = Vec::new();
-        for steps in leaf.steps.chunk_by(|left, right| left.column == right.column) {
-            let (lookup, column) = (&self.lookups[steps[0].column], &self.columns[steps[0].column]);
-            let mut entries = vec![Words::default(); column.used_intervals.len()];
-            for step in steps {
-                let intervals = lookup.find_intervals(&step.pieces);
-                let [start, end] = [intervals.start, intervals.end].map(|bound| {
-                    column.used_intervals.partition_point(|&used| (used as usize) < bound)
-                });
-                entries[start..end].fill(split_limbs(step.value));
+        match formula {
+            Evaluator::One => build_values(chunks, |chunk, output| {
+                self.table.evaluate_chunk(&self.row_mask, chunk, output)
+            }),
+            Evaluator::Leaf { tables, slot_weights } => build_values(chunks, |chunk, output| {
+                for (entries, indexes) in tables {
+                    dispatch!(add_entries(entries, &indexes[chunk * CHUNK_PACKED_COUNT..], output));
+                }
+                self.table.add_slots(slot_weights, chunk, output);
+            }),
+            Evaluator::Product { factors, is_complemented } => {
+                let mut values = self.evaluate_formula(&factors[0], chunks);
+                for factor in
+                    factors[1..].iter().map(|factor| self.evaluate_formula(factor, chunks))
+                {
+                    dispatch!(multiply_values(&mut values, &factor));
+                }
+                if *is_complemented {
+                    let mask = self.evaluate_formula(&Evaluator::One, chunks);
+                    dispatch!(subtract_from(&mut values, &mask));
+                }
+                values
             }
-            tables.push((entries, column.position_intervals.as_chunks().0));
         }
-        self.build_values(|chunk, output| {
-            for (entries, indexes) in &tables {
-                dispatch!(add_entries(entries, &indexes[chunk * CHUNK_PACKED_COUNT..], output));
-            }
-            self.table.add_slots(&leaf.slot_weights, chunk, output);
-        })
     }
+}
 
-    /// Calls `evaluate_chunk` with each chunk's index and its values, which start as zero.
-    fn build_values(&self, evaluate_chunk: impl Fn(usize, &mut [Packed])) -> Values {
-        let mut values = Vec::with_capacity(self.table.chunk_count() * CHUNK_PACKED_COUNT);
-        for chunk in 0..self.table.chunk_count() {
-            values.resize((chunk + 1) * CHUNK_PACKED_COUNT, Packed::default());
-            evaluate_chunk(chunk, &mut values[chunk * CHUNK_PACKED_COUNT..]);
-        }
-        values
+/// Calls `evaluate_chunk` with each of `chunks` and its values, which start as zero.
+fn build_values(chunks: &Range<usize>, evaluate_chunk: impl Fn(usize, &mut [Packed])) -> Values {
+    let mut values = Vec::with_capacity(chunks.len() * CHUNK_PACKED_COUNT);
+    for chunk in chunks.clone() {
+        let start = values.len();
+        values.resize(start + CHUNK_PACKED_COUNT, Packed::default());
+        evaluate_chunk(chunk, &mut values[start..]);
     }
+    values
 }
 
 impl ProductProver {
     /// Returns the value of each factor, once all variables are bound.
     pub fn list_evaluations(&self) -> impl Iterator<Item = Scalar> {
-        self.products.iter().flat_map(|(_, factors)| factors).map(|values| values[0].get_lane(0))
+        self.shards[0].iter().flatten().map(|values| values[0].get_lane(0))
     }
 
     /// Returns the sum, before any variable is bound.
@@ -154,7 +204,13 @@ impl ProductProver {
 
     /// Returns the round polynomial at 0 to `degree`. With `skips_one`, its value at 1 is zero.
     fn evaluate_round(&mut self, round: usize, skips_one: bool) -> Vec<Scalar> {
-        for values in self.products.iter_mut().flat_map(|(_, factors)| factors) {
+        if self.shards[0][0][0].len() == 1 {
+            for shard in self.shards.split_off(1) {
+                let pairs = self.shards[0].iter_mut().flatten().zip(shard.into_iter().flatten());
+                pairs.for_each(|(joined, values)| joined.extend(values));
+            }
+        }
+        for values in self.shards.last_mut().into_iter().flatten().flatten() {
             if round + LANE_BITS == self.point.len() {
                 *values = (0..LANE_COUNT).map(|lane| values[0].broadcast_lane(lane)).collect();
             }
@@ -162,16 +218,32 @@ impl ProductProver {
         }
         let weights = create_round_weights(&self.point, round, &self.lane_weights);
         let is_uniform = self.point.iter().all(|&coordinate| coordinate == HALF);
-        let mut evaluations = vec![ZERO; self.degree + 1];
-        for (weight, factors) in &self.products {
-            let sums =
-                dispatch!(sum_products(factors, self.degree, &weights, is_uniform, skips_one));
+        let pair_count = self.shards[0][0][0].len() / 2;
+        let evaluate_shard = |(index, shard): (usize, &Shard)| {
+            let mut evaluations = [ZERO; MAX_FACTOR_COUNT + 1];
+            for (weight, factors) in self.product_weights.iter().zip(shard) {
+                let sums = dispatch!(sum_products(
+                    factors,
+                    index * pair_count,
+                    self.degree,
+                    &weights,
+                    is_uniform,
+                    skips_one
+                ));
+                for (value, sum) in evaluations.iter_mut().zip(&sums[..=self.degree]) {
+                    *value += sum.sum_lanes() * weight;
+                }
+            }
             evaluations
-                .iter_mut()
-                .zip(&sums)
-                .for_each(|(value, sum)| *value += sum.sum_lanes() * weight);
-        }
-        evaluations
+        };
+        let shards = self.shards.par_iter().enumerate().with_min_len(self.count_task_shards());
+        let evaluations = (shards.map(evaluate_shard))
+            .reduce(Default::default, |left, right| from_fn(|index| left[index] + right[index]));
+        evaluations[..=self.degree].to_vec()
+    }
+
+    fn count_task_shards(&self) -> usize {
+        MIN_TASK_VALUE_COUNT.div_ceil(self.shards[0].iter().flatten().map(Vec::len).sum())
     }
 }
 
@@ -196,16 +268,20 @@ impl SumcheckProver for ProductProver {
             values.truncate(values.len() / 2);
         }
         let challenge = Multiplier::new(challenge);
-        for values in self.products.iter_mut().flat_map(|(_, factors)| factors) {
-            dispatch!(fold_values(values, &challenge));
-        }
+        let min_length = self.count_task_shards();
+        self.shards.par_iter_mut().with_min_len(min_length).for_each(|shard| {
+            for values in shard.iter_mut().flatten() {
+                dispatch!(fold_values(values, &challenge));
+            }
+        });
     }
 }
 
-/// Returns the round polynomial of one product at 0 to `degree`.
+/// Returns the round polynomial of one product at 0 to `degree`, over the pairs from `first_pair`.
 #[inline(always)]
 fn sum_products<V: Vector>(
     factors: &[Values],
+    first_pair: usize,
     degree: usize,
     weights: &SplitEqTable,
     is_uniform: bool,
@@ -215,10 +291,12 @@ fn sum_products<V: Vector>(
     let (pair_count, block_size) = (factors[0].len() / 2, weights.low.len());
     // A uniform weight is applied once for each block, which saves a product for each pair.
     let is_weight_deferred = is_uniform && factors.len() > 1;
-    for (start, block_weight) in (0..pair_count).step_by(block_size).zip(&weights.high) {
+    for (start, block_weight) in
+        (0..pair_count).step_by(block_size).zip(&weights.high[first_pair / block_size..])
+    {
         let mut sums = [ProductSum::<V>::zero(); MAX_FACTOR_COUNT + 1];
         let mut products = [Lanes::zero(); MAX_FACTOR_COUNT + 1];
-        for (pair, weight) in (start..pair_count).zip(&weights.low) {
+        for (pair, weight) in (start..pair_count).zip(&weights.low[first_pair % block_size..]) {
             if !is_weight_deferred {
                 products[..=degree].fill(weight.load());
             }

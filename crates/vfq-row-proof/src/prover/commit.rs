@@ -5,9 +5,10 @@ use std::sync::LazyLock;
 
 use ark_ff::{BigInt, BigInteger, PrimeField};
 use curve25519_dalek::RistrettoPoint;
+use rayon::prelude::*;
 
 use super::curve::{AffinePoint, Points};
-use super::vector::{LANE_COUNT, Vector, Words, dispatch, has_simd};
+use super::vector::{InstructionSet, LANE_COUNT, Vector, Words, dispatch};
 use crate::field::{Scalar, ZERO, encode_scalar};
 use crate::generators::{
     BLINDING_INDEX, CHUNK_ROW_COUNT, EncodedPoint, GENERATORS, PAGE_SIZE, sum_multiples,
@@ -95,7 +96,7 @@ impl Digit {
 
 /// Sets the commitment of each of `pages` from its values and its blinding factor.
 pub fn commit_pages(pages: &mut [Page]) {
-    for pages in pages.chunks_mut(LANE_COUNT) {
+    pages.par_chunks_mut(LANE_COUNT).for_each(|pages| {
         // A single page is spread over all lanes.
         let lanes_per_page = if pages.len() == 1 { LANE_COUNT } else { 1 };
         let sums = sum_digits(&PAGE_BASES, |lane, digits| {
@@ -115,7 +116,7 @@ pub fn commit_pages(pages: &mut [Page]) {
         });
         let encodings = if pages.len() == 1 { sum_lanes(sums, 0) } else { sums }.encode();
         pages.iter_mut().zip(encodings).for_each(|(page, encoding)| page.commitment = encoding);
-    }
+    });
 }
 
 /// Returns the sum of each scalar times the generator at its index.
@@ -123,7 +124,9 @@ pub fn commit_scalars(terms: impl IntoIterator<Item = (usize, Scalar)>) -> Encod
     let mut terms = Vec::from_iter(terms);
     terms.retain(|&(_, scalar)| scalar != ZERO);
     expose_to_tests!(CommittedTerms(&mut terms));
-    if terms.len() < MIN_BUCKET_TERM_COUNT || !has_simd() {
+    if terms.len() < MIN_BUCKET_TERM_COUNT
+        || InstructionSet::get_selected() == InstructionSet::Portable
+    {
         let terms = terms.into_iter().map(|(index, scalar)| (scalar, &GENERATORS[index]));
         return sum_multiples(terms).compress().0;
     }
@@ -203,33 +206,31 @@ fn sum_digits(bases: &Bases, list_digits: impl Fn(usize, &mut Vec<Digit>)) -> Po
 
 fn sum_windows(bases: &Bases, digits: &[Vec<Digit>; LANE_COUNT]) -> Points<Words> {
     let mut remaining = digits.each_ref().map(Vec::as_slice);
-    let (mut total, mut partial_sums) = (None::<Points<Words>>, Vec::new());
-    for window in (0..WINDOW_COUNT).rev() {
-        let digits = remaining.each_mut().map(|digits| {
-            let start = digits.partition_point(|digit| digit.bucket() < window * BUCKET_COUNT);
-            digits.split_off(start..).expect("a partition point is in range")
-        });
-        if total.is_some() || digits.iter().any(|digits| !digits.is_empty()) {
-            let sum = dispatch!(sum_window(digits, bases.as_flattened(), &mut partial_sums));
-            total = Some(total.map_or(sum, |total| total.shift_and_add(WINDOW_BITS, &sum)));
-        }
+    let mut windows = Vec::new();
+    while remaining.iter().any(|digits| !digits.is_empty()) {
+        let end_bucket = (windows.len() + 1) * BUCKET_COUNT;
+        windows.push(remaining.each_mut().map(|digits| {
+            let end = digits.partition_point(|digit| digit.bucket() < end_bucket);
+            digits.split_off(..end).expect("a partition point is in range")
+        }));
     }
+    let sums: Vec<_> = windows
+        .into_par_iter()
+        .map(|digits| dispatch!(sum_window(digits, bases.as_flattened())))
+        .collect();
+    let total = sums.into_iter().rev().reduce(|total, sum| total.shift_and_add(WINDOW_BITS, &sum));
     total.unwrap_or_else(Points::identity)
 }
 
 /// Adds up each lane's bases by descending magnitude. Then the result is the sum, over each
 /// magnitude, of the partial sum of the bases with at least that magnitude.
 #[inline(always)]
-fn sum_window<V: Vector>(
-    digits: [&[Digit]; LANE_COUNT],
-    bases: &[AffinePoint],
-    partial_sums: &mut Vec<Points<Words>>,
-) -> Points<Words> {
+fn sum_window<V: Vector>(digits: [&[Digit]; LANE_COUNT], bases: &[AffinePoint]) -> Points<Words> {
     let get_magnitude =
         |lane: usize, step: usize| digits[lane].get(step).map_or(0, |digit| digit.magnitude());
     let mut magnitudes: [_; LANE_COUNT] = from_fn(|lane| get_magnitude(lane, 0));
-    partial_sums.clear();
-    partial_sums.resize(magnitudes.into_iter().max().unwrap_or(0), Points::identity());
+    let mut partial_sums =
+        vec![Points::<Words>::identity(); magnitudes.into_iter().max().unwrap_or(0)];
     let mut sum = Points::<V>::identity();
     for step in 0..digits.iter().map(|digits| digits.len()).max().unwrap_or(0) {
         // A lane without further digits adds an arbitrary base, and is never read again.
@@ -248,7 +249,7 @@ fn sum_window<V: Vector>(
         }
     }
     let mut total = Points::<V>::identity();
-    for partial_sum in partial_sums {
+    for partial_sum in &partial_sums {
         total = total.add_points(partial_sum.convert());
     }
     total.convert()

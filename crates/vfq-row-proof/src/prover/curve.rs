@@ -57,22 +57,29 @@ impl<V: Vector> Coordinate<V> {
         self
     }
 
+    /// Adds the modulus times 2^`shift`.
+    #[inline(always)]
+    fn add_modulus(self, shift: u32) -> Self {
+        let mut limbs = [LIMB_MASK << shift; 5];
+        limbs[0] -= 18 << shift;
+        self.add(Self::splat(limbs))
+    }
+
     /// `other` must be a product or carried.
     #[inline(always)]
     fn sub(mut self, other: Self) -> Self {
         for index in 0..5 {
-            let modulus = if index == 0 { LIMB_MASK - 18 } else { LIMB_MASK };
-            self.0[index] = self.0[index].add(V::splat(modulus << 10)).sub(other.0[index]);
+            self.0[index] = self.0[index].sub(other.0[index]);
         }
-        self
+        self.add_modulus(10)
     }
 
     /// Returns an equal value whose limbs are just above 2^51 at most.
     #[inline(always)]
     fn carry(self) -> Self {
-        let (mut limbs, mut carry) = (self.0, self.0[4].shift_right(51).mul(19));
+        let (mut limbs, mut carry) = (self.0, self.0[4].shift_right_unsigned(51).multiply_by_19());
         for limb in &mut limbs {
-            (*limb, carry) = (limb.and(LIMB_MASK).add(carry), limb.shift_right(51));
+            (*limb, carry) = (limb.and(LIMB_MASK).add(carry), limb.shift_right_unsigned(51));
         }
         Self(limbs)
     }
@@ -83,9 +90,10 @@ impl<V: Vector> Coordinate<V> {
         let [a, b, c, d, e, mut high @ ..] =
             V::convolve::<true>([V::splat(0); 10], &self.0, &other.0);
         for limb in &mut high {
-            *limb = limb.mul(19);
+            *limb = limb.multiply_by_19();
         }
-        Self([a, b, c, d, e]).add(Self(high))
+        let product = Self([a, b, c, d, e]).add(Self(high));
+        if V::HAS_SIGNED_DIGITS { product.add_modulus(7) } else { product }
     }
 }
 

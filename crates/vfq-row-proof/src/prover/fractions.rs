@@ -1,12 +1,16 @@
 //! The prover's tree of partial sums of fractions, and the sumcheck of each of its layers.
 //!
-//! A layer omits the nodes that lie between series, which are sums of 0/1.
+//! A layer omits the nodes that lie between series, which are sums of 0/1. Threads work on
+//! shards: the nodes of a layer that are in one subtree.
 
 use std::array::from_fn;
-use std::mem::replace;
+use std::iter::successors;
+use std::mem::{replace, take};
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use ark_ff::{Field, batch_inversion};
+use rayon::prelude::*;
 
 use super::packed::{
     CHUNK_PACKED_COUNT, Lanes, MAX_PRODUCT_COUNT, Multiplier, Packed, ProductSum, SplitEqTable,
@@ -17,13 +21,18 @@ use crate::argument::fractions::{Numerator, Series};
 use crate::argument::sumcheck::SumcheckProver;
 use crate::argument::table::LANE_BITS;
 use crate::field::{ONE, Scalar, ZERO};
-use crate::generators::CHUNK_ROW_COUNT;
+use crate::generators::{CHUNK_ROW_BITS, CHUNK_ROW_COUNT};
+
+/// The most shards that the values of a sumcheck are divided into.
+pub const MAX_SHARD_COUNT: usize = 64;
+/// The fewest nodes that repay a task for another thread.
+const MIN_TASK_NODE_COUNT: usize = 256;
 
 /// The numerator and the denominator of a node's left child, then those of its right child.
 type Node = [Packed; 4];
 
 #[derive(Default)]
-struct Layer {
+struct Shard {
     nodes: Vec<Node>,
     /// The index of each node in the full layer, ascending. No odd one follows a gap.
     positions: Vec<u32>,
@@ -31,16 +40,24 @@ struct Layer {
     summed_count: usize,
 }
 
-/// A tree, or the memory of an earlier one.
-#[derive(Default)]
 pub struct FractionTree {
-    /// From the leaves to the root.
-    layers: Vec<Layer>,
+    /// The layers that await their sumcheck, from the leaves to the root.
+    layers: Vec<Vec<Shard>>,
+}
+
+/// The leaves of one chunk of a series.
+struct LeafChunk<'a> {
+    series: &'a Series<'a>,
+    /// The table of a [`Numerator::Eq`].
+    eq_table: Option<&'a SplitEqTable>,
+    chunk: usize,
+    /// The index of the chunk in the tree.
+    position: usize,
 }
 
 /// The sumcheck of one layer. In it, a left numerator includes `weight` times its denominator.
-pub struct LayerProver<'a> {
-    layer: &'a mut Layer,
+pub struct LayerProver {
+    shards: Vec<Shard>,
     weight: Scalar,
     /// The value of every omitted node.
     omitted_node: Node,
@@ -56,35 +73,57 @@ enum Update {
     None,
     /// Adds this multiple of the left denominator to the left numerator.
     AddDenominator(Multiplier),
-    /// Replaces each pair of siblings, which had `positions`, by their interpolation.
-    Fold {
-        challenge: Multiplier,
-        positions: Vec<u32>,
-    },
+    /// Replaces each pair of siblings by their interpolation at this challenge.
+    Fold(Multiplier),
 }
 
 impl FractionTree {
-    /// Builds the tree of 2^`depth` leaves, with each series from its first chunk. Returns the sum
-    /// in each lane, and its denominator.
-    pub fn build_layers(
-        &mut self,
-        leaves: &[(usize, Series)],
-        depth: usize,
-    ) -> [[Scalar; LANE_COUNT]; 2] {
-        let list_positions = |(first_chunk, series): &(usize, Series)| {
-            let get_position = |chunk| ((first_chunk + chunk) * CHUNK_PACKED_COUNT / 2) as u32;
-            get_position(0)..get_position(series.table.chunk_count())
+    /// Builds the tree of 2^`depth` leaves, with each series from its first chunk.
+    pub fn new(leaves: &[(usize, Series)], depth: usize) -> Self {
+        let build_eq_table = |(_, series): &(usize, Series)| match series.numerator {
+            Numerator::Eq(point) => Some(SplitEqTable::for_chunks(point)),
+            _ => None,
         };
-        let mut positions: Vec<_> = leaves.iter().flat_map(list_positions).collect();
-        self.layers.resize_with(depth - LANE_BITS, Layer::default);
-        for layer in &mut self.layers {
-            layer.nodes.clear();
-            layer.nodes.reserve_exact(positions.len());
-            (positions, layer.positions, layer.summed_count) =
-                (list_parents(&positions), positions, 0);
+        let eq_tables: Vec<_> = leaves.iter().map(build_eq_table).collect();
+        let mut chunks = Vec::new();
+        for ((first_chunk, series), eq_table) in leaves.iter().zip(&eq_tables) {
+            chunks.extend((0..series.table.chunk_count()).map(|chunk| LeafChunk {
+                series,
+                eq_table: eq_table.as_ref(),
+                chunk,
+                position: first_chunk + chunk,
+            }));
         }
-        leaves.iter().for_each(|(_, series)| self.append_series(series));
-        let root = &self.layers.last().expect("a tree has a layer").nodes[0];
+        let shard_size = (1_usize << (depth - CHUNK_ROW_BITS)).div_ceil(MAX_SHARD_COUNT);
+        let height = (shard_size * CHUNK_PACKED_COUNT).ilog2() as usize;
+        let runs: Vec<_> = chunks
+            .chunk_by(|left, right| left.position / shard_size == right.position / shard_size)
+            .collect();
+        let build_subtree = |chunks: &[LeafChunk]| {
+            let positions = chunks.iter().flat_map(LeafChunk::list_positions).collect();
+            let mut layers = allocate_layers(positions, height);
+            for chunk in chunks {
+                chunk.append_nodes(&mut layers[0].nodes);
+                sum_new_nodes(&mut layers);
+            }
+            layers
+        };
+        let mut subtrees: Vec<_> =
+            runs.into_par_iter().with_max_len(1).map(build_subtree).collect();
+        let mut layers: Vec<Vec<_>> = (0..height)
+            .map(|index| subtrees.iter_mut().map(|layers| take(&mut layers[index])).collect())
+            .collect();
+        let roots = Shard::concatenate(layers.pop().expect("a subtree has a layer"));
+        let mut top_layers = allocate_layers(roots.positions, depth - LANE_BITS - layers.len());
+        top_layers[0].nodes = roots.nodes;
+        sum_new_nodes(&mut top_layers);
+        layers.extend(top_layers.into_iter().map(|layer| vec![layer]));
+        Self { layers }
+    }
+
+    /// Returns the sum in each lane, and its denominator.
+    pub fn evaluate_root(&self) -> [[Scalar; LANE_COUNT]; 2] {
+        let root = &self.layers.last().expect("a tree has a layer")[0].nodes[0];
         let lanes: [_; LANE_COUNT] =
             from_fn(|lane| root.each_ref().map(|value| value.get_lane(lane)));
         let sums =
@@ -92,13 +131,12 @@ impl FractionTree {
         [sums, lanes.map(|[_, left, _, right]| left * right)]
     }
 
-    /// Starts the sumcheck of the layer that has a node for each bit vector as long as `point`.
-    pub fn start_sumcheck(&mut self, weight: Scalar, point: &[Scalar]) -> LayerProver<'_> {
+    /// Starts the sumcheck of the next layer, which has a node for each bit vector as long as `point`.
+    pub fn start_sumcheck(&mut self, weight: Scalar, point: &[Scalar]) -> LayerProver {
         let mut inverse_point = point.to_vec();
         batch_inversion(&mut inverse_point);
-        let index = self.layers.len() + LANE_BITS - 1 - point.len();
         LayerProver {
-            layer: &mut self.layers[index],
+            shards: self.layers.pop().expect("each layer has one sumcheck"),
             weight,
             omitted_node: [weight, ONE, ZERO, ONE].map(Packed::splat),
             point: point.to_vec(),
@@ -107,80 +145,135 @@ impl FractionTree {
             pending_update: Update::AddDenominator(Multiplier::new(weight)),
         }
     }
+}
 
-    fn append_series(&mut self, series: &Series) {
-        let Series { table, numerator, denominator } = series;
-        let [mut numerators, mut denominators] = [[Packed::default(); CHUNK_PACKED_COUNT]; 2];
-        let mut eq_table = None;
-        for chunk in 0..table.chunk_count() {
-            match numerator {
-                Numerator::Public(function) => {
-                    table.evaluate_chunk(function, chunk, &mut numerators)
-                }
-                Numerator::Eq(point) => {
-                    let eq_table = eq_table.get_or_insert_with(|| SplitEqTable::for_chunks(point));
-                    eq_table.evaluate_chunk(chunk, &mut numerators);
-                }
-                Numerator::Variables { values, offset, .. } => {
-                    let values =
-                        &values.expect("the prover has the values")[chunk * CHUNK_ROW_COUNT..];
-                    for (numerator, values) in numerators.iter_mut().zip(values.chunks(LANE_COUNT))
-                    {
-                        *numerator = Packed::from_fn(|lane| values[lane] + offset);
-                    }
-                }
-            }
-            table.evaluate_chunk(denominator, chunk, &mut denominators);
-            let pairs = numerators.as_chunks().0.iter().zip(denominators.as_chunks().0);
-            self.layers[0].nodes.extend(pairs.map(|([a, c], [b, d])| [*a, *b, *c, *d]));
-            self.sum_new_nodes();
-        }
+impl LeafChunk<'_> {
+    fn list_positions(&self) -> Range<u32> {
+        let locate_chunk = |position| (position * CHUNK_PACKED_COUNT / 2) as u32;
+        locate_chunk(self.position)..locate_chunk(self.position + 1)
     }
 
-    /// Adds the sum of each new node to the next layer, while the node is in the cache.
-    fn sum_new_nodes(&mut self) {
-        static OMITTED: LazyLock<[Packed; 2]> = LazyLock::new(|| [ZERO, ONE].map(Packed::splat));
-        for index in 1..self.layers.len() {
-            let [layer, parents] = &mut self.layers[index - 1..=index] else { unreachable!() };
-            dispatch!(extend_parents(layer, &mut parents.nodes, &OMITTED));
+    fn append_nodes(&self, nodes: &mut Vec<Node>) {
+        let &Self { series: Series { table, numerator, denominator }, eq_table, chunk, .. } = self;
+        let [mut numerators, mut denominators] = [[Packed::default(); CHUNK_PACKED_COUNT]; 2];
+        match numerator {
+            Numerator::Public(function) => table.evaluate_chunk(function, chunk, &mut numerators),
+            Numerator::Eq(_) => {
+                eq_table.expect("the series has a table").evaluate_chunk(chunk, &mut numerators);
+            }
+            Numerator::Variables { values, offset, .. } => {
+                let values = &values.expect("the prover has the values")[chunk * CHUNK_ROW_COUNT..];
+                for (numerator, values) in numerators.iter_mut().zip(values.chunks(LANE_COUNT)) {
+                    *numerator = Packed::from_fn(|lane| values[lane] + offset);
+                }
+            }
         }
+        table.evaluate_chunk(denominator, chunk, &mut denominators);
+        let pairs = numerators.as_chunks().0.iter().zip(denominators.as_chunks().0);
+        nodes.extend(pairs.map(|([a, c], [b, d])| [*a, *b, *c, *d]));
     }
 }
 
-impl LayerProver<'_> {
+impl Shard {
+    fn concatenate(shards: Vec<Self>) -> Self {
+        let append_shard = |mut joined: Self, shard: Self| {
+            joined.nodes.extend(shard.nodes);
+            joined.positions.extend(shard.positions);
+            joined
+        };
+        shards.into_iter().reduce(append_shard).expect("a layer has a shard")
+    }
+
+    /// Sets the positions to those after `update`. Returns those that [`update_node`] needs.
+    fn update_positions(&mut self, update: &Update) -> Vec<u32> {
+        let Update::Fold(_) = update else { return Vec::new() };
+        let parents = list_parents(&self.positions);
+        replace(&mut self.positions, parents)
+    }
+}
+
+impl LayerProver {
     /// Returns the numerator and the denominator of both children, once all variables are bound.
     pub fn get_children(mut self) -> [[Scalar; 2]; 2] {
-        let [a, b, c, d] = self.update_only_node().each_ref().map(|value| value.get_lane(0));
+        let [a, b, c, d] = self.join_shards().nodes[0].each_ref().map(|value| value.get_lane(0));
         [[a - self.weight * b, b], [c, d]]
     }
 
-    fn update_only_node(&mut self) -> Node {
+    /// Applies the pending update, and concatenates the shards.
+    fn join_shards(&mut self) -> &mut Shard {
+        #[inline(always)]
+        fn update_shard<V: Vector>(shard: &mut Shard, update: &Update, omitted_node: &Node) {
+            let (positions, mut source) = (shard.update_positions(update), 0);
+            for index in 0..shard.positions.len() {
+                update_node::<V>(
+                    &mut shard.nodes,
+                    index,
+                    &positions,
+                    &mut source,
+                    update,
+                    omitted_node,
+                );
+            }
+            shard.nodes.truncate(shard.positions.len());
+        }
         let update = replace(&mut self.pending_update, Update::None);
-        dispatch!(update_node(&mut self.layer.nodes, 0, &mut 0, &update, &self.omitted_node));
-        self.layer.nodes[0]
+        for shard in &mut self.shards {
+            dispatch!(update_shard(shard, &update, &self.omitted_node));
+        }
+        self.shards = vec![Shard::concatenate(take(&mut self.shards))];
+        &mut self.shards[0]
     }
 }
 
-impl SumcheckProver for LayerProver<'_> {
+impl SumcheckProver for LayerProver {
     fn compute_coefficients(&mut self, round: usize, claim: Scalar) -> Vec<Scalar> {
+        let node_count = self.shards.iter().map(|shard| shard.nodes.len()).fold(1, usize::max);
         if round + LANE_BITS == self.point.len() {
-            let node = self.update_only_node();
-            let broadcast = |lane| node.each_ref().map(|value| value.broadcast_lane(lane));
-            self.layer.nodes.clear();
-            self.layer.nodes.extend((0..LANE_COUNT).map(broadcast));
-            self.layer.positions = (0..LANE_COUNT as u32).collect();
+            let shard = self.join_shards();
+            let broadcast =
+                |lane| shard.nodes[0].each_ref().map(|value| value.broadcast_lane(lane));
+            shard.nodes = (0..LANE_COUNT).map(broadcast).collect();
+            shard.positions = (0..LANE_COUNT as u32).collect();
+        } else if node_count <= 2 && self.shards.len() > 1 {
+            // After the pending update, a node's sibling can be in the next shard.
+            self.join_shards();
         }
         let weights = create_round_weights(&self.point, round, &self.lane_weights);
-        let sums =
-            dispatch!(sum_round(self.layer, &self.pending_update, &self.omitted_node, &weights));
-        let (constant, quadratic) = (sums[0].sum_lanes() + self.weight, sums[1].sum_lanes());
-        vec![(claim - constant) * self.inverse_point[round] - quadratic, quadratic]
+        let shards = self.shards.par_chunks_mut(MIN_TASK_NODE_COUNT.div_ceil(node_count));
+        let sum_shards = |shards: &mut [Shard]| {
+            let sums =
+                dispatch!(sum_round(shards, &self.pending_update, &self.omitted_node, &weights));
+            sums.each_ref().map(Packed::sum_lanes)
+        };
+        let [constant, quadratic] = (shards.with_max_len(1).map(sum_shards))
+            .reduce(|| [ZERO; 2], |left, right| [left[0] + right[0], left[1] + right[1]]);
+        vec![(claim - constant - self.weight) * self.inverse_point[round] - quadratic, quadratic]
     }
 
     fn bind_variable(&mut self, challenge: Scalar) {
-        let parents = list_parents(&self.layer.positions);
-        let positions = replace(&mut self.layer.positions, parents);
-        self.pending_update = Update::Fold { challenge: Multiplier::new(challenge), positions };
+        self.pending_update = Update::Fold(Multiplier::new(challenge));
+    }
+}
+
+/// Returns `height` empty layers, of which the first has `positions`.
+fn allocate_layers(positions: Vec<u32>, height: usize) -> Vec<Shard> {
+    let allocate = |positions: Vec<_>| Shard {
+        nodes: Vec::with_capacity(positions.len()),
+        positions,
+        summed_count: 0,
+    };
+    successors(Some(positions), |positions| Some(list_parents(positions)))
+        .take(height)
+        .map(allocate)
+        .collect()
+}
+
+/// Adds the sum of each new node to the next of `layers`, while the node is in the cache.
+fn sum_new_nodes(layers: &mut [Shard]) {
+    static OMITTED: LazyLock<[Packed; 2]> = LazyLock::new(|| [ZERO, ONE].map(Packed::splat));
+    for index in 1..layers.len() {
+        let [layer, parents] = &mut layers[index - 1..=index] else { unreachable!() };
+        dispatch!(extend_parents(layer, &mut parents.nodes, &OMITTED));
     }
 }
 
@@ -205,7 +298,7 @@ fn has_sibling(positions: &[u32], index: usize) -> bool {
 
 /// Appends each parent whose children are in `layer` by now. `omitted` is the fraction 0/1.
 #[inline(always)]
-fn extend_parents<V: Vector>(layer: &mut Layer, parents: &mut Vec<Node>, omitted: &[Packed; 2]) {
+fn extend_parents<V: Vector>(layer: &mut Shard, parents: &mut Vec<Node>, omitted: &[Packed; 2]) {
     #[inline(always)]
     fn add_fractions<V: Vector>([a, b, c, d]: &Node) -> [Packed; 2] {
         let (b, d) = (b.load::<V>(), d.load());
@@ -225,11 +318,13 @@ fn extend_parents<V: Vector>(layer: &mut Layer, parents: &mut Vec<Node>, omitted
     }
 }
 
-/// Computes the node at `index` after `update`. A fold reads from `source`, and advances it.
+/// Computes the node at `index` after `update`. A fold reads from `source`, an index into the
+/// earlier `positions`, and advances it.
 #[inline(always)]
 fn update_node<V: Vector>(
     nodes: &mut [Node],
     index: usize,
+    positions: &[u32],
     source: &mut usize,
     update: &Update,
     omitted_node: &Node,
@@ -240,7 +335,7 @@ fn update_node<V: Vector>(
             let [numerator, denominator, ..] = &mut nodes[index];
             *numerator = weight.multiply_add(denominator.load::<V>(), numerator.load()).store();
         }
-        Update::Fold { challenge, positions } => {
+        Update::Fold(challenge) => {
             let has_sibling = has_sibling(positions, *source);
             for column in 0..4 {
                 let high = if has_sibling { &nodes[*source + 1] } else { omitted_node };
@@ -256,40 +351,51 @@ fn update_node<V: Vector>(
 /// omitted nodes, and its quadratic coefficient.
 #[inline(always)]
 fn sum_round<V: Vector>(
-    layer: &mut Layer,
+    shards: &mut [Shard],
     update: &Update,
     omitted_node: &Node,
     weights: &SplitEqTable,
 ) -> [Packed; 2] {
-    let (mut totals, mut index, mut source) = ([Lanes::<V>::zero(); 2], 0, 0);
+    let mut totals = [Lanes::<V>::zero(); 2];
     let block_bits = weights.low.len().ilog2() + 1;
-    while let Some(block) = layer.positions.get(index).map(|position| position >> block_bits) {
-        let mut sums = [ProductSum::zero(); 2];
-        while let Some(position) =
-            layer.positions.get(index).filter(|&position| position >> block_bits == block)
-        {
-            let has_sibling = has_sibling(&layer.positions, index);
-            for index in index..index + 1 + usize::from(has_sibling) {
-                update_node::<V>(&mut layer.nodes, index, &mut source, update, omitted_node);
+    for layer in shards {
+        let (positions, mut index, mut source) = (layer.update_positions(update), 0, 0);
+        while let Some(block) = layer.positions.get(index).map(|position| position >> block_bits) {
+            let mut sums = [ProductSum::zero(); 2];
+            while let Some(position) =
+                layer.positions.get(index).filter(|&position| position >> block_bits == block)
+            {
+                let has_sibling = has_sibling(&layer.positions, index);
+                for index in index..index + 1 + usize::from(has_sibling) {
+                    update_node::<V>(
+                        &mut layer.nodes,
+                        index,
+                        &positions,
+                        &mut source,
+                        update,
+                        omitted_node,
+                    );
+                }
+                let low = &layer.nodes[index];
+                let high = if has_sibling { &layer.nodes[index + 1] } else { omitted_node };
+                let weight = &weights.low[(*position as usize / 2) & (weights.low.len() - 1)];
+                let (mut constant, mut quadratic) = (ProductSum::zero(), ProductSum::zero());
+                for (left, right) in [(0, 3), (1, 2)] {
+                    let (low_left, low_right) = (low[left].load(), low[right].load());
+                    constant = constant.add_product(low_left, low_right);
+                    quadratic = quadratic
+                        .add_product(high[left].load() - low_left, high[right].load() - low_right);
+                }
+                sums[0] =
+                    sums[0].add_product(constant.reduce() - omitted_node[0].load(), weight.load());
+                sums[1] = sums[1].add_product(quadratic.reduce(), weight.load());
+                index += 1 + usize::from(has_sibling);
             }
-            let low = &layer.nodes[index];
-            let high = if has_sibling { &layer.nodes[index + 1] } else { omitted_node };
-            let weight = &weights.low[(*position as usize / 2) & (weights.low.len() - 1)];
-            let (mut constant, mut quadratic) = (ProductSum::zero(), ProductSum::zero());
-            for (left, right) in [(0, 3), (1, 2)] {
-                let (low_left, low_right) = (low[left].load(), low[right].load());
-                constant = constant.add_product(low_left, low_right);
-                quadratic = quadratic
-                    .add_product(high[left].load() - low_left, high[right].load() - low_right);
+            for (total, sum) in totals.iter_mut().zip(sums) {
+                *total = total.add_reduced(sum.reduce() * weights.high[block as usize].load());
             }
-            sums[0] =
-                sums[0].add_product(constant.reduce() - omitted_node[0].load(), weight.load());
-            sums[1] = sums[1].add_product(quadratic.reduce(), weight.load());
-            index += 1 + usize::from(has_sibling);
         }
-        for (total, sum) in totals.iter_mut().zip(sums) {
-            *total = total.add_reduced(sum.reduce() * weights.high[block as usize].load());
-        }
+        layer.nodes.truncate(index);
     }
     [totals[0].store(), totals[1].store()]
 }

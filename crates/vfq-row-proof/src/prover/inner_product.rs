@@ -26,9 +26,10 @@ impl Relation<'_> {
         sum.values.resize(PAGE_SIZE, ZERO);
         sum.coefficients.resize(PAGE_SIZE, ZERO);
         for next in products {
-            let terms = [(&next, &sum), (&sum, &next)].map(|(left, right)| {
+            let terms = |side: usize| {
+                let (left, right) = [(&next, &sum), (&sum, &next)][side];
                 vec![(PRODUCT_INDEX, compute_dot_product(&left.values, &right.coefficients))]
-            });
+            };
             let [challenge, inverse] = write_cross_terms(transcript, terms, &mut cross_blinding)?;
             add_multiple(&mut sum.values, challenge, &next.values);
             add_multiple(&mut sum.coefficients, inverse, &next.coefficients);
@@ -53,8 +54,10 @@ impl Relation<'_> {
         for _ in 0..HALVING_COUNT {
             let half = values.len() / 2;
             let high_values = values.split_off(half);
-            let terms = [(half, &values), (0, &high_values)]
-                .map(|(offset, values)| list_terms(&block_weights, offset, values, &coefficients));
+            let terms = |side: usize| {
+                let (offset, values) = [(half, &values), (0, &high_values)][side];
+                list_terms(&block_weights, offset, values, &coefficients)
+            };
             let [challenge, inverse] = write_cross_terms(transcript, terms, &mut blinding)?;
             add_multiple(&mut values, inverse, &high_values);
             let high_coefficients = coefficients.split_off(half);
@@ -94,16 +97,18 @@ impl Relation<'_> {
     }
 }
 
-/// Commits to both `terms`, and returns the next challenge and its inverse. Adds the commitments'
-/// blinding factors, with those weights, to `blinding`.
+/// Commits to the terms of sides 0 and 1, and returns the next challenge and its inverse. Adds the
+/// commitments' blinding factors, with those weights, to `blinding`.
 fn write_cross_terms(
     transcript: &mut Transcript,
-    terms: [Vec<(usize, Scalar)>; 2],
+    list_terms: impl Fn(usize) -> Vec<(usize, Scalar)> + Sync,
     blinding: &mut Scalar,
 ) -> Result<[Scalar; 2]> {
     let blindings = [sample_scalar(), sample_scalar()];
-    for (terms, blinding) in terms.into_iter().zip(blindings) {
-        let commitment = commit_scalars(terms.into_iter().chain([(BLINDING_INDEX, blinding)]));
+    let commit = |side| {
+        commit_scalars(list_terms(side).into_iter().chain([(BLINDING_INDEX, blindings[side])]))
+    };
+    for commitment in <[_; 2]>::from(rayon::join(|| commit(0), || commit(1))) {
         transcript.exchange_bytes(Some(commitment))?;
     }
     let challenge = transcript.draw_challenge();

@@ -1,5 +1,6 @@
 //! The secrets of the lookup argument: the distinct keys of each column, and their weights.
 
+use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::commit::{Page, commit_pages};
@@ -112,23 +113,50 @@ impl LookupWitness {
         columns: &[IndexedColumn],
         point: &[Scalar],
     ) -> Self {
+        let create_column = |((lookup, column), sums): ((_, &IndexedColumn), Vec<_>)| {
+            let (weights, mut limb_counts) =
+                (sums.iter().map(join_halfwords).collect(), vec![0; 1 << LIMB_BITS]);
+            (
+                ColumnWitness::new(lookup, column.entries.clone(), weights, &mut limb_counts),
+                limb_counts,
+            )
+        };
+        let sums = sum_entry_weights(table, columns, point);
+        let (columns, counts): (_, Vec<_>) =
+            lookups.par_iter().zip(columns).zip(sums).map(create_column).unzip();
+        let count_limbs = |limb| counts.iter().map(|counts| counts[limb]).sum::<u64>().into();
+        Self { columns, limb_counts: (0..1 << LIMB_BITS).map(count_limbs).collect() }
+    }
+}
+
+/// Returns, for each entry of each of `columns`, the sum of eq(`point`, position) in halfwords.
+fn sum_entry_weights(
+    table: &Table,
+    columns: &[IndexedColumn],
+    point: &[Scalar],
+) -> Vec<Vec<Words>> {
+    let eq_table = SplitEqTable::for_chunks(point);
+    // Each task has its own sums, so it needs several positions for each entry.
+    let entry_count: usize = columns.iter().map(|column| column.entries.len()).sum();
+    let task_size = (table.chunk_count().div_ceil(rayon::current_num_threads()))
+        .max(8 * entry_count / (CHUNK_ROW_COUNT * columns.len().max(1)));
+    let sum_chunks = |start: usize| {
         let mut sums: Vec<_> =
             columns.iter().map(|column| vec![Words::default(); column.entries.len()]).collect();
-        let (eq_table, mut weights) =
-            (SplitEqTable::for_chunks(point), [Packed::default(); CHUNK_PACKED_COUNT]);
-        for chunk in 0..table.chunk_count() {
+        let mut weights = [Packed::default(); CHUNK_PACKED_COUNT];
+        for chunk in start..table.chunk_count().min(start + task_size) {
             eq_table.evaluate_chunk(chunk, &mut weights);
             dispatch!(add_weights(&weights, chunk * CHUNK_ROW_COUNT, columns, &mut sums));
         }
-        let mut limb_counts = [0_u64; 1 << LIMB_BITS];
-        let columns = (lookups.iter().zip(columns).zip(sums))
-            .map(|((lookup, column), sums)| {
-                let weights = sums.iter().map(join_halfwords).collect();
-                ColumnWitness::new(lookup, column.entries.clone(), weights, &mut limb_counts)
-            })
-            .collect();
-        Self { columns, limb_counts: limb_counts.into_iter().map(Scalar::from).collect() }
-    }
+        sums
+    };
+    let add_sums = |mut sums: Vec<Vec<Words>>, terms: Vec<Vec<Words>>| {
+        let pairs = sums.iter_mut().flatten().zip(terms.iter().flatten());
+        pairs.for_each(|(sum, term)| *sum = sum.add(*term));
+        sums
+    };
+    let starts = (0..table.chunk_count()).into_par_iter().step_by(task_size);
+    starts.map(sum_chunks).reduce_with(add_sums).expect("a table has a chunk")
 }
 
 /// Adds `weights`, which start at `position`, to the sums of their entries in each column.
@@ -203,7 +231,7 @@ impl ColumnWitness {
                 }
             }
         }
-        key_pages.iter_mut().for_each(|pages| commit_pages(pages));
+        key_pages.par_iter_mut().for_each(|pages| commit_pages(pages));
         let key_counts = key_counts.into_iter().map(Scalar::from).collect();
         Self { running_totals, key_pages, key_weights, key_counts }
     }

@@ -27,6 +27,6 @@ pub use self::proofs::{
 };
 pub use self::seal::{BlindingKey, seal_segment};
 pub use self::segment::{SealedSegment, SegmentSource};
-pub use self::vector::run_without_simd;
+pub use self::vector::InstructionSet;
 #[cfg(test)]
 pub use self::{commit::commit_pages, lookup::Entry};

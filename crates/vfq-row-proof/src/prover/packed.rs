@@ -5,14 +5,14 @@
 
 use std::array::from_fn;
 use std::ops::{Add, Mul, Sub};
-use std::sync::LazyLock;
 
-use ark_ff::{BigInt, BigInteger, Field, MontFp, PrimeField};
+use ark_ff::{BigInt, BigInteger, MontFp, PrimeField};
+use rayon::prelude::*;
 
 use super::commit::Page;
 use super::vector::{LANE_COUNT, LOW_52_BITS, Vector, Words, dispatch};
 use crate::argument::table::{LANE_BITS, RowFunction, Table};
-use crate::field::{HALF, ONE, Scalar, ZERO, build_eq_table};
+use crate::field::{ONE, Scalar, ZERO, build_eq_table};
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SIZE, PAGE_SLOT_COUNT};
 
 /// The number of [`Packed`] values in one slot of a chunk.
@@ -25,7 +25,6 @@ const MODULUS: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 4
 const MONTGOMERY_FACTOR: u64 = 0x51da312547e1b;
 /// The ratio of this radix to the library's.
 const SIXTEEN: Scalar = MontFp!("16");
-static SIXTEENTH: LazyLock<Scalar> = LazyLock::new(|| HALF.pow([4]));
 /// 2^52, the radix of a limb.
 const LIMB_RADIX: Scalar = MontFp!("4503599627370496");
 
@@ -56,23 +55,35 @@ fn split_integer(BigInt([a, b, c, d]): BigInt<4>) -> [u64; 5] {
         .map(|limb| limb & LOW_52_BITS)
 }
 
-/// Returns the scalar of a sum of fewer than 2^31 results of [`Lanes::split_halfwords`].
+/// Returns the scalar of a sum of fewer than 2^23 results of [`Lanes::split_halfwords`].
 pub fn join_halfwords(sums: &Words) -> Scalar {
-    let (mut words, mut carry) = ([0; 4], 0);
-    for (word, &[low, high]) in words.iter_mut().zip(sums.0.as_chunks().0) {
-        carry += u128::from(low) + (u128::from(high) << 32);
-        (*word, carry) = (carry as u64, carry >> 64);
+    let mut limbs = [0; 5];
+    for (index, &sum) in sums.0[..7].iter().enumerate() {
+        let (limb, shift) = (32 * index / 52, 32 * index % 52);
+        limbs[limb] += sum << shift & LOW_52_BITS;
+        limbs[limb + 1] += sum >> (52 - shift);
     }
-    (reduce_words(words) + Scalar::from(carry as u64)) * *SIXTEENTH
+    // The last sum starts at bit 224, and its bit 36 has the weight of the Montgomery radix.
+    limbs[4] += sums.0[7] << 16 & LOW_52_BITS;
+    join_limbs(limbs) + Scalar::from(sums.0[7] >> 36)
 }
 
-/// Returns the scalar whose Montgomery form in the library is congruent to `words`.
-fn reduce_words(words: [u64; 4]) -> Scalar {
-    let mut integer = BigInt(words);
-    for shift in (0..4).rev() {
-        if integer >= Scalar::MODULUS << shift {
-            integer.sub_with_borrow(&(Scalar::MODULUS << shift));
-        }
+/// The inverse of [`split_limbs`], for `limbs` below 2^56 whose last is below 2^53.
+#[inline]
+fn join_limbs(limbs: [u64; 5]) -> Scalar {
+    // This multiple of the modulus makes the sum divisible by 16, positive and at most 48 moduli.
+    let multiple =
+        (limbs[0].wrapping_mul(MONTGOMERY_FACTOR) % 16) as i64 + 16 - 16 * (limbs[4] >> 48) as i64;
+    let mut carry = 0;
+    let [a, b, c, d, e] = from_fn(|index| {
+        let sum = limbs[index] as i64 + multiple * MODULUS[index] as i64 + carry;
+        carry = sum >> 52;
+        sum as u64 & LOW_52_BITS
+    });
+    let mut integer =
+        BigInt([a >> 4 | b << 48, b >> 16 | c << 36, c >> 28 | d << 24, d >> 40 | e << 12]);
+    while integer >= Scalar::MODULUS {
+        integer.sub_with_borrow(&Scalar::MODULUS);
     }
     Scalar::new_unchecked(integer)
 }
@@ -110,15 +121,12 @@ impl Packed {
         Lanes::gather(from_fn(|lane| split_limbs(get_value(lane)))).store()
     }
 
-    /// The lane must be below 16 moduli.
     pub fn get_lane(&self, lane: usize) -> Scalar {
-        let [a, b, c, d, e] = from_fn(|limb| self.0[limb].0[lane]);
-        reduce_words([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | e << 16])
-            * *SIXTEENTH
+        join_limbs(from_fn(|limb| self.0[limb].0[lane]))
     }
 
     pub fn sum_lanes(&self) -> Scalar {
-        (0..LANE_COUNT).map(|lane| self.get_lane(lane)).sum()
+        join_limbs(from_fn(|limb| self.0[limb].0.iter().sum()))
     }
 
     /// Returns the value of `lane` in every lane.
@@ -376,11 +384,27 @@ impl Table {
 
 /// Returns the sum of `pages` times `weights`, and that sum of their blinding factors.
 pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Scalar>, Scalar) {
-    let mut sums = vec![Packed::default(); PAGE_SIZE / LANE_COUNT];
-    let terms = weights.iter().copied().zip(pages);
-    add_integer_multiples(terms.clone().map(|(weight, page)| (weight, &*page.values)), &mut sums);
-    let values = sums.iter().flat_map(|sum| (0..LANE_COUNT).map(|lane| sum.get_lane(lane)));
-    (values.collect(), terms.map(|(weight, page)| weight * page.blinding).sum())
+    const TASK_PAGE_COUNT: usize = 32;
+    #[inline(always)]
+    fn add_sums<V: Vector>(sums: &mut [Packed], terms: &[Packed]) {
+        for (sum, term) in sums.iter_mut().zip(terms) {
+            *sum = sum.load::<V>().add_reduced(term.load()).store();
+        }
+    }
+    let create_sums = || vec![Packed::default(); PAGE_SIZE / LANE_COUNT];
+    let sums = (pages.par_chunks(TASK_PAGE_COUNT).zip(weights.par_chunks(TASK_PAGE_COUNT)))
+        .fold(create_sums, |mut sums, (pages, weights)| {
+            let terms = weights.iter().zip(pages).map(|(&weight, page)| (weight, &*page.values));
+            add_integer_multiples(terms, &mut sums);
+            sums
+        })
+        .reduce_with(|mut sums, terms| {
+            dispatch!(add_sums(&mut sums, &terms));
+            sums
+        });
+    let values =
+        sums.iter().flatten().flat_map(|sum| (0..LANE_COUNT).map(|lane| sum.get_lane(lane)));
+    (values.collect(), pages.iter().zip(weights).map(|(page, weight)| page.blinding * weight).sum())
 }
 
 /// Adds each term's weight times its integers to `output`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use vfq_core::encoding::encode;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::schema::{Attribute, Domain};
@@ -68,7 +69,7 @@ pub fn seal_segment(
     let (order, bounds) = order_rows(&groups[&0]);
     let mut writer = SegmentWriter::new(row_count, groups.keys().copied().collect());
     let chunks: Vec<_> = order.chunks(CHUNK_ROW_COUNT).enumerate().collect();
-    for chunks in chunks.chunks(LANE_COUNT) {
+    let encode_chunks = |chunks: &[(usize, &[u32])]| -> Vec<_> {
         let commit_group = |(&group, rows): (&u32, &Vec<Row>)| {
             let mut pages = vec![Page::default(); chunks.len()];
             for (page, &(chunk, indexes)) in pages.iter_mut().zip(chunks) {
@@ -88,10 +89,14 @@ pub fn seal_segment(
             pages
         };
         let pages: Vec<_> = groups.iter().map(commit_group).collect();
-        for (index, &(chunk, _)) in chunks.iter().enumerate() {
-            writer.add_chunk(pages.iter().map(|pages| &pages[index]), bounds[chunk]);
-        }
-    }
+        let encode_chunk = |(index, &(chunk, _)): (usize, &(usize, _))| {
+            writer.encode_chunk(chunk, pages.iter().map(|pages| &pages[index]), bounds[chunk])
+        };
+        chunks.iter().enumerate().map(encode_chunk).collect()
+    };
+    let encoded: Vec<_> = chunks.par_chunks(LANE_COUNT).map(encode_chunks).collect();
+    drop(groups);
+    encoded.into_iter().flatten().for_each(|chunk| writer.add_chunk(chunk));
     Ok(writer.finish())
 }
 
@@ -187,7 +192,7 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
         [diagnosis, _] => (diagnosis, index),
     };
     let sort_keys = |keys: &mut [(u64, u32)]| {
-        keys.sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
+        keys.par_sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
     };
     let mut keys: Vec<_> = (0..rows.len() as u32).map(create_key).collect();
     sort_keys(&mut keys);

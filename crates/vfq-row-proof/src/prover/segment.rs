@@ -17,7 +17,8 @@ use vfq_core::hash::Hash;
 use super::commit::Page;
 use super::packing::{SlotEncoding, pack_slot};
 use crate::chunk_tree::{
-    Bounds, Commitments, ItemContent, PrunedTree, TreeItem, TreeNode, is_opened, split_chunks,
+    Bounds, ChunkHeader, Commitments, ItemContent, PrunedTree, TreeItem, TreeNode, is_opened,
+    split_chunks,
 };
 use crate::error::ProveError;
 use crate::field::{decode_scalar, encode_scalar};
@@ -29,6 +30,8 @@ const BOUND_BYTES: usize = 5;
 const CHECKSUM_BYTES: usize = 16;
 /// More than the stored size of any page.
 const MAX_PAGE_BYTES: u64 = 32_768;
+/// The most chunks in a subtree that one thread searches.
+const MAX_TASK_CHUNK_COUNT: usize = 256;
 
 /// The bytes of one sealed segment.
 pub trait SegmentSource: Send + Sync {
@@ -67,6 +70,13 @@ pub struct SegmentReader<'a> {
     pub source: &'a dyn SegmentSource,
 }
 
+/// An opened chunk, or a subtree that a proof omits.
+pub struct Subtree {
+    pub chunks: Range<usize>,
+    pub is_opened: bool,
+    node: TreeNode,
+}
+
 impl SegmentSource for Vec<u8> {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         io::Read::read_exact(&mut self.get(offset as usize..).unwrap_or_default(), buffer)
@@ -80,7 +90,7 @@ impl SegmentSource for SealedSegment {
 }
 
 impl SegmentSummary {
-    fn count_chunk_rows(&self, chunk: usize) -> usize {
+    pub(super) fn count_chunk_rows(&self, chunk: usize) -> usize {
         (self.row_count as usize - chunk * CHUNK_ROW_COUNT).min(CHUNK_ROW_COUNT)
     }
 
@@ -118,9 +128,14 @@ impl SegmentWriter {
         Self { summary, offsets: vec![bytes.len()], bytes, leaves: Vec::new() }
     }
 
-    /// Appends a chunk with one committed page for each column group.
-    pub fn add_chunk<'a>(&mut self, pages: impl Iterator<Item = &'a Page>, bounds: Bounds) {
-        let row_count = self.summary.count_chunk_rows(self.leaves.len());
+    /// Returns the leaf and the content of `chunk`, which has a committed page for each column group.
+    pub fn encode_chunk<'a>(
+        &self,
+        chunk: usize,
+        pages: impl Iterator<Item = &'a Page>,
+        bounds: Bounds,
+    ) -> (TreeNode, Vec<u8>) {
+        let row_count = self.summary.count_chunk_rows(chunk);
         let store_page = |page: &Page| {
             let mut packed_slots = Vec::new();
             let encodings = std::array::from_fn(|slot| {
@@ -135,9 +150,14 @@ impl SegmentWriter {
         };
         let pages: Vec<_> = pages.map(store_page).collect();
         let commitments: Commitments = pages.iter().map(|page| page.commitment).collect();
-        self.leaves.push(TreeNode::from_chunk(&commitments, bounds));
+        (TreeNode::from_chunk(&commitments, bounds), encode(&pages))
+    }
+
+    /// Appends a result of [`Self::encode_chunk`].
+    pub fn add_chunk(&mut self, (leaf, content): (TreeNode, Vec<u8>)) {
+        self.leaves.push(leaf);
         self.bytes.extend([0; CHECKSUM_BYTES]);
-        self.bytes.extend(encode(&pages));
+        self.bytes.extend(content);
         self.offsets.push(self.bytes.len());
     }
 
@@ -173,44 +193,69 @@ impl SegmentWriter {
 }
 
 impl SegmentReader<'_> {
-    /// Returns the tree that omits each subtree whose bounds `is_selected` rejects. Calls `visit`
-    /// with each opened chunk's index, its pages of `column_groups` and its number of rows.
-    pub fn read_tree(
+    /// Returns the chunks that `is_selected` accepts, and the subtrees around them.
+    pub fn select_chunks(
         &self,
-        is_selected: &dyn Fn(&Bounds) -> bool,
-        column_groups: &[u32],
-        visit: &mut dyn FnMut(usize, Vec<Page>, usize),
-    ) -> Result<PrunedTree, ProveError> {
+        is_selected: &(dyn Fn(&Bounds) -> bool + Sync),
+    ) -> Result<Vec<Subtree>, ProveError> {
         decode::<FormatVersion>(&self.read_bytes(0, 1)?).map_err(|_| self.report_corruption())?;
+        self.list_subtrees(0..count_chunks(self.summary.row_count), is_selected)
+    }
+
+    fn list_subtrees(
+        &self,
+        chunks: Range<usize>,
+        is_selected: &(dyn Fn(&Bounds) -> bool + Sync),
+    ) -> Result<Vec<Subtree>, ProveError> {
+        let node = self.read_node(&chunks)?;
+        let is_opened = is_selected(&node.bounds);
+        if !is_opened || chunks.len() == 1 {
+            return Ok(vec![Subtree { chunks, is_opened, node }]);
+        }
+        let [left, right] =
+            split_chunks(&chunks).map(|half| || self.list_subtrees(half, is_selected));
+        let (left, right) = if chunks.len() > MAX_TASK_CHUNK_COUNT {
+            rayon::join(left, right)
+        } else {
+            (left(), right())
+        };
+        let mut subtrees = left?;
+        subtrees.extend(right?);
+        Ok(subtrees)
+    }
+
+    /// Returns the tree of `subtrees` that opens `column_groups`, and appends to `headers`. Takes
+    /// one of `commitments` for each opened chunk.
+    pub fn build_tree(
+        &self,
+        subtrees: Vec<Subtree>,
+        column_groups: &[u32],
+        commitments: &mut impl Iterator<Item = Commitments>,
+        headers: &mut Vec<ChunkHeader>,
+    ) -> Result<PrunedTree, ProveError> {
         let (mut items, mut previous_bounds) = (Vec::new(), Bounds::ALL);
-        let mut pending = Vec::from_iter(Some(0..count_chunks(self.summary.row_count)));
-        let roots = self.read_node(&pending[0])?.digests;
-        while let Some(chunks) = pending.pop() {
-            let TreeNode { digests, bounds } = self.read_node(&chunks)?;
-            let content = if !is_selected(&bounds) {
+        for Subtree { chunks, is_opened, node: TreeNode { digests, bounds } } in subtrees {
+            let content = if is_opened {
+                let commitments = commitments.next().expect("each opened chunk was read");
+                ItemContent::Chunk(self.filter_groups(commitments, column_groups, true).collect())
+            } else {
                 ItemContent::Omitted {
                     chunk_count: chunks.len() as u32,
                     digests: self.filter_groups(digests, column_groups, true).collect(),
                 }
-            } else if chunks.len() == 1 {
-                let (commitments, pages) = self.read_chunk(chunks.start, column_groups)?;
-                visit(chunks.start, pages, self.summary.count_chunk_rows(chunks.start));
-                ItemContent::Chunk(self.filter_groups(commitments, column_groups, true).collect())
-            } else {
-                pending.extend(split_chunks(&chunks).into_iter().rev());
-                continue;
             };
             items.push(TreeItem { bounds_changes: bounds.list_changes(previous_bounds), content });
             previous_bounds = bounds;
         }
+        let roots = self.read_node(&(0..count_chunks(self.summary.row_count)))?.digests;
         let tree = PrunedTree {
             row_count: self.summary.row_count,
             column_groups: self.summary.column_groups.clone(),
             other_roots: self.filter_groups(roots, column_groups, false).collect(),
             items,
         };
-        let is_intact = tree.open_chunks(column_groups, is_selected, &mut Vec::new()).as_ref()
-            == Ok(self.summary);
+        let is_intact =
+            tree.open_chunks(column_groups, &|_| false, headers).as_ref() == Ok(self.summary);
         is_intact.then_some(tree).ok_or_else(|| self.report_corruption())
     }
 

@@ -13,6 +13,7 @@ mod vectors;
 mod verifier_cost;
 
 use std::cell::RefCell;
+use std::mem::forget;
 
 use vfq_core::row_scan::Cells;
 
@@ -64,6 +65,9 @@ pub fn tamper_with(secret: Secret) {
 
 /// Runs `function` while `strategy` can change each secret.
 fn run_cheating<T>(strategy: impl FnMut(Secret) + 'static, function: impl FnOnce() -> T) -> T {
+    // Makes this thread a pool of its own, unless it is one, so that `strategy` sees every task.
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().map(forget).ok();
+    assert_eq!(rayon::current_num_threads(), 1);
     STRATEGY.set(Some(Box::new(strategy)));
     let result = function();
     STRATEGY.set(None);
