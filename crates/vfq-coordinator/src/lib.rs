@@ -5,8 +5,12 @@
 //! the receiver.
 
 mod admission;
+mod backend;
 mod config;
+mod connection;
 mod fan_out;
+#[cfg(feature = "simulation")]
+mod fault;
 pub mod limits;
 mod mirror;
 mod nonces;
@@ -21,37 +25,20 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 use vfq_files::{FileError, read_secret_key, read_toml};
-use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Listener, RegistryClient};
 
 use crate::admission::Accounts;
+use crate::backend::Backend;
 pub use crate::config::CoordinatorConfig;
 use crate::fan_out::FanOut;
+#[cfg(feature = "simulation")]
+pub use crate::fault::{FaultHook, Interception};
 use crate::mirror::Mirror;
 use crate::nonces::NonceBatcher;
-use crate::requests::Backend;
-
-/// Makes a coordinator dishonest. Only tests and the simulator implement it.
-pub trait FaultHook: Send + Sync {
-    /// Called before `request` is handled.
-    fn intercept_request(&self, request: &mut Request) -> Interception;
-    /// Called before `response` is sent.
-    fn alter_response(&self, response: &mut Response);
-}
-
-/// What a [`FaultHook`] does with a request.
-#[derive(Debug)]
-pub enum Interception {
-    /// The coordinator handles the request.
-    Forward,
-    /// The request is never answered.
-    Ignore,
-    /// The request ends with this result.
-    Answer(Result<Response, RequestError>),
-}
 
 /// Settings that a configuration file cannot express.
 #[derive(Default)]
@@ -59,6 +46,7 @@ pub struct CoordinatorOptions {
     /// The socket to use instead of binding `listen_address`.
     pub listener: Option<TcpListener>,
     /// The source of injected faults.
+    #[cfg(feature = "simulation")]
     pub fault_hook: Option<Arc<dyn FaultHook>>,
 }
 
@@ -131,12 +119,14 @@ impl Coordinator {
             mirror,
             registry,
             row_proofs: row_proofs::RowProofRelay::default(),
-            rounds: rounds::Rounds::new(key.public_key()),
+            free_memory_bytes: Arc::new(Semaphore::new(limits::MAX_RESULT_MEMORY_BYTES)),
             open_requests: TaskTracker::new(),
+            #[cfg(feature = "simulation")]
             fault_hook: options.fault_hook,
         });
-        tasks.spawn(rounds::follow_rounds(backend.clone(), round_events));
-        tasks.spawn(server::accept_connections(listener, backend.clone()));
+        let rounds = Arc::new(rounds::Rounds::new(key.public_key()));
+        tasks.spawn(rounds::follow_rounds(backend.clone(), rounds.clone(), round_events));
+        tasks.spawn(server::accept_connections(listener, backend.clone(), rounds));
         Ok(Self { backend, local_address, tasks })
     }
 

@@ -4,47 +4,31 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::time::timeout;
-use tokio_util::task::TaskTracker;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
+use vfq_net::Responder;
 use vfq_net::proofs::ProofChunk;
 use vfq_net::protocol::{Request, RequestError, Response, SyncRequest};
 use vfq_net::rounds::RoundUpdate;
-use vfq_net::{RegistryClient, Responder};
 use vfq_replica::SealedReplica;
 
 use crate::admission::Peer;
-use crate::fan_out::{ChunkSink, FanOut};
+use crate::backend::Backend;
+use crate::connection::{RequestFuture, RequestHandler};
+use crate::fan_out::ChunkSink;
+#[cfg(feature = "simulation")]
+use crate::fault::Interception;
 use crate::limits::{MAX_MIRROR_AGE, RECORDS_PER_REQUEST, RESULTS_TIMEOUT, SYNC_TIMEOUT};
-use crate::mirror::Mirror;
-use crate::nonces::NonceBatcher;
 use crate::request_metrics::RequestTimer;
 use crate::rounds::{OpenRound, Rounds, join_round, send_results};
-use crate::row_proofs::RowProofRelay;
-use crate::{FaultHook, Interception};
 
 /// How long a receipt waits for the mirror to reach it, so that the writer's next sync sees the
 /// write.
 const RECEIPT_DELAY_LIMIT: Duration = Duration::from_millis(300);
 
 type RequestResult = Result<Response, RequestError>;
-pub type RequestFuture = BoxFuture<'static, RequestResult>;
-
-/// The parts of a coordinator that requests use.
-pub struct Backend {
-    pub mirror: Arc<Mirror>,
-    pub registry: RegistryClient,
-    pub nonces: NonceBatcher,
-    pub fan_out: FanOut,
-    pub rounds: Rounds,
-    pub row_proofs: RowProofRelay,
-    /// Closed once the coordinator shuts down.
-    pub open_requests: TaskTracker,
-    pub fault_hook: Option<Arc<dyn FaultHook>>,
-}
 
 impl Backend {
     async fn submit_write(&self, request: Request) -> RequestResult {
@@ -74,44 +58,39 @@ impl Backend {
         }
         Ok(())
     }
-
-    pub fn apply_fault_hook(&self, mut response: Response) -> Response {
-        if let Some(hook) = &self.fault_hook {
-            hook.alter_response(&mut response);
-        }
-        response
-    }
 }
 
-/// Handles the requests of one connection.
+/// Executes the requests of one peer.
 #[derive(Clone)]
-pub struct RequestHandler {
+pub struct PeerHandler {
     backend: Arc<Backend>,
+    rounds: Arc<Rounds>,
     peer: Arc<Peer>,
     /// The registry verifies evidence in order of arrival, so each peer may queue only one.
     evidence_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl RequestHandler {
-    pub fn new(backend: Arc<Backend>, peer: Peer) -> Self {
-        Self { backend, peer: Arc::new(peer), evidence_lock: Arc::default() }
-    }
-
-    /// Returns whether the peer's key still has the role with which it was admitted.
-    pub fn is_enrolled(&self) -> bool {
+impl RequestHandler for PeerHandler {
+    fn is_enrolled(&self) -> bool {
         let Peer { key, principal, .. } = &*self.peer;
         let latest = self.backend.mirror.get_latest();
         latest.is_some_and(|sealed| sealed.state.find_principal(key) == Some(*principal))
     }
 
-    pub fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {
+    fn start_request(&self, request: Request, responder: Responder) -> RequestFuture {
         let timer = RequestTimer::start(&request);
         let result = self.clone().execute_request(request, responder);
         Box::pin(result.inspect(|result| timer.finish(result)))
     }
+}
+
+impl PeerHandler {
+    pub fn new(backend: Arc<Backend>, rounds: Arc<Rounds>, peer: Peer) -> Self {
+        Self { backend, rounds, peer: Arc::new(peer), evidence_lock: Arc::default() }
+    }
 
     async fn execute_request(self, mut request: Request, responder: Responder) -> RequestResult {
-        let Self { backend, peer, evidence_lock } = &self;
+        let Self { backend, rounds, peer, evidence_lock } = &self;
         if !self.is_enrolled() {
             return Err(RequestError::Forbidden);
         }
@@ -132,6 +111,7 @@ impl RequestHandler {
             return Err(RequestError::Unavailable("the coordinator is shutting down".into()));
         }
         peer.account.admit_request(Instant::now())?;
+        #[cfg(feature = "simulation")]
         match backend.fault_hook.as_ref().map(|hook| hook.intercept_request(&mut request)) {
             None | Some(Interception::Forward) => {}
             Some(Interception::Ignore) => std::future::pending().await,
@@ -163,13 +143,13 @@ impl RequestHandler {
             (Request::JoinRound { request, known_size }, Principal::Analyst(analyst))
                 if request.body.analyst == analyst =>
             {
-                let round = timeout(SYNC_TIMEOUT, join_round(backend, request)).await;
+                let round = timeout(SYNC_TIMEOUT, join_round(backend, rounds, request)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
                 Response::Round(self.build_round_update(&round, known_size).await?)
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(_)) => {
                 backend.require_recent_checkpoint()?;
-                let round = timeout(SYNC_TIMEOUT, backend.rounds.wait_for_round_from(first)).await;
+                let round = timeout(SYNC_TIMEOUT, rounds.wait_for_round_from(first)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))?;
                 let mut update = self.build_round_update(&round, known_size).await?;
                 let scans = round.content.lanes.iter().flatten();
@@ -178,7 +158,8 @@ impl RequestHandler {
             }
             (Request::GetResults(request), Principal::Analyst(analyst)) => {
                 backend.require_recent_checkpoint()?;
-                let delivery = send_results(backend, (analyst, &peer.account), request, responder);
+                let delivery =
+                    send_results(backend, rounds, (analyst, &peer.account), request, responder);
                 timeout(RESULTS_TIMEOUT, delivery).await.map_err(|_| {
                     RequestError::Unavailable(format!("no results within {RESULTS_TIMEOUT:?}"))
                 })??;

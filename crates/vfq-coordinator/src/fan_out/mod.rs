@@ -12,6 +12,7 @@
 mod availability;
 mod collector;
 mod dispatcher;
+mod lane_job;
 mod query;
 mod router;
 mod scheduler;
@@ -36,6 +37,7 @@ use vfq_net::proofs::{Outcome, ProofTarget, ProveRequest};
 use vfq_net::protocol::RequestError;
 
 use self::availability::AvailabilityTable;
+pub use self::lane_job::{LaneJob, Task};
 use self::query::Query;
 pub use self::query::{ChunkSink, Job};
 use self::router::Router;
@@ -43,12 +45,11 @@ use self::scheduler::Scheduler;
 use self::shard::Shards;
 use self::shedding::{Backlog, compute_served_fraction};
 use self::timing::QueueingDelay;
-use crate::CoordinatorConfig;
 use crate::admission::{Account, Load};
+use crate::config::CoordinatorConfig;
+use crate::connection::RequestHandler;
 use crate::limits::QUERY_TIMEOUT;
 use crate::mirror::Mirror;
-use crate::requests::RequestHandler;
-use crate::rounds::LaneJob;
 
 const DEFAULT_BATCH_INTERVAL_MS: u8 = 20;
 const MAX_DEFAULT_SHARD_COUNT: usize = 8;
@@ -105,7 +106,12 @@ impl FanOut {
     }
 
     /// Passes a new connection of `owner` to its shard.
-    pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
+    pub fn add_connection(
+        &self,
+        owner: OwnerId,
+        connection: Connection,
+        handler: Arc<dyn RequestHandler>,
+    ) {
         self.shards.add_connection(owner, connection, handler);
     }
 

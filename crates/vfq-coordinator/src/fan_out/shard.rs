@@ -21,13 +21,12 @@ use vfq_net::proofs::ProofTarget;
 use vfq_net::protocol::{OwnerMessage, Request, ServerMessage};
 use vfq_net::{Connection, Responder, Service};
 
+use super::LaneJob;
 use super::router::{Assignment, ConnectionId, Router};
 use super::timing::ShardClock;
+use crate::connection::{RequestFuture, RequestHandler, serve_until_revoked};
 use crate::limits::{MAX_CONNECTIONS_PER_OWNER, MAX_OPEN_OWNER_REQUESTS};
 use crate::mirror::Mirror;
-use crate::requests::{RequestFuture, RequestHandler};
-use crate::rounds::LaneJob;
-use crate::server::serve_until_revoked;
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -41,7 +40,7 @@ const MAX_NOTICES_PER_SWEEP: usize = 40;
 pub struct Shards(Arc<[mpsc::UnboundedSender<ShardMessage>]>);
 
 enum ShardMessage {
-    Connection(OwnerId, Connection, RequestHandler),
+    Connection(OwnerId, Connection, Arc<dyn RequestHandler>),
     Batch(Vec<Assignment>),
     Lane(Lane, Assignment<LaneJob>),
 }
@@ -75,7 +74,12 @@ impl Shards {
         (0..shard_count).map(start_shard).collect::<io::Result<_>>().map(Self)
     }
 
-    pub fn add_connection(&self, owner: OwnerId, connection: Connection, handler: RequestHandler) {
+    pub fn add_connection(
+        &self,
+        owner: OwnerId,
+        connection: Connection,
+        handler: Arc<dyn RequestHandler>,
+    ) {
         let message = ShardMessage::Connection(owner, connection, handler);
         self.send_message(self.get_shard_index(owner), message);
     }
@@ -189,7 +193,7 @@ fn start_connection(
     shard: &Rc<RefCell<Shard>>,
     owner: OwnerId,
     mut connection: Connection,
-    handler: RequestHandler,
+    handler: Arc<dyn RequestHandler>,
 ) {
     if let Err(error) = connection.move_to_current_runtime() {
         return tracing::warn!(%owner, %error, "cannot register the owner's connection");
@@ -208,7 +212,7 @@ fn start_connection(
 struct OwnerService {
     shard: Rc<RefCell<Shard>>,
     id: ConnectionId,
-    handler: RequestHandler,
+    handler: Arc<dyn RequestHandler>,
 }
 
 impl Service for OwnerService {

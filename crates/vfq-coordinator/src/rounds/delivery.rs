@@ -15,8 +15,8 @@ use vfq_net::rounds::{ResultChunk, ResultsRequest};
 
 use super::lane_run::{Event, LaneRun, OwnerOutcome, OwnerResult};
 use super::{LoggedEntry, OpenRound};
+use crate::backend::Backend;
 use crate::limits::QUERY_WINDOW_BYTES;
-use crate::requests::Backend;
 
 /// A response is sent at this size, which takes 5 ms at 100 Mbit/s.
 const RESPONSE_BYTES: usize = 60 << 10;

@@ -23,9 +23,10 @@ use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofTarget};
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::rounds::SubmittedRoot;
 
-use super::plan::{LaneJob, LanePlan};
+use super::plan::LanePlan;
 use super::{LoggedEntry, RESUBMIT_DELAY};
-use crate::requests::Backend;
+use crate::backend::Backend;
+use crate::fan_out::LaneJob;
 
 /// The longest that one shard's outcomes wait for the others'. Together they take one message to
 /// the leader.
@@ -240,7 +241,7 @@ impl Collector {
         let (state, scans) = (&self.plan.round.state, self.plan.get_scan_digests());
         let invalid = MissingReason::InvalidResult;
         let memory_bytes = reply.len() + 2 * size_of_val(scans);
-        let free_memory = self.backend.rounds.free_memory_bytes.clone();
+        let free_memory = self.backend.free_memory_bytes.clone();
         let memory = free_memory.try_acquire_many_owned(memory_bytes as u32);
         let _memory = memory.map_err(|_| MissingReason::NotInRound)?;
         let ((tag, limited_analysts), opening) =

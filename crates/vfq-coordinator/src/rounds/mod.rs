@@ -18,7 +18,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signable, Signed};
@@ -34,11 +34,9 @@ use self::delivery::Delivery;
 use self::lane_run::LaneRun;
 use self::plan::LanePlan;
 use crate::admission::Account;
-use crate::limits::{MAX_REQUESTS_PER_SECOND, MAX_RESULT_MEMORY_BYTES};
+use crate::backend::Backend;
+use crate::limits::MAX_REQUESTS_PER_SECOND;
 use crate::mirror::{RoundEntry, RoundEvents};
-use crate::requests::Backend;
-
-pub use self::plan::LaneJob;
 
 /// The time without effect after which a submission is repeated, since the leader may have failed.
 const RESUBMIT_DELAY: Duration = Duration::from_millis(250);
@@ -59,7 +57,6 @@ const MIN_AUDIT_CHARGE: Duration = Duration::from_millis(100);
 pub struct Rounds {
     own_key: PublicKey,
     open_rounds: watch::Sender<BTreeMap<RoundId, Arc<OpenRound>>>,
-    free_memory_bytes: Arc<Semaphore>,
 }
 
 pub struct OpenRound {
@@ -87,8 +84,7 @@ struct LoggedEntry {
 
 impl Rounds {
     pub fn new(own_key: PublicKey) -> Self {
-        let free_memory_bytes = Arc::new(Semaphore::new(MAX_RESULT_MEMORY_BYTES));
-        Self { own_key, open_rounds: watch::Sender::default(), free_memory_bytes }
+        Self { own_key, open_rounds: watch::Sender::default() }
     }
 
     /// Returns the first open round from `first` on that has a checkpoint.
@@ -116,6 +112,7 @@ impl Rounds {
 /// Submits `request` until a round lists it, or the leader refuses it.
 pub async fn join_round(
     backend: &Backend,
+    rounds: &Rounds,
     request: Signed<RoundRequest>,
 ) -> Result<Arc<OpenRound>, RequestError> {
     let digest = request.body.compute_digest(backend.mirror.wait_for_size(0).await.state.network());
@@ -135,7 +132,7 @@ pub async fn join_round(
         }
     };
     // Another coordinator may have submitted the request, so earlier rounds count too.
-    let round = backend.rounds.wait_for(|rounds| {
+    let round = rounds.wait_for(|rounds| {
         rounds.values().rfind(|round| round.manifest.requests.contains(&digest))
     });
     tokio::select! {
@@ -149,12 +146,13 @@ pub async fn join_round(
 /// Sends each owner of `request` its opening and a log proof, or a reason.
 pub async fn send_results(
     backend: &Arc<Backend>,
+    rounds: &Rounds,
     (analyst, account): (MemberId, &Account),
     request: ResultsRequest,
     responder: Responder,
 ) -> Result<(), RequestError> {
     let LaneId { round: id, lane } = request.lane;
-    let wait_for_round = || backend.rounds.wait_for(|rounds| Some(rounds.range(id..).next()?.1));
+    let wait_for_round = || rounds.wait_for(|rounds| Some(rounds.range(id..).next()?.1));
     let round = loop {
         match timeout(LAG_TIMEOUT, wait_for_round()).await {
             Ok(round) if round.id == id => break round,
@@ -180,9 +178,10 @@ pub async fn send_results(
 /// Opens the rounds that the mirror reports, and sends their lanes to this coordinator's owners.
 pub async fn follow_rounds(
     backend: Arc<Backend>,
+    rounds: Arc<Rounds>,
     mut events: mpsc::UnboundedReceiver<RoundEvents>,
 ) {
-    let Rounds { own_key, open_rounds, .. } = &backend.rounds;
+    let Rounds { own_key, open_rounds, .. } = &*rounds;
     let mut order = LogOrder::default();
     while let Some(RoundEvents { sealed, entries }) = events.recv().await {
         for entry in entries {

@@ -130,7 +130,7 @@ pub struct Host {
 impl Host {
     pub async fn start_coordinator(&self) -> Coordinator {
         let listener = Some(self.socket.try_clone().unwrap());
-        let options = CoordinatorOptions { listener, fault_hook: None };
+        let options = CoordinatorOptions { listener, ..CoordinatorOptions::default() };
         Coordinator::start(self.config.clone(), options).await.unwrap()
     }
 

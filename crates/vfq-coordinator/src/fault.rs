@@ -1,0 +1,22 @@
+//! The hook by which tests and the simulator make a coordinator dishonest.
+
+use vfq_net::protocol::{Request, RequestError, Response};
+
+/// Alters the requests and responses of a coordinator.
+pub trait FaultHook: Send + Sync {
+    /// Called before `request` is handled.
+    fn intercept_request(&self, request: &mut Request) -> Interception;
+    /// Called before `response` is sent.
+    fn alter_response(&self, response: &mut Response);
+}
+
+/// What a [`FaultHook`] does with a request.
+#[derive(Debug)]
+pub enum Interception {
+    /// The coordinator handles the request.
+    Forward,
+    /// The request is never answered.
+    Ignore,
+    /// The request ends with this result.
+    Answer(Result<Response, RequestError>),
+}
