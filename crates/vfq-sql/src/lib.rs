@@ -3,6 +3,7 @@
 //! The parser is trusted: it defines what a statement means. The planner is not, because
 //! [`vfq_core::plan::bind_plan`] checks its choices.
 
+pub mod model;
 mod parser;
 mod planner;
 mod view_sql;

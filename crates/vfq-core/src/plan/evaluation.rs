@@ -128,7 +128,7 @@ impl BoundPlan {
         };
         Ok(Evaluation {
             extreme_indexes: (0..self.row_scans.len()).map(list_extreme_indexes).collect(),
-            table: ResultTable { columns: query.list_columns(self.catalog.attributes()), rows },
+            table: ResultTable { columns: query.list_columns(&self.schema), rows },
             cell_indexes: scan_keys
                 .iter()
                 .map(|keys| keys.iter().map(find_cell).collect())

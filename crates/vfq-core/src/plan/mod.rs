@@ -27,7 +27,8 @@ use crate::ids::{AttributeId, OwnerId, ViewId};
 use crate::query::Query;
 use crate::row_scan::RowScan;
 use crate::scan::Scan;
-use crate::state::{Catalog, RegistryState};
+use crate::schema::Attribute;
+use crate::state::RegistryState;
 use crate::value::Value;
 use crate::view::{MAX_MEASURES, View};
 
@@ -59,7 +60,7 @@ pub struct BoundPlan {
     /// The quantities that the result takes from each of `row_scans`.
     sources: Vec<Vec<Source>>,
     query: Query,
-    catalog: Catalog,
+    schema: Arc<Vec<Attribute>>,
     partitions: Vec<Vec<Value>>,
     keys: KeyMapping,
 }
@@ -132,65 +133,82 @@ pub fn bind_plan(
 ) -> Result<BoundPlan, PlanError> {
     let resolutions =
         if let Plan::Refined(resolutions) = plan { Some(&resolutions[..]) } else { None };
-    let Decomposition { subqueries, owner_classes, partitions, keys } =
-        Decomposition::with_resolutions(query, state, resolutions)?;
-    if !plan.is_on_demand() && plan.views().len() != subqueries.len() {
-        return Err(PlanError::WrongViewCount(plan.views().len(), subqueries.len()));
-    }
-    let mut selected_owners: Vec<_> =
-        owner_classes.iter().flatten().map(|&(owner, _)| owner).collect();
-    selected_owners.sort();
-    let mut bound = BoundPlan {
-        selected_owners,
-        required_attributes: query.list_attributes(),
-        row_scans: Vec::new(),
-        view_scans: Vec::new(),
-        sources: Vec::new(),
-        query: query.clone(),
-        catalog: state.catalog().clone(),
-        partitions,
-        keys,
+    let decomposition = Decomposition::with_resolutions(query, state, resolutions)?;
+    let Plan::Views(views) = plan else {
+        let scan_indexes = assign_row_scans(&decomposition.subqueries);
+        return Ok(BoundPlan::new(query, decomposition, &scan_indexes));
     };
-    for (index, subquery) in subqueries.iter().enumerate() {
-        let targets = &owner_classes[subquery.owner_class];
-        let bind_view = |&id: &ViewId| {
-            let view = &state.catalog().get_view(id).ok_or(PlanError::UnsuitableView(id))?.view;
-            let scan = subquery.build_scan(view).ok_or(PlanError::UnsuitableView(id))?;
-            Ok(BoundScan { view: view.clone(), scan, targets: targets.clone() })
-        };
-        bound.add_subquery(subquery, plan.views().get(index).map(bind_view).transpose()?, targets);
+    if views.len() != decomposition.subqueries.len() {
+        return Err(PlanError::WrongViewCount(views.len(), decomposition.subqueries.len()));
     }
-    Ok(bound)
+    let (mut view_scans, mut scan_indexes) = (Vec::new(), Vec::new());
+    for (subquery, &id) in decomposition.subqueries.iter().zip(views) {
+        let view = &state.catalog().get_view(id).ok_or(PlanError::UnsuitableView(id))?.view;
+        let scan = subquery.build_scan(view).ok_or(PlanError::UnsuitableView(id))?;
+        let targets = decomposition.owner_classes[subquery.owner_class].clone();
+        let bound = BoundScan { view: view.clone(), scan, targets };
+        let shared_index = view_scans.iter().position(|earlier| *earlier == bound);
+        scan_indexes.push(shared_index.unwrap_or(view_scans.len()));
+        view_scans.extend(shared_index.is_none().then_some(bound));
+    }
+    Ok(BoundPlan { view_scans, ..BoundPlan::new(query, decomposition, &scan_indexes) })
 }
 
 impl BoundPlan {
-    /// Assigns the quantity of `subquery` to an earlier scan of the same rows, or to a new one.
-    fn add_subquery(
-        &mut self,
-        subquery: &Subquery,
-        view_scan: Option<BoundScan>,
-        targets: &[(OwnerId, u32)],
-    ) {
-        let (scan, source) =
-            (subquery.build_row_scan(), (subquery.filter_index, subquery.quantity));
-        let shared_index = match &view_scan {
-            Some(view_scan) => self.view_scans.iter().position(|earlier| earlier == view_scan),
-            None => self.row_scans.iter().position(|earlier| {
-                (&earlier.scan.filter, &earlier.scan.groups) == (&scan.filter, &scan.groups)
-                    && earlier.targets == targets
-                    && earlier.scan.measures.len() + scan.measures.len() <= MAX_MEASURES
-            }),
-        };
-        if let Some(index) = shared_index {
-            let measures = &mut self.row_scans[index].scan.measures;
-            measures.extend(scan.measures);
-            measures.sort();
-            measures.dedup();
-            self.sources[index].push(source);
-        } else {
-            self.row_scans.push(BoundRowScan { scan, targets: targets.to_vec() });
-            self.view_scans.extend(view_scan);
-            self.sources.push(vec![source]);
+    /// Returns the plan in which the row scan with index `scan_indexes[i]` totals subquery `i`.
+    ///
+    /// Scans are numbered in order of first use. Subqueries that share one must have the same
+    /// owners, rows and groups.
+    pub fn new(query: &Query, decomposition: Decomposition, scan_indexes: &[usize]) -> Self {
+        let Decomposition { subqueries, owner_classes, partitions, keys, schema } = decomposition;
+        assert_eq!(scan_indexes.len(), subqueries.len(), "each subquery needs a scan");
+        let (mut row_scans, mut sources) = (Vec::new(), Vec::new());
+        for (subquery, &index) in subqueries.iter().zip(scan_indexes) {
+            let scan = subquery.build_row_scan();
+            if index == row_scans.len() {
+                let targets = owner_classes[subquery.owner_class].clone();
+                row_scans.push(BoundRowScan { scan, targets });
+                sources.push(Vec::new());
+            } else {
+                let measures = &mut row_scans[index].scan.measures;
+                measures.extend(scan.measures);
+                measures.sort();
+                measures.dedup();
+            }
+            sources[index].push((subquery.filter_index, subquery.quantity));
+        }
+        let mut selected_owners: Vec<_> =
+            owner_classes.iter().flatten().map(|&(owner, _)| owner).collect();
+        selected_owners.sort();
+        Self {
+            selected_owners,
+            required_attributes: query.list_attributes(),
+            row_scans,
+            view_scans: Vec::new(),
+            sources,
+            query: query.clone(),
+            schema,
+            partitions,
+            keys,
         }
     }
+}
+
+/// Returns the index of each subquery's row scan: the first scan of the same rows that has room
+/// for its measure, or else a new one.
+fn assign_row_scans(subqueries: &[Subquery]) -> Vec<usize> {
+    let mut scans = Vec::<(_, BTreeSet<AttributeId>)>::new();
+    let assign_scan = |subquery| {
+        let &Subquery { owner_class, ref filter, ref groups, quantity, .. } = subquery;
+        let rows = (owner_class, filter, groups);
+        let measure = if let Quantity::Measure(id) = quantity { Some(id) } else { None };
+        let shared_index = scans.iter().position(|(earlier, measures)| {
+            *earlier == rows && (measure.is_none() || measures.len() < MAX_MEASURES)
+        });
+        let index = shared_index.unwrap_or(scans.len());
+        scans.extend(shared_index.is_none().then(|| (rows, BTreeSet::new())));
+        scans[index].1.extend(measure);
+        index
+    };
+    subqueries.iter().map(assign_scan).collect()
 }

@@ -8,8 +8,7 @@ use super::PlanError;
 use super::grouping::Groupings;
 use crate::ids::{AttributeId, OwnerId};
 use crate::predicate::Predicate;
-use crate::query::{OwnerColumn, OwnerLiteral, Query, QueryColumn};
-use crate::state::{OwnerRecord, RegistryState};
+use crate::query::{OwnerColumn, OwnerLiteral, OwnerValues, Query, QueryColumn};
 use crate::value::Value;
 
 /// The most distinct row filters that a query's owner conditions can produce.
@@ -28,13 +27,13 @@ pub(super) struct OwnerClasses {
 }
 
 impl OwnerClasses {
-    /// Classifies the owners in `state` that are not revoked.
-    pub fn new(
+    /// Classifies the `owners` that are not revoked.
+    pub fn new<'a>(
         query: &Query,
         groupings: &Groupings,
-        state: &RegistryState,
+        owners: impl Iterator<Item = OwnerValues<'a>> + Clone,
     ) -> Result<Self, PlanError> {
-        check_owner_literals(query, state)?;
+        check_owner_literals(query, owners.clone())?;
         let mut owner_tests = Vec::new();
         for filter in query.list_filters() {
             filter.visit_sets(&mut |column, set| {
@@ -52,7 +51,7 @@ impl OwnerClasses {
         let (mut class_indexes, mut partition_indexes) = (BTreeMap::new(), BTreeMap::new());
         // Restricting a filter takes microseconds, and depends only on the results of `owner_tests`.
         let mut class_by_results = BTreeMap::<SmallVec<[bool; 16]>, usize>::new();
-        let mut assign_owner = |owner: &OwnerRecord| {
+        let mut assign_owner = |owner: OwnerValues| {
             if !query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner))) {
                 return None;
             }
@@ -66,7 +65,7 @@ impl OwnerClasses {
             Some((class_index, intern_key(&mut partition_indexes, keys) as u32))
         };
         let (mut members, mut assignment) = (Vec::<Vec<_>>::new(), None);
-        for owner in state.owners().filter(|owner| !owner.enrollment.body.is_revoked) {
+        for owner in owners.filter(|owner| !owner.is_revoked) {
             if has_owner_columns || assignment.is_none() {
                 assignment = assign_owner(owner);
             }
@@ -76,7 +75,7 @@ impl OwnerClasses {
             } else if class_index == members.len() {
                 members.push(Vec::new());
             }
-            members[class_index].push((owner.id(), partition));
+            members[class_index].push((owner.id, partition));
         }
         let partitions = list_interned_keys(partition_indexes);
         Ok(Self { filters: list_interned_keys(class_indexes), members, partitions })
@@ -84,11 +83,14 @@ impl OwnerClasses {
 }
 
 /// Rejects a literal that matches no enrollment. It would select no owner, at full coverage.
-fn check_owner_literals(query: &Query, state: &RegistryState) -> Result<(), PlanError> {
+fn check_owner_literals<'a>(
+    query: &Query,
+    owners: impl Iterator<Item = OwnerValues<'a>> + Clone,
+) -> Result<(), PlanError> {
     let mut values_by_column = BTreeMap::<OwnerColumn, BTreeSet<Value>>::new();
     for OwnerLiteral { column, text, values } in &query.owner_literals {
         let enrolled = (values_by_column.entry(*column))
-            .or_insert_with(|| state.owners().map(|owner| column.get_value(owner)).collect());
+            .or_insert_with(|| owners.clone().map(|owner| column.get_value(owner)).collect());
         let mut candidates =
             values.ranges().filter_map(|(start, _)| enrolled.range(start..).next());
         if !candidates.any(|candidate| values.contains(candidate)) {
@@ -108,7 +110,7 @@ fn check_owner_literals(query: &Query, state: &RegistryState) -> Result<(), Plan
 }
 
 /// Returns the condition that `filter` puts on the rows of `owner`.
-fn restrict_filter(filter: &Predicate<QueryColumn>, owner: &OwnerRecord) -> Predicate<AttributeId> {
+fn restrict_filter(filter: &Predicate<QueryColumn>, owner: OwnerValues) -> Predicate<AttributeId> {
     let filter = filter.substitute(&mut |column, set| {
         Some(match column {
             QueryColumn::Attribute(id) => Predicate::In(id, set.clone()),
@@ -122,7 +124,7 @@ fn restrict_filter(filter: &Predicate<QueryColumn>, owner: &OwnerRecord) -> Pred
 /// Returns the key of each grouped owner column, then the owner's id if `aggregates_owner_id`.
 fn list_partition_keys(
     groupings: &Groupings,
-    owner: &OwnerRecord,
+    owner: OwnerValues,
     aggregates_owner_id: bool,
 ) -> Vec<Value> {
     let keys = groupings.iter().filter_map(|(column, grouping)| match column {

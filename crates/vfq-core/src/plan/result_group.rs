@@ -140,7 +140,7 @@ impl<'a> ResultGroup<'a> {
         term: Term,
         filter_index: Option<usize>,
     ) -> Result<Cell, TermError> {
-        let schema = self.plan.catalog.attributes();
+        let schema = &self.plan.schema;
         let MeasureTotal { non_null_count, sum } = self.get_total(term, filter_index);
         let cell_type = self.plan.query.get_cell_type(term, schema);
         Ok(match term {
@@ -234,7 +234,7 @@ impl<'a> ResultGroup<'a> {
     }
 
     fn get_total(&self, term: Term, filter_index: Option<usize>) -> MeasureTotal {
-        let quantity = Quantity::for_term(term, self.plan.catalog.attributes());
+        let quantity = Quantity::for_term(term, &self.plan.schema);
         self.totals.measures.get(&(filter_index, quantity)).copied().unwrap_or_default()
     }
 }

@@ -1,13 +1,14 @@
 //! Splits a query into the parts that one view each can serve.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::key_mapping::KeyMapping;
 use super::owner_classes::OwnerClasses;
 use super::{PlanError, Resolution, Source};
 use crate::ids::{AttributeId, OwnerId};
 use crate::predicate::Predicate;
-use crate::query::{ColumnUse, Query, Term};
+use crate::query::{ColumnUse, OwnerValues, Query, Term};
 use crate::row_scan::{Partition, RowGrouping, RowScan};
 use crate::scan::{Grouping, Scan};
 use crate::schema::Attribute;
@@ -27,6 +28,7 @@ pub struct Decomposition {
     /// owner's identifier if the query aggregates `owner_id`.
     pub(super) partitions: Vec<Vec<Value>>,
     pub(super) keys: KeyMapping,
+    pub(super) schema: Arc<Vec<Attribute>>,
 }
 
 /// One quantity, by group, over the matching rows of one class of owners.
@@ -68,14 +70,31 @@ impl Decomposition {
         state: &RegistryState,
         resolutions: Option<&[Resolution]>,
     ) -> Result<Self, PlanError> {
-        let schema = state.catalog().attributes();
-        validate_query(query, schema)?;
-        let keys = KeyMapping::new(query, schema, resolutions)?;
+        let owners =
+            state.owners().map(|owner| &owner.enrollment.body).map(|enrollment| OwnerValues {
+                id: enrollment.owner,
+                kind: &enrollment.kind,
+                region: &enrollment.region,
+                is_revoked: enrollment.is_revoked,
+            });
+        Self::for_owners(query, state.catalog().share_attributes(), owners, resolutions)
+    }
+
+    /// Splits `query` for `owners`, which are all enrolled owners in ascending order. Its histograms
+    /// get `resolutions`, or else those with which a search starts.
+    pub fn for_owners<'a>(
+        query: &Query,
+        schema: Arc<Vec<Attribute>>,
+        owners: impl Iterator<Item = OwnerValues<'a>> + Clone,
+        resolutions: Option<&[Resolution]>,
+    ) -> Result<Self, PlanError> {
+        validate_query(query, &schema)?;
+        let keys = KeyMapping::new(query, &schema, resolutions)?;
         let OwnerClasses { filters, members: owner_classes, partitions } =
-            OwnerClasses::new(query, &keys.groupings, state)?;
+            OwnerClasses::new(query, &keys.groupings, owners)?;
         let mut subqueries = Vec::new();
         for (owner_class, filters) in filters.iter().enumerate() {
-            for source @ (filter_index, quantity) in list_sources(query, schema) {
+            for source @ (filter_index, quantity) in list_sources(query, &schema) {
                 let mut filter = filters[0].clone();
                 if let Some(index) = filter_index {
                     filter = Predicate::and([filter, filters[1 + index].clone()]);
@@ -87,7 +106,7 @@ impl Decomposition {
                 subqueries.push(Subquery { owner_class, filter, filter_index, groups, quantity });
             }
         }
-        Ok(Self { subqueries, owner_classes, partitions, keys })
+        Ok(Self { subqueries, owner_classes, partitions, keys, schema })
     }
 }
 

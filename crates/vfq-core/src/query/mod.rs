@@ -9,10 +9,9 @@ use std::collections::BTreeSet;
 pub use self::formula::{Formula, Operation, Operator, Rank};
 pub use self::group_expression::{ColumnUse, GroupExpression};
 pub use self::scalar::{DatePart, Scalar, ScalarFunction};
-use crate::ids::AttributeId;
+use crate::ids::{AttributeId, OwnerId};
 use crate::predicate::Predicate;
 use crate::schema::{Attribute, OWNER_COLUMN_NAMES, ValueType, find_attribute};
-use crate::state::OwnerRecord;
 use crate::table::{CellType, ResultColumn};
 use crate::value::Value;
 use crate::value_set::ValueSet;
@@ -66,6 +65,19 @@ pub enum OwnerColumn {
     Kind,
     /// `owner_region`.
     Region,
+}
+
+/// What a statement can depend on in an owner's enrollment.
+#[derive(Debug, Clone, Copy)]
+pub struct OwnerValues<'a> {
+    /// The value of `owner_id`.
+    pub id: OwnerId,
+    /// The value of `owner_kind`.
+    pub kind: &'a str,
+    /// The value of `owner_region`.
+    pub region: &'a str,
+    /// Whether the owner is revoked. No statement then selects it.
+    pub is_revoked: bool,
 }
 
 /// A literal in a test of equality or a pattern on an owner column.
@@ -276,12 +288,11 @@ impl OwnerColumn {
     }
 
     /// Returns the column's value in every row of `owner`.
-    pub fn get_value(self, owner: &OwnerRecord) -> Value {
-        let enrollment = &owner.enrollment.body;
+    pub fn get_value(self, owner: OwnerValues) -> Value {
         match self {
-            Self::Id => Value::Integer(enrollment.owner.0.into()),
-            Self::Kind => enrollment.kind.as_str().into(),
-            Self::Region => enrollment.region.as_str().into(),
+            Self::Id => Value::Integer(owner.id.0.into()),
+            Self::Kind => owner.kind.into(),
+            Self::Region => owner.region.into(),
         }
     }
 }

@@ -202,6 +202,11 @@ impl Catalog {
         &self.attributes
     }
 
+    /// Returns a shared reference to the schema, which outlives the catalog.
+    pub fn share_attributes(&self) -> Arc<Vec<Attribute>> {
+        self.attributes.clone()
+    }
+
     /// Returns the log index of the entry that defined or retired the attribute `id`.
     pub fn get_definition_index(&self, id: AttributeId) -> Option<u64> {
         self.attribute_table.get_row(id.0).map(|row| row.changed_at)
