@@ -1,321 +1,305 @@
-//! The verification of a whole file: `docs/saved-answers.md`, "Verification".
+//! The eight steps of "Verification" in saved-answers.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use vfq_sql::model::*;
 
-use crate::binding::{Groups, ResultTable, Scan, Statement, bind_statements};
-use crate::cells::decode_cells;
+use crate::binding::{Statement, bind_statement};
+use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
-use crate::encoding::{Hash, PublicKey, Reader, encode};
-use crate::model::{Cells, Value};
-use crate::state::State;
-use crate::{proof_rule, round, row_proof, tree};
+use crate::format::ReportedReason::OtherStatement;
+use crate::format::{Reports, RootStatus, RowProof, SavedAnswer, decode_file};
+use crate::proof_rule::{Groups, list_required_owners};
+use crate::round::verify_round_results;
+use crate::row_proof::verify_row_proof;
+use crate::state::Registry;
+use crate::tree::verify_tree_proofs;
+
+const MAX_STATEMENTS: usize = 64;
+const MAX_SCANS: usize = 1_024;
 
 /// What a saved answer establishes.
 #[derive(Debug, PartialEq)]
 pub struct Answer {
-    /// The member identifier of the analyst who signed the file.
-    pub author: usize,
-    /// The size and the root of the log.
-    pub checkpoint: (u64, Hash),
-    /// The share of a value above which a contribution has a row proof.
+    /// The identifier of the analyst who saved it.
+    pub author: u32,
+    /// The size and the root hash of the log.
+    pub checkpoint: (u64, [u8; 32]),
+    /// The share above which a contribution has a row proof.
     pub max_unproved_share: f64,
     /// The result of each statement.
     pub statements: Vec<StatementResult>,
 }
 
-/// The result of one statement. Each list of owners is ascending.
+/// The result of one statement.
 #[derive(Debug, PartialEq)]
 pub struct StatementResult {
     /// The statement.
     pub sql: String,
-    /// Its result over the `included` owners.
+    /// Its result on the contributions of `included`.
     pub table: ResultTable,
-    /// The owners whose rows the table counts.
-    pub included: Vec<usize>,
-    /// The included owners with a row proof. The answer is Verified if that is all of them.
-    pub proved: Vec<usize>,
-    /// The other selected owners, each with its reason.
-    pub excluded: Vec<(usize, String)>,
-    /// The included fraction of owners, and of rows.
+    /// The selected owners that are not excluded.
+    pub included: Vec<OwnerId>,
+    /// The included owners whose contributions have a row proof.
+    pub proved: Vec<OwnerId>,
+    /// The other selected owners, each with the reason.
+    pub excluded: Vec<(OwnerId, String)>,
+    /// The included share of the selected owners, and of their rows.
     pub coverage: [f64; 2],
 }
 
-/// The reasons that a file can report, by number.
-const REPORTED_REASONS: &str = "offline stalled declined bandwidth_limit data_lost owner_error \
-    proof_too_large too_many_groups timeout unreachable overloaded invalid_proof rate_limit \
-    no_row_proof other_statement";
-const OTHER_STATEMENT: usize = 14;
-const MAX_SCAN_GROUPS: usize = 1 << 20;
-
-/// Pairs of an owner and the number of a reported reason.
-type Reports = Vec<(usize, usize)>;
-
-struct Verifier<'a> {
-    trust: &'a Trust,
-    state: State<'a>,
-    /// The first reason that has applied to each excluded owner.
-    exclusions: BTreeMap<usize, &'static str>,
-    /// The owners that lack an attribute of a statement that selects them.
-    non_holders: BTreeSet<usize>,
-    /// The pairs of a statement's index and an owner whose contribution a row proof confirms.
-    proved: BTreeSet<(usize, usize)>,
-}
-
-/// Verifies the `file` of a saved answer of version 2.
+/// Verifies the saved answer `file` for the network that `trust` describes.
 pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let (content, checksum) = file.split_last_chunk::<32>().context("the file is truncated")?;
-    ensure!(blake3::hash(content) == *checksum, "the checksum does not match");
-    let signed =
-        content.strip_prefix(b"vfq-answer\n\x02\0").context("not an answer of version 2")?;
-    let (body, signature) = signed.split_last_chunk::<64>().context("the file is truncated")?;
-    let reader = &mut Reader(body);
+    let signed = decode_file(file)?;
+    let saved = &signed.body;
+    signed.verify("vfq/saved-answer/v2", trust.network(), saved.author)?;
+    for share in [saved.min_coverage, saved.max_unproved_share] {
+        ensure!((0.0..=1.0).contains(&share), "the share {share} is outside 0 to 1");
+    }
 
-    // Step 1: the signature and the state.
-    let author_key: PublicKey = reader.read()?;
-    trust.read_signature("vfq/saved-answer/v2", body, &author_key, &mut Reader(signature))?;
-    let start = reader.0;
-    let (state, encoded_state) = (State::read(reader, trust)?, reader.get_bytes_since(start));
-    let author = state.analysts.iter().position(|key| *key == Some(author_key));
-    let author = author.context("the signing key belongs to no analyst")?;
-    let checkpoint = (state.checkpoint.size, state.checkpoint.root);
+    // Step 1.
+    let registry = &Registry::verify(&saved.state, trust)?;
+    let author = registry.find_analyst(saved.author).context("the author is not an analyst")?;
 
-    // Step 2: the statements and their scans.
-    let (min_coverage, is_holders_only, statements): (f64, bool, Vec<_>) = reader.read()?;
-    ensure!((0.0..=1.0).contains(&min_coverage), "invalid min_coverage {min_coverage}");
-    ensure!((1..=64).contains(&statements.len()), "there are {} statements", statements.len());
-    let mut statements = bind_statements(&statements, encoded_state)?;
+    // Step 2.
+    let count = saved.statements.len();
+    ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
+    ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
+    let statements = saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
+    let statements = statements.collect::<Result<_>>()?;
 
-    // Step 3: the exclusions that follow from the state.
-    let (exclusions, non_holders, proved) = Default::default();
-    let mut verifier = Verifier { trust, state, exclusions, non_holders, proved };
-    verifier.exclude_by_state(&statements);
-
-    // Step 4: the contributions.
-    let scans = statements.iter_mut().flat_map(|statement| &mut statement.scans);
-    let (view_scans, round_scans): (Vec<_>, _) = scans.partition(|scan| scan.view_scan.is_some());
-    ensure!(view_scans.len() + round_scans.len() <= 1_024, "there are over 1,024 scans");
-    let (mut reports, mut unreported_owners) = (Reports::new(), BTreeSet::new());
-    for scans in [view_scans, round_scans] {
-        ensure!(reader.read::<usize>()? == scans.len(), "expected {} scans", scans.len());
-        for scan in scans {
-            unreported_owners.extend(verifier.read_contributions(reader, scan, &mut reports)?);
+    let (excluded, proved) = Default::default();
+    let mut verifier = Verifier { saved, registry, statements, excluded, proved };
+    verifier.exclude_by_state();
+    verifier.verify_contributions()?;
+    for (index, proofs) in saved.row_proofs.iter().enumerate() {
+        for (&owner, proof) in proofs {
+            let result = verifier.apply_row_proof(index, owner, proof);
+            result.with_context(|| format!("row proof of owner {owner}"))?;
         }
     }
-    let exclusions = read_reports(reader)?;
-    for owner in unreported_owners {
-        let report = exclusions.iter().rfind(|report| report.0 == owner);
-        ensure!(report == Some(&(owner, OTHER_STATEMENT)), "owner {owner} is omitted silently");
-    }
+    verifier.exclude_reported();
+    Ok(Answer {
+        author,
+        checkpoint: (saved.state.checkpoint.size, saved.state.checkpoint.root),
+        max_unproved_share: saved.max_unproved_share,
+        statements: (0..count)
+            .map(|index| verifier.compute_result(index))
+            .collect::<Result<_>>()?,
+    })
+}
 
-    // Step 5: the row proofs.
-    let max_unproved_share: f64 = reader.read()?;
-    ensure!((0.0..=1.0).contains(&max_unproved_share), "invalid share {max_unproved_share}");
-    ensure!(reader.read::<usize>()? == statements.len(), "expected row proofs of each statement");
-    for statement in &statements {
-        verifier.read_row_proofs(reader, statement, &statements)?;
-    }
-    ensure!(reader.0.is_empty(), "the answer has trailing bytes");
-
-    // Step 6: the reported exclusions.
-    reports.extend(exclusions);
-    reports.sort();
-    for (owner, number) in reports {
-        let reason = REPORTED_REASONS.split(' ').nth(number);
-        verifier.exclude_owner(owner, reason.with_context(|| format!("unknown reason {number}"))?);
-    }
-
-    // Steps 7 and 8: coverage, the tables and the rule for row proofs.
-    let mut results = Vec::new();
-    for (index, statement) in statements.into_iter().enumerate() {
-        let coverage = verifier.compute_coverage(&statement.selected_owners, is_holders_only);
-        ensure!(coverage[0].min(coverage[1]) >= min_coverage, "coverage {coverage:?} is too low");
-        results.push(verifier.compute_result(index, statement, coverage, max_unproved_share)?);
-    }
-    Ok(Answer { author, checkpoint, max_unproved_share, statements: results })
+struct Verifier<'a> {
+    saved: &'a SavedAnswer,
+    registry: &'a Registry<'a>,
+    statements: Vec<Statement<'a>>,
+    /// The first reason to exclude each owner. It applies to all statements.
+    excluded: BTreeMap<OwnerId, &'static str>,
+    /// The statement index and the owner of each contribution that a row proof confirms.
+    proved: BTreeSet<(usize, OwnerId)>,
 }
 
 impl Verifier<'_> {
-    fn exclude_owner(&mut self, owner: usize, reason: &'static str) {
-        self.exclusions.entry(owner).or_insert(reason);
-    }
-
-    fn is_included(&self, owner: usize) -> bool {
-        !self.exclusions.contains_key(&owner)
-    }
-
-    fn exclude_by_state(&mut self, statements: &[Statement]) {
-        for (id, owner) in self.state.owners.iter().enumerate() {
-            let selecting = statements.iter().filter(|other| other.selected_owners.contains(&id));
-            let mut attributes = selecting.clone().flat_map(|statement| &statement.attributes);
-            let lacks_attribute = attributes.any(|&attribute| !owner.has_attribute(attribute));
-            let scans = selecting.flat_map(|statement| statement.list_scans(id));
-            let mut views = scans.flat_map(|scan| &scan.view_scan).map(|scan| scan.view);
-            let lacks_view = views.any(|view| !owner.has_view(view, &self.state.views[&view].1));
-            let reason = (owner.exclusion)
-                .or(lacks_attribute.then_some("missing_attribute"))
-                .or(lacks_view.then_some("missing_view"));
-            self.exclusions.extend(reason.map(|reason| (id, reason)));
-            self.non_holders.extend(lacks_attribute.then_some(id));
+    /// Step 3.
+    fn exclude_by_state(&mut self) {
+        for (id, _, record) in &self.registry.state.owners {
+            let owner = OwnerId(*id);
+            let reasons = [
+                ("suspended", record.is_suspended()),
+                ("challenge_overdue", record.has_overdue_challenge()),
+                ("no_root", record.get_root().is_none()),
+                ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
+                ("missing_attribute", self.lacks_attribute(owner)),
+                ("missing_view", self.lacks_view(owner)),
+            ];
+            if let Some((reason, _)) = reasons.into_iter().find(|&(_, applies)| applies) {
+                self.excluded.insert(owner, reason);
+            }
         }
     }
 
-    /// Fills `scan.contributions`, appends the failures to `reports`, and returns the other targets.
-    fn read_contributions(
-        &self,
-        reader: &mut Reader,
-        scan: &mut Scan,
-        reports: &mut Reports,
-    ) -> Result<BTreeSet<usize>> {
-        let contributions: Vec<(usize, &[u8])> = if scan.view_scan.is_some() {
-            reader.read()?
-        } else if reader.read()? {
-            round::read_results(reader, &scan.row_scan, &self.state, self.trust)?
-        } else {
-            Vec::new()
-        };
-        let mut expected = BTreeSet::from_iter(scan.targets.keys().copied());
-        expected.retain(|&owner| self.is_included(owner));
-        for (owner, bytes) in contributions {
-            ensure!(expected.remove(&owner), "unexpected contribution of owner {owner}");
-            let cells = self.open_contribution(scan, owner, bytes);
-            scan.contributions.insert(owner, cells.with_context(|| format!("owner {owner}"))?);
-        }
-        let failures = read_reports(reader)?;
-        ensure!(failures.is_sorted(), "the failures of a scan are not ascending");
-        for &(owner, reason) in &failures {
-            let is_expected = expected.remove(&owner) && reason != OTHER_STATEMENT;
-            ensure!(is_expected, "unexpected failure of owner {owner}");
-        }
-        reports.extend(failures);
-        Ok(expected)
+    fn lacks_attribute(&self, owner: OwnerId) -> bool {
+        let plans = self.statements.iter().map(|statement| &statement.plan);
+        let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
+        let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
+        attributes.any(|&attribute| !self.registry.get_owner(owner).holds_attribute(attribute))
     }
 
-    /// Returns the cells in `bytes`, which are a tree proof or a round's verified result.
-    fn open_contribution(&self, scan: &Scan, owner: usize, bytes: &[u8]) -> Result<Cells> {
-        let State { schema, views, owners, .. } = &self.state;
-        let root = owners[owner].root.as_ref().context("the owner has no root")?;
-        let Some(view_scan) = &scan.view_scan else {
-            return decode_cells(bytes, &scan.row_scan, schema, root.row_count);
-        };
-        let (slot, view) = &views[&view_scan.view];
-        let (hash, mut cells) =
-            tree::read_tree_proof(bytes, (view_scan, view), schema, root.row_count)?;
-        ensure!(root.slots.get(usize::from(*slot)) == Some(&hash), "the slot hash does not match");
-        for (key, totals) in &mut cells {
-            key.iter().try_for_each(Value::check_text)?;
-            let mut is_read = view.measures.iter().map(|id| scan.row_scan.measures.contains(id));
-            totals.measures.retain(|_| is_read.next() == Some(true));
-        }
-        Ok(cells)
+    fn lacks_view(&self, owner: OwnerId) -> bool {
+        self.statements.iter().any(|Statement { plan, view_scans, .. }| {
+            let mut scans = list_scans(plan, owner).filter_map(|(index, _)| view_scans.get(index));
+            scans.any(|scan| !self.registry.get_owner(owner).holds_view(scan.view))
+        })
     }
 
-    /// Verifies the row proofs of `statement`, and applies each to all `statements`.
-    fn read_row_proofs(
-        &mut self,
-        reader: &mut Reader,
-        statement: &Statement,
-        statements: &[Statement],
-    ) -> Result<()> {
-        let proofs: Vec<(usize, Vec<_>, &[u8])> = reader.read()?;
-        ensure!(
-            proofs.is_sorted_by(|left, right| left.0 < right.0),
-            "row proofs are not ascending"
-        );
-        for (owner, encoded_cells, proof) in proofs {
-            let State { schema, owners, .. } = &self.state;
-            let root = owners.get(owner).and_then(|record| record.root.as_ref());
-            let root =
-                root.with_context(|| format!("owner {owner} has a row proof but no root"))?;
-            let scans = Vec::from_iter(statement.list_scans(owner).map(|scan| &scan.row_scan));
-            ensure!(encoded_cells.len() == scans.len(), "expected cells of {} scans", scans.len());
-            let decode = |(bytes, &scan)| decode_cells(bytes, scan, schema, root.row_count);
-            let cells = encoded_cells.into_iter().zip(&scans).map(decode);
-            let cells = cells.collect::<Result<Vec<_>>>()?;
-            let commitment = root.row_commitment.context("the root has no row commitment")?;
-            let network = self.trust.compute_network();
-            let context = (network, owner, root.version, root.row_count, commitment);
-            row_proof::verify_scan_proof(proof, context, schema, &scans, &cells)
-                .with_context(|| format!("the row proof of owner {owner}"))?;
-
-            for (index, other) in statements.iter().enumerate() {
-                let other_scans =
-                    Vec::from_iter(other.list_scans(owner).map(|scan| &scan.row_scan));
-                let claimed = other.list_scans(owner).map(|scan| scan.contributions.get(&owner));
-                match claimed.collect::<Option<Vec<_>>>() {
-                    _ if encode(&other_scans) != encode(&scans) => {}
-                    Some(claimed) if claimed.iter().copied().eq(&cells) => {
-                        self.proved.insert((index, owner));
-                    }
-                    Some(_) => self.exclude_owner(owner, "cross_check_failed"),
-                    None => {}
+    /// Step 4.
+    fn verify_contributions(&mut self) -> Result<()> {
+        let SavedAnswer { view_scans, round_scans, exclusions, .. } = self.saved;
+        ensure!(view_scans.len() + round_scans.len() <= MAX_SCANS, "over {MAX_SCANS} scans");
+        let (mut trees, mut rounds) = (view_scans.iter(), round_scans.iter());
+        let registry = self.registry;
+        for Statement { plan, view_scans, contributions, .. } in &mut self.statements {
+            for (index, BoundRowScan { scan, targets }) in plan.row_scans.iter().enumerate() {
+                let (cells, failures) = if let Some(view_scan) = view_scans.get(index) {
+                    let (proofs, failures) = trees.next().context("a view scan is missing")?;
+                    (verify_tree_proofs(proofs, view_scan, &scan.measures, registry)?, failures)
+                } else {
+                    let (results, failures) = rounds.next().context("a round scan is missing")?;
+                    (verify_round_results(results.as_ref(), scan, registry)?, failures)
+                };
+                let mut missing = BTreeSet::from_iter(targets.iter().map(|&(owner, _)| owner));
+                missing.retain(|owner| !self.excluded.contains_key(owner));
+                for (owner, _) in &cells {
+                    ensure!(missing.remove(owner), "owner {owner} is repeated or is no target");
                 }
+                check_failures(failures, missing, exclusions)?;
+                contributions.push(cells.into_iter().collect());
+            }
+        }
+        ensure!(trees.len() + rounds.len() == 0, "the file has a surplus scan");
+        Ok(())
+    }
+
+    /// Step 5.
+    fn apply_row_proof(
+        &mut self,
+        statement_index: usize,
+        owner: OwnerId,
+        (encoded_cells, proof): &RowProof,
+    ) -> Result<()> {
+        let (root, schema) = (self.registry.get_root(owner)?, &self.registry.schema);
+        let plan = &self.statements[statement_index].plan;
+        let scans = Vec::from_iter(list_scans(plan, owner).map(|(_, scan)| scan));
+        ensure!(encoded_cells.len() == scans.len(), "expected the cells of {} scans", scans.len());
+        let mut cells = Vec::new();
+        for (bytes, scan) in encoded_cells.iter().zip(&scans) {
+            cells.push(decode_cells(bytes, scan, schema, root.row_count)?);
+        }
+        verify_row_proof(proof, owner, &scans, &cells, self.registry)?;
+
+        for (index, Statement { plan, contributions, .. }) in self.statements.iter().enumerate() {
+            let (scan_indexes, own_scans): (Vec<_>, Vec<_>) = list_scans(plan, owner).unzip();
+            let claimed = scan_indexes.iter().map(|&index| contributions[index].get(&owner));
+            let Some(claimed) = claimed.collect::<Option<Vec<_>>>() else { continue };
+            if !plan.selected_owners.contains(&owner) || own_scans != scans {
+                continue;
+            } else if cells.iter().eq(claimed) {
+                self.proved.insert((index, owner));
+            } else {
+                self.excluded.insert(owner, "cross_check_failed");
             }
         }
         Ok(())
     }
 
-    fn compute_coverage(&self, selected_owners: &[usize], is_holders_only: bool) -> [f64; 2] {
-        let (mut included, mut in_scope) = ([0.0; 2], [0.0; 2]);
-        for &owner in selected_owners {
-            let row_count = self.state.owners[owner].get_row_count() as f64;
-            if !(is_holders_only && self.non_holders.contains(&owner)) {
-                in_scope = [in_scope[0] + 1.0, in_scope[1] + row_count];
-            }
-            if self.is_included(owner) {
-                included = [included[0] + 1.0, included[1] + row_count];
-            }
+    /// Step 6.
+    fn exclude_reported(&mut self) {
+        let mut reports = self.saved.exclusions.clone();
+        reports.extend(self.saved.view_scans.iter().flat_map(|(_, failures)| failures));
+        reports.extend(self.saved.round_scans.iter().flat_map(|(_, failures)| failures));
+        reports.sort();
+        for (owner, reason) in reports {
+            self.excluded.entry(owner).or_insert(reason.into());
         }
-        if included[0] == 0.0 && !selected_owners.is_empty() {
-            return [0.0; 2];
-        }
-        [0, 1].map(
-            |index| if in_scope[index] > 0.0 { included[index] / in_scope[index] } else { 1.0 },
-        )
     }
 
-    fn compute_result(
-        &self,
-        index: usize,
-        mut statement: Statement,
-        coverage: [f64; 2],
-        share: f64,
-    ) -> Result<StatementResult> {
-        let mut groups = vec![Groups::new(); statement.scans.len()];
-        for (scan, groups) in statement.scans.iter_mut().zip(&mut groups) {
-            scan.contributions.retain(|&owner, _| self.is_included(owner));
-            for (owner, cells) in &scan.contributions {
-                for (key, totals) in cells {
-                    groups
-                        .entry((scan.targets[owner], key.clone()))
-                        .or_default()
-                        .add_totals(totals);
-                }
-            }
-            ensure!(groups.len() <= MAX_SCAN_GROUPS, "a scan exceeds {MAX_SCAN_GROUPS} groups");
+    /// Step 7.
+    fn compute_coverage(&self, selected: &[OwnerId], included: &[OwnerId]) -> [f64; 2] {
+        if included.is_empty() && !selected.is_empty() {
+            return [0.0; 2];
         }
-        let evaluation = statement.evaluate_groups(&groups)?;
+        let mut counted = selected.to_vec();
+        counted.retain(|&owner| !(self.saved.counts_only_holders && self.lacks_attribute(owner)));
+        let count_rows =
+            |owners: &[OwnerId]| owners.iter().map(|&owner| self.registry.count_rows(owner)).sum();
+        let divide =
+            |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
+        let owner_share = divide(included.len() as u64, counted.len() as u64);
+        [owner_share, divide(count_rows(included), count_rows(&counted))]
+    }
 
-        let (mut row_counts, mut proved, mut excluded) = (BTreeMap::new(), Vec::new(), Vec::new());
-        for &owner in &statement.selected_owners {
-            if let Some(reason) = self.exclusions.get(&owner) {
-                excluded.push((owner, reason.to_string()));
-            } else {
-                row_counts.insert(owner, self.state.owners[owner].get_row_count());
-                proved.extend(self.proved.contains(&(index, owner)).then_some(owner));
+    /// Step 8.
+    fn compute_result(&self, index: usize) -> Result<StatementResult> {
+        let statement @ Statement { sql, plan, .. } = &self.statements[index];
+        let (mut included, mut excluded) = (Vec::new(), Vec::new());
+        for &owner in &plan.selected_owners {
+            match self.excluded.get(&owner) {
+                Some(reason) => excluded.push((owner, reason.to_string())),
+                None => included.push(owner),
             }
         }
-        let scans = (&statement.scans[..], &groups[..]);
-        for owner in proof_rule::list_required_owners(share, &row_counts, scans, &evaluation) {
-            ensure!(proved.contains(&owner), "the contribution of owner {owner} needs a row proof");
+        let coverage = self.compute_coverage(&plan.selected_owners, &included);
+        let is_covered = coverage.iter().all(|&share| share >= self.saved.min_coverage);
+        ensure!(is_covered, "coverage {coverage:?} is below {}", self.saved.min_coverage);
+
+        let scans = list_groups(statement, &included);
+        let evaluation = evaluate_plan(plan, &scans)?;
+        let mut proved = included.clone();
+        proved.retain(|&owner| self.proved.contains(&(index, owner)));
+        let row_counts = included.iter().map(|&owner| (owner, self.registry.count_rows(owner)));
+        let share = self.saved.max_unproved_share;
+        let required = list_required_owners(share, &row_counts.collect(), &scans, &evaluation);
+        if let Some(owner) = required.iter().find(|owner| !proved.contains(owner)) {
+            bail!("the contribution of owner {owner} needs a row proof");
         }
-        let (sql, table, included) =
-            (statement.sql, evaluation.table, row_counts.into_keys().collect());
+        let (sql, table) = (sql.to_string(), evaluation.table);
         Ok(StatementResult { sql, table, included, proved, excluded, coverage })
     }
 }
 
-fn read_reports(reader: &mut Reader) -> Result<Reports> {
-    reader.read_list(|reader| Ok((reader.read::<u32>()? as usize, reader.read()?)))
+/// Iterates over the scans that target `owner`, each with its index.
+fn list_scans(plan: &BoundPlan, owner: OwnerId) -> impl Iterator<Item = (usize, &RowScan)> {
+    plan.row_scans.iter().enumerate().filter_map(move |(index, BoundRowScan { scan, targets })| {
+        targets.iter().any(|&(target, _)| target == owner).then_some((index, scan))
+    })
+}
+
+/// Checks that `failures` lists the `missing` targets, apart from those that `exclusions` leaves
+/// out for another statement.
+fn check_failures(
+    failures: &Reports,
+    mut missing: BTreeSet<OwnerId>,
+    exclusions: &Reports,
+) -> Result<()> {
+    let last_reasons = BTreeMap::from_iter(exclusions.clone());
+    let (listed, reasons): (Vec<_>, Vec<_>) = failures.iter().copied().unzip();
+    ensure!(!reasons.contains(&OtherStatement), "a scan's failures name another statement");
+    missing.retain(|id| listed.contains(id) || last_reasons.get(id) != Some(&OtherStatement));
+    ensure!(missing.iter().eq(&listed), "a scan's failures are not its missing targets");
+    Ok(())
+}
+
+/// Returns what the `included` owners add to the groups of each scan of `statement`.
+fn list_groups<'a>(statement: &'a Statement, included: &[OwnerId]) -> Vec<Groups<'a>> {
+    let mut scans = Vec::new();
+    for (scan, contributions) in statement.plan.row_scans.iter().zip(&statement.contributions) {
+        let mut groups = Groups::new();
+        for &(owner, partition) in scan.targets.iter().filter(|(id, _)| included.contains(id)) {
+            for (values, totals) in &contributions[&owner] {
+                let key = GroupKey { partition, values: values.clone() };
+                groups.entry(key).or_default().push((owner, totals));
+            }
+        }
+        scans.push(groups);
+    }
+    scans
+}
+
+fn evaluate_plan(plan: &BoundPlan, scans: &[Groups]) -> Result<Evaluation> {
+    let mut scan_totals = vec![GroupTotals::new(); scans.len()];
+    for (totals, groups) in scan_totals.iter_mut().zip(scans) {
+        ensure!(groups.len() <= MAX_SCAN_GROUPS, "a scan has over {MAX_SCAN_GROUPS} groups");
+        for (key, parts) in groups {
+            let mut sum = parts[0].1.clone();
+            for (_, part) in &parts[1..] {
+                sum = sum.checked_add(part).context("a group's total overflows")?;
+            }
+            totals.insert(key.clone(), sum);
+        }
+    }
+    let get_absolute_sum = |scan: usize, key: &GroupKey, measure: usize| {
+        scans[scan][key].iter().map(|(_, part)| part.measures[measure].sum.unsigned_abs()).sum()
+    };
+    Ok(plan.evaluate(&scan_totals, &get_absolute_sum)?)
 }

@@ -1,93 +1,132 @@
-//! The meaning of SQL, which is all that this verifier shares with the rest of vfq.
-//!
-//! The shared code decodes its own copy of the registry state, from bytes that are already verified.
+//! Step 2: derives the scans of a statement from its SQL and its plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use serde::{Serialize, de::DeserializeOwned};
-use vfq_core::plan::{BoundPlan, bind_plan};
-pub use vfq_core::plan::{Evaluation, Plan};
-use vfq_core::scan::GroupKey;
-use vfq_core::state::RegistryState;
-use vfq_core::sync::StateUpdate;
-pub use vfq_core::table::ResultTable;
+use anyhow::{Context, Result, ensure};
+use vfq_sql::model::*;
 
-use crate::encoding::encode;
-use crate::model::{Cells, RowScan, Totals, Value, ViewScan};
+use crate::format::{Plan, View};
+use crate::state::{Registry, list_records};
 
-/// The totals of one scan, by partition of owners and by key.
-pub type Groups = BTreeMap<(u32, Vec<Value>), Totals>;
+const MAX_MEASURES: usize = 4;
 
-pub struct Statement {
-    pub sql: String,
-    /// The owners that the conditions on owner columns select, ascending.
-    pub selected_owners: Vec<usize>,
-    pub attributes: Vec<usize>,
-    pub scans: Vec<Scan>,
-    plan: BoundPlan,
+/// A statement with its scans. The lists have one element for each of `plan.row_scans`.
+pub struct Statement<'a> {
+    pub sql: &'a str,
+    pub plan: BoundPlan,
+    /// Empty if owners answer in a round.
+    pub view_scans: Vec<ViewScan<'a>>,
+    /// The verified cells of each owner, which step 4 adds.
+    pub contributions: Vec<BTreeMap<OwnerId, Cells>>,
 }
 
-pub struct Scan {
-    pub row_scan: RowScan,
-    /// The equivalent scan of a view, or `None` if owners have answered in a round.
-    pub view_scan: Option<ViewScan>,
-    /// The partition of each owner that the scan applies to.
-    pub targets: BTreeMap<usize, u32>,
-    /// The verified cells of each owner that has contributed. It starts empty.
-    pub contributions: BTreeMap<usize, Cells>,
+/// Selects cells of a view and adds them up by group. Its columns are indexes of dimensions.
+pub struct ViewScan<'a> {
+    pub view: &'a View,
+    pub filter: Predicate<usize>,
+    pub groups: Vec<(usize, Level)>,
 }
 
-/// Parses `statements` and derives their scans.
-pub fn bind_statements(
-    statements: &[(&str, Plan)],
-    encoded_state: &[u8],
-) -> Result<Vec<Statement>> {
-    let update: StateUpdate = postcard::from_bytes(encoded_state)?;
-    let state = RegistryState::apply_delta(None, &update.delta)?;
-    let bind_statement = |(sql, plan): &(&str, Plan)| {
-        let query = vfq_sql::parse_query(sql, state.catalog().attributes())?;
-        let (plan, mut scans) = (bind_plan(&query, plan, &state)?, Vec::new());
-        for (index, bound) in plan.row_scans.iter().enumerate() {
-            let view_scan = convert_type(&plan.view_scans.get(index).map(|bound| &bound.scan))?;
-            let (row_scan, targets) = convert_type(&(&bound.scan, &bound.targets))?;
-            scans.push(Scan { row_scan, view_scan, targets, contributions: BTreeMap::new() });
-        }
-        let selected_owners = convert_type(&plan.selected_owners)?;
-        let attributes = convert_type(&plan.required_attributes)?;
-        Ok(Statement { sql: sql.to_string(), selected_owners, attributes, scans, plan })
+pub fn bind_statement<'a>(
+    sql: &'a str,
+    plan: &Plan,
+    registry: &Registry<'a>,
+) -> Result<Statement<'a>> {
+    let Registry { state, schema, .. } = registry;
+    let query = vfq_sql::parse_query(sql, schema)?;
+    let enrollments = list_records(&state.owners).map(|owner| &owner.enrollment.body);
+    let owners = enrollments.map(|enrollment| OwnerValues {
+        id: enrollment.owner,
+        kind: &enrollment.kind,
+        region: &enrollment.region,
+        is_revoked: enrollment.is_revoked,
+    });
+    let resolutions = if let Plan::Refined(list) = plan { Some(&list[..]) } else { None };
+    let parts = Decomposition::for_owners(&query, schema.clone(), owners, resolutions)?;
+    let (view_scans, scan_indexes) = match plan {
+        Plan::Views(views) => assign_view_scans(&parts, views, registry)?,
+        Plan::OnDemand | Plan::Refined(_) => (Vec::new(), assign_round_scans(&parts)),
     };
-    statements.iter().map(bind_statement).collect()
+    let plan = BoundPlan::new(&query, parts, &scan_indexes);
+    Ok(Statement { sql, plan, view_scans, contributions: Vec::new() })
 }
 
-impl Statement {
-    /// Returns the scans that apply to `owner`.
-    pub fn list_scans(&self, owner: usize) -> impl Iterator<Item = &Scan> {
-        self.scans.iter().filter(move |scan| scan.targets.contains_key(&owner))
-    }
-
-    /// Computes the table from the `groups` of each scan, and which deciding cell each adds to.
-    pub fn evaluate_groups(&self, groups: &[Groups]) -> Result<Evaluation> {
-        let mut absolute_sums = BTreeMap::<_, u128>::new();
-        for (scan_index, scan) in self.scans.iter().enumerate() {
-            for (owner, cells) in &scan.contributions {
-                for (key, totals) in cells {
-                    for (index, (_, sum)) in totals.measures.iter().enumerate() {
-                        let key = (scan_index, (scan.targets[owner], key), index);
-                        *absolute_sums.entry(key).or_default() += sum.unsigned_abs();
-                    }
-                }
-            }
+/// Returns the index of each subquery's scan.
+fn assign_round_scans(parts: &Decomposition) -> Vec<usize> {
+    let (mut scans, mut scan_indexes) = (Vec::<(_, BTreeSet<_>)>::new(), Vec::new());
+    for subquery in &parts.subqueries {
+        let RowScan { filter, groups, measures } = subquery.build_row_scan();
+        let rows = (subquery.owner_class, filter, groups);
+        let shared_index = scans.iter().position(|(earlier_rows, earlier_measures)| {
+            *earlier_rows == rows && earlier_measures.len() + measures.len() <= MAX_MEASURES
+        });
+        let index = shared_index.unwrap_or(scans.len());
+        if shared_index.is_none() {
+            scans.push((rows, BTreeSet::new()));
         }
-        let absolute_sums: BTreeMap<(usize, GroupKey, usize), u128> = convert_type(&absolute_sums)?;
-        let groups = convert_type::<Vec<_>>(&groups)?;
-        Ok(self
-            .plan
-            .evaluate(&groups, &|scan, key, index| absolute_sums[&(scan, key.clone(), index)])?)
+        scans[index].1.extend(measures);
+        scan_indexes.push(index);
     }
+    scan_indexes
 }
 
-/// Converts between a shared type and the type of this crate that has the same encoding.
-fn convert_type<T: DeserializeOwned>(value: &impl Serialize) -> Result<T> {
-    Ok(postcard::from_bytes(&encode(value))?)
+/// Returns the distinct scans, and the index of each subquery's scan.
+fn assign_view_scans<'a>(
+    parts: &Decomposition,
+    view_ids: &[u32],
+    registry: &Registry<'a>,
+) -> Result<(Vec<ViewScan<'a>>, Vec<usize>)> {
+    ensure!(view_ids.len() == parts.subqueries.len(), "the plan needs one view for each subquery");
+    let (mut scans, mut scan_indexes, mut index_by_scan) =
+        (Vec::new(), Vec::new(), BTreeMap::new());
+    for (subquery, &id) in parts.subqueries.iter().zip(view_ids) {
+        let view = list_records(&registry.state.catalog.views).flatten().find(|view| view.id == id);
+        let scan =
+            view.and_then(|view| bind_view(&subquery.build_row_scan(), view, &registry.schema));
+        let scan = scan.with_context(|| format!("view {id} does not serve the statement"))?;
+        let key = (subquery.owner_class, id, scan.filter.clone(), scan.groups.clone());
+        let index = *index_by_scan.entry(key).or_insert(scans.len());
+        if index == scans.len() {
+            scans.push(scan);
+        }
+        scan_indexes.push(index);
+    }
+    Ok((scans, scan_indexes))
+}
+
+/// Returns the scan of `view` that totals the same rows as `scan`, if the view serves it.
+pub fn bind_view<'a>(scan: &RowScan, view: &'a View, schema: &[Attribute]) -> Option<ViewScan<'a>> {
+    let find_dimension = |attribute| {
+        let index = view.dimensions.iter().position(|&(other, _)| other == attribute)?;
+        Some((index, view.dimensions[index].1))
+    };
+    let (conditions, view_conditions) = (scan.filter.conjuncts(), view.filter.conjuncts());
+    let is_implied = |required| conditions.iter().any(|condition| implies(condition, required));
+    let has_measures = scan.measures.iter().all(|measure| view.measures.contains(measure));
+    if !has_measures || !view_conditions.iter().all(is_implied) {
+        return None;
+    }
+    let mut groups = Vec::new();
+    for group in &scan.groups {
+        let Partition::Level(level) = group.partition else { return None };
+        let (index, view_level) = find_dimension(group.attribute)?;
+        groups.push(view_level.refines(level).then_some((index, level))?);
+    }
+    let remaining = conditions.iter().filter(|condition| !view_conditions.contains(condition));
+    let filter =
+        Predicate::And(remaining.cloned().collect()).substitute(&mut |attribute, set| {
+            let (index, level) = find_dimension(attribute)?;
+            let domain = schema[attribute.index()].value_type.domain();
+            Some(Predicate::in_set(index, set.to_level(&domain, level)?))
+        })?;
+    Some(ViewScan { view, filter, groups })
+}
+
+fn implies(condition: &Predicate<AttributeId>, required: &Predicate<AttributeId>) -> bool {
+    match (condition, required) {
+        (Predicate::In(column, set), Predicate::In(required_column, required_set)) => {
+            column == required_column && set.is_subset(required_set)
+        }
+        _ => condition == required,
+    }
 }

@@ -1,142 +1,122 @@
-//! The trust file, checkpoints and proofs about the log: `docs/log-format.md`, "Checkpoints".
+//! Checkpoints of the log, and the proofs of RFC 6962.
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::de::{Deserialize, Deserializer, Error};
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::encoding::*;
+use crate::format::{Checkpoint, Extensible, NamedKeys};
+use crate::hashing::{Hash, Key, compute_merkle_root, encode, hash_value, verify_signature};
 
-/// The trust file: all that the verifier accepts without proof.
-#[derive(serde::Deserialize)]
+/// The content of a trust file: all that the verifier assumes about a network.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Trust {
     pub(crate) origin: String,
-    #[serde(deserialize_with = "parse_key")]
-    pub(crate) steward_key: PublicKey,
+    #[serde(with = "hex")]
+    pub(crate) steward_key: Key,
     #[serde(default)]
     min_signatures: usize,
     #[serde(default)]
     key_set_end_indexes: Vec<u64>,
-}
-
-/// A checkpoint that enough keys of one of the steward's key sets have signed.
-pub struct Checkpoint<'a> {
-    pub size: u64,
-    pub root: Hash,
-    pub signed_key_set: &'a [u8],
-    key_set_sequence: u32,
+    /// It applies only to sessions.
+    #[serde(default, rename = "epoch")]
+    _epoch: u32,
 }
 
 impl Trust {
-    pub(crate) fn compute_network(&self) -> Hash {
-        hash_encoded("vfq/network/v1", &encode(&(&self.origin, self.steward_key)))
-    }
-
-    /// Reads the signature of the encoded `body`, verifies it, and returns the digest of `body`.
-    pub(crate) fn read_signature(
-        &self,
-        domain: &str,
-        body: &[u8],
-        key: &PublicKey,
-        reader: &mut Reader,
-    ) -> Result<Hash> {
-        let digest = hash_encoded(domain, &[&self.compute_network(), body].concat());
-        verify_signature(key, &digest, &reader.read()?).context(domain.to_owned())?;
-        Ok(digest)
-    }
-
-    /// Verifies the steward's signature, which follows what `reader` has consumed since `start`.
-    pub(crate) fn read_steward_signature<'a>(
-        &self,
-        domain: &str,
-        start: &'a [u8],
-        reader: &mut Reader<'a>,
-    ) -> Result<Hash> {
-        self.read_signature(domain, reader.get_bytes_since(start), &self.steward_key, reader)
+    pub(crate) fn network(&self) -> Hash {
+        hash_value("vfq/network/v1", (&self.origin, self.steward_key))
     }
 }
 
-impl<'a> Checkpoint<'a> {
-    pub fn read(reader: &mut Reader<'a>, trust: &Trust) -> Result<Self> {
-        let (origin, size, root): (&str, u64, Hash) = reader.read()?;
-        ensure!(origin == trust.origin, "the checkpoint has origin {origin:?}");
-
-        let start = reader.0;
-        let (key_set_sequence, first_index): (u32, u64) = reader.read()?;
-        if reader.skip_prefix(&[0]) {
-            ensure!(reader.read::<(u32, bool)>()? != (0, false), "the first epoch is encoded");
-        }
-        let keys: Vec<(&str, PublicKey)> = reader.read()?;
-        trust.read_steward_signature("vfq/registry-key-set/v1", start, reader)?;
-        let signed_key_set = reader.get_bytes_since(start);
-        let end = trust.key_set_end_indexes.get(key_set_sequence as usize).unwrap_or(&u64::MAX);
-        ensure!(first_index < size && size <= *end, "the key set is not valid at size {size}");
+impl Checkpoint {
+    /// Checks that the steward signed the key set, and that a quorum of it signed the checkpoint.
+    pub fn verify(&self, trust: &Trust) -> Result<()> {
+        let Self { origin, size, root, key_set, signatures } = self;
+        ensure!(*origin == trust.origin, "the checkpoint has the origin {origin:?}");
+        key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
+        let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);
+        ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
+        ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
+        let keys = match &key_set.body.keys {
+            Extensible::Extended(_, ((0, false), _)) => bail!("a key set encodes the first epoch"),
+            Extensible::Plain(keys) | Extensible::Extended(_, (_, keys)) => keys,
+        };
+        ensure!(are_keys_valid(keys), "the key set is malformed");
 
         let note = format!("{origin}\n{size}\n{}\n", BASE64_STANDARD.encode(root));
         let mut signers = BTreeSet::new();
-        for (index, signature) in reader.read::<Vec<(u8, Signature)>>()? {
-            let (_, key) = keys.get(usize::from(index)).context("unknown registry key")?;
-            verify_signature(key, note.as_bytes(), &signature).context("checkpoint")?;
+        for &(index, signature) in signatures {
+            let (_, key) = keys.get(usize::from(index)).context("unknown registry key index")?;
+            verify_signature(note.as_bytes(), signature, *key).context("invalid checkpoint")?;
             ensure!(signers.insert(key), "registry key {index} has signed twice");
         }
-        let threshold = trust.min_signatures.max(keys.len() / 2 + 1);
-        ensure!(signers.len() >= threshold, "the checkpoint has under {threshold} signatures");
-        Ok(Self { size, root, signed_key_set, key_set_sequence })
-    }
-
-    /// Reads the inclusion proof of the leaf at `index`, which holds `entry_type` and `entry`.
-    pub fn read_inclusion_proof(
-        &self,
-        index: u64,
-        (entry_type, entry): (u8, &[u8]),
-        reader: &mut Reader,
-    ) -> Result<()> {
-        // The prefix of RFC 6962, the leaf format and the continuation flag come first.
-        let leaf = Sha256::digest([&[0, 1, 0, entry_type], entry].concat()).into();
-        let siblings: Vec<Hash> = reader.read()?;
-        let root = compute_merkle_root([(index, leaf)].into(), self.size, &siblings, hash_children);
-        ensure!(root? == self.root, "the log does not have this entry at index {index}");
+        let quorum = trust.min_signatures.max(keys.len() / 2 + 1);
+        ensure!(signers.len() >= quorum, "the checkpoint has fewer than {quorum} signers");
         Ok(())
     }
 
-    /// Reads the proof that `prefix` is a prefix of this checkpoint.
-    pub fn read_consistency_proof(&self, prefix: &Checkpoint, reader: &mut Reader) -> Result<()> {
-        let (size, root, proof): (u64, Hash, Vec<Hash>) = reader.read()?;
-        ensure!((size, root) == (prefix.size, prefix.root), "the proof is of another prefix");
-        ensure!(size <= self.size, "prefix size {size} exceeds size {}", self.size);
-        ensure!(prefix.key_set_sequence <= self.key_set_sequence, "the key set was replaced");
-        let roots = compute_subproof_roots(size, self.size, Some(root), &proof);
-        ensure!(roots == Some((root, self.root)), "the consistency proof is invalid");
+    /// Checks that the leaf at `index` holds the whole of `entry`.
+    pub fn verify_inclusion(
+        &self,
+        index: u64,
+        entry: impl Serialize,
+        proof: &[Hash],
+    ) -> Result<()> {
+        let (leaf_prefix, leaf_format, is_continued) = (0u8, 1u8, false);
+        let leaf = Sha256::digest(encode(&(leaf_prefix, leaf_format, is_continued, entry))).into();
+        let root = compute_merkle_root(self.size, [(index, leaf)].into(), proof, hash_children)?;
+        ensure!(root == self.root, "the log has another entry at index {index}");
+        Ok(())
+    }
+
+    /// Checks that the log of `earlier`, which is not empty, is a prefix of this one.
+    pub fn verify_consistency(&self, earlier: &Checkpoint, proof: &[Hash]) -> Result<()> {
+        ensure!(earlier.size <= self.size, "checkpoint size {} is too small", self.size);
+        let is_replaced = self.key_set.body.sequence < earlier.key_set.body.sequence;
+        ensure!(!is_replaced, "the later checkpoint has a replaced key set");
+        let roots = compute_roots(earlier.size, self.size, Some(earlier.root), proof);
+        ensure!(roots == Some((earlier.root, self.root)), "invalid consistency proof");
         Ok(())
     }
 }
 
-/// Returns the old and the new root that `SUBPROOF` of RFC 6962, section 2.1.2, yields.
-fn compute_subproof_roots(
-    old_size: u64,
+fn are_keys_valid(keys: &NamedKeys) -> bool {
+    let (names, distinct_keys): (Vec<_>, BTreeSet<_>) = keys.iter().cloned().unzip();
+    (keys.len() <= 15 && keys.len() == distinct_keys.len())
+        && names.iter().all(|name| (1..=128).contains(&name.len()))
+        && names.concat().bytes().all(|byte| byte.is_ascii_graphic() && byte != b'+')
+}
+
+/// Returns the roots of the first `prefix_size` and of all `size` leaves of a subtree, by the
+/// recursion of RFC 6962, section 2.1.2. `known_root` is the former if the subtree starts the log.
+fn compute_roots(
+    prefix_size: u64,
     size: u64,
     known_root: Option<Hash>,
     proof: &[Hash],
 ) -> Option<(Hash, Hash)> {
-    if old_size == size {
-        let ((Some(root), &[]) | (None, &[root])) = (known_root, proof) else { return None };
-        return Some((root, root));
+    if prefix_size == size {
+        return match (known_root, proof) {
+            (Some(root), []) | (None, &[root]) => Some((root, root)),
+            _ => None,
+        };
     }
-    let ((&sibling, proof), split) = (proof.split_last()?, 1 << (size - 1).ilog2());
-    if old_size <= split {
-        let (old, new) = compute_subproof_roots(old_size, split, known_root, proof)?;
-        return Some((old, hash_children(new, sibling)));
+    let (&sibling, proof) = proof.split_last()?;
+    let left_size = 1 << (size - 1).ilog2();
+    if prefix_size <= left_size {
+        let (prefix_root, left) = compute_roots(prefix_size, left_size, known_root, proof)?;
+        Some((prefix_root, hash_children(left, sibling)))
+    } else {
+        let (prefix_root, right) =
+            compute_roots(prefix_size - left_size, size - left_size, None, proof)?;
+        Some((hash_children(sibling, prefix_root), hash_children(sibling, right)))
     }
-    let (old, new) = compute_subproof_roots(old_size - split, size - split, None, proof)?;
-    Some((hash_children(sibling, old), hash_children(sibling, new)))
 }
 
 fn hash_children(left: Hash, right: Hash) -> Hash {
-    Sha256::digest([&[1][..], &left, &right].concat()).into()
-}
-
-fn parse_key<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
-    hex::FromHex::from_hex(String::deserialize(deserializer)?).map_err(D::Error::custom)
+    Sha256::digest(encode(&(1u8, left, right))).into()
 }

@@ -1,27 +1,28 @@
 //! A plain verifier of saved answers, to be read beside the specifications in `docs/`.
 //!
-//! It has its own decoders, hash inputs and checks, and no optimizations. Only `binding` uses other
-//! code of vfq. Nothing in the file is trusted, and the trust file is.
+//! It has no optimization, and takes only the meaning of SQL from the rest of vfq: the parser and
+//! [`vfq_sql::model`]. Read the modules in this order:
 //!
-//! | Read in this order | Establishes |
+//! | Module | Specification |
 //! | --- | --- |
-//! | `answer` | The steps of `docs/saved-answers.md`, which call everything below |
-//! | `encoding`, `model` | Nothing: they define bytes, values and scans |
-//! | `checkpoint`, `state` | A quorum has signed this catalog and these owner roots |
-//! | `binding` | These scans compute the statement |
-//! | `tree` | A root commits to these cells of a view scan |
-//! | `round`, `cells` | The log commits an owner to these cells of a row scan |
-//! | `proof_rule` | These owners need a row proof |
-//! | `row_proof` | An owner's committed rows yield these cells |
+//! | `answer`, `format` | saved-answers.md |
+//! | `hashing`, `checkpoint`, `state` | log-format.md |
+//! | `binding` | saved-answers.md, "Binding" |
+//! | `bits`, `tree` | proof-format.md |
+//! | `round` | rounds.md, "Formats" |
+//! | `cells` | row-index.md, "Encoding of cells" |
+//! | `proof_rule` | trust-model.md, "When a row proof is required" |
+//! | `row_proof` | row-proofs.md |
 
 #![forbid(unsafe_code)]
 
 mod answer;
 mod binding;
+mod bits;
 mod cells;
 mod checkpoint;
-mod encoding;
-mod model;
+mod format;
+mod hashing;
 mod proof_rule;
 mod round;
 mod row_proof;
@@ -29,7 +30,12 @@ mod state;
 mod tree;
 
 pub use answer::{Answer, StatementResult, verify_answer};
-pub use cells::decode_cells;
 pub use checkpoint::Trust;
-pub use model::Type;
-pub use tree::read_tree_proof;
+
+/// The steps that tests compare with their optimized counterparts, one at a time.
+#[doc(hidden)]
+pub mod steps {
+    pub use crate::binding::bind_view;
+    pub use crate::cells::decode_cells;
+    pub use crate::tree::read_tree_proof;
+}

@@ -1,83 +1,105 @@
-//! Which owners need a row proof: `docs/trust-model.md`, "When a row proof is required".
+//! The rule that decides which contributions need a row proof.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::binding::{Evaluation, Groups, Scan};
-use crate::model::Totals;
+use vfq_sql::model::{Aggregate, Evaluation, GroupKey, OwnerId};
 
-const EXEMPT_RECORD_COUNT: f64 = 25.0;
+/// An owner can add this many records to a cell without a row proof.
+const EXEMPT_RECORDS: f64 = 25.0;
 
-/// Returns the owners that need a row proof. `row_counts` has an entry for each included owner, and
-/// `groups` has their totals in each of `scans`.
+/// What the included owners add to a group of a scan, or to a cell of several groups.
+pub type Parts<'a> = Vec<(OwnerId, &'a Aggregate)>;
+pub type Groups<'a> = BTreeMap<GroupKey, Parts<'a>>;
+
+/// Returns the owners that need a row proof. `row_counts` and `scans` cover the included owners.
 pub fn list_required_owners(
     share: f64,
-    row_counts: &BTreeMap<usize, u64>,
-    (scans, groups): (&[Scan], &[Groups]),
+    row_counts: &BTreeMap<OwnerId, u64>,
+    scans: &[Groups],
     evaluation: &Evaluation,
-) -> BTreeSet<usize> {
+) -> BTreeSet<OwnerId> {
     if share == 1.0 {
         return BTreeSet::new();
     }
-    let max_row_count = share * row_counts.values().sum::<u64>() as f64;
-    let has_many_rows = |owner: &usize| share == 0.0 || row_counts[owner] as f64 > max_row_count;
-    let mut owners = BTreeSet::from_iter(row_counts.keys().copied().filter(has_many_rows));
-    for (index, scan) in scans.iter().zip(groups).enumerate() {
-        let (cells, extremes) =
-            (&evaluation.cell_indexes[index], &evaluation.extreme_indexes[index]);
-        owners.extend(list_large_contributors(share, EXEMPT_RECORD_COUNT, scan, cells));
-        if extremes.iter().any(Option::is_some) {
-            owners.extend(list_large_contributors(share, 0.0, scan, extremes));
+    let max_rows = share * row_counts.values().sum::<u64>() as f64;
+    let mut rule = Rule { share, required: row_counts.keys().copied().collect() };
+    rule.required.retain(|owner| share == 0.0 || row_counts[owner] as f64 > max_rows);
+
+    for (index, groups) in scans.iter().enumerate() {
+        let cells = merge_groups(groups, &evaluation.cell_indexes[index]);
+        let extremes = merge_groups(groups, &evaluation.extreme_indexes[index]);
+        let whole_scan = Vec::from_iter(groups.values().flatten().copied());
+        rule.apply_to_count(&whole_scan, if extremes.is_empty() { EXEMPT_RECORDS } else { 0.0 });
+        cells.iter().for_each(|cell| rule.apply_to_count(cell, EXEMPT_RECORDS));
+        extremes.iter().for_each(|cell| rule.apply_to_count(cell, 0.0));
+        for measure in 0..whole_scan.first().map_or(0, |(_, totals)| totals.measures.len()) {
+            rule.apply_to_measure(&cells, measure);
         }
     }
-    owners
+    rule.required
 }
 
-/// Applies the rule to one scan. `cell_indexes` has the deciding cell of each of its groups.
-fn list_large_contributors(
+struct Rule {
     share: f64,
-    exempt_record_count: f64,
-    (scan, groups): (&Scan, &Groups),
-    cell_indexes: &[Option<usize>],
-) -> Vec<usize> {
-    let is_large = |own: f64, total: f64, record_value: f64| {
-        own > share * (total - own) && own > exempt_record_count * record_value
-    };
-    let is_large_count = |own: u64, total: u64| is_large(own as f64, total as f64, 1.0);
+    required: BTreeSet<OwnerId>,
+}
 
-    // Absolute totals by (cell, owner), where `None` stands for all deciding cells or all owners.
-    let mut sums = BTreeMap::<(Option<usize>, Option<usize>), Totals>::new();
-    let cell_by_group = BTreeMap::from_iter(groups.keys().zip(cell_indexes));
-    let total_count = groups.values().map(|totals| totals.count).sum();
-    let mut owners = Vec::new();
-    for (&owner, cells) in &scan.contributions {
-        if is_large_count(cells.values().map(|totals| totals.count).sum(), total_count) {
-            owners.push(owner);
+impl Rule {
+    fn apply_to_count(&mut self, cell: &Parts, exemption: f64) {
+        self.apply(&Amounts::new(cell, |totals| totals.count.into()), |_| exemption);
+    }
+
+    fn apply_to_measure(&mut self, cells: &[Parts], measure: usize) {
+        let sum_cell = |cell: &Parts| {
+            let counts = Amounts::new(cell, |part| part.measures[measure].non_null_count.into());
+            (counts, Amounts::new(cell, |part| part.measures[measure].sum.unsigned_abs()))
+        };
+        let (all_counts, all_sums) = sum_cell(&cells.concat());
+        for (counts, sums) in cells.iter().map(sum_cell) {
+            self.apply(&counts, |_| EXEMPT_RECORDS);
+            self.apply(&sums, |owner| {
+                let value_in_cell = sums.sum_others(owner) / counts.total.max(1) as f64;
+                let overall_value = all_sums.sum_others(owner) / all_counts.total.max(1) as f64;
+                EXEMPT_RECORDS * value_in_cell.max(overall_value)
+            });
         }
-        for (key, mut totals) in cells.clone() {
-            let cell @ Some(_) = *cell_by_group[&(scan.targets[&owner], key)] else { continue };
-            totals.measures.iter_mut().for_each(|(_, sum)| *sum = sum.abs());
-            for key in [(cell, Some(owner)), (cell, None), (None, Some(owner)), (None, None)] {
-                sums.entry(key).or_default().add_totals(&totals);
+    }
+
+    /// Requires a proof of each amount that exceeds both its exemption and `share` of the others.
+    fn apply(&mut self, amounts: &Amounts, get_exemption: impl Fn(OwnerId) -> f64) {
+        for (&owner, &amount) in &amounts.by_owner {
+            if amount as f64 > get_exemption(owner).max(self.share * amounts.sum_others(owner)) {
+                self.required.insert(owner);
             }
         }
     }
+}
 
-    for (&key, own) in &sums {
-        let (cell @ Some(_), Some(owner)) = key else { continue };
-        let total = &sums[&(cell, None)];
-        let is_large_measure = |index: usize| {
-            let compute_record_value = |cell| {
-                let (value_count, sum) = sums[&(cell, None)].measures[index];
-                let (_, own_sum) = sums[&(cell, Some(owner))].measures[index];
-                (sum - own_sum) as f64 / value_count.max(1) as f64
-            };
-            let record_value = compute_record_value(cell).max(compute_record_value(None));
-            let (own, total) = (own.measures[index], total.measures[index]);
-            is_large_count(own.0, total.0) || is_large(own.1 as f64, total.1 as f64, record_value)
-        };
-        if is_large_count(own.count, total.count) || (0..own.measures.len()).any(is_large_measure) {
-            owners.push(owner);
+/// A count or an absolute sum in one cell.
+struct Amounts {
+    by_owner: BTreeMap<OwnerId, u128>,
+    total: u128,
+}
+
+impl Amounts {
+    fn new(cell: &Parts, get_amount: impl Fn(&Aggregate) -> u128) -> Self {
+        let mut by_owner = BTreeMap::new();
+        for &(owner, totals) in cell {
+            *by_owner.entry(owner).or_default() += get_amount(totals);
         }
+        Self { total: by_owner.values().sum(), by_owner }
     }
-    owners
+
+    fn sum_others(&self, owner: OwnerId) -> f64 {
+        (self.total - self.by_owner[&owner]) as f64
+    }
+}
+
+/// Returns the deciding cells. `cell_indexes` has the cell of each group, if any.
+fn merge_groups<'a>(groups: &Groups<'a>, cell_indexes: &[Option<usize>]) -> Vec<Parts<'a>> {
+    let mut cells = BTreeMap::<_, Parts>::new();
+    for (parts, index) in groups.values().zip(cell_indexes).filter(|(_, index)| index.is_some()) {
+        cells.entry(index).or_default().extend(parts);
+    }
+    cells.into_values().collect()
 }

@@ -1,261 +1,207 @@
-//! The registry state and its root: `docs/saved-answers.md`, "Layout" and step 1.
+//! Step 1: the registry state at the answer's checkpoint.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use serde::Serialize;
+use vfq_sql::model::{Attribute, AttributeId, OwnerId};
 
-use crate::checkpoint::{Checkpoint, Trust};
-use crate::encoding::*;
-use crate::model::{Filter, Level, Type, ViewDefinition};
+use crate::checkpoint::Trust;
+use crate::format::*;
+use crate::hashing::{Hash, Key, Signed, encode, hash_value};
 
-const BASE_ATTRIBUTE_COUNT: usize = 9;
-const VERSION_2_MARKER: &[u8] = &[0, 2];
+const MEMBER_DOMAIN: &str = "vfq/member-enrollment/v1";
+const ROOT_DOMAIN: &str = "vfq/owner-root/v1";
+const BASE_ATTRIBUTE_COUNT: u32 = 9;
+const MAX_ROW_COUNT: u64 = 900_000_000;
 
-/// What a verified checkpoint seals.
-pub struct State<'a> {
-    pub checkpoint: Checkpoint<'a>,
-    pub schema: Vec<Type>,
-    /// The slot and the definition of each view.
-    pub views: BTreeMap<u32, (u8, ViewDefinition)>,
-    /// The keys of the coordinators that are not revoked, in the catalog's order.
-    pub coordinators: Vec<PublicKey>,
-    /// The key of each member that is an analyst and is not revoked.
-    pub analysts: Vec<Option<PublicKey>>,
-    pub owners: Vec<Owner>,
+/// A registry state that a quorum has sealed.
+pub struct Registry<'a> {
+    pub trust: &'a Trust,
+    pub state: &'a State,
+    pub schema: Arc<Vec<Attribute>>,
 }
 
-pub struct Owner {
-    pub key: PublicKey,
-    /// The latest root, unless the steward has reset the owner since.
-    pub root: Option<Root>,
-    /// The reason for which the record excludes the owner from every answer.
-    pub exclusion: Option<&'static str>,
-    /// The announced attributes that `root` holds.
-    attributes: Vec<usize>,
-    withdrawn_views: Vec<u32>,
+impl<'a> Registry<'a> {
+    pub fn verify(state: &'a State, trust: &'a Trust) -> Result<Self> {
+        let State { checkpoint, seal, inclusion_proof, catalog, members, owners, .. } = state;
+        checkpoint.verify(trust)?;
+        checkpoint.verify_inclusion(checkpoint.size - 1, (1u8, seal), inclusion_proof)?;
+        ensure!(compute_state_root(state, trust.network())? == seal.0, "wrong state root");
+        catalog.verify(&checkpoint.key_set, trust)?;
+        for (id, _, (enrollment, _)) in members {
+            enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
+            ensure!(enrollment.body.member == *id, "member {id} has another's enrollment");
+        }
+        for (id, _, owner) in owners {
+            owner.verify(OwnerId(*id), trust).with_context(|| format!("record of owner {id}"))?;
+        }
+        let schema = Arc::new(list_records(&catalog.attributes).cloned().collect());
+        Ok(Self { trust, state, schema })
+    }
+
+    /// Returns the identifier of the unrevoked analyst with `key`.
+    pub fn find_analyst(&self, key: Key) -> Option<u32> {
+        let mut members = list_records(&self.state.members).map(|(signed, _)| &signed.body);
+        let member = members.find(|member| member.key == key)?;
+        (member.coordinator_address.is_none() && !member.is_revoked).then_some(member.member)
+    }
+
+    /// `owner` must be enrolled.
+    pub fn get_owner(&self, owner: OwnerId) -> &'a Owner {
+        &self.state.owners[owner.index()].2
+    }
+
+    pub fn get_root(&self, owner: OwnerId) -> Result<&'a Root> {
+        let root = self.state.owners.get(owner.index()).and_then(|(.., record)| record.get_root());
+        root.with_context(|| format!("owner {owner} has no root"))
+    }
+
+    pub fn count_rows(&self, owner: OwnerId) -> u64 {
+        self.get_root(owner).map_or(0, |root| root.row_count)
+    }
 }
 
-pub struct Root {
-    pub digest: Hash,
-    pub version: u64,
-    pub row_count: u64,
-    pub slots: [Hash; 21],
-    pub row_commitment: Option<Hash>,
-    view_count: u32,
-    attribute_count: usize,
+impl Catalog {
+    fn verify(&self, checkpoint_key_set: &Signed<KeySet>, trust: &Trust) -> Result<()> {
+        self.tree_size.get_number()?;
+        let [(_, _, (origin, steward_key, key_set, _))] = &self.settings[..] else {
+            bail!("the settings have {} rows, expected 1", self.settings.len());
+        };
+        ensure!(*origin == trust.origin && *steward_key == trust.steward_key, "wrong network");
+        ensure!(encode(key_set) == encode(checkpoint_key_set), "the key set is not current");
+        for enrollment in list_records(&self.coordinators) {
+            enrollment.verify(MEMBER_DOMAIN, trust.network(), trust.steward_key)?;
+        }
+        for attribute in list_records(&self.attributes) {
+            attribute.to_announced().validate()?;
+        }
+        let mut ids = BTreeSet::new();
+        for view in list_records(&self.views).flatten() {
+            ensure!(ids.insert(view.id) && self.is_valid_view(view), "invalid view {}", view.id);
+        }
+        Ok(())
+    }
+
+    fn is_valid_view(&self, view @ View { dimensions, measures, .. }: &View) -> bool {
+        let get_type = |id: &AttributeId| &self.attributes[id.index()].2.value_type;
+        let grouped = BTreeSet::from_iter(dimensions.iter().map(|(attribute, _)| attribute));
+        view.list_attributes().iter().all(|id| id.index() < self.attributes.len())
+            && (view.slot < 21 && dimensions.len() <= 8 && measures.len() <= 4)
+            && (grouped.len() == dimensions.len() && measures.is_sorted_by(AttributeId::lt))
+            && dimensions.iter().all(|(id, level)| level.is_valid_for(get_type(id)))
+            && measures.iter().all(|id| get_type(id).numeric_scale().is_some())
+    }
 }
 
-impl<'a> State<'a> {
-    pub fn read(reader: &mut Reader<'a>, trust: &Trust) -> Result<Self> {
-        let checkpoint = Checkpoint::read(reader, trust)?;
-        let seal: (Hash, Vec<Hash>, u64) = reader.read()?;
-        checkpoint.read_inclusion_proof(checkpoint.size - 1, (1, &encode(&seal)), reader)?;
-        ensure!(reader.skip_prefix(&[0]), "the state has a prefix proof");
-
-        let start = reader.0;
-        reader.skip_prefix(VERSION_2_MARKER);
-        reader.read::<[u64; 4]>()?;
-        let mut catalog_input = reader.get_bytes_since(start).to_vec();
-        let settings = read_table(reader, &mut catalog_input, |reader, _| {
-            let has_network = reader.skip_prefix(&encode(&(&trust.origin, trust.steward_key)));
-            let has_key_set = reader.skip_prefix(checkpoint.signed_key_set);
-            reader.read::<[u64; 8]>().map(|_limits| has_network && has_key_set)
-        })?;
-        ensure!(settings == [true], "the settings have another network or key set");
-        let schema = read_table(reader, &mut catalog_input, |reader, _| {
-            Ok(reader.read::<(&str, &str, Type)>()?.2)
-        })?;
-        let views = read_table(reader, &mut catalog_input, |reader, _| {
-            reader.read::<bool>()?.then(|| read_view(reader)).transpose()
-        })?;
-        read_table(reader, &mut catalog_input, |reader, _| reader.read::<(u64, u8)>())?;
-        let coordinators = read_table(reader, &mut catalog_input, |reader, _| {
-            let (_, is_coordinator, key) = read_member_enrollment(reader, trust)?;
-            Ok(key.filter(|_| is_coordinator))
-        })?;
-
-        ensure!(reader.skip_prefix(&[0]), "the state does not have every record");
-        let mut state_input = hash_encoded("vfq/catalog/v1", &catalog_input).to_vec();
-        let analysts = read_table(reader, &mut state_input, |reader, index| {
-            let (member, is_coordinator, key) = read_member_enrollment(reader, trust)?;
-            ensure!(member == index, "member {member} is at position {index}");
-            reader.read::<u64>().map(|_log_index| key.filter(|_| !is_coordinator))
-        })?;
-        let owners =
-            read_rows(reader, &mut state_input, |reader, index| read_owner(reader, trust, index))?;
-        ensure!(reader.skip_prefix(&[0, 0]), "the state has a root patch or a nonce proof");
-        ensure!(hash_encoded("vfq/state/v1", &state_input) == seal.0, "the state is not sealed");
-
-        let views = views.into_iter().flatten().collect();
-        let coordinators = coordinators.into_iter().flatten().collect();
-        Ok(Self { checkpoint, schema, views, coordinators, analysts, owners })
+impl View {
+    fn list_attributes(&self) -> BTreeSet<AttributeId> {
+        let mut attributes = self.filter.columns();
+        attributes.extend(self.dimensions.iter().map(|(id, _)| id).chain(&self.measures));
+        attributes
     }
 }
 
 impl Owner {
-    pub fn get_row_count(&self) -> u64 {
-        self.root.as_ref().map_or(0, |root| root.row_count)
+    fn verify(&self, id: OwnerId, trust: &Trust) -> Result<()> {
+        let signer = self.root_enrollment.as_ref().unwrap_or(&self.enrollment);
+        for enrollment in [&self.enrollment, signer] {
+            enrollment.verify("vfq/owner-enrollment/v1", trust.network(), trust.steward_key)?;
+            ensure!(enrollment.body.owner == id, "an enrollment is of another owner");
+        }
+        let Some(signed) = &self.root else { return Ok(()) };
+        signed.verify(ROOT_DOMAIN, trust.network(), signer.body.key)?;
+        let (Extensible::Plain(root) | Extensible::Extended(root, _)) = &signed.body;
+        ensure!(root.owner == id, "the root is of another owner");
+        let max_rows = signer.body.max_rows.min(MAX_ROW_COUNT);
+        ensure!(root.row_count <= max_rows, "row_count {} exceeds {max_rows}", root.row_count);
+        root.version.get_number().map(drop)
     }
 
-    pub fn has_attribute(&self, attribute: usize) -> bool {
-        attribute < BASE_ATTRIBUTE_COUNT || self.attributes.contains(&attribute)
+    /// Returns the root, unless the owner has logged none since its enrollment or reset.
+    pub fn get_root(&self) -> Option<&Root> {
+        let (Extensible::Plain(root) | Extensible::Extended(root, _)) = &self.root.as_ref()?.body;
+        (self.root_status != RootStatus::Reset).then_some(root)
     }
 
-    pub fn has_view(&self, id: u32, view: &ViewDefinition) -> bool {
-        self.root.as_ref().is_some_and(|root| id < root.view_count)
-            && !self.withdrawn_views.contains(&id)
-            && view.dimensions.iter().all(|&(attribute, _)| self.has_attribute(attribute))
-            && view.measures.iter().all(|&attribute| self.has_attribute(attribute))
-            && view.filter.list_sets().iter().all(|&(attribute, _)| self.has_attribute(attribute))
+    pub fn compute_root_digest(&self, network: Hash) -> Option<Hash> {
+        Some(self.root.as_ref()?.compute_digest(ROOT_DOMAIN, network))
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspensions.iter().any(|&(_, reset_count)| reset_count == self.reset_count)
+    }
+
+    pub fn has_overdue_challenge(&self) -> bool {
+        match &self.challenges {
+            Challenges::None => false,
+            Challenges::V1(.., status) => *status == ChallengeStatus::Overdue,
+            Challenges::V2(list) => {
+                list.iter().any(|(.., status)| *status == ChallengeStatus::Overdue)
+            }
+        }
+    }
+
+    pub fn holds_attribute(&self, attribute: AttributeId) -> bool {
+        let attribute_count = self.get_root().map_or(0, |root| root.attribute_count);
+        let mut announced = self.announced.iter().take(attribute_count as usize);
+        attribute.0 < BASE_ATTRIBUTE_COUNT || announced.any(|&(id, ..)| id == attribute)
+    }
+
+    pub fn holds_view(&self, view: &View) -> bool {
+        self.get_root().is_some_and(|root| view.id < root.view_count)
+            && view.list_attributes().into_iter().all(|attribute| self.holds_attribute(attribute))
+            && !self.withdrawn_views.contains(&view.id)
     }
 }
 
-/// Like [`read_rows`], for a table whose records are hashed as they are encoded.
-fn read_table<'a, T>(
-    reader: &mut Reader<'a>,
-    hash_input: &mut Vec<u8>,
-    read_record: impl Fn(&mut Reader<'a>, usize) -> Result<T>,
-) -> Result<Vec<T>> {
-    read_rows(reader, hash_input, |reader, index| {
-        let start = reader.0;
-        Ok((read_record(reader, index)?, reader.get_bytes_since(start).to_vec()))
-    })
+impl VersionedNumber {
+    pub fn get_number(&self) -> Result<u64> {
+        match *self {
+            Self::Plain(number) | Self::Extended(_, (2, number)) => Ok(number),
+            Self::Extended(_, (version, _)) => bail!("unknown format version {version}"),
+        }
+    }
 }
 
-/// Reads a table and appends its root to `hash_input`. `read_record` also returns the bytes to hash.
-fn read_rows<'a, T>(
-    reader: &mut Reader<'a>,
-    hash_input: &mut Vec<u8>,
-    read_record: impl Fn(&mut Reader<'a>, usize) -> Result<(T, Vec<u8>)>,
-) -> Result<Vec<T>> {
-    let (mut records, mut hashes) = (Vec::new(), Vec::new());
-    for index in 0..reader.read()? {
-        let (position, log_index): (usize, u64) = reader.read()?;
-        ensure!(position == index, "row {position} of a table is at position {index}");
-        let (record, bytes) = read_record(reader, index)?;
-        records.push(record);
-        hashes.push(hash_encoded("vfq/state-row/v1", &[encode(&log_index), bytes].concat()));
+pub fn list_records<T>(table: &Table<T>) -> impl Iterator<Item = &T> + Clone {
+    table.iter().map(|(_, _, record)| record)
+}
+
+fn compute_state_root(
+    State { catalog, members, owners, .. }: &State,
+    network: Hash,
+) -> Result<Hash> {
+    let counters = (&catalog.tree_size, catalog.clock_ms, catalog.timestamp_ms, catalog.view_count);
+    let tables = [
+        hash_table(&catalog.settings)?,
+        hash_table(&catalog.attributes)?,
+        hash_table(&catalog.views)?,
+        hash_table(&catalog.renewals)?,
+        hash_table(&catalog.coordinators)?,
+    ];
+    let owner_rows = owners.iter().map(|(position, log_index, owner)| {
+        let profile = Owner { root: None, root_log_index: 0, ..owner.clone() };
+        let signature = owner.root.as_ref().map(|root| root.signature);
+        let root = owner.compute_root_digest(network).zip(signature);
+        let record = (hash_value("vfq/owner-profile/v1", profile), root, owner.root_log_index);
+        (*position, *log_index, record)
+    });
+    let catalog_root = hash_value("vfq/catalog/v1", (counters, tables));
+    let roots = (catalog_root, hash_table(members)?, hash_table(&owner_rows.collect())?);
+    Ok(hash_value("vfq/state/v1", roots))
+}
+
+fn hash_table(table: &Table<impl Serialize>) -> Result<Hash> {
+    let mut hashes = Vec::new();
+    for (position, log_index, record) in table {
+        ensure!(*position as usize == hashes.len(), "table row {position} is out of order");
+        hashes.push(hash_value("vfq/state-row/v1", (log_index, record)));
     }
-    let hash_branch = |children: &[Hash]| hash_encoded("vfq/state-branch/v1", &encode(&children));
+    let hash_branch = |children: &[Hash]| hash_value("vfq/state-branch/v1", children);
     while hashes.len() > 16 {
         hashes = hashes.chunks(16).map(hash_branch).collect();
     }
-    let table = (records.len(), hash_branch(&hashes));
-    hash_input.extend(hash_encoded("vfq/state-table/v1", &encode(&table)));
-    Ok(records)
-}
-
-fn read_view(reader: &mut Reader) -> Result<(u32, (u8, ViewDefinition))> {
-    let (id, slot, dimensions, measures) = reader.read()?;
-    let filter = read_filter(reader, 0)?;
-    reader.read::<(u8, u64, u64)>()?;
-    Ok((id, (slot, ViewDefinition { dimensions, measures, filter })))
-}
-
-fn read_filter(reader: &mut Reader, depth: usize) -> Result<Filter> {
-    let read_operand = |reader: &mut Reader| read_filter(reader, depth + 1);
-    Ok(match reader.read::<u8>()? {
-        0 => Filter::In(reader.read()?, reader.read()?),
-        1 if depth < 64 => Filter::And(reader.read_list(read_operand)?),
-        2 if depth < 64 => Filter::Or(reader.read_list(read_operand)?),
-        variant => bail!("a filter has variant {variant} at depth {depth}"),
-    })
-}
-
-/// Returns the identifier, whether the member is a coordinator, and its key unless it is revoked.
-fn read_member_enrollment(
-    reader: &mut Reader,
-    trust: &Trust,
-) -> Result<(usize, bool, Option<PublicKey>)> {
-    let start = reader.0;
-    let (member, _, key, _, address, is_revoked): (_, u32, _, &str, Option<&str>, bool) =
-        reader.read()?;
-    trust.read_steward_signature("vfq/member-enrollment/v1", start, reader)?;
-    Ok((member, address.is_some(), (!is_revoked).then_some(key)))
-}
-
-/// Returns the key and `max_rows`. No statement selects a revoked owner.
-fn read_enrollment(reader: &mut Reader, trust: &Trust, id: usize) -> Result<(PublicKey, u64)> {
-    let start = reader.0;
-    let (owner, _, key, _, max_rows, _): (usize, u32, _, [&str; 3], _, bool) = reader.read()?;
-    trust.read_steward_signature("vfq/owner-enrollment/v1", start, reader)?;
-    ensure!(owner == id, "owner {id} has the enrollment of owner {owner}");
-    Ok((key, max_rows))
-}
-
-fn read_root(reader: &mut Reader, trust: &Trust, id: usize) -> Result<(Root, Signature)> {
-    let start = reader.0;
-    ensure!(reader.read::<usize>()? == id, "owner {id} has the root of another owner");
-    let has_commitment = reader.skip_prefix(VERSION_2_MARKER);
-    let (version, _, row_count, _): (_, Hash, _, Hash) = reader.read()?;
-    let (view_count, attribute_count, slots) = reader.read()?;
-    let commitment = has_commitment.then(|| reader.read::<(Hash, Vec<u32>)>()).transpose()?;
-    let row_commitment = commitment.map(|(hash, _)| hash);
-    let body = [&trust.compute_network(), reader.get_bytes_since(start)].concat();
-    let digest = hash_encoded("vfq/owner-root/v1", &body);
-    let root =
-        Root { digest, version, row_count, slots, row_commitment, view_count, attribute_count };
-    Ok((root, reader.read()?))
-}
-
-/// Returns the owner, and the bytes that stand for its record in the owner table.
-fn read_owner(reader: &mut Reader, trust: &Trust, id: usize) -> Result<(Owner, Vec<u8>)> {
-    let start = reader.0;
-    let mut enrollment @ (key, _) = read_enrollment(reader, trust, id)?;
-    reader.read::<u64>()?;
-    let before_root = reader.get_bytes_since(start);
-    let root = reader.read::<bool>()?.then(|| read_root(reader, trust, id)).transpose()?;
-    let root_index: u64 = reader.read()?;
-
-    let start = reader.0;
-    if reader.read()? {
-        enrollment = read_enrollment(reader, trust, id)?;
-    }
-    if let Some((root, signature)) = &root {
-        verify_signature(&enrollment.0, &root.digest, signature)?;
-        ensure!(root.row_count <= enrollment.1, "row_count of owner {id} exceeds max_rows");
-    }
-    let announced: Vec<(usize, u64, u64)> = reader.read()?;
-    let (reset_count, root_state, suspensions): (u32, u8, Vec<(u64, u32)>) = reader.read()?;
-    let is_overdue = read_challenges(reader)?;
-    let withdrawn_views = reader.read()?;
-
-    let profile = [before_root, &[0, 0], reader.get_bytes_since(start)].concat();
-    let signed_digest = root.as_ref().map(|(root, signature)| (root.digest, *signature));
-    let hashed = (hash_encoded("vfq/owner-profile/v1", &profile), signed_digest, root_index);
-
-    let (is_reset, lacks_commitment) = (root_state == 1, root_state == 2);
-    let root = root.map(|(root, _)| root).filter(|_| !is_reset);
-    let reasons = [
-        (suspensions.iter().any(|&(_, count)| count == reset_count), "suspended"),
-        (is_overdue, "challenge_overdue"),
-        (root.is_none(), "no_root"),
-        (lacks_commitment, "no_row_commitment"),
-    ];
-    let exclusion = reasons.into_iter().find_map(|(applies, reason)| applies.then_some(reason));
-    let attribute_count = root.as_ref().map_or(0, |root| root.attribute_count);
-    let attributes = announced.iter().take(attribute_count).map(|entry| entry.0).collect();
-    Ok((Owner { key, root, exclusion, attributes, withdrawn_views }, encode(&hashed)))
-}
-
-/// Returns whether a challenge is overdue.
-fn read_challenges(reader: &mut Reader) -> Result<bool> {
-    #[derive(PartialEq, serde::Serialize, serde::Deserialize)]
-    enum Status<Answer> {
-        Pending,
-        Overdue,
-        Answered(Answer),
-    }
-    type ChallengeV2 = (u64, PublicKey, Vec<u8>, Hash, [u64; 3], Status<u64>);
-    Ok(match reader.read::<u8>()? {
-        0 => false,
-        1 => {
-            reader.read::<(u64, u32)>()?;
-            read_filter(reader, 0)?;
-            reader.read::<(Vec<(u8, Level)>, u64, Status<(u64, Hash, Hash)>)>()?.2
-                == Status::Overdue
-        }
-        2 => reader.read::<Vec<ChallengeV2>>()?.iter().any(|entry| entry.5 == Status::Overdue),
-        variant => bail!("the challenges have variant {variant}"),
-    })
+    Ok(hash_value("vfq/state-table/v1", (table.len(), hash_branch(&hashes))))
 }

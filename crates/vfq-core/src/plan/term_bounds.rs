@@ -139,7 +139,7 @@ impl ResultGroup<'_> {
                 let source = (filter_index, Quantity::Measure(id));
                 let (sum, absolute_sum) =
                     (self.totals.measures[&source].sum, self.totals.absolute_sums[&source]);
-                let cell_type = self.plan.query.get_cell_type(term, self.plan.catalog.attributes());
+                let cell_type = self.plan.query.get_cell_type(term, &self.plan.schema);
                 // These are the totals of the negative and of the positive contributions.
                 let ends = [(sum - absolute_sum) / 2, (sum + absolute_sum) / 2];
                 let range = Some(ends.map(|end| cell_type.build_cell(end)));

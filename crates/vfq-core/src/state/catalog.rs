@@ -301,8 +301,10 @@ impl Catalog {
         let mut catalog = match previous {
             Some(previous) => previous.clone(),
             None => {
-                let settings = delta.settings.first().ok_or(DeltaError::MissingSettings)?;
-                Self::new(delta.counters.format_version, settings.value.clone())
+                let [Row { index: 0, value: settings, .. }] = &delta.settings[..] else {
+                    return Err(DeltaError::MissingSettings);
+                };
+                Self::new(delta.counters.format_version, settings.clone())
             }
         };
         catalog.counters = delta.counters;

@@ -1,120 +1,181 @@
-//! Formulas, and the constraints on their sum: `docs/row-proofs.md`, "Sum of formulas".
+//! Steps 3 and 4 of "Scan proof": a function of one row, whose sum over all rows the cells determine.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
+use vfq_sql::model::*;
 
-use super::commitment::{Chunk, Columns};
-use super::lookup::run_lookup;
-use super::relation::*;
-use crate::model::Filter;
+use super::affine::list_powers;
+use super::argument::Argument;
+use super::columns::{Column, Columns, Key};
 
-const MAX_FACTOR_COUNT: usize = 6;
+const MAX_FACTORS: usize = 6;
 
-/// A function of a row, which is 0 on padding.
+/// A function of one row. Every formula is 0 on padding.
 #[derive(Clone)]
 pub enum Formula {
     One,
-    /// The sum of a constant for each piece of some attributes, and of multiples of some slots.
-    Leaf(Vec<(usize, Vec<Scalar>)>, Vec<(usize, Scalar)>),
+    /// The sum of the terms.
+    Leaf(Vec<Term>),
+    /// A complement is 1 minus the product.
     Product {
         factors: Vec<Formula>,
-        is_complemented: bool,
+        is_complement: bool,
     },
 }
 
+/// `steps(key) + key_weight key`, for the key of `attribute`.
+#[derive(Clone)]
+pub struct Term {
+    pub attribute: AttributeId,
+    pub steps: Steps,
+    pub key_weight: Option<Scalar>,
+}
+
+/// A function of a column's key: the value from each listed key on. The key 0 is always listed.
+pub type Steps = BTreeMap<Key, Scalar>;
+
 impl Formula {
-    pub fn from_factors(mut factors: Vec<Self>, is_complemented: bool) -> Self {
-        if factors.is_empty() {
-            factors.push(Self::One);
+    /// Returns the terms of each leaf. The factor 1 counts as a leaf without terms.
+    pub fn list_leaves(&self) -> Vec<&[Term]> {
+        match self {
+            Self::One => vec![&[]],
+            Self::Leaf(terms) => vec![terms],
+            Self::Product { factors, .. } => factors.iter().flat_map(Self::list_leaves).collect(),
         }
-        while factors.len() > MAX_FACTOR_COUNT {
-            let runs = factors.chunks(MAX_FACTOR_COUNT);
-            factors = runs.map(|run| Self::from_factors(run.to_vec(), false)).collect();
-        }
-        Self::Product { factors, is_complemented }
-    }
-
-    /// Returns the formula that is 1 where `filter` differs from `is_negated`, and 0 elsewhere.
-    pub fn from_filter(filter: &Filter, is_negated: bool, columns: &Columns) -> Self {
-        let (operands, is_or) = match filter {
-            Filter::In(attribute, boundaries) => {
-                let constants = columns[attribute].list_indicators(boundaries, is_negated);
-                return Self::Leaf(vec![(*attribute, constants)], Vec::new());
-            }
-            Filter::And(operands) => (operands, false),
-            Filter::Or(operands) => (operands, true),
-        };
-        let factors = operands.iter().map(|operand| Self::from_filter(operand, is_or, columns));
-        Self::from_factors(factors.collect(), is_negated != is_or)
-    }
-
-    pub fn count_leaves(&self) -> usize {
-        let Self::Product { factors, .. } = self else { return 1 };
-        factors.iter().map(Self::count_leaves).sum()
-    }
-
-    fn list_factors(&self) -> &[Self] {
-        if let Self::Product { factors, .. } = self { factors } else { std::slice::from_ref(self) }
     }
 }
 
-/// Constrains variable 0 to the weighted sum of `formulas` over a part, and returns its message.
-pub fn constrain_sum(
-    argument: &mut Argument,
-    formulas: &[(Scalar, Formula)],
-    columns: &Columns,
-    (table, chunks): (&Table, &[Chunk]),
-) -> Result<RistrettoPoint> {
-    // Step 1.
-    let position_count = (CHUNK_SIZE * table.get_padded_size()) as u64;
-    let mut claim = &argument.allocate_variable() * Scalar::from(position_count).invert();
-    argument.read_messages()?;
-    let mut point = vec![Scalar::from(2_u8).invert(); position_count.ilog2() as usize];
-    let mut products = Vec::from_iter(formulas.iter().map(|pair| (pair.0, pair.1.list_factors())));
-    let (evaluations, extension_of_one) = loop {
-        // Step 2.
-        let degree = products.iter().map(|(_, factors)| factors.len()).max().unwrap_or(1);
-        let mut difference = argument.run_sumcheck(claim, &mut point, degree)?;
-        let mut evaluations = Vec::new();
-        for (weight, factors) in products.drain(..) {
-            let values = argument.allocate_variables(factors.len());
-            let mut product = values[0].clone();
-            for value in &values[1..] {
-                product = argument.allocate_product(product, value.clone());
-            }
-            difference = difference - &product * weight;
-            evaluations.extend(factors.iter().zip(values));
-        }
-        argument.constraints.push((difference, Vec::new()));
+pub fn evaluate_steps(steps: &Steps, key: &Key) -> Scalar {
+    *steps.range(..=key.clone()).next_back().expect("the key 0 is listed").1
+}
 
-        // Step 3.
-        let extension_of_one: Scalar = table.list_row_weights(&Weights::new(&point)).iter().sum();
-        if !evaluations.iter().any(|(factor, _)| matches!(factor, Formula::Product { .. })) {
-            break (evaluations, extension_of_one);
+/// Returns the formula of `scan` and the sum that `cells` imply.
+pub fn build_formula(
+    scan: &RowScan,
+    cells: &Cells,
+    columns: &Columns,
+    transcript: &mut Argument,
+) -> Result<(Formula, Scalar)> {
+    let (mut factors, mut terms) = (Vec::new(), Vec::new());
+    let mut cell_sums = Vec::from_iter(cells.values().map(|totals| Scalar::from(totals.count)));
+    for (index, &attribute) in scan.measures.iter().enumerate() {
+        let (count_weight, key_weight) = (transcript.draw()?, transcript.draw()?);
+        let constant = Scalar::from(u8::from(index == 0));
+        let steps = Steps::from([(vec![0], constant), (vec![1], constant + count_weight)]);
+        terms.push(Term { attribute, steps, key_weight: Some(key_weight) });
+        let Domain::Integers { min, .. } = columns[&attribute].value_type.domain() else {
+            unreachable!("a statement sums only numeric attributes");
+        };
+        for (cell_sum, totals) in cell_sums.iter_mut().zip(cells.values()) {
+            let MeasureTotal { non_null_count, sum } = totals.measures[index];
+            let key_sum = sum - i128::from(non_null_count) * i128::from(min - 1);
+            *cell_sum += count_weight * Scalar::from(non_null_count);
+            *cell_sum += key_weight * Scalar::from(u128::try_from(key_sum)?);
         }
-        let lambda = argument.draw_challenge()?;
-        claim = Affine::default();
-        for ((factor, value), mut weight) in evaluations.into_iter().zip(iterate_powers(lambda)) {
-            claim = claim + &value * weight;
-            if let Formula::Product { is_complemented: true, .. } = factor {
-                (claim, weight) = (claim - weight * extension_of_one, -weight);
+    }
+    if !scan.measures.is_empty() {
+        factors.push(Formula::Leaf(terms));
+    }
+
+    let mut conjuncts = scan.filter.conjuncts().to_vec();
+    for (index, RowGrouping { attribute, partition }) in scan.groups.iter().enumerate() {
+        let values = BTreeSet::from_iter(cells.keys().map(|key| &key[index]));
+        let powers = list_powers(transcript.draw()?, values.len() + 1);
+        let weights = BTreeMap::from_iter(values.into_iter().zip(powers.iter().copied()));
+        for (cell_sum, key) in cell_sums.iter_mut().zip(cells.keys()) {
+            *cell_sum *= weights[&key[index]];
+        }
+        let column = &columns[attribute];
+        let mut steps = build_group_steps(column, partition, &weights, powers[weights.len()]);
+        conjuncts.retain(|conjunct| match conjunct {
+            Predicate::In(other, set) if other == attribute => {
+                steps = multiply_steps(&steps, &build_set_steps(column, set, false));
+                false
             }
-            products.push((weight, factor.list_factors()));
+            _ => true,
+        });
+        factors.push(Formula::Leaf(vec![Term { attribute: *attribute, steps, key_weight: None }]));
+    }
+    factors.extend(conjuncts.iter().map(|conjunct| convert_filter(conjunct, false, columns)));
+    Ok((build_product(factors, false), cell_sums.iter().sum()))
+}
+
+fn convert_filter(filter: &Predicate<AttributeId>, is_negated: bool, columns: &Columns) -> Formula {
+    let (operands, is_disjunction) = match filter {
+        Predicate::And(operands) => (operands, false),
+        Predicate::Or(operands) => (operands, true),
+        Predicate::In(attribute, set) => {
+            let steps = build_set_steps(&columns[attribute], set, is_negated);
+            return Formula::Leaf(vec![Term { attribute: *attribute, steps, key_weight: None }]);
         }
     };
+    let factors = operands.iter().map(|operand| convert_filter(operand, is_disjunction, columns));
+    build_product(factors.collect(), is_negated != is_disjunction)
+}
 
-    // Step 4.
-    let weights = Weights::new(&point);
-    let piece_weights = run_lookup(argument, columns, (table, chunks), &weights)?;
-    for (factor, value) in evaluations {
-        let (mut extension, mut openings) = (Affine::from(extension_of_one), Vec::new());
-        if let Formula::Leaf(constants, slots) = factor {
-            (extension, openings) = (Affine::default(), table.open_slots(slots, &weights));
-            for (attribute, constants) in constants {
-                extension = extension + sum_weighted(&piece_weights[attribute], constants.clone());
-            }
-        }
-        argument.constraints.push((extension - value, openings));
+/// Returns a product of 1 to `MAX_FACTORS` factors.
+fn build_product(mut factors: Vec<Formula>, is_complement: bool) -> Formula {
+    if factors.is_empty() {
+        factors.push(Formula::One);
     }
-    Ok(argument.messages[0].0)
+    while factors.len() > MAX_FACTORS {
+        factors = factors.chunks(MAX_FACTORS).map(|run| build_product(run.into(), false)).collect();
+    }
+    Formula::Product { factors, is_complement }
+}
+
+/// Returns the function that is 1 in `set` and 0 elsewhere, or the reverse if `is_negated`.
+fn build_set_steps(column: &Column, set: &ValueSet, is_negated: bool) -> Steps {
+    let starts = [vec![0; column.word_count]].into_iter().chain(column.list_thresholds(set));
+    let values = [is_negated, !is_negated].map(|is_one| Scalar::from(u8::from(is_one)));
+    starts.zip(values.into_iter().cycle()).collect()
+}
+
+/// Returns the function that has `weights` in the claimed groups, and `other_weight` elsewhere.
+fn build_group_steps(
+    column: &Column,
+    partition: &Partition,
+    weights: &BTreeMap<&Value, Scalar>,
+    other_weight: Scalar,
+) -> Steps {
+    let mut starts = vec![(Value::Null, other_weight)];
+    if let Partition::Classes(classes) = partition {
+        for start in [&Value::Null].into_iter().chain(&classes.boundaries) {
+            let weight = weights.get(&partition.apply(start)).unwrap_or(&other_weight);
+            starts.push((start.clone(), *weight));
+        }
+    } else {
+        for (group, &weight) in weights {
+            let [start, end] = find_group_range(partition, group);
+            starts.extend([(start, weight), (end, other_weight)]);
+        }
+    }
+    // Of several starts with one threshold, the last one remains.
+    let steps =
+        starts.iter().filter_map(|(start, weight)| Some((column.find_threshold(start)?, *weight)));
+    steps.collect()
+}
+
+/// Returns the inclusive start and the exclusive end of the values in `group`.
+fn find_group_range(partition: &Partition, group: &Value) -> [Value; 2] {
+    match (partition, group) {
+        (_, Value::Null) => [Value::Null, Value::MIN_NON_NULL],
+        (Partition::Level(level), &Value::Integer(key)) => {
+            [key, key + 1].map(|key| level.find_start(&key.into()))
+        }
+        (_, &Value::Integer(week)) => [week, week + 1].map(|week| (7 * week - 3).into()),
+        (&Partition::Level(Level::Prefix(length)), Value::Text(text))
+            if text.len() == length.into() =>
+        {
+            [group.clone(), Value::Text(format!("{text}{}", char::MAX).into())]
+        }
+        (_, Value::Text(text)) => [group.clone(), Value::Text(format!("{text}\0").into())],
+    }
+}
+
+fn multiply_steps(left: &Steps, right: &Steps) -> Steps {
+    let keys = left.keys().chain(right.keys());
+    keys.map(|key| (key.clone(), evaluate_steps(left, key) * evaluate_steps(right, key))).collect()
 }

@@ -1,107 +1,90 @@
-//! The constraints on a sum of fractions: `docs/row-proofs.md`, "Sum of fractions".
+//! "Sum of fractions": adds fractions pairwise in a tree, and checks each layer against the next.
 
 use std::cmp::Reverse;
 
 use anyhow::Result;
 use curve25519_dalek::Scalar;
 
-use super::relation::*;
+use super::affine::{Affine, compute_eq_table, compute_position_weights, sum_weighted};
+use super::argument::{Argument, Opening, Table};
+use super::{CHUNK_ROWS, MAX_TABLE_CHUNKS};
 
-/// One fraction for each position of `table`. Its denominator is `constant`, plus its chunk's tag
-/// unless it is padding, plus the weighted `slots`.
+/// The fractions `numerator / (offset + Σ weight word[slot])` at the positions of a table.
 pub struct Series<'a> {
     pub table: &'a Table,
-    pub numerator: Numerator<'a>,
-    pub constant: Scalar,
-    /// It is empty if the denominator has no tag.
-    pub chunk_tags: &'a [Scalar],
-    pub slots: Vec<(usize, Scalar)>,
+    /// The numerator and the offset at each position.
+    pub fractions: Vec<(Affine, Scalar)>,
+    pub slot_weights: Vec<(usize, Scalar)>,
 }
 
-pub enum Numerator<'a> {
-    /// The position's weight.
-    Eq(&'a Weights),
-    /// The position's variable, if there are any, plus a constant.
-    Variables(&'a [Affine], Scalar),
-}
-
-/// Returns a function that is constrained to the sum of all fractions.
-pub fn sum_fractions(argument: &mut Argument, mut all_series: Vec<Series>) -> Result<Affine> {
-    all_series.sort_by_key(|series| Reverse(series.table.get_padded_size()));
-    let (mut sum, mut tree, mut chunk_count) = (Affine::default(), Vec::new(), 0);
-    for (index, series) in all_series.iter().enumerate() {
-        tree.push((chunk_count, series));
-        chunk_count += series.table.get_padded_size();
-        if chunk_count >= 4_096 || index + 1 == all_series.len() {
-            sum = sum + sum_tree(argument, &tree, chunk_count.next_power_of_two())?;
-            (tree, chunk_count) = (Vec::new(), 0);
+/// Returns a function that is constrained to be the sum of all fractions.
+pub fn sum_fractions(argument: &mut Argument, mut series: Vec<Series>) -> Result<Affine> {
+    series.sort_by_key(|series| Reverse(series.table.count_positions()));
+    let (mut sum, mut start, mut leaf_count) = (Affine::default(), 0, 0);
+    for end in 1..=series.len() {
+        leaf_count += series[end - 1].table.count_positions();
+        if leaf_count == MAX_TABLE_CHUNKS * CHUNK_ROWS || end == series.len() {
+            sum = sum + sum_tree(argument, &series[start..end], leaf_count)?;
+            (start, leaf_count) = (end, 0);
         }
     }
     Ok(sum)
 }
 
-/// Sums a tree of `size` chunks. Each series in `tree` comes with the index of its first chunk.
-fn sum_tree(argument: &mut Argument, tree: &[(usize, &Series)], size: usize) -> Result<Affine> {
+fn sum_tree(argument: &mut Argument, series: &[Series], leaf_count: usize) -> Result<Affine> {
     // Step 1.
-    let (mut sum, mut numerators, mut denominators) = (Affine::default(), Vec::new(), Vec::new());
+    let (mut total, mut numerators, mut denominators) = (Affine::default(), Vec::new(), Vec::new());
     for _ in 0..8 {
-        let (s, q) = (argument.allocate_variable(), argument.allocate_variable());
-        numerators.push(argument.allocate_product(s.clone(), q.clone()));
-        denominators.push(q);
-        sum = sum + s;
+        let [sum, denominator, numerator] = [(); 3].map(|()| argument.allocate());
+        argument.constrain_product(vec![[sum.clone(), denominator.clone()]], numerator.clone());
+        total = total + sum;
+        numerators.push(numerator);
+        denominators.push(denominator);
     }
-    let mut point = argument.draw_challenges::<3>()?.to_vec();
-    let mut p = sum_weighted(&numerators, list_eq_values(&point));
-    let mut q = sum_weighted(&denominators, list_eq_values(&point));
+    let mut point = vec![argument.draw()?, argument.draw()?, argument.draw()?];
+    let mut numerator = sum_weighted(&numerators, &compute_eq_table(&point));
+    let mut denominator = sum_weighted(&denominators, &compute_eq_table(&point));
 
     // Step 2.
-    while 1 << point.len() < size * CHUNK_SIZE {
-        let lambda = argument.draw_challenge()?;
-        let claim = argument.run_sumcheck(p + &q * lambda, &mut point, 2)?;
-        let [p0, q0, p1, q1] = std::array::from_fn(|_| argument.allocate_variable());
+    while (1 << point.len()) < leaf_count {
+        let lambda = argument.draw()?;
+        let claim = argument.run_sumcheck(numerator + &denominator * lambda, &mut point, 2)?;
+        let [p0, q0, p1, q1] = [(); 4].map(|()| argument.allocate());
         let pairs = vec![[q1.clone(), p0.clone() + &q0 * lambda], [q0.clone(), p1.clone()]];
-        argument.product_constraints.push((pairs, claim));
-        let r = argument.draw_challenge()?;
-        point.insert(0, r);
-        [p, q] = [[p0, p1], [q0, q1]].map(|pair| sum_weighted(&pair, list_eq_values(&[r])));
+        argument.constrain_product(pairs, claim);
+        let coordinate = argument.draw()?;
+        numerator = sum_weighted(&[p0, p1], &compute_eq_table(&[coordinate]));
+        denominator = sum_weighted(&[q0, q1], &compute_eq_table(&[coordinate]));
+        point.insert(0, coordinate);
     }
 
-    // Step 3. The extensions start from 0/1 at every leaf, and each series replaces its own leaves.
-    let Weights { chunks, rows } = Weights::new(&point);
-    let (mut numerator, mut denominator, mut openings) =
-        (Affine::default(), Scalar::ONE, Vec::new());
-    for run in tree.chunk_by(|left, right| std::ptr::eq(left.1.table, right.1.table)) {
-        // A series is aligned, so its weights are those within its table times one scale.
-        let (table, mut slots) = (run[0].1.table, Vec::new());
-        let padded_size = table.get_padded_size();
-        let sum_copies = |index: usize| chunks[index..].iter().step_by(padded_size).sum();
-        let table_chunks = (0..table.row_counts.len()).map(sum_copies).collect();
-        let weights = Weights { chunks: table_chunks, rows: rows.clone() };
-        let table_weight: Scalar = weights.chunks.iter().sum();
-        let row_weights = table.list_row_weights(&weights);
-        for &(first_chunk, series) in run {
-            let scale: Scalar = chunks[first_chunk..][..padded_size].iter().sum();
-            numerator = numerator + &extend_numerator(&series.numerator, &weights) * scale;
-            denominator += scale * table_weight * (series.constant - Scalar::ONE);
-            denominator += scale * compute_dot_product(series.chunk_tags, &row_weights);
-            slots.extend(series.slots.iter().map(|&(slot, weight)| (slot, scale * weight)));
-        }
-        openings.extend(table.open_slots(&slots, &weights));
-    }
-    argument.constraints.push((numerator - p, Vec::new()));
-    argument.constraints.push((Affine::from(denominator) - q, openings));
-    Ok(sum)
+    // Step 3.
+    let (leaf_numerator, leaf_denominator, openings) = extend_leaves(series, &point);
+    argument.constrain(leaf_numerator - &numerator, Vec::new());
+    argument.constrain(leaf_denominator - &denominator, openings);
+    Ok(total)
 }
 
-/// Returns the weighted sum of `numerator` over the positions of a table's chunks.
-fn extend_numerator(numerator: &Numerator, Weights { chunks, rows }: &Weights) -> Affine {
-    match *numerator {
-        Numerator::Eq(other) => Affine::from(
-            compute_dot_product(chunks, &other.chunks) * compute_dot_product(rows, &other.rows),
-        ),
-        Numerator::Variables(variables, constant) => {
-            let weights = chunks.iter().flat_map(|chunk| rows.iter().map(move |row| chunk * row));
-            sum_weighted(variables, weights) + constant * chunks.iter().sum::<Scalar>()
+/// Returns the extension of the numerators at `point`, and that of the denominators with its openings.
+fn extend_leaves(series: &[Series], point: &[Scalar]) -> (Affine, Affine, Vec<Opening>) {
+    // The weights add up to 1, so this is the extension if every leaf is 0/1.
+    let (mut numerators, mut denominators) = (Affine::default(), Scalar::ONE);
+    let (leaf_weights, mut start, mut openings) = (compute_position_weights(point), 0, Vec::new());
+    for table_series in series.chunk_by(|left, right| std::ptr::eq(left.table, right.table)) {
+        let (table, mut slot_weights) = (table_series[0].table, Vec::new());
+        for series in table_series {
+            let weights = &leaf_weights[start..][..table.count_positions()];
+            for ((numerator, offset), &weight) in series.fractions.iter().zip(weights) {
+                numerators = numerators + numerator * weight;
+                denominators += (offset - Scalar::ONE) * weight;
+            }
+            let series_weight: Scalar = weights.iter().sum();
+            for &(slot, weight) in &series.slot_weights {
+                slot_weights.push((slot, weight * series_weight));
+            }
+            start += weights.len();
         }
+        openings.extend(table.open(&slot_weights, point));
     }
+    (numerators, denominators.into(), openings)
 }

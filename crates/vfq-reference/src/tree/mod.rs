@@ -1,199 +1,189 @@
-//! Proofs of aggregate trees: `docs/proof-format.md`, up to "Hashes".
+//! Tree proofs: an owner's aggregate tree of one view, pruned to what a scan needs.
 
+mod keys;
 mod records;
 
 use anyhow::{Context, Result, ensure};
+use vfq_sql::model::{Aggregate, Attribute, AttributeId, Cells, OwnerId};
 
-use self::records::{Axis, read_gamma};
-use crate::encoding::{BitReader, Hash, decode_zigzag, encode, hash_encoded};
-use crate::model::*;
+use self::keys::{Interval, KeySpace, Relation};
+use crate::binding::ViewScan;
+use crate::bits::{BitReader, decode_zigzag};
+use crate::cells::{check_totals, list_measure_ranges};
+use crate::format::TreeProofs;
+use crate::hashing::{Hash, hash_value};
+use crate::state::Registry;
 
 const MAX_PROOF_BYTES: usize = 4 << 20;
+const MAX_PROOF_WORDS: usize = 8 << 20;
 const MAX_DEPTH: usize = 512;
 
-/// Returns the slot hash that `proof` yields, and its cells. The caller must compare that hash with
-/// the view's slot in a root that has `row_count` rows, and check the texts in the cells' keys.
+/// Returns the cells that each owner proves, with the totals of `measures` only.
+pub fn verify_tree_proofs(
+    proofs: &TreeProofs,
+    scan: &ViewScan,
+    measures: &[AttributeId],
+    registry: &Registry,
+) -> Result<Vec<(OwnerId, Cells)>> {
+    let mut contributions = Vec::new();
+    for (owner, proof) in proofs {
+        let root = registry.get_root(*owner)?;
+        let (hash, cells) = read_tree_proof(proof, scan, &registry.schema, root.row_count)?;
+        ensure!(hash == root.slots[usize::from(scan.view.slot)], "wrong tree of owner {owner}");
+        let mut cells = cells?;
+        for totals in cells.values_mut() {
+            let mut attributes = scan.view.measures.iter();
+            totals.measures.retain(|_| attributes.next().is_some_and(|id| measures.contains(id)));
+        }
+        contributions.push((*owner, cells));
+    }
+    Ok(contributions)
+}
+
+/// Returns the slot hash that `proof` implies, and its cells unless a group key is invalid.
 pub fn read_tree_proof(
     proof: &[u8],
-    (scan, view): (&ViewScan, &ViewDefinition),
-    schema: &[Type],
+    scan: &ViewScan,
+    schema: &[Attribute],
     row_count: u64,
-) -> Result<(Hash, Cells)> {
-    ensure!(proof.len() <= MAX_PROOF_BYTES, "the proof exceeds {MAX_PROOF_BYTES} bytes");
-    let get_domain =
-        |&(id, level): &(usize, _)| Partition::Level(level).map_domain(schema[id].get_domain());
-    let domains = Vec::from_iter(view.dimensions.iter().map(get_domain));
-    let ranges = Vec::from_iter(view.measures.iter().map(|&id| schema[id].get_range()));
-    let (bits, cells) = (BitReader { bytes: proof, position: 0 }, Cells::new());
-    let mut reader = ProofReader { bits, scan, view, schema, domains, ranges, cells };
-    let slot_hash = reader.read_view_map(row_count, 0)?;
-    ensure!(reader.bits.bytes.is_empty(), "the proof has trailing bytes");
-    Ok((slot_hash, reader.cells))
+) -> Result<(Hash, Result<Cells>)> {
+    ensure!(proof.len() <= MAX_PROOF_BYTES, "the tree proof exceeds {MAX_PROOF_BYTES} bytes");
+    let mut reader = ProofReader {
+        bits: BitReader::new(proof),
+        space: KeySpace::new(scan, schema),
+        ranges: list_measure_ranges(&scan.view.measures, schema),
+        selected: Vec::new(),
+        word_count: 0,
+    };
+    let hash = reader.read_slot(row_count, 0)?;
+    ensure!(reader.bits.count_remaining() == 0, "the tree proof has trailing bytes");
+    Ok((hash, reader.sum_groups()))
+}
+
+/// The box and the totals of a subtree. The box of a cell has one key.
+struct Node {
+    bounds: Vec<Interval>,
+    totals: Aggregate,
 }
 
 struct ProofReader<'a> {
-    /// Starts at the record or the hash that is being read.
     bits: BitReader<'a>,
-    scan: &'a ViewScan,
-    view: &'a ViewDefinition,
-    schema: &'a [Type],
-    domains: Vec<Domain>,
+    space: KeySpace<'a>,
+    /// The least and the greatest value of each measure.
     ranges: Vec<(i64, i64)>,
-    cells: Cells,
+    /// The pruned nodes and the cells that are inside the scan.
+    selected: Vec<Node>,
+    word_count: usize,
 }
 
-impl<'a> ProofReader<'a> {
-    fn read_view_map(&mut self, row_count: u64, depth: usize) -> Result<Hash> {
-        ensure!(depth < MAX_DEPTH, "the proof is deeper than {MAX_DEPTH} nodes");
-        if !self.bits.read_bit()? {
-            return self.read_view(row_count, depth);
+impl ProofReader<'_> {
+    /// Reads a node of the view map: a branch with its sibling and child, or a view with its tree.
+    fn read_slot(&mut self, row_count: u64, depth: usize) -> Result<Hash> {
+        ensure!(depth < MAX_DEPTH, "the view map is over {MAX_DEPTH} nodes deep");
+        let (view, start) = (self.space.scan.view, self.bits.position);
+        if self.bits.read_bit()? {
+            let boundary = self.bits.read_gamma(6)?;
+            let record = self.bits.finish_record(start);
+            let (sibling, child) = (self.read_hash()?, self.read_slot(row_count, depth + 1)?);
+            let is_left = u64::from(view.id) < boundary;
+            let children = if is_left { [child, sibling] } else { [sibling, child] };
+            return Ok(hash_node(3, &children, None, record));
         }
-        let is_left = u64::from(self.scan.view) < read_gamma(&mut self.bits, 6)?;
-        let (record, sibling) = (self.finish_record(), self.read_hash()?);
-        let child = self.read_view_map(row_count, depth + 1)?;
-        let [left, right] = if is_left { [child, sibling] } else { [sibling, child] };
-        Ok(hash_node(&[&[3], &left, &right, record]))
+        let totals = self.read_view_totals(row_count)?;
+        let record = self.bits.finish_record(start);
+        let root = Node { bounds: self.space.root_bounds.clone(), totals: totals.clone() };
+        let tree_hash = self.read_subtree(root, depth + 1)?;
+        let definition = (&view.dimensions, &view.measures, &view.filter);
+        let digest =
+            hash_value("vfq/view/v1", (view.id, definition, &self.space.domains, &self.ranges));
+        Ok(hash_node(2, &[digest, tree_hash], Some(&totals), record))
     }
 
-    fn read_view(&mut self, row_count: u64, depth: usize) -> Result<Hash> {
-        let mut read_field = || read_gamma(&mut self.bits, 20).map(decode_zigzag);
-        let mut totals = Totals { count: row_count, measures: Vec::new() };
-        if !matches!(&self.view.filter, Filter::And(operands) if operands.is_empty()) {
-            totals.count = read_field()?.try_into()?;
-            ensure!(totals.count <= row_count, "the view's count exceeds row_count {row_count}");
+    fn read_view_totals(&mut self, row_count: u64) -> Result<Aggregate> {
+        let mut read_field = || self.bits.read_gamma(20).map(decode_zigzag);
+        let mut totals = Aggregate::zero(self.ranges.len());
+        let is_filtered = !self.space.scan.view.filter.is_true();
+        totals.count = if is_filtered { read_field()?.try_into()? } else { row_count };
+        ensure!(totals.count <= row_count, "the view has more rows than row_count {row_count}");
+        for measure in &mut totals.measures {
+            measure.non_null_count = read_field()?.try_into()?;
+            measure.sum = read_field()?.into();
         }
-        for _ in &self.ranges {
-            totals.measures.push((read_field()?.try_into()?, read_field()?));
-        }
-        totals.check_ranges(&self.ranges)?;
-        let record = self.finish_record();
-
-        let mut axes = Vec::new();
-        for (dimension, domain) in self.domains.iter().enumerate() {
-            let mut add_axis = |text_length, max| {
-                axes.push(Axis { dimension, text_length, min: 0, max });
-            };
-            match *domain {
-                Domain::Texts(length) => vec![0xff; length.into()]
-                    .chunks(8)
-                    .for_each(|word| add_axis(word.len(), pack_word(word))),
-                _ => add_axis(0, domain.get_max_number()),
-            }
-        }
-        let tree_hash = self.read_subtree(&axes, &totals, depth + 1)?;
-        let view = (self.scan.view, self.view, &self.domains, &self.ranges);
-        let view_digest = hash_encoded("vfq/view/v1", &encode(&view));
-        Ok(hash_node(&[&[2], &view_digest, &tree_hash, &encode_totals(&totals), record]))
+        Ok(totals)
     }
 
-    /// Reads the subtree that has the box `axes` and valid `totals`, and returns its hash.
-    fn read_subtree(&mut self, axes: &[Axis], totals: &Totals, depth: usize) -> Result<Hash> {
-        if totals.count == 0 {
+    /// Reads the subtree of `node` in the form that its box and totals require.
+    fn read_subtree(&mut self, node: Node, depth: usize) -> Result<Hash> {
+        check_totals(&node.totals, &self.ranges)?;
+        if node.totals.count == 0 {
             return Ok([0; 32]);
-        }
-        if self.classify_box(axes).is_some() {
-            self.add_if_selected(axes, totals);
+        } else if !self.is_opened(&node) {
+            self.select_if_inside(node)?;
             return self.read_hash();
         }
-        ensure!(depth < MAX_DEPTH, "the proof is deeper than {MAX_DEPTH} nodes");
+        ensure!(depth < MAX_DEPTH, "the tree is over {MAX_DEPTH} nodes deep");
+        let start = self.bits.position;
         if !self.bits.read_bit()? {
-            for (key, cell) in records::read_leaf(&mut self.bits, axes, totals, &self.ranges)? {
-                self.add_if_selected(&key, &cell);
+            for cell in records::read_leaf(&mut self.bits, &node)? {
+                check_totals(&cell.totals, &self.ranges)?;
+                self.word_count += 1 + 2 * self.ranges.len();
+                self.select_if_inside(cell)?;
             }
-            return Ok(hash_node(&[&[0], &encode_totals(totals), self.finish_record()]));
+            return Ok(hash_node(0, &[], Some(&node.totals), self.bits.finish_record(start)));
         }
-        let children = records::read_inner_node(&mut self.bits, axes, totals, &self.ranges)?;
-        let (record, mut hashes) = (self.finish_record(), [[0; 32]; 2]);
-        let are_opened = children.each_ref().map(|(axes, _)| self.classify_box(axes).is_none());
-        for side in if are_opened == [true, false] { [1, 0] } else { [0, 1] } {
-            hashes[side] = self.read_subtree(&children[side].0, &children[side].1, depth + 1)?;
-        }
-        Ok(hash_node(&[&[1], &hashes[0], &hashes[1], &encode_totals(totals), record]))
-    }
-
-    /// Returns `false` if the box is outside the scan, `true` if it is inside the scan and in one
-    /// group, and `None` if it must be opened.
-    fn classify_box(&self, axes: &[Axis]) -> Option<bool> {
-        let is_inside = self.scan.filter.evaluate(&|dimension, boundaries| {
-            let domain = &self.domains[dimension];
-            let keys = boundaries.iter().filter_map(|value| encode_boundary(domain, value));
-            let axes = axes.iter().filter(|axis| axis.dimension == dimension);
-            let (first, last) = axes.map(|axis| (axis.min, axis.max)).unzip();
-            KeySet::new(keys).test_range(&first, &last)
-        })?;
-        let find_group = |get_key| self.find_group(axes, get_key);
-        (!is_inside || find_group(|axis| axis.min) == find_group(|axis| axis.max))
-            .then_some(is_inside)
-    }
-
-    /// Returns the group of the corner that `get_key` selects.
-    fn find_group(&self, axes: &[Axis], get_key: fn(&Axis) -> u64) -> Vec<Value> {
-        let find_value = |&(dimension, group_level): &(usize, Level)| {
-            let axes = Vec::from_iter(axes.iter().filter(|axis| axis.dimension == dimension));
-            let (attribute, level) = self.view.dimensions[dimension];
-            let value = if axes[0].text_length > 0 {
-                let unpack = |axis| get_key(axis).to_be_bytes()[8 - axis.text_length..].to_vec();
-                Value::from_padded(&Vec::from_iter(axes.into_iter().flat_map(unpack)))
-            } else {
-                // All raw values with this key are in one group, so the least one represents it.
-                let key = self.domains[dimension].get_value(get_key(axes[0]));
-                let domain = self.schema[attribute].get_domain();
-                let number =
-                    domain.find_number(|raw| Partition::Level(level).map_value(&raw) >= key);
-                domain.get_value(number.expect("the greatest raw value has the greatest key"))
-            };
-            Partition::Level(group_level).map_value(&value)
+        let (left, right) = records::read_inner(&mut self.bits, &node)?;
+        let record = self.bits.finish_record(start);
+        let children = if self.is_opened(&left) && !self.is_opened(&right) {
+            let right_hash = self.read_subtree(right, depth + 1)?;
+            [self.read_subtree(left, depth + 1)?, right_hash]
+        } else {
+            [self.read_subtree(left, depth + 1)?, self.read_subtree(right, depth + 1)?]
         };
-        self.scan.groups.iter().map(find_value).collect()
+        Ok(hash_node(1, &children, Some(&node.totals), record))
     }
 
-    fn add_if_selected(&mut self, axes: &[Axis], totals: &Totals) {
-        if self.classify_box(axes) == Some(true) {
-            let group = self.find_group(axes, |axis| axis.min);
-            self.cells.entry(group).or_default().add_totals(totals);
+    fn is_opened(&self, node: &Node) -> bool {
+        node.totals.count > 0 && self.space.classify_box(&node.bounds) == Relation::Undecided
+    }
+
+    fn select_if_inside(&mut self, node: Node) -> Result<()> {
+        if self.space.classify_box(&node.bounds) == Relation::Inside {
+            self.selected.push(node);
+            self.word_count += 2 + 2 * self.ranges.len();
         }
-    }
-
-    /// Returns the bytes of the record that was just read, with its padding.
-    fn finish_record(&mut self) -> &'a [u8] {
-        let (record, bytes) = self.bits.bytes.split_at(self.bits.position.div_ceil(8));
-        self.bits = BitReader { bytes, position: 0 };
-        record
+        ensure!(self.word_count < MAX_PROOF_WORDS, "the tree proof has too many cells");
+        Ok(())
     }
 
     fn read_hash(&mut self) -> Result<Hash> {
-        Ok(self.bits.bytes.split_off(..32).context("the proof is truncated")?.try_into()?)
-    }
-}
-
-fn encode_boundary(domain: &Domain, boundary: &Value) -> Option<Key> {
-    let Domain::Texts(max_length) = *domain else {
-        return Some(vec![domain.find_number(|value| value >= *boundary)?]);
-    };
-    let mut bytes = vec![0; max_length.into()];
-    match boundary {
-        Value::Null => {}
-        Value::Text(text) if text.first().is_some_and(|&byte| byte != 0) => {
-            let length = text.iter().take(bytes.len()).take_while(|&&byte| byte != 0).count();
-            bytes[..length].copy_from_slice(&text[..length]);
-            *bytes.last_mut()? += u8::from(length < text.len());
+        let mut hash = [0; 32];
+        for byte in &mut hash {
+            *byte = self.bits.read_bits(8)? as u8;
         }
-        _ => bytes[0] = 1,
+        Ok(hash)
     }
-    Some(bytes.chunks(8).map(pack_word).collect())
+
+    fn sum_groups(&self) -> Result<Cells> {
+        let mut cells = Cells::new();
+        for Node { bounds, totals } in &self.selected {
+            let key = self.space.decode_group_key(bounds)?;
+            let sum = cells.entry(key).or_insert(Aggregate::zero(self.ranges.len()));
+            *sum = sum.checked_add(totals).context("a group's total overflows")?;
+        }
+        Ok(cells)
+    }
 }
 
-fn pack_word(bytes: &[u8]) -> u64 {
-    bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte))
-}
-
-fn encode_totals(totals: &Totals) -> Vec<u8> {
-    let measures = totals.measures.iter().flat_map(|&(count, sum)| [count, sum as u64]);
-    [totals.count].into_iter().chain(measures).flat_map(u64::to_le_bytes).collect()
-}
-
-fn hash_node(parts: &[&[u8]]) -> Hash {
-    let mut input = parts.concat();
+fn hash_node(kind: u8, children: &[Hash], totals: Option<&Aggregate>, record: &[u8]) -> Hash {
+    let mut input = [&[kind], children.as_flattened()].concat();
+    if let Some(totals) = totals {
+        input.extend(totals.count.to_le_bytes());
+        for measure in &totals.measures {
+            input.extend(measure.non_null_count.to_le_bytes());
+            input.extend((measure.sum as i64).to_le_bytes());
+        }
+    }
+    input.extend(record);
     input.resize(input.len().next_multiple_of(64), 0);
     blake3::keyed_hash(b"vfq/aggregate-tree/v1\0\0\0\0\0\0\0\0\0\0\0", &input).into()
 }

@@ -2,13 +2,15 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::plan::Decomposition;
 use vfq_core::row_scan::CellCodec;
-use vfq_reference::{Type, decode_cells, read_tree_proof};
+use vfq_core::view::View;
+use vfq_reference::steps::{bind_view, decode_cells, read_tree_proof};
+use vfq_sql::parse_query;
+use vfq_verify::answer::Statement;
 use vfq_verify::proof::{ProofError, ProofInput, ScanVerifier};
 
 use crate::mutate_byte;
@@ -21,23 +23,24 @@ const OWNERS: [OwnerId; 2] = [OwnerId(3), OwnerId(5)];
 
 #[test]
 fn mutated_trees_get_equal_verdicts_and_cells() {
-    let scans = plan_statements().flat_map(|other| NETWORK.bind_statement(&other).view_scans);
-    let (scans, schema) = (Vec::from_iter(scans), convert_schema());
+    let plans = plan_statements().map(|statement| NETWORK.bind_statement(&statement));
+    let scans = plans.flat_map(|plan| plan.view_scans.into_iter().zip(plan.row_scans));
+    let (scans, schema) = (Vec::from_iter(scans), NETWORK.schema());
     run_seeded_cases(20_000, |random, case| {
-        let (bound, owner) = (scans.choose(random).unwrap(), OWNERS.choose(random).unwrap());
+        let ((bound, row_scan), owner) =
+            (scans.choose(random).unwrap(), OWNERS.choose(random).unwrap());
         let mut proof = Vec::new();
         NETWORK.owners[owner].views.prove(&bound.scan, &mut proof).unwrap();
         mutate_bytes(&mut proof, random);
         let record = NETWORK.registry.state().get_owner(*owner).unwrap();
         let mut root = record.current_root().unwrap().clone();
-        let (scan, view) = convert_type(&(&bound.scan, &bound.view.definition));
-        let reference = read_tree_proof(&proof, (&scan, &view), &schema, root.row_count);
+        let view = decode(&encode_view(&bound.view)).unwrap();
+        let scan = bind_view(&row_scan.scan, &view, schema).unwrap();
+        let reference = read_tree_proof(&proof, &scan, schema, root.row_count);
         if let Ok((slot_hash, _)) = reference {
             root.view_slots[usize::from(bound.view.slot)] = Hash(slot_hash);
         }
-        let reference = reference.and_then(|(_, cells)| {
-            cells.keys().flatten().try_for_each(|value| value.check_text()).map(|()| cells)
-        });
+        let reference = reference.and_then(|(_, cells)| cells);
         let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).unwrap();
         let input = ProofInput { root: &root, partition: 0, proof: &proof };
         match (verifier.verify_batch(&[input]).remove(0), reference) {
@@ -54,20 +57,44 @@ fn mutated_trees_get_equal_verdicts_and_cells() {
 }
 
 #[test]
+fn each_view_serves_the_same_subqueries() {
+    let (state, schema, mut served_count) = (NETWORK.registry.state(), NETWORK.schema(), 0);
+    for Statement { sql, .. } in plan_statements() {
+        let query = parse_query(&sql, schema).unwrap();
+        for subquery in Decomposition::new(&query, state).unwrap().subqueries {
+            for record in state.catalog().views() {
+                let view = decode(&encode_view(&record.view)).unwrap();
+                let reference = bind_view(&subquery.build_row_scan(), &view, schema);
+                let reference = reference.map(|scan| (scan.filter, scan.groups));
+                let fast = subquery.build_scan(&record.view).map(|scan| (scan.filter, scan.groups));
+                assert_eq!(encode(&fast), encode(&reference), "{sql} on view {}", record.view.id);
+                served_count += usize::from(fast.is_some());
+            }
+        }
+    }
+    assert!(served_count > 100, "only {served_count} pairs are served");
+}
+
+#[test]
 fn mutated_cells_get_equal_verdicts_and_values() {
     let scans = plan_statements().flat_map(|other| NETWORK.bind_statement(&other).row_scans);
     let inputs = scans.map(|bound| (NETWORK.encode_cells(OWNERS[1], &bound.scan), bound.scan));
-    let (inputs, schema) = (Vec::from_iter(inputs), convert_schema());
+    let (inputs, schema) = (Vec::from_iter(inputs), NETWORK.schema());
     run_seeded_cases(20_000, |random, case| {
         let (mut bytes, scan) = inputs.choose(random).unwrap().clone();
         mutate_bytes(&mut bytes, random);
         let row_count = *[80, 900_000_000].choose(random).unwrap();
         let fast = CellCodec::new(&scan, NETWORK.schema()).unwrap().decode_cells(&bytes, row_count);
-        let reference = decode_cells(&bytes, &convert_type(&scan), &schema, row_count);
+        let reference = decode_cells(&bytes, &scan, schema, row_count);
         let are_equal = fast.as_ref().ok().map(encode) == reference.as_ref().ok().map(encode);
         assert!(are_equal, "{case}: {fast:?}, but {reference:?}");
         fast.is_ok()
     });
+}
+
+/// Returns the row of `view` in the catalog, with zeros for the fields that no verifier reads.
+fn encode_view(view: &View) -> Vec<u8> {
+    encode(&(view.id, view.slot, &view.definition, [0u8; 3]))
 }
 
 fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut impl Rng) {
@@ -77,12 +104,4 @@ fn mutate_bytes(bytes: &mut Vec<u8>, random: &mut impl Rng) {
             length => mutate_byte(bytes, random.random_range(0..length), random),
         }
     }
-}
-
-fn convert_schema() -> Vec<Type> {
-    NETWORK.schema().iter().map(|attribute| convert_type(&attribute.value_type)).collect()
-}
-
-fn convert_type<T: DeserializeOwned>(value: &impl Serialize) -> T {
-    decode(&encode(value)).unwrap()
 }

@@ -8,7 +8,6 @@ mod valid_answers;
 use rand::Rng;
 use vfq_client::{ANSWER_FORMAT, SavedAnswer, verify_answer_file};
 use vfq_core::encoding::encode;
-use vfq_core::ids::OwnerId;
 use vfq_core::keys::{SecretKey, Signable};
 use vfq_reference::{Answer, StatementResult, verify_answer};
 use vfq_replica::testing::{ORIGIN, derive_key};
@@ -51,20 +50,19 @@ fn compare_on_file(file: &[u8], trust: &Trust, case: &str) -> Result<Answer, Err
 }
 
 fn convert_answer(answer: &vfq_client::Answer) -> Answer {
-    let list_indexes = |owners: &[OwnerId]| owners.iter().map(|owner| owner.index()).collect();
     let statements = answer.summary().statements.iter().zip(answer.tables());
     let statements = statements.map(|(summary, table)| StatementResult {
         sql: summary.statement.sql.clone(),
         table: table.clone(),
-        included: list_indexes(&summary.owners.included),
-        proved: list_indexes(&summary.proved),
+        included: summary.owners.included.to_vec(),
+        proved: summary.proved.to_vec(),
         excluded: (summary.owners.excluded.iter())
-            .map(|exclusion| (exclusion.owner.index(), exclusion.reason.to_string()))
+            .map(|exclusion| (exclusion.owner, exclusion.reason.to_string()))
             .collect(),
         coverage: [summary.owners.coverage.owners, summary.owners.coverage.rows],
     });
     Answer {
-        author: answer.saved_by().unwrap().index(),
+        author: answer.saved_by().unwrap().0,
         checkpoint: (answer.checkpoint().size(), answer.checkpoint().root().0),
         max_unproved_share: answer.summary().max_unproved_share,
         statements: statements.collect(),

@@ -1,11 +1,15 @@
 //! Answers that an analyst, or a registry quorum, has changed and signed again.
 
+use std::sync::Arc;
+
 use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vfq_client::SavedAnswer;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::entry::Write;
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
 use vfq_core::merkle::{LogHasher, TreeHasher};
 use vfq_core::state::RegistryState;
 use vfq_core::sync::{NonceProof, PrefixProof, SealedCheckpoint};
@@ -78,14 +82,33 @@ fn mutated_records_that_a_quorum_seals_get_equal_verdicts() {
         mutate_byte(&mut bytes, index, random);
         let Ok(records) = decode(&bytes) else { return false };
         saved.state.delta.records = records;
-        let Ok(state) = RegistryState::apply_delta(None, &saved.state.delta) else { return false };
-        let (mut seal, mut log) = (saved.state.checkpoint.seal, NETWORK.registry.log().clone());
-        seal.state_root = state.root();
-        log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
-        let signed = NETWORK.registry.sign_checkpoint(&log);
-        saved.state.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
-        compare_verifiers(&saved, case).is_ok()
+        seal_and_compare(saved, case)
     });
+}
+
+#[test]
+fn mutated_catalogs_that_a_quorum_seals_get_equal_verdicts() {
+    let sql = "SELECT sex, SUM(days_supply) FROM records WHERE owner_id = 3 GROUP BY 1";
+    let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
+    run_seeded_cases(1_000, |random, case| {
+        let (mut saved, mut bytes) = (saved.clone(), encode(&saved.state.delta.catalog));
+        let index = random.random_range(0..bytes.len());
+        mutate_byte(&mut bytes, index, random);
+        let Ok(catalog) = decode(&bytes) else { return false };
+        saved.state.delta.catalog = catalog;
+        seal_and_compare(saved, case)
+    });
+}
+
+/// Seals the state of `saved`, if it has a root, and returns whether both verifiers accept.
+fn seal_and_compare(mut saved: SavedAnswer, case: &str) -> bool {
+    let Ok(state) = RegistryState::apply_delta(None, &saved.state.delta) else { return false };
+    let (mut seal, mut log) = (saved.state.checkpoint.seal, NETWORK.registry.log().clone());
+    seal.state_root = state.root();
+    log.push(LogHasher::hash_leaf(&seal.to_leaves()[0]));
+    let signed = NETWORK.registry.sign_checkpoint(&log);
+    saved.state.checkpoint = SealedCheckpoint::build(&log, signed, seal).unwrap();
+    compare_verifiers(&saved, case).is_ok()
 }
 
 #[test]
@@ -95,6 +118,22 @@ fn both_reject_row_proof_that_omits_selected_chunks() {
     proof.cells.push(Vec::new().into());
     saved.row_proofs[1].insert(LARGE_OWNER, proof);
     assert!(compare_verifiers(&saved, "omitted").unwrap_err()[1].contains("omitted chunk"));
+}
+
+#[test]
+fn both_reject_results_that_a_replaced_key_set_has_logged() {
+    let (mut network, catalog) = (NETWORK.clone(), NETWORK.registry.state().catalog());
+    let mut key_set = catalog.key_set().body.clone();
+    key_set.sequence += 1;
+    let key_set = Signed::sign(key_set, catalog.network(), &derive_key("steward", 0));
+    network.registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    let mut saved = network.collect_mixed_answer();
+    compare_verifiers(&saved, "current").unwrap();
+
+    // Both sets have the same keys, so the signatures of the checkpoint stay valid.
+    let (proof, _) = &mut saved.round_scans[0].results.as_mut().unwrap().batches[0];
+    Arc::make_mut(&mut proof.entry).checkpoint.key_set = catalog.key_set().clone();
+    assert!(compare_verifiers(&saved, "replaced").unwrap_err()[1].contains("replaced key set"));
 }
 
 #[test]

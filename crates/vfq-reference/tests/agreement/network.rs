@@ -65,9 +65,10 @@ const EXTRA_VIEWS: [&str; 3] = [
 
 pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 
+#[derive(Clone)]
 pub struct Network {
     pub registry: TestRegistry,
-    pub owners: BTreeMap<OwnerId, Owner>,
+    pub owners: BTreeMap<OwnerId, Arc<Owner>>,
 }
 
 pub struct Owner {
@@ -218,7 +219,8 @@ impl Network {
     }
 
     pub fn prove_scans(&self, owner: OwnerId, scans: &[RowScan]) -> RowProof {
-        let (state, Owner { layout, segments, .. }) = (self.registry.state(), &self.owners[&owner]);
+        let (state, Owner { layout, segments, .. }) =
+            (self.registry.state(), &*self.owners[&owner]);
         let root = &state.get_owner(owner).unwrap().root.as_ref().unwrap().body;
         let context = build_root_context(state.network(), root).unwrap();
         let rows = CommittedRows { layout, sources: &[&segments[0], &segments[1]] };
@@ -301,7 +303,7 @@ impl Network {
             Some(RowCommitment { hash: layout.compute_commitment(), segment_row_counts });
         let write = self.registry.sign_usable_root(root, proof, &derive_key("owner", owner.0));
         self.registry.submit(&write).unwrap();
-        self.owners.insert(owner, Owner { views, claimed_rows, layout, segments });
+        self.owners.insert(owner, Arc::new(Owner { views, claimed_rows, layout, segments }));
     }
 
     fn enroll_again(&mut self, owner: OwnerId, edit: fn(&mut OwnerEnrollment)) {

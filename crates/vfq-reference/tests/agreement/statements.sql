@@ -22,3 +22,6 @@ SELECT ward, SUM(age) FROM records WHERE test_code IN ('lab-0001', 'lab-0001234'
 SELECT LEFT(test_code, 9), SUM(days_supply), SUM(age) FROM records WHERE ward = 'intensive care' OR test_code LIKE 'lab%' GROUP BY 1
 SELECT is_urgent, COUNT(*) FROM records WHERE dispense_amount BETWEEN -5 AND 77.5 GROUP BY 1
 SELECT payer, SUM(age) FROM records WHERE sex = 'F' AND (days_supply < 9 OR payer = 'other') GROUP BY 1
+SELECT diagnosis_code, COUNT(*) FROM records WHERE diagnosis_code > 'E11' AND diagnosis_code <= 'J45.2' AND drug_code < 'C' GROUP BY 1
+SELECT ward, COUNT(*) FROM records WHERE ward > 'Zürich' AND test_code <= 'lab-00012345678' GROUP BY 1
+SELECT COUNT(*) FROM records WHERE ward IS NULL OR (is_urgent AND (age < 9 OR test_code LIKE 'lab~%'))

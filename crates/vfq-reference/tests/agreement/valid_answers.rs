@@ -37,7 +37,7 @@ fn views_rounds_and_row_proofs_give_equal_results() {
             NETWORK.add_row_proof(&mut saved, 0, owner);
         }
         let result = compare_verifiers(&saved, &sql).unwrap().statements.remove(0);
-        assert_eq!(result.proved[..2], [0, 1], "{sql}");
+        assert_eq!(result.proved[..2], [0, 1].map(OwnerId), "{sql}");
         reasons.extend(result.excluded.into_iter().map(|(_, reason)| reason));
     }
     assert!(view_plan_count >= 12, "only {view_plan_count} statements read views");
@@ -47,6 +47,21 @@ fn views_rounds_and_row_proofs_give_equal_results() {
     );
 }
 
+/// The 68 chunks of the large owner form one part up to a width of 2,048, and two parts above it.
+#[test]
+fn row_proofs_are_divided_into_parts_at_the_same_width() {
+    let proof_sizes = [199, 200, 201, 202].map(|pair_count| {
+        let pairs = (0..pair_count).map(|n| format!("(age = {} AND days_supply = {n})", n % 100));
+        let filter = Vec::from_iter(pairs).join(" OR ");
+        let sql = format!("SELECT COUNT(*) FROM records WHERE owner_id = 0 AND ({filter})");
+        let mut saved = NETWORK.collect_answer(vec![Statement::new(&sql, Plan::OnDemand)]);
+        NETWORK.add_row_proof(&mut saved, 0, LARGE_OWNER);
+        assert_eq!(compare_verifiers(&saved, "parts").unwrap().statements[0].proved, [LARGE_OWNER]);
+        saved.row_proofs[0][&LARGE_OWNER].argument.len()
+    });
+    assert!(proof_sizes[3] > proof_sizes[0] * 3 / 2, "no proof has two parts: {proof_sizes:?}");
+}
+
 #[test]
 fn statements_of_one_answer_share_exclusions_and_coverage_scope() {
     let mut saved = NETWORK.collect_answer(plan_statements().step_by(4).collect());
@@ -54,7 +69,7 @@ fn statements_of_one_answer_share_exclusions_and_coverage_scope() {
     assert!(compare_verifiers(&saved, "all").unwrap_err()[1].contains("coverage"));
     saved.policy.scope = CoverageScope::Holders;
     let answer = compare_verifiers(&saved, "holders").unwrap();
-    assert_eq!(answer.statements[0].included, Vec::from_iter(0..8));
+    assert_eq!(answer.statements[0].included, Vec::from_iter((0..8).map(OwnerId)));
 }
 
 /// Adds the row proof that both verifiers ask for next, until both accept.
@@ -114,11 +129,11 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
     let network = Network { registry, owners: Default::default() };
     let mut saved = network.collect_answer(plan_statements().take(1).collect());
     let excluded = compare_verifiers(&saved, "after").unwrap().statements.remove(0).excluded;
-    assert_eq!(excluded[0], (0, "no_row_commitment".into()));
+    assert_eq!(excluded[0], (OwnerId(0), "no_row_commitment".into()));
     saved.state = state_before_upgrade;
     saved.scans[0].failures.push((OwnerId(0), ReportedReason::Offline));
     let excluded = compare_verifiers(&saved, "before").unwrap().statements.remove(0).excluded;
-    assert_eq!(excluded[1], (1, "challenge_overdue".into()));
+    assert_eq!(excluded[1], (OwnerId(1), "challenge_overdue".into()));
 }
 
 #[test]
@@ -138,7 +153,7 @@ fn version_2_answer_fixture_verifies() {
     let rows = answer.statements.iter().flat_map(|result| &result.table.rows);
     let cells = Vec::from_iter(rows.flat_map(|row| &row.cells).map(ToString::to_string));
     assert_eq!(cells.join(" "), "F 5091 M 5019 U 5023 NULL 2107 50881");
-    assert_eq!(answer.statements[0].proved, [0, 3]);
-    assert_eq!(answer.statements[0].excluded[0], (5, "cross_check_failed".into()));
-    assert_eq!(answer.statements[1].proved, [0, 1, 2, 3]);
+    assert_eq!(answer.statements[0].proved, [0, 3].map(OwnerId));
+    assert_eq!(answer.statements[0].excluded[0], (OwnerId(5), "cross_check_failed".into()));
+    assert_eq!(answer.statements[1].proved, [0, 1, 2, 3].map(OwnerId));
 }

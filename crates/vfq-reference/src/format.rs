@@ -1,0 +1,319 @@
+//! The structures of a saved answer. Their fields are in the order of their encoding.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::marker::PhantomData;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
+use vfq_sql::model::{Attribute, AttributeId, Level, OwnerId, Predicate, Resolution};
+
+use crate::hashing::{Hash, Key, Signature, Signed, encode};
+
+/// Decodes `file`, which must be the only encoding of its content.
+pub fn decode_file(file: &[u8]) -> Result<Signed<SavedAnswer>> {
+    let (content, checksum) = file.split_last_chunk().context("the file has no checksum")?;
+    ensure!(blake3::hash(content).as_bytes() == checksum, "the checksum does not match");
+    let body = content.strip_prefix(b"vfq-answer\n\x02\x00");
+    let body = body.context("the file is not a saved answer of version 2")?;
+    let answer = postcard::from_bytes(body)?;
+    ensure!(encode(&answer) == body, "the encoding is not canonical");
+    Ok(answer)
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedAnswer {
+    pub author: Key,
+    pub state: State,
+    pub min_coverage: f64,
+    pub counts_only_holders: bool,
+    pub statements: Vec<(String, Plan)>,
+    pub view_scans: Vec<(TreeProofs, Reports)>,
+    pub round_scans: Vec<(Option<RoundResults>, Reports)>,
+    pub exclusions: Reports,
+    pub max_unproved_share: f64,
+    pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Plan {
+    Views(Vec<u32>),
+    OnDemand,
+    Refined(Vec<Resolution>),
+}
+
+pub type TreeProofs = Vec<(OwnerId, Vec<u8>)>;
+/// The encoded cells of each scan, and the encoded proof.
+pub type RowProof = (Vec<Vec<u8>>, Vec<u8>);
+pub type Reports = Vec<(OwnerId, ReportedReason)>;
+
+#[derive(
+    Serialize, Deserialize, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum ReportedReason {
+    Offline,
+    Stalled,
+    Declined,
+    BandwidthLimit,
+    DataLost,
+    OwnerError,
+    ProofTooLarge,
+    TooManyGroups,
+    Timeout,
+    Unreachable,
+    Overloaded,
+    InvalidProof,
+    RateLimit,
+    NoRowProof,
+    OtherStatement,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RoundResults {
+    /// The digests of the requests, of each lane's scans, and of the askers.
+    pub manifest: (Vec<Hash>, [Vec<Hash>; 2], Hash),
+    pub inclusion_proof: Vec<Hash>,
+    pub batches: Vec<Batch>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    /// The round, the lane, the owners, and the root of the tree of their result roots.
+    pub entry: (u64, u8, OwnerSet, Hash),
+    pub log_index: u64,
+    pub checkpoint: Checkpoint,
+    pub inclusion_proof: Vec<Hash>,
+    pub prefix: (u64, Hash),
+    pub consistency_proof: Vec<Hash>,
+    pub owners: OwnerSet,
+    pub siblings: Vec<Hash>,
+    /// Each owner's assignment and encoded opening.
+    pub openings: Vec<(Hash, Vec<u8>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum OwnerSet {
+    Runs(Vec<u32>),
+    Bitmap(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    pub checkpoint: Checkpoint,
+    /// The state root, the nonce roots and the timestamp.
+    pub seal: (Hash, Vec<Hash>, u64),
+    pub inclusion_proof: Vec<Hash>,
+    no_prefix_proof: Zero,
+    pub catalog: Catalog,
+    full_scope: Zero,
+    pub members: Table<(Signed<MemberEnrollment>, u64)>,
+    pub owners: Table<Owner>,
+    no_root_patches: Zero,
+    no_nonce_proof: Zero,
+}
+
+/// The byte 0.
+#[derive(Serialize, Deserialize)]
+enum Zero {
+    Zero,
+}
+
+/// The position, the log index of the last change, and the record of each row.
+pub type Table<T> = Vec<(u32, u64, T)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub origin: String,
+    pub size: u64,
+    pub root: Hash,
+    pub key_set: Signed<KeySet>,
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KeySet {
+    pub sequence: u32,
+    pub first_index: u64,
+    /// The keys, or else an empty list, the epoch and the keys.
+    pub keys: Extensible<NamedKeys, ((u32, bool), NamedKeys)>,
+}
+
+pub type NamedKeys = Vec<(String, Key)>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Catalog {
+    pub tree_size: VersionedNumber,
+    pub clock_ms: u64,
+    pub timestamp_ms: u64,
+    pub view_count: u32,
+    /// The origin, the steward's key, the key set and the limits.
+    pub settings: Table<(String, Key, Signed<KeySet>, Limits)>,
+    pub attributes: Table<Attribute>,
+    pub views: Table<Option<View>>,
+    pub renewals: Table<(u64, CrossCheckStatus)>,
+    pub coordinators: Table<Signed<MemberEnrollment>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CrossCheckStatus {
+    Unchecked,
+    Passed,
+    Failed,
+}
+
+type Limits = ([u32; 3], [u64; 5]);
+
+#[derive(Serialize, Deserialize)]
+pub struct View {
+    pub id: u32,
+    pub slot: u8,
+    pub dimensions: Vec<(AttributeId, Level)>,
+    pub measures: Vec<AttributeId>,
+    pub filter: Predicate<AttributeId>,
+    is_on_demand: bool,
+    estimated_cell_count: u64,
+    declared_at_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MemberEnrollment {
+    pub member: u32,
+    sequence: u32,
+    pub key: Key,
+    name: String,
+    /// `None` for an analyst.
+    pub coordinator_address: Option<String>,
+    pub is_revoked: bool,
+}
+
+#[derive(Serialize, Deserialize, Clone)]
+pub struct OwnerEnrollment {
+    pub owner: OwnerId,
+    sequence: u32,
+    pub key: Key,
+    name: String,
+    pub kind: String,
+    pub region: String,
+    pub max_rows: u64,
+    pub is_revoked: bool,
+}
+
+#[derive(Serialize, Deserialize, Clone)]
+pub struct Owner {
+    pub enrollment: Signed<OwnerEnrollment>,
+    pub enrollment_log_index: u64,
+    pub root: Option<Signed<Extensible<Root, RowCommitment>>>,
+    pub root_log_index: u64,
+    pub root_enrollment: Option<Signed<OwnerEnrollment>>,
+    /// The attribute, the first row and the log index of each announcement.
+    pub announced: Vec<(AttributeId, u64, u64)>,
+    pub reset_count: u32,
+    pub root_status: RootStatus,
+    /// The log index and the `reset_count` of each suspension.
+    pub suspensions: Vec<(u64, u32)>,
+    pub challenges: Challenges,
+    pub withdrawn_views: Vec<u32>,
+}
+
+#[derive(Serialize, Deserialize, Clone, PartialEq)]
+pub enum RootStatus {
+    Usable,
+    Reset,
+    LacksRowCommitment,
+}
+
+/// Verification reads only the status of each challenge.
+#[derive(Serialize, Deserialize, Clone)]
+pub enum Challenges {
+    None,
+    V1(u64, u32, Predicate<u8>, Vec<(u8, Level)>, u64, ChallengeStatus<(u64, Hash, Hash)>),
+    V2(Vec<Challenge>),
+}
+
+type Challenge = (u64, Key, Vec<u8>, Hash, u64, u64, u64, ChallengeStatus<u64>);
+
+#[derive(Serialize, Deserialize, Clone, PartialEq)]
+pub enum ChallengeStatus<T> {
+    Pending,
+    Overdue,
+    Answered(T),
+}
+
+#[derive(Serialize, Deserialize, Clone)]
+pub struct Root {
+    pub owner: OwnerId,
+    pub version: VersionedNumber,
+    previous: Hash,
+    pub row_count: u64,
+    row_log: Hash,
+    pub view_count: u32,
+    pub attribute_count: u32,
+    pub slots: [Hash; 21],
+}
+
+/// The commitment and the sizes of its segments.
+type RowCommitment = (Hash, Vec<u32>);
+
+/// A positive number, or else 0, the format version and the number.
+pub type VersionedNumber = Extensible<u64, (u8, u64)>;
+
+/// A `Base` of format version 1, and an `Extension` if the value of the base announces one.
+#[derive(Serialize, Clone)]
+#[serde(untagged)]
+pub enum Extensible<Base, Extension> {
+    Plain(Base),
+    Extended(Base, Extension),
+}
+
+trait HasExtension {
+    fn has_extension(&self) -> bool;
+}
+
+impl HasExtension for u64 {
+    fn has_extension(&self) -> bool {
+        *self == 0
+    }
+}
+
+impl HasExtension for NamedKeys {
+    fn has_extension(&self) -> bool {
+        self.is_empty()
+    }
+}
+
+impl HasExtension for Root {
+    fn has_extension(&self) -> bool {
+        matches!(self.version, Extensible::Extended(..))
+    }
+}
+
+impl<'de, B: DeserializeOwned + HasExtension, E: DeserializeOwned> Deserialize<'de>
+    for Extensible<B, E>
+{
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, ExtensibleVisitor(PhantomData))
+    }
+}
+
+struct ExtensibleVisitor<B, E>(PhantomData<(B, E)>);
+
+impl<'de, B: DeserializeOwned + HasExtension, E: DeserializeOwned> Visitor<'de>
+    for ExtensibleVisitor<B, E>
+{
+    type Value = Extensible<B, E>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a structure and its optional extension")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Self::Value, A::Error> {
+        let base: B = fields.next_element()?.ok_or(A::Error::missing_field("base"))?;
+        if !base.has_extension() {
+            return Ok(Extensible::Plain(base));
+        }
+        let extension = fields.next_element()?.ok_or(A::Error::missing_field("extension"))?;
+        Ok(Extensible::Extended(base, extension))
+    }
+}
