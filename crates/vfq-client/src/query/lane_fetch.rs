@@ -12,7 +12,7 @@ use vfq_net::proofs::{MissingReason, Outcome};
 use vfq_net::rounds::{ResultChunk, ResultsRequest};
 use vfq_verify::answer::{AnswerVerifier, ContributionError, ReportedReason};
 use vfq_verify::round::{
-    HashedResult, LaneVerifier, RoundError, SignedResult, VerifiedResult, VerifiedRound,
+    LaneVerifier, ReceivedResult, RoundError, SignedResult, VerifiedResult, VerifiedRound,
 };
 
 use super::replies::convert_reason;
@@ -26,7 +26,7 @@ pub(super) struct LaneFetch {
     /// The indexes into [`AnswerVerifier::round_scans`] of the scans in this lane.
     scan_indexes: Vec<usize>,
     /// The results whose signatures have not been checked, and where each comes from.
-    unchecked: Vec<((RequestId, OwnerId), HashedResult)>,
+    unchecked: Vec<((RequestId, OwnerId), ReceivedResult)>,
     /// Every source so far, with its result while that waits only for a log proof.
     received: HashMap<(RequestId, OwnerId), Option<SignedResult>>,
 }
@@ -91,12 +91,9 @@ impl LaneFetch {
                         entry.insert(None);
                         scatter.record_unlogged(request, owner, now);
                         let opening = chunk.outcomes.0.slice_ref(opening);
-                        match self.verifier.hash_result(owner, chunk.assignment, opening) {
-                            Ok(result) => self.unchecked.push(((request, owner), result)),
-                            Err(_) => {
-                                scatter.record_failure(request, owner, ReportedReason::InvalidProof)
-                            }
-                        }
+                        let result =
+                            ReceivedResult { owner, assignment: chunk.assignment, opening };
+                        self.unchecked.push(((request, owner), result));
                     }
                 }
             }

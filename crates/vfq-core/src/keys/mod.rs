@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::{DecompressedKey, SignatureBatch};
 use crate::encoding::hex_or_raw;
-use crate::hash::{Hash, hash_value};
+use crate::hash::{Hash, hash_value, hash_values};
 use crate::ids::NetworkId;
 
 /// A signature does not verify under the expected key.
@@ -105,6 +105,14 @@ pub trait Signable: Serialize {
     /// Returns the digest that a signature covers. It binds `DOMAIN`, `network` and every field.
     fn compute_digest(&self, network: NetworkId) -> Hash {
         hash_value(Self::DOMAIN, &(network, self))
+    }
+
+    /// Like [`Self::compute_digest`] for each of `bodies`, but faster.
+    fn compute_digests(bodies: impl Iterator<Item = Self>, network: NetworkId) -> Vec<Hash>
+    where
+        Self: Sized,
+    {
+        hash_values(Self::DOMAIN, bodies.map(|body| (network, body)))
     }
 }
 

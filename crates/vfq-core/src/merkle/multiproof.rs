@@ -2,7 +2,8 @@
 //!
 //! The tree has the shape of RFC 6962, so the multiproof of one leaf is its inclusion proof.
 
-use super::{Blake3Hasher, MerkleError, TreeHasher};
+use super::{Blake3Hasher, MerkleError};
+use crate::batch_hash::{BLOCK_BYTES, HashKey};
 use crate::hash::Hash;
 
 /// The hash computations that lead from some leaves and their siblings to the root.
@@ -105,11 +106,35 @@ impl MultiproofLayout {
     /// Appends the computed nodes to `slots`, which holds the leaves and then the siblings, and
     /// returns the root.
     pub fn compute_root(&self, slots: &mut Vec<Hash>) -> Result<Hash, MerkleError> {
-        super::proof::check_length(self.leaf_count + self.sibling_count(), slots)?;
-        for &[left, right] in &self.children {
-            slots.push(Blake3Hasher::hash_children(&slots[left], &slots[right]));
+        Ok(self.compute_roots(slots, 1)?[0])
+    }
+
+    /// Like [`Self::compute_root`], for `tree_count` trees at once. Each slot has that many
+    /// consecutive hashes.
+    pub fn compute_roots<'a>(
+        &self,
+        slots: &'a mut Vec<Hash>,
+        tree_count: usize,
+    ) -> Result<&'a [Hash], MerkleError> {
+        let input_count = self.leaf_count + self.sibling_count();
+        super::proof::check_length(input_count * tree_count, slots)?;
+        slots.reserve(self.children.len() * tree_count);
+        let (mut known_count, mut pairs) =
+            (input_count, Vec::with_capacity(self.leaf_count * tree_count));
+        while known_count < self.nodes.len() {
+            // The nodes whose children are all known are hashed together.
+            let remaining = &self.children[known_count - input_count..];
+            let first_unknown = known_count;
+            for pair in remaining.iter().take_while(|pair| pair[0].max(pair[1]) < first_unknown) {
+                let [left, right] = pair.map(|slot| &slots[slot * tree_count..][..tree_count]);
+                pairs.extend(left.iter().zip(right).map(|(left, right)| [left.0, right.0]));
+                known_count += 1;
+            }
+            let inputs = pairs.as_flattened().as_flattened();
+            HashKey(Blake3Hasher::NODE_KEY).hash_many(inputs, BLOCK_BYTES, slots);
+            pairs.clear();
         }
-        Ok(slots[slots.len() - 1])
+        Ok(&slots[slots.len() - tree_count..])
     }
 
     /// Like [`Self::compute_root`], and keeps every node.
@@ -150,7 +175,7 @@ impl PrunedTree {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::merkle::MerkleWindow;
+    use crate::merkle::{MerkleWindow, TreeHasher};
 
     fn list_subsets(tree_size: u32) -> impl Iterator<Item = Vec<u32>> {
         (1..1 << tree_size).map(move |mask| (0..tree_size).filter(|n| mask >> n & 1 == 1).collect())
@@ -180,6 +205,23 @@ mod tests {
                 assert!(layout.compute_root(&mut proof[1..].to_vec()).is_err());
                 assert!(layout.compute_root(&mut [&proof[..], &[Hash::ZERO]].concat()).is_err());
             }
+        }
+    }
+
+    #[test]
+    fn computes_the_roots_of_several_trees_at_once() {
+        let layout = MultiproofLayout::new(11, &[2, 3, 10]).unwrap();
+        for tree_count in [0, 1, 5, 37] {
+            let trees = Vec::from_iter((0..tree_count).map(|tree| {
+                let leaves = (0..11).map(|index| Blake3Hasher::hash_leaf(&[tree, index]));
+                PrunedTree::from_leaves(leaves.collect()).unwrap()
+            }));
+            let proofs = Vec::from_iter(trees.iter().map(|tree| tree.prove(&layout).unwrap()));
+            let slots = 0..3 + layout.sibling_count();
+            let mut slots =
+                slots.flat_map(|slot| proofs.iter().map(move |proof| proof[slot])).collect();
+            let expected = Vec::from_iter(trees.iter().map(PrunedTree::root));
+            assert_eq!(layout.compute_roots(&mut slots, trees.len()).unwrap(), expected);
         }
     }
 

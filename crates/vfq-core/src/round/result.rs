@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::LaneId;
+use crate::batch_hash::{HashKey, InputBatch};
 use crate::encoding::{encode_into, serialize_bytes};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{NetworkId, OwnerId};
@@ -121,17 +122,46 @@ impl Assignment {
 impl ResultLeaf<'_> {
     /// Returns the hash of the leaf for the scan and the owner root with these digests.
     pub fn compute_hash(&self, scan: &Hash, owner_root: &Hash) -> Hash {
+        let mut input = SmallVec::<[u8; 512]>::new();
+        let hash = self.write_input(scan, owner_root, |part| input.extend_from_slice(part));
+        hash.unwrap_or_else(|| Hash(blake3::keyed_hash(&LEAF_KEY, &input).into()))
+    }
+
+    /// Like [`Self::compute_hash`] for each leaf, scan and owner root, but several times faster.
+    pub fn compute_hashes(leaves: impl Iterator<Item = (Self, Hash, Hash)>) -> Vec<Hash> {
+        let (mut batch, mut known_hashes) = (InputBatch::default(), Vec::new());
+        for (index, (leaf, scan, owner_root)) in leaves.enumerate() {
+            batch.add_input(|mut input| {
+                let hash =
+                    leaf.write_input(&scan, &owner_root, |part| input.extend_from_slice(part));
+                known_hashes.extend(hash.map(|hash| (index, hash)));
+                input
+            });
+        }
+        let mut hashes = batch.hash_inputs(Some(HashKey(LEAF_KEY)));
+        known_hashes.into_iter().for_each(|(index, hash)| hashes[index] = hash);
+        hashes
+    }
+
+    /// Passes the bytes to hash to `write`, or returns the hash of a leaf that has none.
+    #[inline]
+    fn write_input(
+        &self,
+        scan: &Hash,
+        owner_root: &Hash,
+        mut write: impl FnMut(&[u8]),
+    ) -> Option<Hash> {
         let (salt, tag, cells) = match *self {
             Self::Cells(salt, cells) => (salt, 0, cells),
             Self::Refused(salt, refusal) => (salt, 1 + refusal as u8, &[][..]),
-            Self::Withheld(hash, _) => return hash,
-            Self::Absent => return Hash::ZERO,
+            Self::Withheld(hash, _) => return Some(hash),
+            Self::Absent => return Some(Hash::ZERO),
         };
-        let mut input = SmallVec::<[u8; 512]>::new();
-        for part in [&salt[..], &scan.0, &owner_root.0, &[tag], cells] {
-            input.extend_from_slice(part);
-        }
-        Hash(blake3::keyed_hash(&LEAF_KEY, &input).into())
+        write(&salt);
+        write([scan.0, owner_root.0].as_flattened());
+        write(&[tag]);
+        write(cells);
+        None
     }
 }
 

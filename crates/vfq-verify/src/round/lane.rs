@@ -1,6 +1,6 @@
-//! Verifies the results of one lane in three steps: the tree, the signature and the log.
+//! Verifies the results of one lane in two steps: the owner's signature, and then the log.
 //!
-//! The steps are separate so that the costly second one runs while the results are being logged.
+//! The steps are separate so that the costly first one runs while the results are being logged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,28 +26,32 @@ pub struct LaneVerifier {
     selection: Arc<Selection>,
     /// The entries that have been verified. Every coordinator sends the same few.
     entries: Vec<Arc<VerifiedEntry>>,
-    slots: Vec<Hash>,
 }
 
-/// An opening, and the result root that it implies.
-#[derive(Debug)]
-pub struct HashedResult {
-    check: SignatureCheck,
-    assignment: Hash,
-    opening: Bytes,
-    selection: Arc<Selection>,
+/// What a coordinator has sent for one owner. Nothing in it is verified.
+#[derive(Debug, Clone)]
+pub struct ReceivedResult {
+    /// The owner.
+    pub owner: OwnerId,
+    /// The digest of its assignment.
+    pub assignment: Hash,
+    /// An encoded [`Opening`].
+    pub opening: Bytes,
 }
 
 /// An opening of a result root that its owner has signed.
 #[derive(Debug)]
-pub struct SignedResult(HashedResult);
+pub struct SignedResult {
+    received: ReceivedResult,
+    /// The digest of the result root.
+    digest: Hash,
+    selection: Arc<Selection>,
+}
 
 /// An opening of the result root that the log holds for its owner. Clones share their content.
 #[derive(Debug, Clone)]
 pub struct VerifiedResult {
-    owner: OwnerId,
-    pub(super) assignment: Hash,
-    opening: Bytes,
+    pub(super) received: ReceivedResult,
     pub(super) batch: Arc<LoggedBatch>,
 }
 
@@ -94,7 +98,7 @@ impl LaneVerifier {
                 .expect("the positions are distinct indexes into the lane");
             let (lane, round) = (LaneId { round: round.id(), lane }, round.clone());
             let selection = Arc::new(Selection { round, lane, scans, layout });
-            Self { selection, entries: Vec::new(), slots: Vec::new() }
+            Self { selection, entries: Vec::new() }
         });
         Ok(verifiers.collect())
     }
@@ -119,41 +123,40 @@ impl LaneVerifier {
         self.entries.iter().map(|entry| &entry.checkpoint)
     }
 
-    /// Computes the result root that `opening` implies for `owner` at its root in the round.
-    pub fn hash_result(
-        &mut self,
-        owner: OwnerId,
-        assignment: Hash,
-        opening: Bytes,
-    ) -> Result<HashedResult, RoundError> {
-        let selection = self.selection.clone();
-        let root = (selection.compute_root(owner, assignment, &opening, &mut self.slots))
-            .ok_or(RoundError::MalformedResult(owner))?;
-        let digest = root.body.compute_digest(selection.round.state.network());
-        let check = SignatureCheck { owner, digest, signature: root.signature };
-        Ok(HashedResult { check, assignment, opening, selection })
-    }
-
-    /// Verifies the signatures of `results` as one batch.
-    ///
-    /// # Panics
-    /// If another verifier has hashed one of them.
+    /// Verifies that the owner of each of `results` has signed the result root that its opening
+    /// implies, at its root in the round. A larger batch costs less for each result.
     pub fn verify_signatures(
         &self,
-        results: Vec<HashedResult>,
+        results: Vec<ReceivedResult>,
     ) -> impl Iterator<Item = Result<SignedResult, RoundError>> + use<> {
-        let checks = Vec::from_iter(results.iter().map(|result| self.get_check(result)));
-        let verdicts = self.selection.round.tables.keys.verify_signatures(&checks);
-        results.into_iter().zip(verdicts).map(|(result, is_valid)| match is_valid {
-            true => Ok(SignedResult(result)),
-            false => Err(RoundError::InvalidSignature(result.check.owner)),
+        let selection = self.selection.clone();
+        let (indexes, mut roots): (Vec<_>, Vec<_>) = (results.iter().enumerate())
+            .filter_map(|(index, result)| Some((index, selection.decode_result(result)?)))
+            .unzip();
+        selection.hash_trees(&mut roots);
+        let bodies = roots.iter().map(|(body, _)| *body);
+        let digests = ResultRoot::compute_digests(bodies, selection.round.state.network());
+        let checks =
+            Vec::from_iter(roots.into_iter().zip(digests).map(|((body, opening), digest)| {
+                SignatureCheck { owner: body.owner, digest, signature: opening.signature }
+            }));
+        let verdicts = selection.round.tables.keys.verify_signatures(&checks);
+        let mut checked = indexes.into_iter().zip(checks.into_iter().zip(verdicts)).peekable();
+        results.into_iter().enumerate().map(move |(index, received)| {
+            match checked.next_if(|(other, _)| *other == index) {
+                Some((_, (SignatureCheck { digest, .. }, true))) => {
+                    Ok(SignedResult { received, digest, selection: selection.clone() })
+                }
+                Some(_) => Err(RoundError::InvalidSignature(received.owner)),
+                None => Err(RoundError::MalformedResult(received.owner)),
+            }
         })
     }
 
     /// Verifies that the log holds the result that `take_result` returns for each owner of `proof`.
     ///
     /// # Panics
-    /// If another verifier has hashed one of them.
+    /// If another verifier has returned one of them.
     pub fn verify_log_proof(
         &mut self,
         proof: LogProof,
@@ -163,27 +166,26 @@ impl LaneVerifier {
         let (owners, layout) =
             entry.indexes.build_layout(&proof.owners).ok_or(RoundError::WrongEntry)?;
         let results = owners.into_iter().map(|owner| {
-            let result = take_result(owner).filter(|result| result.0.check.owner == owner);
-            result.map(|result| result.0).ok_or(RoundError::MalformedResult(owner))
+            let result = take_result(owner).filter(|result| result.received.owner == owner);
+            result.ok_or(RoundError::MalformedResult(owner))
         });
         let results = results.collect::<Result<Vec<_>, _>>()?;
-        let leaves = results.iter().map(|result| self.get_check(result).digest);
+        let leaves = results.iter().map(|SignedResult { digest, selection, .. }| {
+            assert!(Arc::ptr_eq(selection, &self.selection), "the result is of another lane");
+            *digest
+        });
         let tree = layout.build_tree(leaves.chain(proof.siblings).collect())?;
         let (expected, actual) = (entry.proof.entry.root, tree.root());
         if actual != expected {
             return Err(MerkleError::RootMismatch { expected, actual }.into());
         }
         let batch = Arc::new(LoggedBatch { selection: self.selection.clone(), entry, tree });
-        let accept = |HashedResult { check, assignment, opening, .. }| VerifiedResult {
-            owner: check.owner,
-            assignment,
-            opening,
-            batch: batch.clone(),
-        };
+        let accept =
+            |SignedResult { received, .. }| VerifiedResult { received, batch: batch.clone() };
         Ok(results.into_iter().map(accept).collect())
     }
 
-    /// Does all three steps for the assignment and the opening of each owner of `proof`, by
+    /// Does both steps for the assignment and the opening of each owner of `proof`, by
     /// ascending owner. Fails if any of them is invalid.
     pub fn verify_batch(
         &mut self,
@@ -193,18 +195,12 @@ impl LaneVerifier {
         if openings.len() != proof.owners.len() {
             return Err(RoundError::WrongEntry);
         }
-        let hashed = (proof.owners.iter().zip(openings))
-            .map(|(owner, (assignment, opening))| self.hash_result(owner, assignment, opening))
-            .collect::<Result<_, _>>()?;
-        let mut signed = (proof.owners.iter().zip(self.verify_signatures(hashed)))
+        let results = (proof.owners.iter().zip(openings))
+            .map(|(owner, (assignment, opening))| ReceivedResult { owner, assignment, opening });
+        let mut signed = (proof.owners.iter().zip(self.verify_signatures(results.collect())))
             .map(|(owner, result)| result.map(|result| (owner, result)))
             .collect::<Result<BTreeMap<_, _>, _>>()?;
         self.verify_log_proof(proof, |owner| signed.remove(&owner))
-    }
-
-    fn get_check(&self, result: &HashedResult) -> SignatureCheck {
-        assert!(Arc::ptr_eq(&result.selection, &self.selection), "the result is of another lane");
-        result.check
     }
 
     fn verify_entry(&mut self, proof: Arc<EntryProof>) -> Result<Arc<VerifiedEntry>, RoundError> {
@@ -227,12 +223,12 @@ impl LaneVerifier {
 impl VerifiedResult {
     /// Returns the owner.
     pub fn owner(&self) -> OwnerId {
-        self.owner
+        self.received.owner
     }
 
     /// Returns the size of the opening.
     pub fn count_bytes(&self) -> usize {
-        self.opening.len()
+        self.received.opening.len()
     }
 
     /// Returns the round.
@@ -248,7 +244,7 @@ impl VerifiedResult {
     /// Returns the encoded cells of the scan with `digest`. Their bounds have not been checked.
     pub fn get_cells(&self, digest: &Hash) -> Result<Bytes, Refusal> {
         match self.find_leaf(digest) {
-            Some((_, ResultLeaf::Cells(_, cells))) => Ok(self.opening.slice_ref(cells)),
+            Some((_, ResultLeaf::Cells(_, cells))) => Ok(self.received.opening.slice_ref(cells)),
             Some((_, ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal))) => {
                 Err(refusal)
             }
@@ -276,42 +272,52 @@ impl VerifiedResult {
         &self,
         digest: &Hash,
     ) -> Option<(Signed<ResultRoot>, u32, Opening<'_>)> {
-        let (selection, mut slots) = (&self.batch.selection, Vec::new());
-        let (position, leaf) = self.find_leaf(digest)?;
-        let root =
-            selection.compute_root(self.owner, self.assignment, &self.opening, &mut slots)?;
+        let (selection, (position, leaf)) = (&self.batch.selection, self.find_leaf(digest)?);
+        let mut roots = [selection.decode_result(&self.received)?];
+        let mut slots = selection.hash_trees(&mut roots);
         slots.truncate(selection.scans.len() + selection.layout.sibling_count());
         let layout = MultiproofLayout::new(selection.layout.tree_size(), &[position])?;
         let siblings = selection.layout.build_tree(slots).ok()?.prove(&layout)?[1..].into();
-        let opening = Opening { signature: root.signature, leaves: [leaf][..].into(), siblings };
-        Some((root, position, opening))
+        let [(body, Opening { signature, .. })] = roots;
+        let opening = Opening { signature, leaves: [leaf][..].into(), siblings };
+        Some((Signed { body, signature }, position, opening))
     }
 
     fn find_leaf(&self, digest: &Hash) -> Option<(u32, ResultLeaf<'_>)> {
         let Selection { scans, layout, .. } = &*self.batch.selection;
         let index = scans.iter().position(|other| other == digest)?;
-        let leaf = Opening::decode(&self.opening, scans.len())?.leaves[index];
+        let leaf = Opening::decode(&self.received.opening, scans.len())?.leaves[index];
         Some((layout.leaf_indexes()[index], leaf))
     }
 }
 
 impl Selection {
-    /// Returns the unverified root that `opening` implies, and leaves its nodes in `slots`.
-    fn compute_root(
-        &self,
-        owner: OwnerId,
-        assignment: Hash,
-        opening: &[u8],
-        slots: &mut Vec<Hash>,
-    ) -> Option<Signed<ResultRoot>> {
-        let owner_root = self.round.state.get_root_digest(owner)?;
-        let Opening { signature, leaves, siblings } = Opening::decode(opening, self.scans.len())?;
-        let leaves = leaves.iter().zip(&self.scans);
-        slots.clear();
-        slots.extend(leaves.map(|(leaf, scan)| leaf.compute_hash(scan, &owner_root)));
-        slots.extend(siblings);
-        let tree_root = self.layout.compute_root(slots).ok()?;
-        let body = ResultRoot { owner, lane: self.lane, owner_root, assignment, tree_root };
-        Some(Signed { body, signature })
+    /// Returns the result root of a well-formed `result`, without its `tree_root`, and the opening.
+    fn decode_result<'a>(&self, result: &'a ReceivedResult) -> Option<(ResultRoot, Opening<'a>)> {
+        let &ReceivedResult { owner, assignment, ref opening } = result;
+        let (lane, owner_root) = (self.lane, self.round.state.get_root_digest(owner)?);
+        let root = ResultRoot { owner, lane, owner_root, assignment, tree_root: Hash::ZERO };
+        let opening = Opening::decode(opening, self.scans.len())?;
+        (opening.siblings.len() == self.layout.sibling_count()).then_some((root, opening))
+    }
+
+    /// Sets the `tree_root` in each result of [`Self::decode_result`], and returns the slots of
+    /// [`MultiproofLayout::compute_roots`].
+    fn hash_trees(&self, results: &mut [(ResultRoot, Opening)]) -> Vec<Hash> {
+        let leaves = self.scans.iter().enumerate().flat_map(|(index, &scan)| {
+            results
+                .iter()
+                .map(move |(root, opening)| (opening.leaves[index], scan, root.owner_root))
+        });
+        let mut slots = ResultLeaf::compute_hashes(leaves);
+        for index in 0..self.layout.sibling_count() {
+            slots.extend(results.iter().map(|(_, opening)| opening.siblings[index]));
+        }
+        let tree_roots = self.layout.compute_roots(&mut slots, results.len());
+        let tree_roots = tree_roots.expect("decode_result has counted the leaves and siblings");
+        for ((root, _), &tree_root) in results.iter_mut().zip(tree_roots) {
+            root.tree_root = tree_root;
+        }
+        slots
     }
 }

@@ -18,7 +18,7 @@ use vfq_core::keys::Signable;
 use vfq_core::merkle::MerkleError;
 use vfq_core::round::{Lane, LogOrder, RoundId, RoundProof, RoundRequest};
 
-pub use self::lane::{HashedResult, LaneVerifier, SignedResult, VerifiedResult};
+pub use self::lane::{LaneVerifier, ReceivedResult, SignedResult, VerifiedResult};
 pub use self::logged_result::LoggedResult;
 pub use self::saved::SavedResults;
 pub use self::signatures::{KeyTable, SignatureCheck};

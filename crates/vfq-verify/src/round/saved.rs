@@ -62,7 +62,7 @@ fn save_batch(
     let openings = results.iter().map(|result| {
         let mut bytes = Vec::new();
         result.open_scan(digest)?.2.encode(&mut bytes);
-        Some((result.assignment, bytes.into()))
+        Some((result.received.assignment, bytes.into()))
     });
     let proof = LogProof { entry: batch.entry.proof.clone(), owners, siblings };
     Some((proof, openings.collect::<Option<_>>()?))
