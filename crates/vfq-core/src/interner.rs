@@ -4,6 +4,13 @@ use std::hash::{BuildHasher, RandomState};
 
 use hashbrown::HashTable;
 
+/// The cache has this many entries for each tuple, so that few tuples collide.
+const CACHE_ENTRIES_PER_TUPLE: usize = 16;
+/// The most entries of the cache: 1 MiB.
+const MAX_CACHE_ENTRIES: usize = 1 << 18;
+/// 2^64 divided by the golden ratio.
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 /// Assigns consecutive indexes to distinct tuples of one width, in order of first appearance.
 ///
 /// Tuples of one word are fastest, so callers pack their keys into [`BitField`]s.
@@ -14,6 +21,8 @@ pub struct TupleInterner {
     words: Vec<u64>,
     /// The first word and the index of each tuple.
     entries: HashTable<(u64, usize)>,
+    /// A direct-mapped cache of indexes for [`Self::intern_all`]. Any entry can be wrong.
+    cache: Vec<u32>,
 }
 
 /// A range of bits in one word of a tuple.
@@ -30,7 +39,7 @@ impl TupleInterner {
     /// Creates an empty interner for tuples of `width` words, at least one.
     pub fn new(width: usize) -> Self {
         let seed = RandomState::new().hash_one(width);
-        Self { width, seed, words: Vec::new(), entries: HashTable::new() }
+        Self { width, seed, words: Vec::new(), entries: HashTable::new(), cache: Vec::new() }
     }
 
     /// Returns the number of words in a tuple.
@@ -54,7 +63,7 @@ impl TupleInterner {
     pub fn intern(&mut self, tuple: &[u64]) -> usize {
         let hash = hash_tuple(self.seed, tuple);
         let is_match = |&(first_word, index): &(u64, usize)| {
-            first_word == tuple[0] && (tuple.len() == 1 || self.get_tuple(index) == tuple)
+            first_word == tuple[0] && (tuple.len() == 1 || self.get_tuple(index).iter().eq(tuple))
         };
         match self.entries.find(hash, is_match) {
             Some(&(_, index)) => index,
@@ -64,10 +73,17 @@ impl TupleInterner {
 
     /// Interns each of the concatenated `tuples`, and replaces `indexes` with the results.
     pub fn intern_all(&mut self, tuples: &[u64], indexes: &mut Vec<usize>) {
-        indexes.clear();
+        let entry_count =
+            ((self.tuple_count() + 1) * CACHE_ENTRIES_PER_TUPLE).min(MAX_CACHE_ENTRIES);
+        if self.cache.len() < entry_count {
+            self.cache = vec![0; entry_count.next_power_of_two()];
+        }
+        indexes.resize(tuples.len() / self.width, 0);
+        // A constant width unrolls the loops over a tuple.
         match self.width {
-            1 => indexes.extend(tuples.iter().map(|&word| self.intern(&[word]))),
-            width => indexes.extend(tuples.chunks_exact(width).map(|tuple| self.intern(tuple))),
+            1 => self.intern_cached(tuples, 1, indexes),
+            2 => self.intern_cached(tuples, 2, indexes),
+            width => self.intern_cached(tuples, width, indexes),
         }
     }
 
@@ -75,6 +91,27 @@ impl TupleInterner {
     pub fn truncate(&mut self, tuple_count: usize) {
         self.entries.retain(|(_, index)| *index < tuple_count);
         self.words.truncate(tuple_count * self.width);
+    }
+
+    #[inline(always)]
+    fn intern_cached(&mut self, tuples: &[u64], width: usize, indexes: &mut [usize]) {
+        let mut cache = std::mem::take(&mut self.cache);
+        let shift = u64::BITS - cache.len().ilog2();
+        for (index, tuple) in indexes.iter_mut().zip(tuples.chunks_exact(width)) {
+            // Other parties can make this hash collide, which only costs the full lookup.
+            let hash = tuple.iter().fold(0, |hash, word| (hash ^ word).wrapping_mul(MULTIPLIER));
+            let entry = &mut cache[(hash >> shift) as usize];
+            *index = *entry as usize;
+            let cached = self.words.get(*index * width..(*index + 1) * width);
+            if !cached
+                .is_some_and(|cached| cached.iter().zip(tuple).all(|(left, right)| left == right))
+            {
+                std::hint::cold_path();
+                *index = self.intern(tuple);
+                *entry = *index as u32;
+            }
+        }
+        self.cache = cache;
     }
 
     #[inline(never)]
@@ -136,7 +173,7 @@ impl BitField {
 #[inline]
 fn hash_tuple(seed: u64, tuple: &[u64]) -> u64 {
     let mix = |word: u64| {
-        let product = u128::from(word) * 0x9e37_79b9_7f4a_7c15;
+        let product = u128::from(word) * u128::from(MULTIPLIER);
         product as u64 ^ (product >> 64) as u64
     };
     tuple.iter().fold(seed, |state, word| mix(mix(state ^ word)))
@@ -156,5 +193,20 @@ mod tests {
         assert_eq!(interner.intern(&[4, 1]), 41);
         assert_eq!(interner.intern(&[9, 9]), 42);
         assert_eq!(interner.get_tuple(42), [9, 9]);
+    }
+
+    #[test]
+    fn cached_lookups_agree_with_plain_ones_across_truncation() {
+        for width in 1..=3 {
+            let [mut cached, mut plain] = [width; 2].map(TupleInterner::new);
+            let mut indexes = Vec::new();
+            for step in 1..40 {
+                let words = Vec::from_iter((0..6 * step).map(|index| index * index * step % 23));
+                cached.intern_all(&words, &mut indexes);
+                assert!(words.chunks(width).map(|tuple| plain.intern(tuple)).eq(indexes.clone()));
+                cached.truncate(step as usize % 16);
+                plain.truncate(step as usize % 16);
+            }
+        }
     }
 }

@@ -1,24 +1,27 @@
 //! The sum of the encoded cells of many owners, each of which is the adversary.
 
-use std::hash::{BuildHasher, Hasher};
-
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use smallvec::SmallVec;
 
-use super::cells::{CellCodec, CellError, decode_records};
+use super::cells::{CellCodec, CellError, Columns, decode_columns};
+use super::keys::WORD_BITS;
 use crate::aggregate::{Aggregate, MeasureTotal};
+use crate::interner::TupleInterner;
 use crate::scan::{GroupKey, GroupTotals};
 
 /// Adds up the encoded cells of many owners. The totals of 2^32 valid owners cannot overflow.
-#[derive(Debug, Clone)]
 pub struct CellAccumulator {
     codec: CellCodec,
-    groups: GroupTable,
-    /// One entry for each group and measure, in the order of [`Group::index`].
+    /// Numbers the groups by the words of their keys. The partition is above the first word.
+    groups: TupleInterner,
+    /// The key of each group.
+    keys: Vec<GroupKey>,
+    /// The total and the greatest count of each group.
+    counts: Vec<[u64; 2]>,
+    /// One entry for each group and measure.
     measures: Vec<(MeasureTotal, MeasureMagnitude)>,
-    /// The buffer for one owner's records.
-    records: Vec<u64>,
+    /// The buffers for one owner's cells, and for the group of each.
+    cells: Columns,
+    group_indexes: Vec<usize>,
 }
 
 /// The total of one group over owners, and the size of its largest contributions.
@@ -41,64 +44,45 @@ pub struct MeasureMagnitude {
     pub total_absolute_sum: u128,
 }
 
-#[derive(Debug, Clone, Default)]
-struct GroupTable {
-    entries: HashTable<Group>,
-    /// Its seed is secret, so that an owner cannot choose colliding keys.
-    hasher: RandomState,
-    /// The key of each group, in the order of [`Group::index`].
-    words: Vec<u64>,
-}
-
-#[derive(Debug, Clone)]
-struct Group {
-    /// The number of groups that were inserted earlier.
-    index: u32,
-    partition: u32,
-    /// A copy of the first word of the key, which is usually the only one.
-    first_word: u64,
-    count: u64,
-    max_count: u64,
-}
-
 impl CellAccumulator {
     /// Starts without any group.
     pub fn new(codec: CellCodec) -> Self {
-        Self { codec, groups: GroupTable::default(), measures: Vec::new(), records: Vec::new() }
+        let groups = TupleInterner::new(codec.key_layout().word_count());
+        let (keys, counts, measures, cells, group_indexes) = Default::default();
+        Self { codec, groups, keys, counts, measures, cells, group_indexes }
     }
 
     /// Adds what [`CellCodec::decode_cells`] accepts to the groups of the owners' `partition`.
     /// Returns the owner's total count. After an error the totals are unchanged.
+    ///
+    /// # Panics
+    /// If `partition` is 2^24 or more, which exceeds the number of owners.
     pub fn add_cells(
         &mut self,
         partition: u32,
         bytes: &[u8],
         row_count: u64,
     ) -> Result<u64, CellError> {
-        let Self { codec, groups, measures, records } = self;
-        let total_count = decode_records(codec, bytes, row_count, records)?;
-        let cells =
-            records.chunks_exact(codec.record_length()).map(|cell| codec.split_record(cell));
-        let layout = codec.key_layout();
-        if layout.has_invalid_words() {
-            for (words, ..) in cells.clone() {
-                if groups.find_group(partition, words).is_none() {
-                    layout.parse_key(words).ok_or(CellError::InvalidKey)?;
-                }
-            }
+        assert_eq!(partition >> (u64::BITS - WORD_BITS), 0, "partition {partition} is too large");
+        let total_count = decode_columns(&self.codec, bytes, row_count, &mut self.cells)?;
+        if partition > 0 {
+            let first_words = self.cells.keys.iter_mut().step_by(self.groups.width());
+            first_words.for_each(|word| *word |= u64::from(partition) << WORD_BITS);
         }
-        for (words, count, sums) in cells {
-            let group = match groups.find_group(partition, words) {
-                Some(group) => group,
-                None => {
-                    measures.resize(measures.len() + sums.len(), Default::default());
-                    groups.insert_group(partition, words)
-                }
-            };
-            (group.count, group.max_count) = (group.count + count, group.max_count.max(count));
-            for (index, &[null_count, sum]) in (group.index as usize * sums.len()..).zip(sums) {
-                let ((total, magnitude), sum) = (&mut measures[index], sum.cast_signed());
-                total.non_null_count += count - null_count;
+        self.groups.intern_all(&self.cells.keys, &mut self.group_indexes);
+        if self.groups.tuple_count() > self.keys.len() {
+            self.admit_new_groups()?;
+        }
+        let (counts, measure_count) = (&mut self.counts[..], self.codec.measure_bounds.len());
+        for (&index, &count) in self.group_indexes.iter().zip(&self.cells.counts) {
+            let [total, max_count] = counts[index];
+            counts[index] = [total + count, max_count.max(count)];
+        }
+        let cell_measures = self.cells.measures.chunks_exact(measure_count.max(1));
+        for (&index, sums) in self.group_indexes.iter().zip(cell_measures) {
+            let totals = self.measures[index * measure_count..].iter_mut();
+            for ((total, magnitude), &(non_null_count, sum)) in totals.zip(sums) {
+                total.non_null_count += non_null_count;
                 total.sum += i128::from(sum);
                 magnitude.max_absolute_sum = magnitude.max_absolute_sum.max(sum.unsigned_abs());
                 magnitude.total_absolute_sum += u128::from(sum.unsigned_abs());
@@ -109,25 +93,18 @@ impl CellAccumulator {
 
     /// Returns the number of groups that have a row.
     pub fn group_count(&self) -> usize {
-        self.groups.entries.len()
+        self.keys.len()
     }
 
     /// Iterates over the groups that have a row, in the order of their first cells.
     pub fn list_groups(&self) -> impl Iterator<Item = (GroupKey, GroupSummary)> {
-        let mut groups = Vec::from_iter(&self.groups.entries);
-        groups.sort_unstable_by_key(|group| group.index);
-        groups.into_iter().map(|group| {
-            let layout = self.codec.key_layout();
-            let values = layout.parse_key(group.select(&self.groups.words, layout.word_count()));
-            let values = values.expect("add_cells has checked the key");
-            let (measures, magnitudes) = group
-                .select(&self.measures, self.codec.measure_bounds.len())
-                .iter()
-                .copied()
-                .unzip();
-            let total = Aggregate { count: group.count, measures };
-            let summary = GroupSummary { total, max_count: group.max_count, magnitudes };
-            (GroupKey { partition: group.partition, values }, summary)
+        let measure_count = self.codec.measure_bounds.len();
+        self.keys.iter().enumerate().map(move |(index, key)| {
+            let (measures, magnitudes) =
+                self.measures[index * measure_count..][..measure_count].iter().copied().unzip();
+            let [count, max_count] = self.counts[index];
+            let total = Aggregate { count, measures };
+            (key.clone(), GroupSummary { total, max_count, magnitudes })
         })
     }
 
@@ -140,41 +117,24 @@ impl CellAccumulator {
     pub fn finish(self) -> GroupTotals {
         self.get_totals()
     }
-}
 
-impl GroupTable {
-    #[inline(always)]
-    fn find_group(&mut self, partition: u32, words: &[u64]) -> Option<&mut Group> {
-        self.entries.find_mut(hash_key(&self.hasher, partition, words), |group| {
-            (group.partition, group.first_word) == (partition, words[0])
-                && (words.len() == 1 || group.select(&self.words, words.len()) == words)
-        })
-    }
-
+    /// Parses the keys of the groups that have none yet, or removes them all if one is invalid.
     #[cold]
-    fn insert_group(&mut self, partition: u32, words: &[u64]) -> &mut Group {
-        let index = self.entries.len().try_into().expect("2^32 groups exceed the memory");
-        let group = Group { index, partition, first_word: words[0], count: 0, max_count: 0 };
-        self.words.extend(words);
-        let hash_group = |group: &Group| {
-            hash_key(&self.hasher, group.partition, group.select(&self.words, words.len()))
+    fn admit_new_groups(&mut self) -> Result<(), CellError> {
+        let parse_key = |index| {
+            let mut words = SmallVec::<[u64; 4]>::from(self.groups.get_tuple(index));
+            let partition = (words[0] >> WORD_BITS) as u32;
+            words[0] %= 1 << WORD_BITS;
+            Some(GroupKey { partition, values: self.codec.key_layout().parse_key(&words)? })
         };
-        self.entries.insert_unique(hash_group(&group), group, hash_group).into_mut()
+        let new_groups = self.keys.len()..self.groups.tuple_count();
+        let Some(keys) = new_groups.map(parse_key).collect::<Option<Vec<_>>>() else {
+            self.groups.truncate(self.keys.len());
+            return Err(CellError::InvalidKey);
+        };
+        self.keys.extend(keys);
+        self.counts.resize(self.keys.len(), [0; 2]);
+        self.measures.resize(self.keys.len() * self.codec.measure_bounds.len(), Default::default());
+        Ok(())
     }
-}
-
-impl Group {
-    /// Returns this group's part of `items`, which has `length` items for each group.
-    fn select<'a, T>(&self, items: &'a [T], length: usize) -> &'a [T] {
-        &items[self.index as usize * length..][..length]
-    }
-}
-
-#[inline(always)]
-fn hash_key(state: &RandomState, partition: u32, words: &[u64]) -> u64 {
-    let mut hasher = state.build_hasher();
-    hasher.write_u32(partition);
-    hasher.write_u64(words[0]);
-    words[1..].iter().for_each(|&word| hasher.write_u64(word));
-    hasher.finish()
 }

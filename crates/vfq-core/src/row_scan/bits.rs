@@ -5,7 +5,7 @@
 //! complete the last byte also end the stream.
 
 /// The recent bit lengths of one field, from which its next integer is coded.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub struct FieldModel {
     /// Four times a moving average of the bit lengths. It is at most 256.
     scaled_length: u32,
@@ -81,45 +81,66 @@ pub struct BitReader<'a> {
     /// The last 8 bytes, or all of fewer bytes.
     tail: u64,
     position: usize,
+    /// The bits from `position` to `window_end`, so that consecutive codes need no memory access.
+    window: u64,
+    window_end: usize,
 }
 
 impl<'a> BitReader<'a> {
     /// The number of valid bits in the result of [`Self::peek_bits`].
-    const PEEKED_BITS: u32 = 57;
+    const PEEKED_BITS: usize = 57;
 
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
-        let tail = bytes.iter().rev().take(8).fold(0, |tail, &byte| tail << 8 | u64::from(byte));
-        Self { bytes, tail, position: 0 }
+        let tail = match bytes.last_chunk() {
+            Some(&chunk) => u64::from_le_bytes(chunk),
+            None => bytes.iter().rfold(0, |tail, &byte| tail << 8 | u64::from(byte)),
+        };
+        Self { bytes, tail, position: 0, window: 0, window_end: 0 }
     }
 
     /// Returns whether only the zero bits that complete the last byte remain. After a truncated
     /// code that is never true, and the next read fails.
     #[inline(always)]
     pub fn is_finished(&self) -> bool {
-        self.position.div_ceil(8) == self.bytes.len() && self.peek_bits(0) == 0
+        (8 * self.bytes.len()).wrapping_sub(self.position) < 8 && self.peek_bits(0) == 0
+    }
+
+    /// Speeds up the reads of the next [`Self::PEEKED_BITS`] bits. No result depends on it.
+    #[inline(always)]
+    pub fn fill_window(&mut self) {
+        (self.window, self.window_end) = (self.peek_bits(0), self.position + Self::PEEKED_BITS);
     }
 
     /// Returns `None` if no code follows or its integer exceeds 64 bits.
     #[inline(always)]
     pub fn read_integer(&mut self, model: &mut FieldModel) -> Option<u64> {
-        let (order, bits) = (model.get_order(), self.peek_bits(0));
-        let mut zero_count = bits.trailing_zeros();
-        let mut suffix = bits.wrapping_shr(zero_count);
-        if order + 2 * zero_count >= Self::PEEKED_BITS {
+        let order = model.get_order();
+        let count_low_bits = |zero_count: u32| order + zero_count.saturating_sub(1);
+        let count_code_bits = |zero_count| zero_count + 1 + count_low_bits(zero_count);
+        let mut zero_count = self.window.trailing_zeros();
+        let mut suffix = self.window.wrapping_shr(zero_count);
+        if self.position + count_code_bits(zero_count) as usize > self.window_end {
             std::hint::cold_path();
-            let peek_word = |offset| self.peek_bits(offset) | self.peek_bits(offset + 32) << 32;
-            zero_count = peek_word(0).trailing_zeros();
-            suffix = peek_word(zero_count as usize);
+            zero_count = self.peek_word(0).trailing_zeros();
+            suffix = self.peek_word(zero_count as usize);
             if suffix & 1 == 0 || order + zero_count > 64 {
                 return None;
             }
+            self.window_end = 0;
         }
-        let low_count = order + zero_count.saturating_sub(1);
-        self.position += (zero_count + 1 + low_count) as usize;
+        self.position += count_code_bits(zero_count) as usize;
+        self.window = self.window.wrapping_shr(count_code_bits(zero_count));
+        let low_count = count_low_bits(zero_count);
         let value = u64::from(zero_count > 0) << low_count | suffix >> 1 & ((1 << low_count) - 1);
         model.update(value);
         Some(value)
+    }
+
+    /// Like [`Self::peek_bits`], with all 64 bits valid.
+    #[inline(always)]
+    fn peek_word(&self, offset: usize) -> u64 {
+        self.peek_bits(offset) | self.peek_bits(offset + 32) << 32
     }
 
     /// Returns the bits from `offset` after the position on. Those that it omits are zero.

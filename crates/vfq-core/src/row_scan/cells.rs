@@ -4,7 +4,7 @@
 //! the owner's `row_count` rows in all, and sums within the measures' ranges. Cells have exactly
 //! one encoding.
 //!
-//! In memory a cell is a *record* of [`CellCodec::record_length`] integers: the words of its key,
+//! For the encoder a cell is a *record* of [`CellCodec::record_length`] integers: the words of its key,
 //! its count, and for each measure the number of NULL values and the sum in two's complement.
 
 use multiversion::multiversion;
@@ -43,6 +43,17 @@ pub struct CellCodec {
     /// The least and the greatest value of each measure.
     pub(super) measure_bounds: SmallVec<[[i64; 2]; 2]>,
     max_cell_count: usize,
+    initial_state: StreamState,
+}
+
+/// The decoded cells of one owner.
+#[derive(Default)]
+pub(super) struct Columns {
+    /// The words of each cell's key.
+    pub keys: Vec<u64>,
+    pub counts: Vec<u64>,
+    /// For each cell and measure, the number of non-NULL values and their sum.
+    pub measures: Vec<(u64, i64)>,
 }
 
 impl CellCodec {
@@ -54,7 +65,9 @@ impl CellCodec {
             _ => unreachable!("RowScan::validate accepts only numeric measures"),
         });
         let key_layout = KeyLayout::new(&scan.groups, schema);
-        Ok(Self { key_layout, measure_bounds: bounds.collect(), max_cell_count: usize::MAX })
+        let measure_bounds: SmallVec<_> = bounds.collect();
+        let initial_state = StreamState::new(&key_layout.word_limits, &measure_bounds);
+        Ok(Self { key_layout, measure_bounds, max_cell_count: usize::MAX, initial_state })
     }
 
     /// Makes decoding fail beyond `max_cell_count` cells. A cell can take only two bits.
@@ -97,14 +110,13 @@ impl CellCodec {
 
     /// Decodes and checks the cells of an owner with `row_count` rows.
     pub fn decode_cells(&self, bytes: &[u8], row_count: u64) -> Result<Cells, CellError> {
-        let mut records = Vec::new();
-        decode_records(self, bytes, row_count, &mut records)?;
-        let cells = records.chunks_exact(self.record_length()).map(|record| {
-            let (words, count, measures) = self.split_record(record);
-            let measures = measures.iter().map(|&[null_count, sum]| MeasureTotal {
-                non_null_count: count - null_count,
-                sum: sum.cast_signed().into(),
-            });
+        let (mut columns, measure_count) = (Columns::default(), self.measure_bounds.len());
+        decode_columns(self, bytes, row_count, &mut columns)?;
+        let keys = columns.keys.chunks_exact(self.key_layout.word_count());
+        let mut measures = columns.measures.into_iter();
+        let cells = keys.zip(columns.counts).map(|(words, count)| {
+            let measures = (measures.by_ref().take(measure_count))
+                .map(|(non_null_count, sum)| MeasureTotal { non_null_count, sum: sum.into() });
             let key = self.key_layout.parse_key(words).ok_or(CellError::InvalidKey)?;
             Ok((key, Aggregate { count, measures: measures.collect() }))
         });
@@ -113,14 +125,14 @@ impl CellCodec {
 
     /// Returns the key, the count and the measures of `record`.
     #[inline(always)]
-    pub(super) fn split_record<'a>(&self, record: &'a [u64]) -> (&'a [u64], u64, &'a [[u64; 2]]) {
+    fn split_record<'a>(&self, record: &'a [u64]) -> (&'a [u64], u64, &'a [[u64; 2]]) {
         let (words, totals) = record.split_at(self.key_layout.word_count());
         (words, totals[0], totals[1..].as_chunks().0)
     }
 }
 
 /// What the encoder and the decoder remember of one word of the key.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 struct WordState {
     model: FieldModel,
     /// The least value of the word if the words before it are those of the previous key.
@@ -131,6 +143,7 @@ struct WordState {
 }
 
 /// What the encoder and the decoder remember of one measure.
+#[derive(Debug, Clone, Copy)]
 struct MeasureState {
     null_model: FieldModel,
     sum_model: FieldModel,
@@ -138,6 +151,7 @@ struct MeasureState {
 }
 
 /// What the encoder and the decoder remember of the previous cells.
+#[derive(Debug, Clone)]
 struct StreamState {
     words: SmallVec<[WordState; 2]>,
     count: FieldModel,
@@ -145,19 +159,14 @@ struct StreamState {
 }
 
 impl StreamState {
-    #[inline(always)]
-    fn new(codec: &CellCodec) -> Self {
-        let limits = &codec.key_layout.word_limits;
+    fn new(limits: &[u64], measure_bounds: &[[i64; 2]]) -> Self {
         let words = limits.iter().enumerate().map(|(index, &limit)| {
             let min_step = u64::from(index + 1 == limits.len());
             WordState { model: FieldModel::new(limit - 1), min_value: 0, min_step, limit }
         });
         let [null_model, sum_model] = FIRST_MEASURE.map(FieldModel::new);
-        let measures = codec.measure_bounds.iter().map(|&bounds| MeasureState {
-            null_model,
-            sum_model,
-            bounds,
-        });
+        let measures =
+            measure_bounds.iter().map(|&bounds| MeasureState { null_model, sum_model, bounds });
         let count = FieldModel::new(FIRST_COUNT);
         Self { words: words.collect(), count, measures: measures.collect() }
     }
@@ -176,7 +185,7 @@ impl WordState {
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn encode_records(codec: &CellCodec, records: &[u64], output: &mut Vec<u8>) {
-    let (mut writer, mut state) = (BitWriter::new(output), StreamState::new(codec));
+    let (mut writer, mut state) = (BitWriter::new(output), codec.initial_state.clone());
     let (word_states, measure_states) = (&mut state.words[..], &mut state.measures[..]);
     for (index, record) in records.chunks_exact(codec.record_length()).enumerate() {
         let (words, count, measures) = codec.split_record(record);
@@ -198,39 +207,45 @@ fn encode_records(codec: &CellCodec, records: &[u64], output: &mut Vec<u8>) {
     writer.finish();
 }
 
-/// Replaces `records` with those of `bytes`, and returns their total count. It checks everything
-/// but what [`KeyLayout::parse_key`] does.
+/// Replaces `columns` with the cells of `bytes`, and returns their total count. It checks
+/// everything but what [`KeyLayout::parse_key`] does.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub(super) fn decode_records(
+pub(super) fn decode_columns(
     codec: &CellCodec,
     bytes: &[u8],
     row_count: u64,
-    records: &mut Vec<u64>,
+    columns: &mut Columns,
 ) -> Result<u64, CellError> {
-    let StreamState { mut words, count, mut measures } = StreamState::new(codec);
-    let limits = (row_count, codec.max_cell_count.saturating_mul(codec.record_length()));
-    // The usual shape gets a copy of the loop that keeps its state in registers.
-    match (&mut words[..], &mut measures[..]) {
-        (&mut [word], []) => read_records(bytes, limits, &mut [word], count, &mut [], records),
-        (words, measures) => read_records(bytes, limits, words, count, measures, records),
+    let StreamState { words, measures, .. } = &codec.initial_state;
+    // The usual shapes get copies of the loop that keep their state in registers.
+    match (&words[..], &measures[..]) {
+        (&[word], []) => read_cells(codec, bytes, row_count, [word], [], columns),
+        (&[word], &[measure]) => read_cells(codec, bytes, row_count, [word], [measure], columns),
+        (&[first, last], []) => read_cells(codec, bytes, row_count, [first, last], [], columns),
+        _ => read_cells(codec, bytes, row_count, words.clone(), measures.clone(), columns),
     }
 }
 
 #[inline(always)]
-fn read_records(
+fn read_cells(
+    codec: &CellCodec,
     bytes: &[u8],
-    (row_count, max_records_length): (u64, usize),
-    word_states: &mut [WordState],
-    mut count_model: FieldModel,
-    measure_states: &mut [MeasureState],
-    records: &mut Vec<u64>,
+    row_count: u64,
+    mut word_states: impl AsMut<[WordState]>,
+    mut measure_states: impl AsMut<[MeasureState]>,
+    Columns { keys, counts, measures }: &mut Columns,
 ) -> Result<u64, CellError> {
-    let (mut reader, mut total_count) = (BitReader::new(bytes), 0);
-    records.clear();
+    let (word_states, measure_states) = (word_states.as_mut(), measure_states.as_mut());
+    let (mut reader, mut count_model) = (BitReader::new(bytes), codec.initial_state.count);
+    let mut remaining_count = row_count;
+    keys.clear();
+    counts.clear();
+    measures.clear();
     while !reader.is_finished() {
-        if records.len() >= max_records_length {
+        if counts.len() >= codec.max_cell_count {
             return Err(CellError::TooManyCells);
         }
+        reader.fill_window();
         let mut has_same_prefix = true;
         for state in word_states.iter_mut() {
             let gap = reader.read_integer(&mut state.model).ok_or(CellError::Malformed)?;
@@ -239,26 +254,27 @@ fn read_records(
                 return Err(CellError::InvalidKey);
             }
             has_same_prefix &= gap == 0;
-            state.advance_to(word, total_count == 0);
-            records.push(word);
+            state.advance_to(word, counts.is_empty());
+            keys.push(word);
         }
         let count = match reader.read_integer(&mut count_model).ok_or(CellError::Malformed)? {
-            excess if excess < row_count - total_count => excess + 1,
+            excess if excess < remaining_count => excess + 1,
             _ => return Err(CellError::InvalidCount(row_count)),
         };
-        total_count += count;
-        records.push(count);
+        remaining_count -= count;
+        counts.push(count);
         for MeasureState { null_model, sum_model, bounds } in measure_states.iter_mut() {
+            reader.fill_window();
             let null_count = reader.read_integer(null_model).ok_or(CellError::Malformed)?;
             let zigzag = reader.read_integer(sum_model).ok_or(CellError::Malformed)?;
-            let sum = zigzag >> 1 ^ (zigzag & 1).wrapping_neg();
+            let sum = (zigzag >> 1 ^ (zigzag & 1).wrapping_neg()).cast_signed();
             let non_null_count = count.checked_sub(null_count).ok_or(CellError::InvalidMeasure)?;
-            let [min, max] = bounds.map(|bound| i128::from(bound) * i128::from(non_null_count));
-            if !(min..=max).contains(&sum.cast_signed().into()) {
+            let scale = |bound: i64| i128::from(bound) * i128::from(non_null_count);
+            if !(scale(bounds[0])..=scale(bounds[1])).contains(&sum.into()) {
                 return Err(CellError::InvalidMeasure);
             }
-            records.extend([null_count, sum]);
+            measures.push((non_null_count, sum));
         }
     }
-    Ok(total_count)
+    Ok(row_count - remaining_count)
 }

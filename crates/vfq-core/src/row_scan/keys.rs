@@ -11,8 +11,8 @@ use super::{Partition, RowGrouping};
 use crate::schema::{Attribute, Domain};
 use crate::value::Value;
 
-/// The most values of one word.
-const MAX_WORD_LIMIT: u128 = 1 << 40;
+/// A word has at most this many bits, unless it is a single digit and not the first word.
+pub(super) const WORD_BITS: u32 = 40;
 
 /// Converts between the group keys of one scan and their words.
 #[derive(Debug, Clone)]
@@ -104,12 +104,6 @@ impl KeyLayout {
         }
     }
 
-    /// Returns whether [`Self::parse_key`] can fail.
-    pub(super) fn has_invalid_words(&self) -> bool {
-        (self.groups.iter())
-            .any(|group| !group.is_nullable || matches!(group.domain, Domain::Texts { .. }))
-    }
-
     /// Returns the key of `words`, which are below their limits, if it is within the domains.
     pub(super) fn parse_key(&self, words: &[u64]) -> Option<Vec<Value>> {
         let parse_value = |(index, group): (usize, &GroupLayout)| {
@@ -139,7 +133,7 @@ impl KeyLayout {
     }
 
     fn push_digit(&mut self, radix: u64) {
-        if u128::from(self.word_limits[self.word_count() - 1]) * u128::from(radix) > MAX_WORD_LIMIT
+        if u128::from(self.word_limits[self.word_count() - 1]) * u128::from(radix) > 1 << WORD_BITS
         {
             self.word_limits.push(1);
         }

@@ -3,20 +3,20 @@
 use std::ops::Range;
 
 use vfq_core::aggregate::{Aggregate, MeasureTotal};
+use vfq_core::interner::TupleInterner;
 use vfq_core::row_scan::{GroupSummary, MeasureMagnitude};
 use vfq_core::scan::{GroupKey, Grouping};
 use vfq_core::tree_format::{KeySpace, Selector};
 
 use super::ProofError;
 use super::contributions::{Contributions, TupleLayout};
-use super::group_index::GroupIndex;
 
 /// The totals of the accepted proofs.
 pub(super) struct GroupTable {
     space: KeySpace,
     groupings: Vec<Grouping>,
     layout: TupleLayout,
-    groups: GroupIndex,
+    groups: TupleInterner,
     /// The key of each group in `groups`.
     keys: Vec<GroupKey>,
     /// For each field of the totals, its value in each group.
@@ -43,7 +43,7 @@ impl GroupTable {
     pub fn new(space: KeySpace, selector: &Selector, groupings: Vec<Grouping>) -> Self {
         let layout = TupleLayout::new(&space, selector);
         Self {
-            groups: GroupIndex::new(layout.width),
+            groups: TupleInterner::new(layout.width),
             keys: Vec::new(),
             columns: vec![Vec::new(); space.field_count()],
             group_indexes: Vec::new(),
@@ -60,7 +60,7 @@ impl GroupTable {
 
     /// Removes all groups, and frees their memory.
     pub fn clear(&mut self) {
-        (self.groups, self.keys) = (GroupIndex::new(self.layout.width), Vec::new());
+        (self.groups, self.keys) = (TupleInterner::new(self.layout.width), Vec::new());
         self.columns.fill_with(Vec::new);
     }
 
@@ -71,7 +71,7 @@ impl GroupTable {
         range: Range<usize>,
     ) -> Result<(), ProofError> {
         self.groups.intern_all(contributions.get_groups(range.clone()), &mut self.group_indexes);
-        if self.groups.tuples().tuple_count() > self.keys.len() {
+        if self.groups.tuple_count() > self.keys.len() {
             self.admit_new_groups()?;
         }
         let counts = contributions.list_columns(range.clone()).next().unwrap_or_default();
@@ -123,17 +123,16 @@ impl GroupTable {
     /// Decodes the groups that have no key yet, or removes them all if one is invalid.
     #[cold]
     fn admit_new_groups(&mut self) -> Result<(), ProofError> {
-        let new_groups = self.keys.len()..self.groups.tuples().tuple_count();
+        let new_groups = self.keys.len()..self.groups.tuple_count();
         let keys: Result<Vec<_>, _> = new_groups.map(|index| self.decode_group(index)).collect();
         let keys = keys.inspect_err(|_| self.groups.truncate(self.keys.len()))?;
         self.keys.extend(keys);
         self.columns.iter_mut().for_each(|column| column.resize(self.keys.len(), Field::default()));
-        self.groups.grow_cache();
         Ok(())
     }
 
     fn decode_group(&self, index: usize) -> Result<GroupKey, ProofError> {
-        let tuple = self.groups.tuples().get_tuple(index);
+        let tuple = self.groups.get_tuple(index);
         let values = self.groupings.iter().map(|&grouping| {
             let fields = &self.layout.axes[self.space.find_axes(grouping.dimension.into())];
             let words: Vec<_> = fields.iter().flatten().map(|field| field.get(tuple)).collect();

@@ -17,7 +17,6 @@
 
 mod contributions;
 mod cursor;
-mod group_index;
 mod groups;
 mod parser;
 mod selection;
