@@ -13,10 +13,10 @@ use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
+use vfq_core::round::LogOrder;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::{Link, LinkOptions, LinkShape};
-use vfq_verify::round::RoundTables;
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::checks::BackgroundChecks;
@@ -79,7 +79,7 @@ struct Shared {
     synchronizer: Arc<Synchronizer>,
     /// The size of the latest checkpoint that acknowledged one of the session's writes.
     acknowledged_size: AtomicU64,
-    round_tables: Mutex<RoundTables>,
+    log_order: Mutex<LogOrder>,
     proof_cache: ProofCache,
     background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
@@ -118,7 +118,7 @@ impl Session {
             key,
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
-            round_tables: Mutex::default(),
+            log_order: Mutex::default(),
             background_checks: BackgroundChecks::new(options.check_interval),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
@@ -195,8 +195,8 @@ impl Session {
         &self.0.key
     }
 
-    pub(crate) fn round_tables(&self) -> &Mutex<RoundTables> {
-        &self.0.round_tables
+    pub(crate) fn log_order(&self) -> &Mutex<LogOrder> {
+        &self.0.log_order
     }
 
     /// Waits until the session's link has room for results of `size_bytes`.

@@ -29,14 +29,14 @@ use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
 };
 use vfq_core::row_scan::RowScan;
-use vfq_core::rows::RowSource;
 use vfq_core::sync::SyncScope;
-use vfq_core::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_index::{RowIndex, Scratch};
+use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
+use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_sql::{PlanOptions, parse_query, plan_query};
 use vfq_verify::answer::{AnswerVerifier, CoveragePolicy, CoverageScope, Statement};
-use vfq_verify::round::{LaneVerifier, ReceivedResult, RoundTables, VerifiedRound};
+use vfq_verify::round::{LaneVerifier, ReceivedResult, VerifiedRound};
 use vfq_verify::{Trust, VerifiedState};
 
 #[global_allocator]
@@ -84,7 +84,7 @@ struct Line {
 struct Session {
     trust: Trust,
     state: VerifiedState,
-    tables: RoundTables,
+    order: LogOrder,
 }
 
 /// What an analyst receives for one statement.
@@ -111,7 +111,7 @@ fn main() -> Result<()> {
     let mut owners = (0..arguments.owners).map(OwnerId).cycle();
     publish_roots(&mut registry, owners.by_ref().take(arguments.owners as usize), arguments.rows)?;
     let mut owners = owners.step_by(1_237);
-    let sessions = (0..arguments.round_size).map(|_| Session::new(&registry));
+    let sessions = (0..arguments.round_size).into_par_iter().map(|_| Session::new(&registry));
     let mut sessions = sessions.collect::<Result<Vec<_>>>()?;
 
     let mut classes = BTreeMap::<&str, (usize, Figures)>::new();
@@ -217,7 +217,7 @@ fn run_round(
     let update = encode(&registry.build_update(SyncScope::Full, known_size));
     let (lane, digests) = (LaneId { round: id, lane: Lane::Fast }, &round.manifest.lanes[0]);
 
-    let trees = (0..state.owners().len() as u32).map(OwnerId).map(|owner| {
+    let trees = (0..state.owners().len() as u32).into_par_iter().map(OwnerId).map(|owner| {
         let owner_root = state.get_root_digest(owner)?;
         let leaves = (digests.iter().enumerate())
             .map(|(position, scan)| get_leaf(owner, position).compute_hash(scan, &owner_root));
@@ -266,7 +266,7 @@ impl Session {
         let trust = Trust::from_catalog(registry.state().catalog());
         let update = decode(&encode(&registry.build_update(SyncScope::Full, 0)))?;
         let state = VerifiedState::advance(&trust, None, &update)?;
-        Ok(Self { trust, state, tables: RoundTables::default() })
+        Ok(Self { trust, state, order: LogOrder::default() })
     }
 
     /// Makes the calls of `vfq_client::Session::query`, in the same order.
@@ -293,7 +293,7 @@ impl Session {
             Ok(())
         })?;
         let (mut answer, mut lane) = figures.measure_time("bind", || {
-            let round = VerifiedRound::verify(&self.trust, &self.state, round, &mut self.tables)?;
+            let round = VerifiedRound::verify(&self.trust, &self.state, round, &mut self.order)?;
             let answer = AnswerVerifier::new(&self.state, POLICY, statements)?;
             let mut lanes = LaneVerifier::for_scans(&round, [answer.round_scans()[0].digest()])?;
             Ok((answer, lanes.remove(0)))

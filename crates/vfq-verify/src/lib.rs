@@ -25,7 +25,7 @@
 //! | Module | Establishes | Relies on |
 //! | --- | --- | --- |
 //! | `trust`, `checkpoint`, `fork` | A quorum signed the log, and it extends the known one | `encoding`, `hash`, `ids`, `keys`, `merkle`, `checkpoint`, `entry`, `sync` |
-//! | `state`, `records` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
+//! | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
 //! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format`, `batch_hash`, `interner` |
 //! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
 //! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
@@ -36,6 +36,7 @@ pub mod answer;
 mod checkpoint;
 mod fork;
 pub mod fraud;
+mod owner_summary;
 pub mod proof;
 mod records;
 mod root_context;
@@ -48,6 +49,7 @@ pub use checkpoint::{
     CheckpointError, ReceiptError, VerifiedCheckpoint, VerifiedReceipt, verify_receipt,
 };
 pub use fork::{ForkError, ForkEvidence};
+pub use owner_summary::OwnerSummary;
 pub use root_context::build_root_context;
 pub use state::{SyncError, VerifiedOwnerState, VerifiedState, verify_sealed_state};
 pub use trust::Trust;

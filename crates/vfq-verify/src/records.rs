@@ -3,10 +3,8 @@
 //! The registry quorum is trusted for which records are current, but not for the records: the
 //! steward's signature on each enrollment and the owner's signature on each root are checked here.
 
-use std::sync::Arc;
-
 use vfq_core::hash::Hash;
-use vfq_core::ids::{NetworkId, OwnerId};
+use vfq_core::ids::NetworkId;
 use vfq_core::keys::{DecompressedKey, PublicKey, Signable, SignatureBatch, Signed};
 use vfq_core::state::{OwnerRecord, StateDelta};
 
@@ -18,10 +16,6 @@ pub(crate) struct RecordVerifier {
     network: NetworkId,
     steward_key: PublicKey,
 }
-
-/// The key that last signed a root of each owner. Clones share their content.
-#[derive(Debug, Clone, Default)]
-pub(crate) struct OwnerKeys(Arc<Vec<Option<DecompressedKey>>>);
 
 impl RecordVerifier {
     /// Starts with the enrollments of the members in `delta`.
@@ -72,19 +66,5 @@ impl RecordVerifier {
 
     fn add_enrollment<T: Signable>(&mut self, enrollment: &Signed<T>) {
         self.batch.add(enrollment, self.network, &self.steward_key);
-    }
-}
-
-impl OwnerKeys {
-    /// Returns `public_key` decompressed, which costs nothing if `owner` last used the same key.
-    pub fn decompress_key(&mut self, owner: OwnerId, public_key: PublicKey) -> DecompressedKey {
-        if let Some(Some(key)) = self.0.get(owner.index())
-            && *key.public_key() == public_key
-        {
-            return *key;
-        }
-        let keys = Arc::make_mut(&mut self.0);
-        keys.resize(keys.len().max(owner.index() + 1), None);
-        *keys[owner.index()].insert(DecompressedKey::new(public_key))
     }
 }

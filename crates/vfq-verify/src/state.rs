@@ -17,15 +17,17 @@ use vfq_core::sync::{
     Nonce, NonceProof, PrefixProof, SealedCheckpoint, SealedState, StateUpdate, SyncScope,
 };
 
-use crate::records::{OwnerKeys, RecordVerifier};
-use crate::{CheckpointError, ForkError, ForkEvidence, Trust, VerifiedCheckpoint};
+use crate::records::RecordVerifier;
+use crate::round::KeyTable;
+use crate::{CheckpointError, ForkError, ForkEvidence, OwnerSummary, Trust, VerifiedCheckpoint};
 
 /// The whole registry state at a verified checkpoint. Clones share their content.
 #[derive(Debug, Clone)]
 pub struct VerifiedState {
     checkpoint: VerifiedCheckpoint,
     sealed: Arc<SealedState>,
-    owner_keys: OwnerKeys,
+    owner_summaries: Arc<Vec<OwnerSummary>>,
+    pub(crate) owner_keys: KeyTable,
 }
 
 /// The catalog and one owner's record at a verified checkpoint. Clones share their content.
@@ -78,7 +80,7 @@ impl VerifiedState {
         previous: Option<&Self>,
         update: &StateUpdate,
     ) -> Result<Self, SyncError> {
-        let mut next = Self::apply_update(trust, previous, update)?;
+        let next = Self::apply_update(trust, previous, update)?;
         let (state, mut verifier) = (&next.sealed.state, RecordVerifier::new(trust, &update.delta));
         for owner in update.delta.records.list_owners() {
             let record = state.get_owner(owner).expect("the delta has set this record");
@@ -119,6 +121,11 @@ impl VerifiedState {
         &self.sealed.state
     }
 
+    /// Returns a summary of each owner, indexed by owner id.
+    pub fn owner_summaries(&self) -> &[OwnerSummary] {
+        &self.owner_summaries
+    }
+
     /// Returns the state with the proof that the checkpoint seals it.
     pub fn sealed(&self) -> &SealedState {
         &self.sealed
@@ -137,10 +144,22 @@ impl VerifiedState {
         let checkpoint = verify_history(trust, previous.map(Self::checkpoint), update)?;
         let state = RegistryState::apply_delta(previous.map(Self::state), &update.delta)?;
         check_sealed_state(trust, &update.checkpoint, state.root(), state.catalog())?;
+        // The rest of `state` is a clone of `previous`, so only these owners can differ.
+        let (mut summaries, mut owner_keys) = previous
+            .map(|known| (known.owner_summaries.to_vec(), known.owner_keys.clone()))
+            .unwrap_or_default();
+        for owner in update.delta.records.list_owners() {
+            let record = state.get_owner(owner).expect("the delta has set this record");
+            let summary = OwnerSummary::new(record, state.get_root_digest(owner));
+            summaries.resize(summaries.len().max(owner.index() + 1), summary);
+            summaries[owner.index()] = summary;
+            owner_keys.adopt_key(record);
+        }
         Ok(Self {
             checkpoint,
             sealed: Arc::new(SealedState { checkpoint: update.checkpoint.clone(), state }),
-            owner_keys: previous.map(|known| known.owner_keys.clone()).unwrap_or_default(),
+            owner_summaries: Arc::new(summaries),
+            owner_keys,
         })
     }
 }

@@ -114,7 +114,7 @@ impl Session {
         let RoundUpdate { update, proof, scans } = *response;
         let state = self.synchronizer().verify_update(known, update, size_bytes, None).await?;
         let round =
-            VerifiedRound::verify(self.trust(), &state, proof, &mut self.round_tables().lock());
+            VerifiedRound::verify(self.trust(), &state, proof, &mut self.log_order().lock());
         Ok((round.map_err(report_invalid_round)?, scans))
     }
 }

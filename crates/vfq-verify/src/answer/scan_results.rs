@@ -7,7 +7,6 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::BoundRowScan;
 use vfq_core::round::ResultEvidence;
 use vfq_core::row_scan::{CellAccumulator, CellCodec, CellError, RowScan, RowScanError};
-use vfq_core::state::OwnerRecord;
 
 use super::scan_summary::ScanSummary;
 use super::slots::Slots;
@@ -87,7 +86,7 @@ impl ScanResults {
         Ok(Self {
             accumulator: CellAccumulator::new(codec.clone()),
             slots: Slots::new(state.owners().len(), &bound.targets),
-            row_counts: state.owners().map(OwnerRecord::row_count).collect(),
+            row_counts: state.owner_summaries().iter().map(|owner| owner.row_count).collect(),
             max_cell_bytes: usize::MAX,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),

@@ -5,9 +5,10 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::{EvaluationError, PlanError};
 use vfq_core::query::Query;
+use vfq_core::round::LogOrder;
 use vfq_core::row_scan::RowScanError;
 use vfq_core::scan::ScanError;
-use vfq_core::state::{OwnerRecord, OwnerStatus};
+use vfq_core::state::OwnerStatus;
 use vfq_core::table::ResultTable;
 
 use super::bound_statement::{BoundStatement, ScanList};
@@ -18,8 +19,8 @@ use super::{
     CoverageReport, CoverageScope, ExclusionReason, PROVE_NONE, ReportedReason, SavedRoundScan,
     ScanContributions, ScanProofs, ScanResults, Slots, Statement, VerifiedAnswer,
 };
-use crate::round::{RoundError, RoundTables, VerifiedResult};
-use crate::{Trust, VerifiedState};
+use crate::round::{RoundError, VerifiedResult};
+use crate::{OwnerSummary, Trust, VerifiedState};
 
 /// The most statements in one answer.
 pub const MAX_STATEMENTS: usize = 64;
@@ -211,11 +212,10 @@ impl AnswerVerifier {
         if actual != expected {
             return Err(AnswerError::ScanCount { expected, actual });
         }
-        let mut tables = RoundTables::default();
+        let mut order = LogOrder::default();
         for (index, SavedRoundScan { results, failures }) in saved.into_iter().enumerate() {
             let digest = self.round_scans[index].digest();
-            let results =
-                results.map(|saved| saved.verify(trust, &self.state, digest, &mut tables));
+            let results = results.map(|saved| saved.verify(trust, &self.state, digest, &mut order));
             for result in results.transpose()?.unwrap_or_default() {
                 self.add_result(index, &result)
                     .map_err(|error| AnswerError::Contribution { owner: result.owner(), error })?;
@@ -343,14 +343,14 @@ fn assess_owners(
     statements: &[BoundStatement],
     scans: &ScanList,
 ) -> Vec<Option<Participant>> {
-    let records: Vec<_> = state.owners().collect();
-    let mut participants: Vec<_> = records.iter().copied().map(assess_status).collect();
+    let get_record = |owner| state.get_owner(owner).expect("a plan selects only enrolled owners");
+    let mut participants = Vec::from_iter(state.owner_summaries().iter().map(assess_status));
     for BoundStatement { plan, .. } in statements {
         let attributes = plan.required_attributes.iter();
         for &attribute in attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT) {
-            for index in plan.selected_owners.iter().map(|owner| owner.index()) {
-                if let Some(participant) = &mut participants[index]
-                    && !records[index].has_attribute(attribute)
+            for &owner in &plan.selected_owners {
+                if let Some(participant) = &mut participants[owner.index()]
+                    && !get_record(owner).has_attribute(attribute)
                 {
                     participant.exclude(ExclusionReason::MissingAttribute);
                     participant.is_in_scope = scope == CoverageScope::All;
@@ -360,7 +360,7 @@ fn assess_owners(
     }
     for scan in &scans.view_scans {
         for &(owner, _) in &scan.targets {
-            if !records[owner.index()].has_view(&scan.view) {
+            if !get_record(owner).has_view(&scan.view) {
                 exclude_owner(&mut participants, owner, ExclusionReason::MissingView);
             }
         }
@@ -368,8 +368,9 @@ fn assess_owners(
     participants
 }
 
-fn assess_status(record: &OwnerRecord) -> Option<Participant> {
-    let exclusion = match record.get_status() {
+fn assess_status(summary: &OwnerSummary) -> Option<Participant> {
+    let &OwnerSummary { status, version, row_count, .. } = summary;
+    let exclusion = match status {
         OwnerStatus::Active => None,
         OwnerStatus::NoRowCommitment => Some(ExclusionReason::NoRowCommitment),
         OwnerStatus::NoRoot => Some(ExclusionReason::NoRoot),
@@ -377,7 +378,5 @@ fn assess_status(record: &OwnerRecord) -> Option<Participant> {
         OwnerStatus::Suspended => Some(ExclusionReason::Suspended),
         OwnerStatus::Revoked => return None,
     };
-    let (version, row_count) =
-        record.current_root().map_or((0, 0), |root| (root.version, root.row_count));
     Some(Participant { version, row_count, exclusion, is_in_scope: true })
 }

@@ -140,7 +140,7 @@ impl LaneVerifier {
             Vec::from_iter(roots.into_iter().zip(digests).map(|((body, opening), digest)| {
                 SignatureCheck { owner: body.owner, digest, signature: opening.signature }
             }));
-        let verdicts = selection.round.tables.keys.verify_signatures(&checks);
+        let verdicts = selection.round.state.owner_keys.verify_signatures(&checks);
         let mut checked = indexes.into_iter().zip(checks.into_iter().zip(verdicts)).peekable();
         results.into_iter().enumerate().map(move |(index, received)| {
             match checked.next_if(|(other, _)| *other == index) {
@@ -208,7 +208,7 @@ impl LaneVerifier {
             return Ok(known.clone());
         }
         let Selection { round, lane, .. } = &*self.selection;
-        let indexes = round.tables.order.index_leaves(&proof.entry.owners);
+        let indexes = round.order.index_leaves(&proof.entry.owners);
         let indexes =
             indexes.filter(|_| proof.entry.lane == *lane).ok_or(RoundError::WrongEntry)?;
         let checkpoint = VerifiedCheckpoint::verify(&round.trust, &proof.checkpoint)
@@ -295,7 +295,8 @@ impl Selection {
     /// Returns the result root of a well-formed `result`, without its `tree_root`, and the opening.
     fn decode_result<'a>(&self, result: &'a ReceivedResult) -> Option<(ResultRoot, Opening<'a>)> {
         let &ReceivedResult { owner, assignment, ref opening } = result;
-        let (lane, owner_root) = (self.lane, self.round.state.get_root_digest(owner)?);
+        let summary = self.round.state.owner_summaries().get(owner.index())?;
+        let (lane, owner_root) = (self.lane, summary.root_digest?);
         let root = ResultRoot { owner, lane, owner_root, assignment, tree_root: Hash::ZERO };
         let opening = Opening::decode(opening, self.scans.len())?;
         (opening.siblings.len() == self.layout.sibling_count()).then_some((root, opening))

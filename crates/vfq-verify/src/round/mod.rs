@@ -46,41 +46,33 @@ pub enum RoundError {
     History(#[from] SyncError),
 }
 
-/// What verification derives from the owners' and coordinators' keys, which seldom change.
-#[derive(Debug, Clone, Default)]
-pub struct RoundTables {
-    keys: KeyTable,
-    order: LogOrder,
-}
-
 /// A round with the state at the checkpoint that closes it. Clones share their content.
 #[derive(Debug, Clone)]
 pub struct VerifiedRound {
     trust: Arc<Trust>,
     state: VerifiedState,
     proof: Arc<RoundProof>,
-    tables: RoundTables,
+    order: LogOrder,
 }
 
 impl VerifiedRound {
     /// Verifies that the checkpoint of `state` closes the round of `proof`. Passing the same
-    /// `tables` for each round only saves time.
+    /// `order` for each round only saves time.
     pub fn verify(
         trust: &Trust,
         state: &VerifiedState,
         proof: RoundProof,
-        tables: &mut RoundTables,
+        order: &mut LogOrder,
     ) -> Result<Self, RoundError> {
         let entry = Entry::Round(proof.manifest.compute_digest());
         let RoundId(index) = RoundId::from_checkpoint_size(state.checkpoint().size());
         verify_entry(state.checkpoint(), &entry, index, &proof.entry_proof)?;
-        tables.keys.update(state);
-        tables.order = tables.order.update(state);
+        *order = order.update(state);
         Ok(Self {
             trust: Arc::new(trust.clone()),
             state: state.clone(),
             proof: Arc::new(proof),
-            tables: tables.clone(),
+            order: order.clone(),
         })
     }
 

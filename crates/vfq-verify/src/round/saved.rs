@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
-use vfq_core::round::{LogProof, RoundProof};
+use vfq_core::round::{LogOrder, LogProof, RoundProof};
 
-use super::{LaneVerifier, RoundError, RoundTables, VerifiedResult, VerifiedRound};
+use super::{LaneVerifier, RoundError, VerifiedResult, VerifiedRound};
 use crate::{Trust, VerifiedState};
 
 /// Some owners' results for one scan. It shows no cells of the round's other scans.
@@ -39,9 +39,9 @@ impl SavedResults {
         trust: &Trust,
         state: &VerifiedState,
         digest: Hash,
-        tables: &mut RoundTables,
+        order: &mut LogOrder,
     ) -> Result<Vec<VerifiedResult>, RoundError> {
-        let round = VerifiedRound::verify(trust, state, self.round, tables)?;
+        let round = VerifiedRound::verify(trust, state, self.round, order)?;
         let mut verifier = LaneVerifier::for_scans(&round, [digest])?.remove(0);
         let mut results = Vec::new();
         for (proof, openings) in self.batches {

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{DecompressedKey, PublicKey, Signature, SignatureBatch};
-use vfq_core::state::RegistryState;
+use vfq_core::state::{OwnerRecord, RegistryState};
 
 /// The claim that the enrolled key of `owner` signed `digest`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,20 +20,29 @@ pub struct SignatureCheck {
 
 /// The enrolled key of each owner, decompressed at its first use. Clones share their content.
 #[derive(Debug, Clone, Default)]
-pub struct KeyTable(Arc<[(PublicKey, OnceLock<DecompressedKey>)]>);
+pub struct KeyTable(Arc<Vec<(PublicKey, OnceLock<DecompressedKey>)>>);
 
 impl KeyTable {
     /// Adopts the keys of `state`, and returns a clone. Unchanged keys stay decompressed.
     pub fn update(&mut self, state: &RegistryState) -> Self {
-        let keys = state.owners().map(|record| record.enrollment.body.public_key);
-        if !keys.clone().eq(self.0.iter().map(|(key, _)| *key)) {
-            let reuse_key = |(index, key): (usize, PublicKey)| {
-                let known = self.0.get(index).filter(|(known, _)| *known == key);
-                known.cloned().unwrap_or((key, OnceLock::new()))
-            };
-            self.0 = keys.enumerate().map(reuse_key).collect();
-        }
+        state.owners().for_each(|record| self.adopt_key(record));
         self.clone()
+    }
+
+    /// Adopts the key of `record`, whose owner is in the table or directly follows its last one.
+    pub(crate) fn adopt_key(&mut self, record: &OwnerRecord) {
+        let (index, key) = (record.id().index(), record.enrollment.body.public_key);
+        if index == self.0.len() {
+            Arc::make_mut(&mut self.0).push((key, OnceLock::new()));
+        } else if self.0[index].0 != key {
+            Arc::make_mut(&mut self.0)[index] = (key, OnceLock::new());
+        }
+    }
+
+    /// Returns `key` decompressed, and keeps the result if that is the enrolled key of `owner`.
+    pub(crate) fn decompress_key(&self, owner: OwnerId, key: PublicKey) -> DecompressedKey {
+        let enrolled = self.get_key(owner).filter(|enrolled| *enrolled.public_key() == key);
+        enrolled.copied().unwrap_or_else(|| DecompressedKey::new(key))
     }
 
     /// Returns whether each of `checks` is valid.
@@ -65,9 +74,14 @@ impl KeyTable {
     fn is_batch_valid(&self, checks: &[SignatureCheck]) -> bool {
         let mut batch = SignatureBatch::new();
         for SignatureCheck { owner, digest, signature } in checks {
-            let Some((key, point)) = self.0.get(owner.index()) else { return false };
-            batch.add_digest(digest, signature, point.get_or_init(|| DecompressedKey::new(*key)));
+            let Some(key) = self.get_key(*owner) else { return false };
+            batch.add_digest(digest, signature, key);
         }
         batch.verify().is_ok()
+    }
+
+    fn get_key(&self, owner: OwnerId) -> Option<&DecompressedKey> {
+        let (key, decompressed) = self.0.get(owner.index())?;
+        Some(decompressed.get_or_init(|| DecompressedKey::new(*key)))
     }
 }

@@ -1,0 +1,31 @@
+//! What every query reads of every owner, in one array.
+//!
+//! The records themselves take a kilobyte each and lie scattered on the heap, so a pass over them
+//! misses the processor's cache several times for each owner.
+
+use vfq_core::hash::Hash;
+use vfq_core::state::{OwnerRecord, OwnerStatus};
+
+/// A copy of some fields of an [`OwnerRecord`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct OwnerSummary {
+    /// Whether answers can include the owner.
+    pub status: OwnerStatus,
+    /// The version of the current root, or 0.
+    pub version: u64,
+    /// The `row_count` of the current root, or 0.
+    pub row_count: u64,
+    /// The digest of the latest root.
+    pub root_digest: Option<Hash>,
+}
+
+impl OwnerSummary {
+    pub(crate) fn new(record: &OwnerRecord, root_digest: Option<Hash>) -> Self {
+        Self {
+            status: record.get_status(),
+            version: record.current_root().map_or(0, |root| root.version),
+            row_count: record.row_count(),
+            root_digest,
+        }
+    }
+}
