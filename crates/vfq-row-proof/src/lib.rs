@@ -38,7 +38,7 @@ pub use self::layout::{
 };
 pub use self::prover::{
     BlindingKey, CommittedRows, InstructionSet, ProvedCells, ProvedMerge, SealedSegment,
-    SegmentSource, encode_transition, prove_merge, prove_scans, seal_segment,
+    SegmentSource, encode_transition, prepare_prover, prove_merge, prove_scans, seal_segment,
 };
 pub use self::scan_proof::{ScanClaim, verify_scan_batch, verify_scans};
 pub use self::transition::{MAX_TRANSITION_PROOF_BYTES, verify_transition};

@@ -95,7 +95,7 @@ fn main() -> anyhow::Result<()> {
     let mut owners = (0..).map(|id| dataset.owner(OwnerId(id)));
     let owner = owners.find(|owner| owner.is_pharmacy() == options.pharmacy).expect("both occur");
     println!("generators: {:.1} ms", measure_cpu_ms(prepare_generators).1);
-    println!("prover tables: {:.1} ms", measure_cpu_ms(|| seal_range(&owner, 0..1)).1);
+    println!("prover tables: {:.1} ms", measure_cpu_ms(prepare_prover).1);
 
     let mut version = Version::default().measure_appends("load", &owner, &[options.rows])?;
     if options.appends > 0 {

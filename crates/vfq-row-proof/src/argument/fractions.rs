@@ -23,7 +23,7 @@ pub struct Series<'a> {
 pub enum Numerator<'a> {
     /// A function without `slot_weights`.
     Public(RowFunction),
-    /// eq(point, position).
+    /// eq(point, position), with the same point in all series of a sum.
     Eq(&'a [Scalar]),
     /// Variable `start + position`, plus `offset`. The verifier has no `values`.
     Variables { start: usize, values: Option<&'a [Scalar]>, offset: Scalar },

@@ -10,8 +10,8 @@ use rayon::prelude::*;
 use super::fractions::{MAX_SHARD_COUNT, create_round_weights};
 use super::lookup::IndexedColumn;
 use super::packed::{
-    CHUNK_PACKED_COUNT, Lanes, Multiplier, Packed, ProductSum, SplitEqTable, split_lanes,
-    split_limbs,
+    CHUNK_PACKED_COUNT, Lanes, Multiplier, Packed, ProductSum, SplitEqTable, multiply_values,
+    split_lanes, split_limbs,
 };
 use super::vector::{LANE_COUNT, Vector, Words, dispatch};
 use crate::argument::circuit::{Formula, Leaf, MAX_FACTOR_COUNT, Products, Step, find_degree};
@@ -125,12 +125,6 @@ impl<'a> CircuitWitness<'a> {
 
     fn evaluate_formula(&self, formula: &Evaluator, chunks: &Range<usize>) -> Values {
         #[inline(always)]
-        fn multiply_values<V: Vector>(values: &mut [Packed], factors: &[Packed]) {
-            for (value, factor) in values.iter_mut().zip(factors) {
-                *value = (value.load::<V>() * factor.load()).store();
-            }
-        }
-        #[inline(always)]
         fn subtract_from<V: Vector>(values: &mut [Packed], minuends: &[Packed]) {
             for (value, minuend) in values.iter_mut().zip(minuends) {
                 *value = (minuend.load::<V>() - value.load()).add_reduced(Lanes::zero()).store();
@@ -165,7 +159,7 @@ impl<'a> CircuitWitness<'a> {
                 for factor in
                     factors[1..].iter().map(|factor| self.evaluate_formula(factor, chunks))
                 {
-                    dispatch!(multiply_values(&mut values, &factor));
+                    multiply_values(&mut values, &factor);
                 }
                 if *is_complemented {
                     let mask = self.evaluate_formula(&Evaluator::One, chunks);

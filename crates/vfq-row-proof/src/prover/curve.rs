@@ -57,6 +57,14 @@ impl<V: Vector> Coordinate<V> {
         self
     }
 
+    #[inline(always)]
+    fn blend(mut self, other: Self, mask: V) -> Self {
+        for index in 0..5 {
+            self.0[index] = self.0[index].blend(other.0[index], mask);
+        }
+        self
+    }
+
     /// Adds the modulus times 2^`shift`.
     #[inline(always)]
     fn add_modulus(self, shift: u32) -> Self {
@@ -65,13 +73,18 @@ impl<V: Vector> Coordinate<V> {
         self.add(Self::splat(limbs))
     }
 
-    /// `other` must be a product or carried.
     #[inline(always)]
-    fn sub(mut self, other: Self) -> Self {
+    fn sub_limbs(mut self, other: Self) -> Self {
         for index in 0..5 {
             self.0[index] = self.0[index].sub(other.0[index]);
         }
-        self.add_modulus(10)
+        self
+    }
+
+    /// `other` must be a product or carried.
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        self.add_modulus(10).sub_limbs(other)
     }
 
     /// Returns an equal value whose limbs are just above 2^51 at most.
@@ -84,7 +97,7 @@ impl<V: Vector> Coordinate<V> {
         Self(limbs)
     }
 
-    /// Both operands must be carried.
+    /// `self` must be carried, and the limbs of `other` below 2^52.
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
         let [a, b, c, d, e, mut high @ ..] =
@@ -111,15 +124,19 @@ impl<V: Vector> Points<V> {
         Points([x.convert(), y.convert(), z.convert(), t.convert()])
     }
 
+    /// Subtracts instead in each lane where `signs` is all ones.
     #[inline(always)]
-    pub fn add_affine(self, points: [&AffinePoint; LANE_COUNT]) -> Self {
+    pub fn add_affine(self, points: [&AffinePoint; LANE_COUNT], signs: V) -> Self {
         let mut rows = [[V::splat(0); LANE_COUNT]; 2];
         for (lane, AffinePoint([low, high])) in points.into_iter().enumerate() {
             (rows[0][lane], rows[1][lane]) = (V::load(low), V::load(high));
         }
         let [a0, a1, a2, a3, a4, b0, b1, b2] = V::transpose(rows[0]);
         let [b3, b4, c0, c1, c2, c3, c4, _] = V::transpose(rows[1]);
-        let operands = [[a0, a1, a2, a3, a4], [b0, b1, b2, b3, b4], [c0, c1, c2, c3, c4]];
+        let (a, b) = (Coordinate([a0, a1, a2, a3, a4]), Coordinate([b0, b1, b2, b3, b4]));
+        let c = Coordinate([c0, c1, c2, c3, c4]);
+        let negated = Coordinate::splat([0; 5]).add_modulus(1).sub_limbs(c);
+        let operands = [a.blend(b, signs).0, b.blend(a, signs).0, c.blend(negated, signs).0];
         self.add_prepared(operands, self.0[2])
     }
 
@@ -141,6 +158,16 @@ impl<V: Vector> Points<V> {
         let (c, d) = (t.carry().mul(Coordinate(operands[2])), z_product.add(z_product));
         let (f, g) = (d.sub(c).carry(), d.add(c).carry());
         Self([e.mul(f), g.mul(h), f.mul(g), e.mul(h)])
+    }
+}
+
+impl AffinePoint {
+    pub const IDENTITY: Self = Self([Words([1, 0, 0, 0, 0, 1, 0, 0]), Words([0; LANE_COUNT])]);
+
+    #[inline(always)]
+    pub fn prefetch<V: Vector>(&self) {
+        V::prefetch(&self.0[0]);
+        V::prefetch(&self.0[1]);
     }
 }
 
@@ -171,8 +198,8 @@ impl Points<Words> {
         (factor * (z - y)).abs().to_bytes()
     }
 
-    /// Returns each point of `batches` and its negation, with a single inversion.
-    pub fn convert_to_affine(batches: &[Self]) -> Vec<[AffinePoint; 2]> {
+    /// Returns each point of `batches`, with a single inversion.
+    pub fn convert_to_affine(batches: &[Self]) -> Vec<AffinePoint> {
         let mut products = vec![Element::one()];
         for (index, Self([_, _, z, _])) in batches.iter().enumerate() {
             products.push(products[index] * Element(*z));
@@ -189,19 +216,38 @@ impl Points<Words> {
         points.into_flattened()
     }
 
-    fn prepare_affine(x: Element, y: Element) -> [[AffinePoint; 2]; LANE_COUNT] {
+    fn prepare_affine(x: Element, y: Element) -> [AffinePoint; LANE_COUNT] {
         let product = (x + x) * y * Element::splat(CURVE_CONSTANT);
-        let signs = [[y - x, y + x, product], [y + x, y - x, -product]];
-        let signs = signs.map(|operands| operands.map(|operand| operand.0.carry().0));
-        from_fn(|lane| {
-            signs.each_ref().map(|limbs| {
-                let get_limb =
-                    |index| limbs.as_flattened().get(index).map_or(0, |limb: &Words| limb.0[lane]);
-                AffinePoint(
-                    [0, LANE_COUNT].map(|start| Words(from_fn(|index| get_limb(start + index)))),
-                )
-            })
-        })
+        let limbs = [y - x, y + x, product].map(|operand| operand.0.carry().0);
+        let mut rows = [[Words::default(); LANE_COUNT]; 2];
+        rows.as_flattened_mut()[..15].copy_from_slice(limbs.as_flattened());
+        let [low, high] = rows.map(Words::transpose);
+        from_fn(|lane| AffinePoint([low[lane], high[lane]]))
+    }
+
+    /// Returns each lane times its element of `factors`.
+    pub fn multiply_lanes(&self, factors: [usize; LANE_COUNT]) -> Self {
+        let bit_count = factors
+            .iter()
+            .filter_map(|factor| factor.checked_ilog2())
+            .max()
+            .map_or(0, |bit| bit + 1);
+        let select_lanes = |bit: u32| {
+            let mask = Words(factors.map(|factor| ((factor >> bit) as u64 % 2).wrapping_neg()));
+            Self(from_fn(|index| Self::identity().0[index].blend(self.0[index], mask)))
+        };
+        let terms = (0..bit_count).rev().map(select_lanes);
+        terms.reduce(|sum, term| sum.shift_and_add(1, &term)).unwrap_or_else(Self::identity)
+    }
+
+    /// Returns the sum of all lanes in lane 0.
+    pub fn sum_lanes(mut self) -> Self {
+        for distance in [4, 2, 1] {
+            let mut high = self;
+            (0..distance).for_each(|lane| high.copy_lane(lane, &self, lane + distance));
+            self = self.shift_and_add(0, &high);
+        }
+        self
     }
 
     #[inline(always)]

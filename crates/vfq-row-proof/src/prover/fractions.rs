@@ -6,12 +6,14 @@
 use std::array::from_fn;
 use std::iter::successors;
 use std::mem::{replace, take};
-use std::ops::Range;
 use std::sync::LazyLock;
 
 use ark_ff::{Field, batch_inversion};
 use rayon::prelude::*;
 
+use super::integer_leaves::{
+    CHUNK_NODE_COUNT, CHUNK_ROUND_COUNT, ChunkPolynomial, IntegerChunk, Numerators,
+};
 use super::packed::{
     CHUNK_PACKED_COUNT, Lanes, MAX_PRODUCT_COUNT, Multiplier, Packed, ProductSum, SplitEqTable,
     split_lanes,
@@ -29,7 +31,7 @@ pub const MAX_SHARD_COUNT: usize = 64;
 const MIN_TASK_NODE_COUNT: usize = 256;
 
 /// The numerator and the denominator of a node's left child, then those of its right child.
-type Node = [Packed; 4];
+pub type Node = [Packed; 4];
 
 #[derive(Default)]
 struct Shard {
@@ -40,24 +42,32 @@ struct Shard {
     summed_count: usize,
 }
 
-pub struct FractionTree {
+pub struct FractionTree<'a> {
     /// The layers that await their sumcheck, from the leaves to the root.
     layers: Vec<Vec<Shard>>,
+    integer_leaves: Option<IntegerLeaves<'a>>,
+}
+
+/// The leaves that are not stored.
+struct IntegerLeaves<'a> {
+    numerators: Numerators,
+    /// The chunks that each shard lacks.
+    chunks: Vec<Vec<IntegerChunk<'a>>>,
 }
 
 /// The leaves of one chunk of a series.
 struct LeafChunk<'a> {
     series: &'a Series<'a>,
-    /// The table of a [`Numerator::Eq`].
-    eq_table: Option<&'a SplitEqTable>,
     chunk: usize,
     /// The index of the chunk in the tree.
     position: usize,
 }
 
 /// The sumcheck of one layer. In it, a left numerator includes `weight` times its denominator.
-pub struct LayerProver {
+pub struct LayerProver<'a> {
     shards: Vec<Shard>,
+    /// Only in the first [`CHUNK_ROUND_COUNT`] rounds of the leaves.
+    integer_leaves: Option<(IntegerLeaves<'a>, ChunkPolynomial)>,
     weight: Scalar,
     /// The value of every omitted node.
     omitted_node: Node,
@@ -77,39 +87,49 @@ enum Update {
     Fold(Multiplier),
 }
 
-impl FractionTree {
+impl<'a> FractionTree<'a> {
     /// Builds the tree of 2^`depth` leaves, with each series from its first chunk.
-    pub fn new(leaves: &[(usize, Series)], depth: usize) -> Self {
-        let build_eq_table = |(_, series): &(usize, Series)| match series.numerator {
-            Numerator::Eq(point) => Some(SplitEqTable::for_chunks(point)),
-            _ => None,
-        };
-        let eq_tables: Vec<_> = leaves.iter().map(build_eq_table).collect();
-        let mut chunks = Vec::new();
-        for ((first_chunk, series), eq_table) in leaves.iter().zip(&eq_tables) {
-            chunks.extend((0..series.table.chunk_count()).map(|chunk| LeafChunk {
-                series,
-                eq_table: eq_table.as_ref(),
-                chunk,
-                position: first_chunk + chunk,
-            }));
+    pub fn new(leaves: &'a [(usize, Series)], depth: usize) -> Self {
+        let (mut chunks, mut eq_point) = (Vec::new(), None);
+        for (first_chunk, series) in leaves {
+            if let Numerator::Eq(point) = series.numerator {
+                assert_eq!(*eq_point.get_or_insert(point), point, "the series' points differ");
+            }
+            let create_chunk = |chunk| LeafChunk { series, chunk, position: first_chunk + chunk };
+            chunks.extend((0..series.table.chunk_count()).map(create_chunk));
         }
+        let (numerators, eq_table) =
+            (eq_point.map(Numerators::new), eq_point.map(SplitEqTable::for_chunks));
         let shard_size = (1_usize << (depth - CHUNK_ROW_BITS)).div_ceil(MAX_SHARD_COUNT);
         let height = (shard_size * CHUNK_PACKED_COUNT).ilog2() as usize;
         let runs: Vec<_> = chunks
             .chunk_by(|left, right| left.position / shard_size == right.position / shard_size)
             .collect();
-        let build_subtree = |chunks: &[LeafChunk]| {
-            let positions = chunks.iter().flat_map(LeafChunk::list_positions).collect();
-            let mut layers = allocate_layers(positions, height);
-            for chunk in chunks {
-                chunk.append_nodes(&mut layers[0].nodes);
+        let build_subtree = |chunks: &[LeafChunk<'a>]| {
+            let positions: Vec<_> = chunks.iter().flat_map(LeafChunk::list_positions).collect();
+            let mut layers = allocate_layers(list_parents(&positions), height - 1);
+            layers.insert(0, Shard::default());
+            let mut integer_chunks = Vec::new();
+            let convert_chunk = |&LeafChunk { series, chunk, position }| {
+                IntegerChunk::new(series, chunk, position, numerators.as_ref()?)
+            };
+            let converted: Vec<_> = chunks.iter().map(convert_chunk).collect();
+            let stored_count = converted.iter().filter(|chunk| chunk.is_none()).count();
+            layers[0].nodes.reserve_exact(stored_count * CHUNK_NODE_COUNT);
+            for (chunk, converted) in chunks.iter().zip(converted) {
+                if let Some((chunk, numerators)) = converted.zip(numerators.as_ref()) {
+                    chunk.append_parents(numerators, &mut layers[1].nodes);
+                    integer_chunks.push(chunk);
+                } else {
+                    layers[0].positions.extend(chunk.list_positions());
+                    chunk.append_nodes(eq_table.as_ref(), &mut layers[0].nodes);
+                }
                 sum_new_nodes(&mut layers);
             }
-            layers
+            (layers, integer_chunks)
         };
-        let mut subtrees: Vec<_> =
-            runs.into_par_iter().with_max_len(1).map(build_subtree).collect();
+        let (mut subtrees, chunks): (Vec<_>, _) =
+            runs.into_par_iter().with_max_len(1).map(build_subtree).unzip();
         let mut layers: Vec<Vec<_>> = (0..height)
             .map(|index| subtrees.iter_mut().map(|layers| take(&mut layers[index])).collect())
             .collect();
@@ -118,7 +138,10 @@ impl FractionTree {
         top_layers[0].nodes = roots.nodes;
         sum_new_nodes(&mut top_layers);
         layers.extend(top_layers.into_iter().map(|layer| vec![layer]));
-        Self { layers }
+        Self {
+            layers,
+            integer_leaves: numerators.map(|numerators| IntegerLeaves { numerators, chunks }),
+        }
     }
 
     /// Returns the sum in each lane, and its denominator.
@@ -132,11 +155,19 @@ impl FractionTree {
     }
 
     /// Starts the sumcheck of the next layer, which has a node for each bit vector as long as `point`.
-    pub fn start_sumcheck(&mut self, weight: Scalar, point: &[Scalar]) -> LayerProver {
+    pub fn start_sumcheck(&mut self, weight: Scalar, point: &[Scalar]) -> LayerProver<'a> {
         let mut inverse_point = point.to_vec();
         batch_inversion(&mut inverse_point);
+        let shards = self.layers.pop().expect("each layer has one sumcheck");
+        let integer_leaves =
+            self.integer_leaves.take_if(|_| self.layers.is_empty()).map(|leaves| {
+                let chunks: Vec<_> = leaves.chunks.iter().flatten().collect();
+                let polynomial = ChunkPolynomial::new(&chunks, &leaves.numerators, weight, point);
+                (leaves, polynomial)
+            });
         LayerProver {
-            shards: self.layers.pop().expect("each layer has one sumcheck"),
+            shards,
+            integer_leaves,
             weight,
             omitted_node: [weight, ONE, ZERO, ONE].map(Packed::splat),
             point: point.to_vec(),
@@ -148,13 +179,12 @@ impl FractionTree {
 }
 
 impl LeafChunk<'_> {
-    fn list_positions(&self) -> Range<u32> {
-        let locate_chunk = |position| (position * CHUNK_PACKED_COUNT / 2) as u32;
-        locate_chunk(self.position)..locate_chunk(self.position + 1)
+    fn list_positions(&self) -> impl Iterator<Item = u32> {
+        ((self.position * CHUNK_NODE_COUNT) as u32..).take(CHUNK_NODE_COUNT)
     }
 
-    fn append_nodes(&self, nodes: &mut Vec<Node>) {
-        let &Self { series: Series { table, numerator, denominator }, eq_table, chunk, .. } = self;
+    fn append_nodes(&self, eq_table: Option<&SplitEqTable>, nodes: &mut Vec<Node>) {
+        let &Self { series: Series { table, numerator, denominator }, chunk, .. } = self;
         let [mut numerators, mut denominators] = [[Packed::default(); CHUNK_PACKED_COUNT]; 2];
         match numerator {
             Numerator::Public(function) => table.evaluate_chunk(function, chunk, &mut numerators),
@@ -184,23 +214,7 @@ impl Shard {
         shards.into_iter().reduce(append_shard).expect("a layer has a shard")
     }
 
-    /// Sets the positions to those after `update`. Returns those that [`update_node`] needs.
-    fn update_positions(&mut self, update: &Update) -> Vec<u32> {
-        let Update::Fold(_) = update else { return Vec::new() };
-        let parents = list_parents(&self.positions);
-        replace(&mut self.positions, parents)
-    }
-}
-
-impl LayerProver {
-    /// Returns the numerator and the denominator of both children, once all variables are bound.
-    pub fn get_children(mut self) -> [[Scalar; 2]; 2] {
-        let [a, b, c, d] = self.join_shards().nodes[0].each_ref().map(|value| value.get_lane(0));
-        [[a - self.weight * b, b], [c, d]]
-    }
-
-    /// Applies the pending update, and concatenates the shards.
-    fn join_shards(&mut self) -> &mut Shard {
+    fn apply_update(&mut self, update: &Update, omitted_node: &Node) {
         #[inline(always)]
         fn update_shard<V: Vector>(shard: &mut Shard, update: &Update, omitted_node: &Node) {
             let (positions, mut source) = (shard.update_positions(update), 0);
@@ -216,17 +230,65 @@ impl LayerProver {
             }
             shard.nodes.truncate(shard.positions.len());
         }
+        dispatch!(update_shard(self, update, omitted_node));
+    }
+
+    fn insert_nodes(&mut self, other: Self) {
+        let mut nodes: Vec<_> = other.positions.into_iter().zip(other.nodes).collect();
+        nodes.extend(self.positions.drain(..).zip(self.nodes.drain(..)));
+        nodes.sort_by_cached_key(|&(position, _)| position);
+        (self.positions, self.nodes) = nodes.into_iter().unzip();
+    }
+
+    /// Sets the positions to those after `update`. Returns those that [`update_node`] needs.
+    fn update_positions(&mut self, update: &Update) -> Vec<u32> {
+        let Update::Fold(_) = update else { return Vec::new() };
+        let parents = list_parents(&self.positions);
+        replace(&mut self.positions, parents)
+    }
+}
+
+impl LayerProver<'_> {
+    /// Returns the numerator and the denominator of both children, once all variables are bound.
+    pub fn get_children(mut self) -> [[Scalar; 2]; 2] {
+        let [a, b, c, d] = self.join_shards().nodes[0].each_ref().map(|value| value.get_lane(0));
+        [[a - self.weight * b, b], [c, d]]
+    }
+
+    /// Applies the pending update, and stores the node that each integer chunk has become.
+    fn store_integer_leaves(&mut self) {
+        let Some((leaves, polynomial)) = self.integer_leaves.take() else { return };
+        let update = replace(&mut self.pending_update, Update::None);
+        self.shards.par_iter_mut().zip(leaves.chunks).for_each(|(shard, chunks)| {
+            shard.apply_update(&update, &self.omitted_node);
+            if !chunks.is_empty() {
+                let (positions, nodes) = polynomial.fold_chunks(&chunks, &leaves.numerators);
+                let mut folded = Shard { positions, nodes, summed_count: 0 };
+                folded.apply_update(
+                    &Update::AddDenominator(Multiplier::new(self.weight)),
+                    &self.omitted_node,
+                );
+                shard.insert_nodes(folded);
+            }
+        });
+    }
+
+    /// Applies the pending update, and concatenates the shards.
+    fn join_shards(&mut self) -> &mut Shard {
         let update = replace(&mut self.pending_update, Update::None);
         for shard in &mut self.shards {
-            dispatch!(update_shard(shard, &update, &self.omitted_node));
+            shard.apply_update(&update, &self.omitted_node);
         }
         self.shards = vec![Shard::concatenate(take(&mut self.shards))];
         &mut self.shards[0]
     }
 }
 
-impl SumcheckProver for LayerProver {
+impl SumcheckProver for LayerProver<'_> {
     fn compute_coefficients(&mut self, round: usize, claim: Scalar) -> Vec<Scalar> {
+        if round == CHUNK_ROUND_COUNT {
+            self.store_integer_leaves();
+        }
         let node_count = self.shards.iter().map(|shard| shard.nodes.len()).fold(1, usize::max);
         if round + LANE_BITS == self.point.len() {
             let shard = self.join_shards();
@@ -234,7 +296,7 @@ impl SumcheckProver for LayerProver {
                 |lane| shard.nodes[0].each_ref().map(|value| value.broadcast_lane(lane));
             shard.nodes = (0..LANE_COUNT).map(broadcast).collect();
             shard.positions = (0..LANE_COUNT as u32).collect();
-        } else if node_count <= 2 && self.shards.len() > 1 {
+        } else if node_count <= 2 && self.shards.len() > 1 && self.integer_leaves.is_none() {
             // After the pending update, a node's sibling can be in the next shard.
             self.join_shards();
         }
@@ -245,12 +307,21 @@ impl SumcheckProver for LayerProver {
                 dispatch!(sum_round(shards, &self.pending_update, &self.omitted_node, &weights));
             sums.each_ref().map(Packed::sum_lanes)
         };
-        let [constant, quadratic] = (shards.with_max_len(1).map(sum_shards))
-            .reduce(|| [ZERO; 2], |left, right| [left[0] + right[0], left[1] + right[1]]);
+        let add_sums =
+            |left: [Scalar; 2], right: [Scalar; 2]| [left[0] + right[0], left[1] + right[1]];
+        let sums = shards.with_max_len(1).map(sum_shards).reduce(|| [ZERO; 2], add_sums);
+        let integer_sums = self
+            .integer_leaves
+            .iter()
+            .map(|(_, polynomial)| polynomial.compute_coefficients(&self.point));
+        let [constant, quadratic] = integer_sums.fold(sums, add_sums);
         vec![(claim - constant - self.weight) * self.inverse_point[round] - quadratic, quadratic]
     }
 
     fn bind_variable(&mut self, challenge: Scalar) {
+        if let Some((_, polynomial)) = &mut self.integer_leaves {
+            polynomial.bind_variable(challenge);
+        }
         self.pending_update = Update::Fold(Multiplier::new(challenge));
     }
 }

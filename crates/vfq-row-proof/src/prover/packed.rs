@@ -4,6 +4,7 @@
 //! is below 256. The product of values below `a` and `b` moduli is below `a * b / 256 + 1`.
 
 use std::array::from_fn;
+use std::iter::repeat;
 use std::ops::{Add, Mul, Sub};
 
 use ark_ff::{BigInt, BigInteger, MontFp, PrimeField};
@@ -40,9 +41,13 @@ pub struct Lanes<V>([V; 5]);
 #[derive(Clone, Copy)]
 pub struct ProductSum<V>([V; 10]);
 
-/// A factor that is prepared for operands of `LIMB_COUNT` limbs. It has a reduced multiple for each
-/// limb, so that a product needs one step of Montgomery reduction instead of five.
-pub struct Multiplier<const LIMB_COUNT: usize = 5>([[u64; 5]; LIMB_COUNT]);
+/// A factor with a reduced multiple for each limb of an operand, so that a product needs one step
+/// of Montgomery reduction instead of five.
+pub struct Multiplier([[u64; 5]; 5]);
+
+/// The same for operands that are 64-bit integers. Their products are in Montgomery form.
+#[derive(Clone, Copy)]
+pub struct IntegerMultiplier([[u64; 5]; 2]);
 
 /// Returns the limbs of `value`, followed by zeros.
 pub fn split_limbs(value: Scalar) -> Words {
@@ -88,7 +93,16 @@ fn join_limbs(limbs: [u64; 5]) -> Scalar {
     Scalar::new_unchecked(integer)
 }
 
-impl<const LIMB_COUNT: usize> Multiplier<LIMB_COUNT> {
+impl From<Scalar> for IntegerMultiplier {
+    fn from(factor: Scalar) -> Self {
+        /// [`LIMB_RADIX`] times [`SIXTEEN`].
+        const SCALE: Scalar = MontFp!("72057594037927936");
+        let multiple = factor * SCALE;
+        Self([split_integer(multiple.0), split_integer((multiple * LIMB_RADIX).0)])
+    }
+}
+
+impl Multiplier {
     pub fn new(factor: Scalar) -> Self {
         // The library's Montgomery form of `multiple` is the integer that is needed.
         let mut multiple = Scalar::new_unchecked(factor.into_bigint());
@@ -97,9 +111,7 @@ impl<const LIMB_COUNT: usize> Multiplier<LIMB_COUNT> {
             split_integer(multiple.0)
         }))
     }
-}
 
-impl Multiplier {
     /// Returns a value below 3 moduli that is congruent to `self * operand + addend`.
     #[inline(always)]
     pub fn multiply_add<V: Vector>(&self, operand: Lanes<V>, addend: Lanes<V>) -> Lanes<V> {
@@ -346,14 +358,24 @@ impl SplitEqTable {
     }
 
     pub fn evaluate_chunk(&self, chunk: usize, output: &mut [Packed]) {
-        #[inline(always)]
-        fn scale_table<V: Vector>(table: &[Packed], factor: &Packed, output: &mut [Packed]) {
-            for (output, value) in output.iter_mut().zip(table) {
-                *output = (value.load::<V>() * factor.load()).store();
-            }
-        }
-        dispatch!(scale_table(&self.low, &self.high[chunk], output));
+        output.copy_from_slice(&self.low);
+        multiply_values(output, repeat(&self.high[chunk]));
     }
+}
+
+/// Multiplies each of `values` by the next of `factors`.
+pub fn multiply_values<'a>(values: &mut [Packed], factors: impl IntoIterator<Item = &'a Packed>) {
+    #[inline(always)]
+    fn multiply_pairs<V: Vector>(
+        values: &mut [Packed],
+        factors: &mut dyn Iterator<Item = &Packed>,
+    ) {
+        for (value, factor) in values.iter_mut().zip(factors) {
+            *value = (value.load::<V>() * factor.load()).store();
+        }
+    }
+    let mut factors = factors.into_iter();
+    dispatch!(multiply_pairs(values, &mut factors));
 }
 
 impl Table {
@@ -408,13 +430,13 @@ pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Scalar>, Scalar
 }
 
 /// Adds each term's weight times its integers to `output`.
-fn add_integer_multiples<'a>(
-    terms: impl IntoIterator<Item = (Scalar, &'a [u64])>,
+pub fn add_integer_multiples<'a>(
+    terms: impl IntoIterator<Item = (impl Into<IntegerMultiplier>, &'a [u64])>,
     output: &mut [Packed],
 ) {
     #[inline(always)]
     fn add_terms<V: Vector>(
-        terms: &[(Multiplier<2>, &[[u64; LANE_COUNT]])],
+        terms: &[(IntegerMultiplier, &[[u64; LANE_COUNT]])],
         output: &mut [Packed],
     ) {
         for (index, output) in output.iter_mut().enumerate() {
@@ -422,16 +444,17 @@ fn add_integer_multiples<'a>(
             for (weight, integers) in terms {
                 let integers = V::load(&Words(integers[index]));
                 sum.add_multiple(integers, &weight.0[0]);
-                sum.add_multiple(integers.shift_right(52).and(0xfff), &weight.0[1]);
+                let high_bits = integers.shift_right_unsigned(52);
+                if !high_bits.is_zero() {
+                    sum.add_multiple(high_bits, &weight.0[1]);
+                }
             }
             *output = sum.reduce_multiples(output.load()).store();
         }
     }
-    // The Montgomery form of a weight, as a plain factor, turns integers into that form.
-    let prepare = |weight: Scalar| Multiplier::new(Scalar::new((weight * SIXTEEN).0));
     let terms: Vec<_> = terms
         .into_iter()
-        .map(|(weight, integers)| (prepare(weight), integers.as_chunks().0))
+        .map(|(weight, integers)| (weight.into(), integers.as_chunks().0))
         .collect();
     // The processor prefetches only so many streams.
     for terms in terms.chunks(16) {

@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code, reason = "intrinsics need a run-time check of the processor")]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
@@ -32,7 +33,7 @@ pub fn run_kernel<T>(kernel: impl FnOnce() -> T) -> T {
 }
 
 // SAFETY: The rest runs only within `run_kernel`, which has checked the processor. No intrinsic
-// takes a pointer, and every bit pattern is valid for both `Words` and `[__m256i; 2]`.
+// reads a pointer, and every bit pattern is valid for both `Words` and `[__m256i; 2]`.
 
 /// Applies `intrinsic` to both halves of two vectors.
 macro_rules! map_halves {
@@ -54,17 +55,30 @@ fn convert_to_doubles(words: __m256i) -> __m256d {
 
 /// Adds the digits of a product to `low` and `high`, less the bits of [`LOW_OFFSET`] and plus those
 /// of [`HIGH_OFFSET`].
-#[inline(always)]
-fn add_digits([low, high]: [__m256i; 2], left: __m256d, right: __m256d) -> [__m256i; 2] {
+///
+/// This is assembly because the compiler would start all of a kernel's products first, and spill them.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_digits([mut low, mut high]: [__m256i; 2], left: __m256d, right: __m256d) -> [__m256i; 2] {
     unsafe {
-        let high_digit = _mm256_fmadd_pd(left, right, _mm256_set1_pd(HIGH_OFFSET));
-        let rounded = _mm256_sub_pd(high_digit, _mm256_set1_pd(HIGH_OFFSET - LOW_OFFSET));
-        let negated_low_digit = _mm256_fnmadd_pd(left, right, rounded);
-        [
-            _mm256_sub_epi64(low, _mm256_castpd_si256(negated_low_digit)),
-            _mm256_add_epi64(high, _mm256_castpd_si256(high_digit)),
-        ]
+        asm!(
+            "vmovapd {digit}, {high_offset}",
+            "vfmadd231pd {digit}, {left}, {right}",
+            "vpaddq {high}, {high}, {digit}",
+            "vsubpd {digit}, {digit}, {offset_difference}",
+            "vfnmadd231pd {digit}, {left}, {right}",
+            "vpsubq {low}, {low}, {digit}",
+            digit = out(ymm_reg) _,
+            low = inout(ymm_reg) low,
+            high = inout(ymm_reg) high,
+            left = in(ymm_reg) left,
+            right = in(ymm_reg) right,
+            high_offset = in(ymm_reg) _mm256_set1_pd(HIGH_OFFSET),
+            offset_difference = in(ymm_reg) _mm256_set1_pd(HIGH_OFFSET - LOW_OFFSET),
+            options(nomem, nostack, preserves_flags),
+        );
     }
+    [low, high]
 }
 
 impl Vector for Avx2 {
@@ -126,9 +140,29 @@ impl Vector for Avx2 {
         for half in 0..2 {
             let (left, right) =
                 (convert_to_doubles(left.0[half]), convert_to_doubles(right.0[half]));
-            [low.0[half], high.0[half]] = add_digits([low.0[half], high.0[half]], left, right);
+            [low.0[half], high.0[half]] =
+                unsafe { add_digits([low.0[half], high.0[half]], left, right) };
         }
         [low.add(Self::splat(LOW_OFFSET.to_bits())), high.sub(Self::splat(HIGH_OFFSET.to_bits()))]
+    }
+
+    #[inline(always)]
+    fn blend(mut self, other: Self, mask: Self) -> Self {
+        for half in 0..2 {
+            self.0[half] = unsafe { _mm256_blendv_epi8(self.0[half], other.0[half], mask.0[half]) };
+        }
+        self
+    }
+
+    #[inline(always)]
+    fn is_zero(self) -> bool {
+        let bits = unsafe { _mm256_or_si256(self.0[0], self.0[1]) };
+        unsafe { _mm256_testz_si256(bits, bits) == 1 }
+    }
+
+    #[inline(always)]
+    fn prefetch(words: &Words) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(words.0.as_ptr().cast()) }
     }
 
     #[inline(always)]
@@ -179,24 +213,21 @@ fn convolve_half<const IS_RADIX_51: bool>(
     for (index, pair) in operands.iter_mut().enumerate() {
         *pair = [convert_to_doubles(left[index].0[half]), convert_to_doubles(right[index].0[half])];
     }
-    let mut carry = Avx2::splat(0).0[0];
+    let (zero, high_factor) = (Avx2::splat(0).0[0], 1 + u64::from(IS_RADIX_51));
+    let mut carry = zero;
     macro_rules! add_columns {
-        ($($column:literal)*) => {$(
-            let count = 5 - 4_u64.abs_diff($column);
-            let mut digits = [
-                Avx2::splat(LOW_OFFSET.to_bits().wrapping_mul(count)).0[0],
-                Avx2::splat(HIGH_OFFSET.to_bits().wrapping_mul(count).wrapping_neg()).0[0],
-            ];
+        ($($column:literal)*) => {$(unsafe {
+            let [low_count, high_count] = const { [5 - 4_u64.abs_diff($column), 5 - 5_u64.abs_diff($column)] };
+            let offset = (LOW_OFFSET.to_bits().wrapping_mul(low_count))
+                .wrapping_sub(HIGH_OFFSET.to_bits().wrapping_mul(high_factor * high_count));
+            let mut digits = [_mm256_add_epi64(carry, Avx2::splat(offset).0[0]), zero];
             for index in usize::saturating_sub($column, 4)..usize::min($column + 1, 5) {
                 digits = add_digits(digits, operands[index][0], operands[$column - index][1]);
             }
-            let [low, high] = digits;
-            unsafe {
-                sums[$column].0[half] = _mm256_add_epi64(sums[$column].0[half], _mm256_add_epi64(carry, low));
-                carry = if IS_RADIX_51 { _mm256_add_epi64(high, high) } else { high };
-            }
-        )*};
+            sums[$column].0[half] = _mm256_add_epi64(sums[$column].0[half], digits[0]);
+            carry = if IS_RADIX_51 { _mm256_add_epi64(digits[1], digits[1]) } else { digits[1] };
+        })*};
     }
-    add_columns!(0 1 2 3 4 5 6 7 8);
-    sums[9].0[half] = unsafe { _mm256_add_epi64(sums[9].0[half], carry) };
+    add_columns!(0 1 2 3 4 5 6 7 8 9);
+    let _ = carry;
 }

@@ -22,7 +22,7 @@ pub fn run_kernel<T>(kernel: impl FnOnce() -> T) -> T {
     unsafe { run_with_features(kernel) }
 }
 
-// SAFETY: These run only within `run_kernel`, which has checked the processor. None takes a
+// SAFETY: These run only within `run_kernel`, which has checked the processor. None reads a
 // pointer, and every bit pattern is valid for both `Words` and `__m512i`.
 impl Vector for Avx512 {
     #[inline(always)]
@@ -81,6 +81,21 @@ impl Vector for Avx512 {
             Self(unsafe { _mm512_madd52lo_epu64(low.0, left.0, right.0) }),
             Self(unsafe { _mm512_madd52hi_epu64(high.0, left.0, right.0) }),
         ]
+    }
+
+    #[inline(always)]
+    fn blend(self, other: Self, mask: Self) -> Self {
+        Self(unsafe { _mm512_mask_blend_epi64(_mm512_movepi64_mask(mask.0), self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn is_zero(self) -> bool {
+        unsafe { _mm512_test_epi64_mask(self.0, self.0) == 0 }
+    }
+
+    #[inline(always)]
+    fn prefetch(words: &Words) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(words.0.as_ptr().cast()) }
     }
 
     #[inline(always)]

@@ -40,6 +40,12 @@ pub trait Vector: Copy {
     /// Adds the two digits, in radix 2^52, of the product of the operands' low 52 bits to `sums`.
     fn multiply_add(sums: [Self; 2], left: Self, right: Self) -> [Self; 2];
     fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT];
+    /// Takes `other` in each lane where `mask` is all ones. It must be zero in the others.
+    fn blend(self, other: Self, mask: Self) -> Self;
+    fn is_zero(self) -> bool;
+    /// Starts to load `_words` into the cache.
+    #[inline(always)]
+    fn prefetch(_words: &Words) {}
 
     /// Multiplies two numbers of five limbs below 2^52, in radix 2^52, and adds them to `sums`.
     ///
@@ -207,6 +213,16 @@ impl Vector for Words {
     #[inline]
     fn transpose(rows: [Self; LANE_COUNT]) -> [Self; LANE_COUNT] {
         from_fn(|column| Self(from_fn(|row| rows[row].0[column])))
+    }
+
+    #[inline]
+    fn blend(self, other: Self, mask: Self) -> Self {
+        Self(from_fn(|lane| self.0[lane] & !mask.0[lane] | other.0[lane] & mask.0[lane]))
+    }
+
+    #[inline]
+    fn is_zero(self) -> bool {
+        self.0 == [0; LANE_COUNT]
     }
 
     /// Splits each sum of products only once.
