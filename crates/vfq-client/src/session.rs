@@ -16,7 +16,7 @@ use vfq_core::keys::SecretKey;
 use vfq_core::round::LogOrder;
 use vfq_files::{read_secret_key, read_toml};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
-use vfq_net::{Link, LinkOptions, LinkShape};
+use vfq_net::{Link, LinkOptions};
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
 use crate::checks::BackgroundChecks;
@@ -46,7 +46,8 @@ pub struct SessionOptions {
     /// The clock on which freshness is judged.
     pub clock: Arc<dyn Clock>,
     /// A simulated delay and rate limit for all of the session's connections.
-    pub link_shape: Option<LinkShape>,
+    #[cfg(feature = "simulation")]
+    pub link_shape: Option<vfq_net::LinkShape>,
     /// The memory for the proofs of recent queries, which refreshes, drill-downs and sweeps then
     /// need not receive again. With 0, every query asks every owner for its whole proof.
     pub proof_cache_bytes: usize,
@@ -60,6 +61,7 @@ impl Default for SessionOptions {
             sync_interval: Some(Duration::from_secs(2)),
             request_timeout: Duration::from_secs(10),
             clock: Arc::new(BootClock),
+            #[cfg(feature = "simulation")]
             link_shape: None,
             proof_cache_bytes: 32 << 20,
             check_interval: Some(Duration::from_secs(60)),
@@ -102,7 +104,11 @@ impl Session {
     ) -> Result<Self, QueryError> {
         let key = read_secret_key(&config.key_file).map_err(QueryError::Input)?;
         let trust = read_toml(&config.trust_file).map_err(QueryError::Input)?;
-        let link_options = LinkOptions { shape: options.link_shape, prover: None };
+        let link_options = LinkOptions {
+            #[cfg(feature = "simulation")]
+            shape: options.link_shape,
+            prover: None,
+        };
         let synchronizer = Arc::new(Synchronizer::new(
             trust,
             Coordinators::new(key.clone(), link_options, config.coordinators.clone()),

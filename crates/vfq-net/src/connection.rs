@@ -15,6 +15,7 @@ use vfq_core::keys::{PublicKey, SecretKey};
 
 use crate::frame::{FrameReader, FrameWriter};
 use crate::limits::HANDSHAKE_TIMEOUT;
+#[cfg(feature = "simulation")]
 use crate::shape::LinkShape;
 use crate::socket::{Socket, open_stream};
 use crate::tls::{build_client_config, get_peer_key};
@@ -94,18 +95,22 @@ pub async fn connect_with_timeout(
     handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
     let server_keys = vec![endpoint.public_key];
-    connect_to_any_key(&endpoint.address, server_keys, key, None, handshake_timeout).await
+    connect_to_any_key(&endpoint.address, server_keys, key, #[cfg(feature = "simulation")]
+None, handshake_timeout).await
 }
 
 pub(crate) async fn connect_to_any_key(
     address: &str,
     server_keys: Vec<PublicKey>,
     key: &SecretKey,
+#[cfg(feature = "simulation")]
     shape: Option<LinkShape>,
     handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
     // Boxing keeps the handshakes' state out of the long-lived task that calls this function.
-    let socket = Socket::new(Box::pin(open_stream(lookup_host(address))).await?, shape)?;
+    let socket = Socket::new(Box::pin(open_stream(lookup_host(address))).await?)?;
+#[cfg(feature = "simulation")]
+let socket = socket.with_shape(shape)?;
     let handshake = Box::pin(run_handshake(socket, key, server_keys));
     timeout(handshake_timeout, handshake).await.map_err(io::Error::from)?
 }

@@ -6,6 +6,7 @@
 
 mod connection;
 pub mod frame;
+pub mod hedge;
 pub mod limits;
 mod link;
 mod listener;
@@ -18,6 +19,7 @@ pub mod rounds;
 pub mod row_proofs;
 mod scan_compression;
 mod server;
+#[cfg(feature = "simulation")]
 mod shape;
 mod socket;
 mod tls;
@@ -27,5 +29,6 @@ pub use link::{Link, LinkError, LinkOptions, LinkStatus, ProofStream, Prover, Re
 pub use listener::Listener;
 pub use registry_client::RegistryClient;
 pub use server::{Responder, Service, serve_connection, serve_requests};
+#[cfg(feature = "simulation")]
 pub use shape::LinkShape;
 pub use vfq_core::assignment;

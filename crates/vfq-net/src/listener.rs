@@ -115,7 +115,7 @@ async fn run_handshake<T>(
     acceptor: TlsAcceptor,
     authorize: Arc<Authorizer<T>>,
 ) -> Result<(Connection, T), ConnectError> {
-    let mut stream = acceptor.accept(Socket::new(stream, None)?).await?;
+    let mut stream = acceptor.accept(Socket::new(stream)?).await?;
     let peer_key = get_peer_key(stream.get_ref().1)?;
     let decision = authorize(&peer_key);
     let code = decision.as_ref().map_or_else(|&refusal| refusal as u8, |_| ADMITTED);

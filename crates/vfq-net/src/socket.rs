@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::limits::{CONNECT_TIMEOUT, RESOLVE_TIMEOUT};
+#[cfg(feature = "simulation")]
 use crate::shape::{LinkShape, Shaper};
 
 /// The size of one `read` system call. rustls by itself reads 4 KiB at a time.
@@ -25,28 +26,40 @@ const KERNEL_QUEUE_BYTES: u32 = 128 << 10;
 pub struct Socket {
     stream: TcpStream,
     unread: BytesMut,
+#[cfg(feature = "simulation")]
     shaper: Option<Box<Shaper>>,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, shape: Option<LinkShape>) -> io::Result<Self> {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_QUEUE_BYTES)?;
-        let shape = shape.filter(LinkShape::is_enabled);
-        if shape.is_some() {
+Ok(Self { stream, unread: BytesMut::new(), #[cfg(feature = "simulation")]
+shaper: None })
+}
+
+#[cfg(feature = "simulation")]
+pub fn with_shape(mut self, shape: Option<LinkShape>) -> io::Result<Self> {
+if let Some(shape) = shape.filter(LinkShape::is_enabled) {
             // The receive buffer is upstream of the simulated bottleneck, like a router's queue.
-            SockRef::from(&stream).set_recv_buffer_size(KERNEL_QUEUE_BYTES as usize)?;
-        }
-        let shaper = shape.map(|shape| Box::new(Shaper::new(shape)));
-        Ok(Self { stream, unread: BytesMut::new(), shaper })
-    }
+            SockRef::from(&self.stream).set_recv_buffer_size(KERNEL_QUEUE_BYTES as usize)?;
+self.shaper = Some(Box::new(Shaper::new(shape)));
+}
+Ok(self)
+}
 
     /// Registers the socket with the I/O driver of the calling runtime instead of its current one.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
         self.stream = TcpStream::from_std(self.stream.as_fd().try_clone_to_owned()?.into())?;
         Ok(())
     }
+
+fn poll_read_bytes(&mut self, context: &mut Context<'_>) -> Poll<io::Result<BytesMut>> {
+#[cfg(feature = "simulation")]
+if let Some(shaper) = &mut self.shaper { return shaper.poll_read(&mut self.stream, context); }
+poll_read_available(&mut self.stream, context)
+}
 }
 
 /// Connects to the first address from `resolution` that accepts. Each step has its own timeout, so
@@ -86,13 +99,9 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { stream, unread, shaper } = self.get_mut();
-        if unread.is_empty() {
-            *unread = ready!(match shaper {
-                Some(shaper) => shaper.poll_read(stream, context),
-                None => poll_read_available(stream, context),
-            })?;
-        }
+let socket = self.get_mut();
+if socket.unread.is_empty() { socket.unread = ready!(socket.poll_read_bytes(context))?; }
+let unread = &mut socket.unread;
         let length = unread.len().min(output.remaining());
         output.put_slice(&unread[..length]);
         unread.advance(length);
@@ -117,11 +126,10 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Self { stream, shaper, .. } = self.get_mut();
-        match shaper {
-            Some(shaper) => shaper.poll_write(stream, context, slices),
-            None => Pin::new(stream).poll_write_vectored(context, slices),
-        }
+        let socket = self.get_mut();
+#[cfg(feature = "simulation")]
+if let Some(shaper) = &mut socket.shaper { return shaper.poll_write(&mut socket.stream, context, slices); }
+Pin::new(&mut socket.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -129,8 +137,10 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { stream, shaper, .. } = self.get_mut();
-        shaper.as_mut().map_or(Poll::Ready(Ok(())), |shaper| shaper.poll_flush(stream, context))
+        let socket = self.get_mut();
+        #[cfg(feature = "simulation")]
+if let Some(shaper) = &mut socket.shaper { return shaper.poll_flush(&mut socket.stream, context); }
+Pin::new(&mut socket.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -20,7 +20,7 @@ use vfq_row_proof::{Layout, seal_segment};
 use vfq_rows::RowSource;
 
 use crate::aggregation::Aggregator;
-use crate::config::{Availability, OwnerConfig};
+use crate::config::OwnerConfig;
 use crate::coordinator_list::read_known_endpoints;
 use crate::coordinators::Coordinators;
 use crate::error::OwnerError;
@@ -72,8 +72,12 @@ pub async fn audit_owner(
     history: Option<Arc<dyn RowSource>>,
 ) -> Result<AuditReport, OwnerError> {
     let identity = Arc::new(Identity::read(&config)?);
-    let coordinators =
-        Coordinators::new(identity.clone(), LinkOptions::default(), Availability::Online);
+    let coordinators = Coordinators::new(
+        identity.clone(),
+        LinkOptions::default(),
+        #[cfg(feature = "simulation")]
+        crate::Availability::Online,
+    );
     let endpoints = read_known_endpoints(&config);
     let state = tokio::select! {
         state = coordinators.wait_for_state(|_| true) => state,

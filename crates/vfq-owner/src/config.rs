@@ -12,7 +12,7 @@ use vfq_core::view::View;
 use vfq_files::disk::{Disk, LocalDisk};
 use vfq_files::{FileError, read_toml, resolve_path};
 use vfq_net::proofs::{MissingReason, ProofRequest};
-use vfq_net::{Endpoint, LinkShape, Prover};
+use vfq_net::{Endpoint, Prover};
 use vfq_rows::{RowBatch, RowSource};
 use vfq_tree::ViewMap;
 
@@ -55,16 +55,18 @@ pub struct OwnerOptions {
     /// directory must supply the same rows.
     pub history: Option<Arc<dyn RowSource>>,
     /// A simulated delay and rate limit, shared by the owner's connections.
-    pub link_shape: Option<LinkShape>,
+    #[cfg(feature = "simulation")]
+    pub link_shape: Option<vfq_net::LinkShape>,
     /// Threads shared with other owners. With `None` the owner starts its own.
     pub workers: Option<Arc<WorkerPool>>,
     /// Whether to accept commands on a Unix socket in the data directory. Such an owner waits for
     /// one without a socket to release the directory, and then precedes any other.
     pub control_socket: bool,
     /// The initial state of the connections.
+    #[cfg(feature = "simulation")]
     pub availability: Availability,
     /// Makes the owner dishonest, for tests of the verifier and of audits.
-    #[cfg(feature = "interceptor")]
+    #[cfg(feature = "simulation")]
     pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Performs the writes of rows, versions and snapshots.
     pub disk: Arc<dyn Disk>,
@@ -76,6 +78,7 @@ pub struct OwnerOptions {
 }
 
 /// Simulates outages of an owner's connections.
+#[cfg(feature = "simulation")]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Availability {
     /// The owner keeps connections to its coordinators.
@@ -163,11 +166,11 @@ impl OwnerConfig {
 }
 
 impl OwnerOptions {
-    /// Without the feature `interceptor` this is a constant, so nothing can install a hook.
+    /// Without the feature `simulation` this is a constant, so nothing can install a hook.
     pub(crate) fn get_interceptor(&self) -> Option<&Arc<dyn Interceptor>> {
-        #[cfg(feature = "interceptor")]
+        #[cfg(feature = "simulation")]
         return self.interceptor.as_ref();
-        #[cfg(not(feature = "interceptor"))]
+        #[cfg(not(feature = "simulation"))]
         None
     }
 }
@@ -176,11 +179,13 @@ impl Default for OwnerOptions {
     fn default() -> Self {
         Self {
             history: None,
+            #[cfg(feature = "simulation")]
             link_shape: None,
             workers: None,
             control_socket: true,
+            #[cfg(feature = "simulation")]
             availability: Availability::Online,
-            #[cfg(feature = "interceptor")]
+            #[cfg(feature = "simulation")]
             interceptor: None,
             disk: Arc::new(LocalDisk),
             max_replay_cost: 2_000_000_000,

@@ -95,12 +95,20 @@ impl Context {
             recent_lanes: Default::default(),
             workers: workers.clone(),
         });
-        let link_options =
-            LinkOptions { shape: options.link_shape.clone(), prover: Some(prover.clone()) };
+        let link_options = LinkOptions {
+            #[cfg(feature = "simulation")]
+            shape: options.link_shape.clone(),
+            prover: Some(prover.clone()),
+        };
         let progress = Progress { stored_row_count: row_store.row_count(), ..Progress::default() };
         Ok(Self {
-            coordinators: Coordinators::new(identity.clone(), link_options, options.availability)
-                .with_state(state),
+            coordinators: Coordinators::new(
+                identity.clone(),
+                link_options,
+                #[cfg(feature = "simulation")]
+                options.availability,
+            )
+            .with_state(state),
             journal: Mutex::new(Journal::open(disk.clone(), directory.clone())?),
             link_prover: prover,
             small_segments: Mutex::default(),

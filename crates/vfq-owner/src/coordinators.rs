@@ -22,6 +22,7 @@ use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
 use vfq_replica::Rejection;
 use vfq_verify::{ReceiptError, SyncError, VerifiedOwnerState, verify_receipt};
 
+#[cfg(feature = "simulation")]
 use crate::config::Availability;
 use crate::identity::Identity;
 use crate::status::CoordinatorStatus;
@@ -83,8 +84,19 @@ pub struct Coordinators {
 
 struct LinkSettings {
     endpoints: Vec<Endpoint>,
+    #[cfg(feature = "simulation")]
     availability: Availability,
     is_serving: Option<bool>,
+}
+
+impl LinkSettings {
+    fn is_online(&self) -> bool {
+        #[cfg(feature = "simulation")]
+        if self.availability != Availability::Online {
+            return false;
+        }
+        true
+    }
 }
 
 impl Coordinators {
@@ -92,13 +104,14 @@ impl Coordinators {
     pub fn new(
         identity: Arc<Identity>,
         link_options: LinkOptions,
-        availability: Availability,
+        #[cfg(feature = "simulation")] availability: Availability,
     ) -> Self {
         Self {
             identity,
             link_options,
             settings: Mutex::new(LinkSettings {
                 endpoints: Vec::new(),
+                #[cfg(feature = "simulation")]
                 availability,
                 is_serving: None,
             }),
@@ -115,6 +128,7 @@ impl Coordinators {
     }
 
     /// Opens, closes or stalls the connections.
+    #[cfg(feature = "simulation")]
     pub fn set_availability(&self, availability: Availability) {
         self.configure_links(|settings| settings.availability = availability);
     }
@@ -189,7 +203,7 @@ impl Coordinators {
 
     /// Returns whether no outage is being simulated.
     pub fn is_online(&self) -> bool {
-        self.settings.lock().availability == Availability::Online
+        self.settings.lock().is_online()
     }
 
     /// Opens a link that answers no proof requests yet.
@@ -360,8 +374,10 @@ impl Coordinators {
     fn configure_links(&self, change: impl FnOnce(&mut LinkSettings)) {
         let mut settings = self.settings.lock();
         change(&mut settings);
-        let is_offline = settings.availability == Availability::Offline;
-        let endpoints = if is_offline { &[] } else { &settings.endpoints[..] };
+        let endpoints = &settings.endpoints[..];
+        #[cfg(feature = "simulation")]
+        let endpoints =
+            if settings.availability == Availability::Offline { &[] } else { endpoints };
         self.links.send_if_modified(|links| {
             let is_modified = !links.iter().map(Link::endpoint).eq(endpoints);
             let get_or_dial = |endpoint: &Endpoint| {
@@ -370,6 +386,7 @@ impl Coordinators {
             };
             *links = endpoints.iter().map(get_or_dial).collect();
             for link in links {
+                #[cfg(feature = "simulation")]
                 link.set_stalled(settings.availability == Availability::Stalled);
                 settings.is_serving.inspect(|&is_serving| link.set_serving(is_serving));
             }

@@ -13,7 +13,7 @@ use vfq_tree::ViewTree;
 use vfq_verify::VerifiedOwnerState;
 
 use crate::challenge::{answer_challenges, answer_challenges_v1};
-use crate::config::{Availability, OwnerConfig, OwnerOptions};
+use crate::config::{OwnerConfig, OwnerOptions};
 use crate::context::{Context, Progress};
 use crate::control::ControlListener;
 use crate::coordinator_list::follow_coordinators;
@@ -101,7 +101,8 @@ impl OwnerHandle {
     }
 
     /// Opens, closes or stalls the connections. Call it on the runtime that should drive them.
-    pub fn set_availability(&self, availability: Availability) {
+    #[cfg(feature = "simulation")]
+    pub fn set_availability(&self, availability: crate::Availability) {
         self.context.coordinators.set_availability(availability);
     }
 

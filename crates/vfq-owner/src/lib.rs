@@ -47,9 +47,9 @@ mod workers;
 
 pub use audit::{AuditReport, Finding, audit_owner};
 pub use challenge::CHALLENGER;
-#[cfg(feature = "interceptor")]
-pub use config::Interceptor;
-pub use config::{Availability, OwnerConfig, OwnerOptions};
+#[cfg(feature = "simulation")]
+pub use config::{Availability, Interceptor};
+pub use config::{OwnerConfig, OwnerOptions};
 pub use control::ControlClient;
 pub use disclosure::DisclosurePolicy;
 pub use error::{OwnerError, RowLoss};

@@ -38,4 +38,5 @@ pub use node::recovery::RecoveryRefusal;
 pub use server::operator::force_recovery;
 pub use server::{Registry, RegistryListeners, RegistryOptions};
 pub use status::{NodeRole, NodeStatus};
+#[cfg(feature = "simulation")]
 pub use storage::fault::{FaultHook, WriteFault};

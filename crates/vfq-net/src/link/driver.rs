@@ -111,7 +111,8 @@ impl Driver {
             &address,
             server_keys,
             key,
-            self.options.shape.clone(),
+            #[cfg(feature = "simulation")]
+self.options.shape.clone(),
             HANDSHAKE_TIMEOUT
         ));
         let status = self.status.borrow().clone();

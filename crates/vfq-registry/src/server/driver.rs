@@ -19,7 +19,7 @@ use crate::node::sequencer::AuthenticatedWrite;
 use crate::node::{Environment, Node, NodeSettings, TICK_INTERVAL};
 use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots};
 use crate::state_machine::SealedLog;
-use crate::{FaultHook, NodeStatus, RecoveryRefusal};
+use crate::{NodeStatus, RecoveryRefusal};
 
 /// Senders wait while this many inputs are queued.
 const MAX_QUEUED_INPUTS: usize = 256;
@@ -68,7 +68,8 @@ impl DriverHandle {
 struct ServerEnvironment {
     /// By node index.
     peer_queues: Vec<mpsc::Sender<PeerMessage>>,
-    fault_hook: Option<Arc<dyn FaultHook>>,
+    #[cfg(feature = "simulation")]
+    fault_hook: Option<Arc<dyn crate::FaultHook>>,
     status: watch::Sender<NodeStatus>,
     key_set: watch::Sender<Signed<RegistryKeySet>>,
     latest_log: watch::Sender<Option<Arc<SealedLog>>>,
@@ -81,12 +82,13 @@ pub(super) fn start_driver(
     settings: NodeSettings,
     directory_lock: File,
     peer_queues: Vec<mpsc::Sender<PeerMessage>>,
-    fault_hook: Option<Arc<dyn FaultHook>>,
+    #[cfg(feature = "simulation")] fault_hook: Option<Arc<dyn crate::FaultHook>>,
 ) -> io::Result<DriverHandle> {
     let (input_sender, inputs) = mpsc::channel(MAX_QUEUED_INPUTS);
     let node_index = settings.node_index;
     let mut environment = ServerEnvironment {
         peer_queues,
+        #[cfg(feature = "simulation")]
         fault_hook,
         status: watch::Sender::new(NodeStatus { node_index, ..NodeStatus::default() }),
         key_set: watch::Sender::new(settings.key_set.clone()),
@@ -186,9 +188,11 @@ impl Environment for ServerEnvironment {
 
     fn read_wall_clock_ms(&self) -> u64 {
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        time_ms.saturating_add_signed(
-            self.fault_hook.as_ref().map_or(0, |hook| hook.get_clock_offset_ms()),
-        )
+        #[cfg(feature = "simulation")]
+        if let Some(hook) = &self.fault_hook {
+            return time_ms.saturating_add_signed(hook.get_clock_offset_ms());
+        }
+        time_ms
     }
 }
 

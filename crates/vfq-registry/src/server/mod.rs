@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use self::authentication::Authenticator;
-use crate::{FaultHook, NodeStatus, RegistryConfig, RegistryError};
+use crate::{NodeStatus, RegistryConfig, RegistryError};
 
 /// The sockets of a node, for callers that bind free ports before they write configurations.
 #[derive(Debug)]
@@ -36,7 +36,8 @@ pub struct RegistryOptions {
     /// Sockets to use instead of binding the configured addresses.
     pub listeners: Option<RegistryListeners>,
     /// The source of injected faults.
-    pub fault_hook: Option<Arc<dyn FaultHook>>,
+    #[cfg(feature = "simulation")]
+    pub fault_hook: Option<Arc<dyn crate::FaultHook>>,
 }
 
 /// A running registry node. Dropping it stops the node.
@@ -53,13 +54,22 @@ impl Registry {
         config: RegistryConfig,
         options: RegistryOptions,
     ) -> Result<Self, RegistryError> {
-        let (settings, directory_lock) =
-            settings::load_settings(&config, options.fault_hook.clone())?;
+        let (settings, directory_lock) = settings::load_settings(
+            &config,
+            #[cfg(feature = "simulation")]
+            options.fault_hook.clone(),
+        )?;
         let listeners = options.listeners.map_or_else(|| bind_listeners(&config), Ok)?;
         let key = settings.secret_key.clone();
         let (senders, queues): (Vec<_>, Vec<_>) =
             config.peer_addresses.iter().map(|_| mpsc::channel(peers::MAX_QUEUED_MESSAGES)).unzip();
-        let driver = driver::start_driver(settings, directory_lock, senders, options.fault_hook)?;
+        let driver = driver::start_driver(
+            settings,
+            directory_lock,
+            senders,
+            #[cfg(feature = "simulation")]
+            options.fault_hook,
+        )?;
 
         let (mut tasks, peer_runtime) = (JoinSet::new(), peers::start_runtime(&driver)?);
         for (peer, (address, queue)) in config.peer_addresses.into_iter().zip(queues).enumerate() {

@@ -11,8 +11,9 @@ use vfq_files::{FileError, create_private_directory, read_secret_key, read_toml}
 use crate::key_set::check_key_set;
 use crate::node::NodeSettings;
 use crate::storage::directory::Directory;
-use crate::storage::fault::FaultyDisk;
-use crate::{FaultHook, RegistryConfig, RegistryError, read_genesis_file};
+#[cfg(feature = "simulation")]
+use crate::storage::fault::inject_faults;
+use crate::{RegistryConfig, RegistryError, read_genesis_file};
 
 /// Bounds both the entries in memory and the replay at a restart.
 const COMPACTION_SIZE_BYTES: usize = 16 << 20;
@@ -23,7 +24,7 @@ const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 /// Also returns the lock on the data directory.
 pub(super) fn load_settings(
     config: &RegistryConfig,
-    fault_hook: Option<Arc<dyn FaultHook>>,
+    #[cfg(feature = "simulation")] fault_hook: Option<Arc<dyn crate::FaultHook>>,
 ) -> Result<(NodeSettings, File), RegistryError> {
     let secret_key = read_secret_key(&config.secret_key_file)?;
     let genesis = read_genesis_file(&config.genesis_file)?;
@@ -54,10 +55,9 @@ pub(super) fn load_settings(
     let boot_id = fs::read(BOOT_ID_FILE).unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
     let mark_id = hash_value("vfq/restart-mark/v1", &(genesis.body.network(), public_key, boot_id));
 
-    let mut data_directory = Directory::new(config.data_directory.clone());
-    if let Some(hook) = fault_hook {
-        data_directory.disk = Arc::new(FaultyDisk { disk: data_directory.disk, hook });
-    }
+    let data_directory = Directory::new(config.data_directory.clone());
+    #[cfg(feature = "simulation")]
+    let data_directory = inject_faults(data_directory, fault_hook);
     let settings = NodeSettings {
         node_index,
         secret_key,

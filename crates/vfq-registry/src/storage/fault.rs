@@ -7,6 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_files::disk::Disk;
 
+use super::directory::Directory;
+
 /// How an injected write failure behaves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteFault {
@@ -24,6 +26,17 @@ pub trait FaultHook: Send + Sync {
     fn get_write_fault(&self) -> Option<WriteFault>;
     /// Added to each reading of the wall clock.
     fn get_clock_offset_ms(&self) -> i64;
+}
+
+/// Returns `directory` on a disk whose writes fail when `hook` says so.
+pub(crate) fn inject_faults(
+    mut directory: Directory,
+    hook: Option<Arc<dyn FaultHook>>,
+) -> Directory {
+    if let Some(hook) = hook {
+        directory.disk = Arc::new(FaultyDisk { disk: directory.disk, hook });
+    }
+    directory
 }
 
 /// A disk whose writes fail when `hook` says so.

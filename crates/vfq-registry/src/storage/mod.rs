@@ -1,6 +1,7 @@
 //! The durable Raft state of a node, and the disk beneath it.
 
 pub(crate) mod directory;
+#[cfg(feature = "simulation")]
 pub(crate) mod fault;
 pub(crate) mod mark;
 #[cfg(any(test, feature = "fuzzing"))]
