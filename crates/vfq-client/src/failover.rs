@@ -1,14 +1,11 @@
 //! Runs a request that any coordinator can serve, so that no single coordinator can block it.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::pin::pin;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
+use vfq_net::hedge::{HedgeEvent, HedgedAttempts, TransferTimer};
 use vfq_net::protocol::RequestError;
 use vfq_net::{Link, LinkError, Refusal};
 
@@ -19,11 +16,6 @@ use crate::coordinators::RoutingTable;
 const MAX_CONCURRENT_ATTEMPTS: usize = 3;
 /// The delay before a coordinator that failed is asked again.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// Time limits are this many times longer while a reply is arriving. The whole state takes seconds
-/// on a slow link, and a hedged or repeated request would only divide that link.
-const TRANSFER_TIME_FACTOR: u32 = 4;
-/// The delay between two tests of whether a reply is arriving.
-const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The time limits of one request.
 #[derive(Clone, Copy)]
@@ -61,51 +53,44 @@ pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
     attempt: impl Fn(Link) -> F,
 ) -> Result<T, QueryError> {
     let start = Instant::now();
-    let active_indexes = Mutex::new(BTreeSet::<usize>::new());
-    let is_receiving =
-        || active_indexes.lock().iter().any(|&index| has_reply(&table.peers[index].link));
-    let mut deadline = pin!(sleep_longer_while(timeouts.total, is_receiving));
-    let mut hedge_timer = pin!(sleep_longer_while(timeouts.hedge_delay, is_receiving));
     let mut queue: VecDeque<_> = order_peers(table).map(|index| (index, start)).collect();
     let mut errors: Vec<Option<QueryError>> = table.peers.iter().map(|_| None).collect();
-    let mut attempts = FuturesUnordered::new();
+    let mut attempts = HedgedAttempts::new(timeouts.hedge_delay, timeouts.total);
     let (attempt, mut concurrency) = (&attempt, 1);
 
     while !is_refusal_confirmed(&errors) {
-        while attempts.len() < concurrency
+        while attempts.pending_peers().len() < concurrency
             && let Some((index, not_before)) = queue.pop_front()
         {
-            active_indexes.lock().insert(index);
-            attempts.push(async move {
+            attempts.start_attempt(index, async move {
                 if not_before > Instant::now() {
                     sleep_until(not_before).await;
                 }
                 let link = &table.peers[index].link;
+                let mut timer = TransferTimer::new(timeouts.total / 2);
                 tokio::select! {
                     biased;
-                    result = attempt(link.clone()) => (index, result),
-                    () = sleep_longer_while(timeouts.total / 2, || has_reply(link)) => {
-                        (index, Err(QueryError::Unavailable("no reply".into())))
+                    result = attempt(link.clone()) => result,
+                    () = timer.wait_until_expired(|| has_reply(link)) => {
+                        Err(QueryError::Unavailable("no reply".into()))
                     }
                 }
             });
         }
-        let completed = tokio::select! {
-            biased;
-            completed = attempts.next() => completed,
-            () = &mut deadline => break,
-            () = &mut hedge_timer => {
-                hedge_timer.set(sleep_longer_while(timeouts.hedge_delay, is_receiving));
-                if timeouts.is_exhaustive && !is_receiving() {
-                    concurrency = 2 * attempts.len();
+        let has_peer_reply = |index: usize| has_reply(&table.peers[index].link);
+        let (index, result) = match attempts.wait_for_event(has_peer_reply).await {
+            HedgeEvent::Finished(index, result) => (index, result),
+            HedgeEvent::Timeout => break,
+            HedgeEvent::HedgeDue => {
+                let pending_peers = attempts.pending_peers();
+                if timeouts.is_exhaustive && !pending_peers.iter().copied().any(has_peer_reply) {
+                    concurrency = 2 * pending_peers.len();
                 } else if concurrency < MAX_CONCURRENT_ATTEMPTS {
                     concurrency += 1;
                 }
                 continue;
             }
         };
-        let Some((index, result)) = completed else { break };
-        active_indexes.lock().remove(&index);
         match result {
             Err(error) if is_refusal(&error) || matches!(error, QueryError::Unavailable(_)) => {
                 errors[index] = Some(error);
@@ -147,18 +132,6 @@ impl From<LinkError> for QueryError {
     }
 }
 
-/// Sleeps for `duration`, of which any part during which `is_receiving` holds takes
-/// [`TRANSFER_TIME_FACTOR`] times as long.
-async fn sleep_longer_while(duration: Duration, is_receiving: impl Fn() -> bool) {
-    let mut remaining = duration;
-    while !remaining.is_zero() {
-        let (start, factor) =
-            (Instant::now(), if is_receiving() { TRANSFER_TIME_FACTOR } else { 1 });
-        sleep(remaining.saturating_mul(factor).min(TRANSFER_POLL_INTERVAL)).await;
-        remaining = remaining.saturating_sub(start.elapsed() / factor);
-    }
-}
-
 /// Returns the indexes of the peers, healthy ones first. The order is random to spread the load.
 fn order_peers(table: &RoutingTable) -> impl Iterator<Item = usize> {
     let mut indexes: Vec<_> = (0..table.peers.len()).collect();
@@ -192,6 +165,7 @@ fn is_refusal_confirmed(errors: &[Option<QueryError>]) -> bool {
 mod tests {
     use std::net::TcpListener;
 
+    use parking_lot::Mutex;
     use vfq_replica::testing::derive_key;
 
     use super::*;
@@ -239,16 +213,6 @@ mod tests {
         assert_eq!(time_request(TIMEOUTS, 56, |_| false).await, None);
         assert_eq!(time_request(exhaustive, 56, |_| false).await, Some(9_000));
         assert_eq!(time_request(exhaustive, 56, |_| true).await, None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn arriving_reply_extends_a_timeout_by_a_bounded_factor() {
-        for (transfer_ms, expected_ms) in [(0, 1_000), (2_000, 2_500), (u128::MAX, 4_000)] {
-            let start = Instant::now();
-            let is_receiving = || start.elapsed().as_millis() < transfer_ms;
-            sleep_longer_while(Duration::from_secs(1), is_receiving).await;
-            assert_eq!(start.elapsed().as_millis(), expected_ms);
-        }
     }
 
     #[test]

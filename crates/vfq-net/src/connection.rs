@@ -95,22 +95,28 @@ pub async fn connect_with_timeout(
     handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
     let server_keys = vec![endpoint.public_key];
-    connect_to_any_key(&endpoint.address, server_keys, key, #[cfg(feature = "simulation")]
-None, handshake_timeout).await
+    connect_to_any_key(
+        &endpoint.address,
+        server_keys,
+        key,
+        #[cfg(feature = "simulation")]
+        None,
+        handshake_timeout,
+    )
+    .await
 }
 
 pub(crate) async fn connect_to_any_key(
     address: &str,
     server_keys: Vec<PublicKey>,
     key: &SecretKey,
-#[cfg(feature = "simulation")]
-    shape: Option<LinkShape>,
+    #[cfg(feature = "simulation")] shape: Option<LinkShape>,
     handshake_timeout: Duration,
 ) -> Result<Connection, ConnectError> {
     // Boxing keeps the handshakes' state out of the long-lived task that calls this function.
     let socket = Socket::new(Box::pin(open_stream(lookup_host(address))).await?)?;
-#[cfg(feature = "simulation")]
-let socket = socket.with_shape(shape)?;
+    #[cfg(feature = "simulation")]
+    let socket = socket.with_shape(shape)?;
     let handshake = Box::pin(run_handshake(socket, key, server_keys));
     timeout(handshake_timeout, handshake).await.map_err(io::Error::from)?
 }

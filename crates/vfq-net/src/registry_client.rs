@@ -6,18 +6,17 @@
 //! Only one request at a time searches for the leader, and the others wait for a success. Otherwise
 //! the load on the nodes would grow with the backlog, just when they must hold an election.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep_until};
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::Write;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::sync::{PrefixProof, Receipt};
 
+use crate::hedge::{HedgeEvent, HedgedAttempts};
 use crate::protocol::{Request, RequestError, Response};
 use crate::{Endpoint, Link, LinkError, LinkOptions};
 
@@ -113,42 +112,47 @@ impl RegistryClient {
             true => link.call(request.clone()).await,
             false => link.call_in_parts(&request, EVIDENCE_PART_BYTES).await,
         };
-        let deadline = Instant::now() + REQUEST_TIMEOUT + 2 * evidence_time;
-        let mut attempts = FuturesUnordered::new();
+        let hedge_delay = HEDGE_DELAY + evidence_time;
+        let mut attempts = HedgedAttempts::new(hedge_delay, REQUEST_TIMEOUT + 2 * evidence_time);
         let needs_leader = !matches!(request, Request::ProveConsistency { .. });
         let mut successes = self.last_leader_index.subscribe();
         let mut selector = NodeSelector::new(node_count, *successes.borrow());
         let mut search_guard = None;
-        let mut next_attempt_time = Instant::now();
+        let mut is_due = true;
         let mut failure_count = 0;
         let mut last_error = None;
-        while Instant::now() < deadline {
-            let is_due = Instant::now() >= next_attempt_time;
+        loop {
             let may_search = !needs_leader || search_guard.is_some();
             let is_blocked = is_due && !may_search && selector.known_leader_index.is_none();
             if is_due && !is_blocked {
-                if let Some(index) = selector.select_node() {
-                    let call = call_node(&self.links[index]);
-                    attempts.push(call.map(move |result| (index, result)));
+                if let Some(index) = selector.select_node(attempts.pending_peers()) {
+                    attempts.start_attempt(index, call_node(&self.links[index]));
                 }
-                next_attempt_time = Instant::now() + HEDGE_DELAY + evidence_time;
+                attempts.reset_hedge_timer(hedge_delay);
+                is_due = false;
             }
-            let wake_time = if is_blocked { deadline } else { next_attempt_time.min(deadline) };
-            let (index, result) = tokio::select! {
+            let event = tokio::select! {
                 biased;
-                Some(attempt) = attempts.next() => attempt,
+                event = attempts.wait_for_event(|_| false) => event,
                 _ = successes.changed() => {
-                    selector.known_leader_index = Some(*successes.borrow()).filter(|&index| !selector.is_pending[index]);
-                    if selector.known_leader_index.is_some() {
-                        next_attempt_time = Instant::now();
-                    }
+                    let index = *successes.borrow();
+                    let is_idle = !attempts.pending_peers().contains(&index);
+                    selector.known_leader_index = is_idle.then_some(index);
+                    is_due |= is_idle;
                     continue;
                 }
                 guard = self.search_lock.lock(), if is_blocked => {
                     search_guard = Some(guard);
                     continue;
                 }
-                () = sleep_until(wake_time) => continue,
+            };
+            let (index, result) = match event {
+                HedgeEvent::Finished(index, result) => (index, result),
+                HedgeEvent::Timeout => break,
+                HedgeEvent::HedgeDue => {
+                    is_due = true;
+                    continue;
+                }
             };
             match result {
                 Ok(response) => {
@@ -168,10 +172,11 @@ impl RegistryClient {
                 }
                 Err(error) => last_error = Some(error),
             }
-            selector.is_pending[index] = false;
             failure_count += 1;
-            let delay = if failure_count % node_count == 0 { RETRY_DELAY } else { Duration::ZERO };
-            next_attempt_time = Instant::now() + delay;
+            is_due = failure_count % node_count != 0;
+            if !is_due {
+                attempts.reset_hedge_timer(RETRY_DELAY);
+            }
         }
         let cause =
             last_error.map_or_else(|| "no leader responds".into(), |error| error.to_string());
@@ -187,7 +192,7 @@ impl RegistryClient {
 
 /// The order in which one request tries the nodes.
 struct NodeSelector {
-    is_pending: Vec<bool>,
+    node_count: usize,
     /// Where another request has succeeded. Asking that node is no search.
     known_leader_index: Option<usize>,
     /// The leader that a node has named.
@@ -198,17 +203,17 @@ struct NodeSelector {
 impl NodeSelector {
     fn new(node_count: usize, leader_index: usize) -> Self {
         Self {
-            is_pending: vec![false; node_count],
+            node_count,
             known_leader_index: Some(leader_index),
             redirect_index: None,
             rotation_index: leader_index,
         }
     }
 
-    /// Returns the next node that has no pending attempt, and records that it has one.
-    fn select_node(&mut self) -> Option<usize> {
+    /// Returns the next node that is not in `pending_nodes`.
+    fn select_node(&mut self, pending_nodes: &BTreeSet<usize>) -> Option<usize> {
         let (node_count, is_idle) =
-            (self.is_pending.len(), |&index: &usize| !self.is_pending[index]);
+            (self.node_count, |index: &usize| !pending_nodes.contains(index));
         let hint =
             self.known_leader_index.take().or_else(|| self.redirect_index.take()).filter(is_idle);
         if hint.is_none() {
@@ -216,8 +221,6 @@ impl NodeSelector {
                 (1..=node_count).map(|offset| (self.rotation_index + offset) % node_count);
             self.rotation_index = rotation.find(is_idle)?;
         }
-        let index = hint.unwrap_or(self.rotation_index);
-        self.is_pending[index] = true;
-        Some(index)
+        Some(hint.unwrap_or(self.rotation_index))
     }
 }

@@ -26,7 +26,7 @@ const KERNEL_QUEUE_BYTES: u32 = 128 << 10;
 pub struct Socket {
     stream: TcpStream,
     unread: BytesMut,
-#[cfg(feature = "simulation")]
+    #[cfg(feature = "simulation")]
     shaper: Option<Box<Shaper>>,
 }
 
@@ -35,19 +35,23 @@ impl Socket {
         stream.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
         SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_QUEUE_BYTES)?;
-Ok(Self { stream, unread: BytesMut::new(), #[cfg(feature = "simulation")]
-shaper: None })
-}
+        Ok(Self {
+            stream,
+            unread: BytesMut::new(),
+            #[cfg(feature = "simulation")]
+            shaper: None,
+        })
+    }
 
-#[cfg(feature = "simulation")]
-pub fn with_shape(mut self, shape: Option<LinkShape>) -> io::Result<Self> {
-if let Some(shape) = shape.filter(LinkShape::is_enabled) {
+    #[cfg(feature = "simulation")]
+    pub fn with_shape(mut self, shape: Option<LinkShape>) -> io::Result<Self> {
+        if let Some(shape) = shape.filter(LinkShape::is_enabled) {
             // The receive buffer is upstream of the simulated bottleneck, like a router's queue.
             SockRef::from(&self.stream).set_recv_buffer_size(KERNEL_QUEUE_BYTES as usize)?;
-self.shaper = Some(Box::new(Shaper::new(shape)));
-}
-Ok(self)
-}
+            self.shaper = Some(Box::new(Shaper::new(shape)));
+        }
+        Ok(self)
+    }
 
     /// Registers the socket with the I/O driver of the calling runtime instead of its current one.
     pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
@@ -55,11 +59,13 @@ Ok(self)
         Ok(())
     }
 
-fn poll_read_bytes(&mut self, context: &mut Context<'_>) -> Poll<io::Result<BytesMut>> {
-#[cfg(feature = "simulation")]
-if let Some(shaper) = &mut self.shaper { return shaper.poll_read(&mut self.stream, context); }
-poll_read_available(&mut self.stream, context)
-}
+    fn poll_read_bytes(&mut self, context: &mut Context<'_>) -> Poll<io::Result<BytesMut>> {
+        #[cfg(feature = "simulation")]
+        if let Some(shaper) = &mut self.shaper {
+            return shaper.poll_read(&mut self.stream, context);
+        }
+        poll_read_available(&mut self.stream, context)
+    }
 }
 
 /// Connects to the first address from `resolution` that accepts. Each step has its own timeout, so
@@ -99,9 +105,11 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-let socket = self.get_mut();
-if socket.unread.is_empty() { socket.unread = ready!(socket.poll_read_bytes(context))?; }
-let unread = &mut socket.unread;
+        let socket = self.get_mut();
+        if socket.unread.is_empty() {
+            socket.unread = ready!(socket.poll_read_bytes(context))?;
+        }
+        let unread = &mut socket.unread;
         let length = unread.len().min(output.remaining());
         output.put_slice(&unread[..length]);
         unread.advance(length);
@@ -127,9 +135,11 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let socket = self.get_mut();
-#[cfg(feature = "simulation")]
-if let Some(shaper) = &mut socket.shaper { return shaper.poll_write(&mut socket.stream, context, slices); }
-Pin::new(&mut socket.stream).poll_write_vectored(context, slices)
+        #[cfg(feature = "simulation")]
+        if let Some(shaper) = &mut socket.shaper {
+            return shaper.poll_write(&mut socket.stream, context, slices);
+        }
+        Pin::new(&mut socket.stream).poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -139,8 +149,10 @@ Pin::new(&mut socket.stream).poll_write_vectored(context, slices)
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let socket = self.get_mut();
         #[cfg(feature = "simulation")]
-if let Some(shaper) = &mut socket.shaper { return shaper.poll_flush(&mut socket.stream, context); }
-Pin::new(&mut socket.stream).poll_flush(context)
+        if let Some(shaper) = &mut socket.shaper {
+            return shaper.poll_flush(&mut socket.stream, context);
+        }
+        Pin::new(&mut socket.stream).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -6,9 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::future::{join_all, pending};
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -16,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use vfq_core::entry::Write;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
 use vfq_net::assignment::select_coordinators;
+use vfq_net::hedge::{HedgeEvent, HedgedAttempts};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
@@ -246,20 +245,19 @@ impl Coordinators {
             let preferred_index = self.preferred_link.load(Ordering::Relaxed);
             let mut unused_links =
                 links.iter().enumerate().cycle().skip(preferred_index).take(links.len());
-            let mut attempts = FuturesUnordered::new();
+            let mut attempts = HedgedAttempts::new(HEDGE_DELAY + upload_time, Duration::MAX);
             let mut errors = Vec::new();
-            loop {
+            while errors.len() < links.len() {
                 if let Some((index, link)) = unused_links.next() {
-                    attempts.push(async move { (index, submit_through(link.clone()).await) });
+                    attempts.start_attempt(index, submit_through(link.clone()));
                 }
-                match timeout(HEDGE_DELAY + upload_time, attempts.next()).await {
-                    Ok(Some((index, Ok(receipt)))) => {
+                match attempts.wait_for_event(|_| false).await {
+                    HedgeEvent::Finished(index, Ok(receipt)) => {
                         self.preferred_link.store(index, Ordering::Relaxed);
                         return Ok(receipt);
                     }
-                    Ok(Some((_, Err(error)))) => errors.push(error),
-                    Ok(None) => break,
-                    Err(_) => {}
+                    HedgeEvent::Finished(_, Err(error)) => errors.push(error),
+                    HedgeEvent::HedgeDue | HedgeEvent::Timeout => {}
                 }
             }
             let error = errors.into_iter().min_by_key(|error| error.as_rejection().is_some());

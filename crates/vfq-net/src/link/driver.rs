@@ -112,7 +112,7 @@ impl Driver {
             server_keys,
             key,
             #[cfg(feature = "simulation")]
-self.options.shape.clone(),
+            self.options.shape.clone(),
             HANDSHAKE_TIMEOUT
         ));
         let status = self.status.borrow().clone();

@@ -50,7 +50,7 @@ pub trait Prover: Send + Sync {
 #[derive(Clone, Default)]
 pub struct LinkOptions {
     /// The simulated delay and rate limits.
-#[cfg(feature = "simulation")]
+    #[cfg(feature = "simulation")]
     pub shape: Option<LinkShape>,
     /// An owner's prover. It receives requests once [`Link::set_serving`] enables them.
     pub prover: Option<Arc<dyn Prover>>,
@@ -107,7 +107,7 @@ struct Shared {
     state_changes: watch::Sender<u64>,
     additional_keys: watch::Sender<Vec<PublicKey>>,
     is_receiving: watch::Receiver<bool>,
-#[cfg_attr(not(feature = "simulation"), expect(dead_code, reason = "its drop ends the task"))]
+    #[cfg_attr(not(feature = "simulation"), expect(dead_code, reason = "its drop ends the task"))]
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
 }
@@ -172,7 +172,7 @@ impl Link {
     }
 
     /// Simulates a paused process: while stalled, the link does no I/O and its socket stays open.
-#[cfg(feature = "simulation")]
+    #[cfg(feature = "simulation")]
     pub fn set_stalled(&self, is_stalled: bool) {
         self.0.is_stalled.send_replace(is_stalled);
     }

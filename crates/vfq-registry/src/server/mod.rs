@@ -10,7 +10,6 @@ mod rounds;
 mod settings;
 
 use std::net::TcpListener;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, watch};
@@ -37,7 +36,7 @@ pub struct RegistryOptions {
     pub listeners: Option<RegistryListeners>,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
-    pub fault_hook: Option<Arc<dyn crate::FaultHook>>,
+    pub fault_hook: Option<std::sync::Arc<dyn crate::FaultHook>>,
 }
 
 /// A running registry node. Dropping it stops the node.
