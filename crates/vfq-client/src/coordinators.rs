@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use vfq_core::assignment::select_coordinators;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::state::RegistryState;
-use vfq_net::assignment::select_coordinators;
 use vfq_net::{Endpoint, Link, LinkOptions};
 
 use crate::downlink::Downlink;

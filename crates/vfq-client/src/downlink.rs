@@ -31,14 +31,14 @@ const RATE_LIFETIME: Duration = Duration::from_secs(10);
 
 /// The bytes that one fetch still expects.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Demand {
+pub(crate) struct DownlinkReservation {
     pub unrequested_bytes: usize,
     pub in_flight_bytes: usize,
 }
 
 /// What a fetch may request now.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Grant {
+pub(crate) struct FetchBudget {
     pub available_bytes: usize,
     pub window_bytes: usize,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Transfer<'a> {
 
 #[derive(Default)]
 struct Schedule {
-    transfers: BTreeMap<u64, (Demand, Arc<Notify>)>,
+    transfers: BTreeMap<u64, (DownlinkReservation, Arc<Notify>)>,
     next_id: u64,
     delivered_bytes: u64,
     estimator: WindowEstimator,
@@ -80,7 +80,7 @@ impl Downlink {
             return Err(QueryError::Overloaded(reason));
         }
         let (id, window_opened) = (schedule.next_id, Arc::<Notify>::default());
-        let demand = Demand { unrequested_bytes: 0, in_flight_bytes: 0 };
+        let demand = DownlinkReservation { unrequested_bytes: 0, in_flight_bytes: 0 };
         schedule.transfers.insert(id, (demand, window_opened.clone()));
         schedule.next_id += 1;
         Ok(Transfer { downlink: self, id, window_opened })
@@ -89,10 +89,10 @@ impl Downlink {
 
 impl Transfer<'_> {
     /// Replaces the fetch's demand, and returns what it may request.
-    pub fn update_demand(&self, demand: Demand) -> Grant {
+    pub fn update_demand(&self, demand: DownlinkReservation) -> FetchBudget {
         let mut schedule = self.downlink.0.lock();
         schedule.transfers.get_mut(&self.id).expect("only drop removes the entry").0 = demand;
-        Grant {
+        FetchBudget {
             available_bytes: schedule.distribute_window(self.id),
             window_bytes: schedule.estimator.compute_window_bytes(),
         }
@@ -135,7 +135,8 @@ impl Schedule {
     /// A transfer gets the window less everything that shorter transfers still expect. Longer ones
     /// do not count, so a short transfer starts at once, and they pause until it has nearly ended.
     fn distribute_window(&self, caller_id: u64) -> usize {
-        let count_bytes = |demand: &Demand| demand.unrequested_bytes + demand.in_flight_bytes;
+        let count_bytes =
+            |demand: &DownlinkReservation| demand.unrequested_bytes + demand.in_flight_bytes;
         let mut transfers: Vec<_> = self.transfers.iter().collect();
         transfers.sort_by_key(|(_, (demand, _))| count_bytes(demand));
         let (mut free_bytes, mut caller_bytes) = (self.estimator.compute_window_bytes(), 0);
@@ -180,7 +181,7 @@ mod tests {
 
     /// Returns the available KiB.
     fn update_demand(transfer: &Transfer, unrequested_kib: usize, in_flight_kib: usize) -> usize {
-        let demand = Demand {
+        let demand = DownlinkReservation {
             unrequested_bytes: unrequested_kib << 10,
             in_flight_bytes: in_flight_kib << 10,
         };

@@ -38,7 +38,7 @@ pub const MIN_ANALYST_BYTES_PER_SECOND: usize = 8 << 20;
 /// An analyst may exceed that rate by the bytes of this much time.
 pub const ANALYST_BURST: Duration = Duration::from_millis(40);
 /// The longest time for which an analyst waits because its proofs exceeded its estimates.
-pub const MAX_ANALYST_DEBT: Duration = Duration::from_secs(2);
+pub const MAX_ANALYST_DEFICIT: Duration = Duration::from_secs(2);
 /// The least cost of a target, which stands for the work that does not depend on the proof's size.
 pub const MIN_TARGET_COST_BYTES: usize = 384;
 /// The most that one proof counts against the estimate, so that no owner can exhaust a budget.

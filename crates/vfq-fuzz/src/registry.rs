@@ -134,7 +134,10 @@ fn check_update(input: &[u8]) -> Option<()> {
     }
     let previous = update.prefix_proof.as_ref().map(|_| first_state);
     let result = VerifiedState::advance(trust, previous, &update);
-    assert!(!matches!(result, Err(SyncError::Fork(_))), "the honest registry is accused of a fork");
+    assert!(
+        !matches!(result, Err(SyncError::Fork(_))),
+        "a fork is reported for the honest registry"
+    );
     let state = result.ok()?;
     assert_eq!(state.delta_since(0), expected.delta_since(0));
     assert!(state.verify_nonce(&Nonce([1; 32]), update.nonce_proof.as_ref()).is_err());

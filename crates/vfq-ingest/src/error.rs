@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::schema::ValueType;
-use vfq_core::spelling::SpellingError;
+use vfq_core::schema::spelling::SpellingError;
 
 /// The 1-based position of a row in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,8 +30,8 @@ impl fmt::Display for Position {
 pub enum IngestError {
     #[error("cannot read the data file")]
     Io(#[from] std::io::Error),
-    #[error("the file is {description}; {remedy}")]
-    UnsupportedFormat { description: &'static str, remedy: &'static str },
+    #[error("the file is {description}; {hint}")]
+    UnsupportedFormat { description: &'static str, hint: &'static str },
     #[error("this owner has no attribute {attribute:?}; its attributes are {}. vfq owner announce adds one", known.join(", "))]
     UnknownAttribute { attribute: String, known: Vec<String> },
     #[error("attribute {attribute:?} is mapped more than once")]
@@ -137,7 +137,7 @@ pub struct FieldError {
 }
 
 impl FieldError {
-    /// Names the options that declare the field's meaning, unless `cause` names a remedy itself.
+    /// Names the options that declare the field's meaning, unless `cause` names a hint itself.
     fn format_remedy(&self) -> String {
         let Self { attribute, value, cause, .. } = self;
         let text = value.trim().escape_debug();

@@ -14,7 +14,7 @@ const COMMON_GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u
 const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
 /// A difference below this many further decimal places is the error of a float, as in
 /// `3.3000000000000003`.
-const FLOAT_NOISE_PLACES: u32 = 7;
+const FLOAT_NOISE_DIGITS: u32 = 7;
 
 /// Parses `text` and returns it multiplied by `10^scale`, saturating outside every range.
 pub(crate) fn parse_number(
@@ -30,7 +30,7 @@ pub(crate) fn parse_number(
     let (number, conversion) = if nearest == written {
         let symbol = CURRENCY_SYMBOLS.into_iter().find(|&symbol| text.contains(symbol));
         (nearest, symbol.map(Conversion::CurrencySymbol))
-    } else if (nearest - written).abs() < Decimal::new(1, scale + FLOAT_NOISE_PLACES) {
+    } else if (nearest - written).abs() < Decimal::new(1, scale + FLOAT_NOISE_DIGITS) {
         (nearest, Some(Conversion::FloatNoise))
     } else {
         let strategy = match rounding.ok_or(ValueError::TooManyDecimalPlaces { scale })? {

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use jiff::tz::TimeZone;
 use vfq_core::base_schema::SERVICE_DATE;
+use vfq_core::schema::spelling::{SpellingError, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
-use vfq_core::spelling::{SpellingError, normalize_text};
 use vfq_core::value::{MAX_TEXT_BYTES, Value, encode_date};
 
 use crate::date::{

@@ -31,4 +31,3 @@ pub use registry_client::RegistryClient;
 pub use server::{Responder, Service, serve_connection, serve_requests};
 #[cfg(feature = "simulation")]
 pub use shape::LinkShape;
-pub use vfq_core::assignment;

@@ -46,10 +46,11 @@ pub async fn answer_challenges(context: Arc<Context>) {
         let state = state.await;
         let challenge = find_challenge(&state).expect("the state has a challenge");
         let entry_index = challenge.entry_index;
-        let closure = context.coordinators.wait_for_state(|state| !is_open(state, entry_index));
+        let challenge_closed =
+            context.coordinators.wait_for_state(|state| !is_open(state, entry_index));
         tokio::select! {
             () = answer_challenge(&context, &state, challenge) => {}
-            _ = closure => {}
+            _ = challenge_closed => {}
         }
         finished_indexes.retain(|&index| is_open(&state, index));
         finished_indexes.insert(entry_index);

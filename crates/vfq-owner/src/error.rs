@@ -58,8 +58,8 @@ pub enum OwnerError {
     Stopped,
     #[error("the stored rows and the row secret do not reproduce the signed row commitment")]
     RowCommitmentMismatch,
-    #[error("the registry has lost the announcement of attribute {name}; {remedy}")]
-    LostAttribute { name: String, remedy: String },
+    #[error("the registry has lost the announcement of attribute {name}; {hint}")]
+    LostAttribute { name: String, hint: String },
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query

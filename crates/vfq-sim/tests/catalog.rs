@@ -15,7 +15,7 @@ use vfq_replica::testing::TestRegistry;
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
 use vfq_sim::workload::{QueryClass, StatementGenerator};
-use vfq_sql::{PlanOptions, Planned, parse_query, plan_query};
+use vfq_sql::{PlanOptions, PlannedQuery, parse_query, plan_query};
 use vfq_tree::ViewMap;
 
 const SEED: u64 = 7;
@@ -164,7 +164,7 @@ impl Network {
         }
     }
 
-    fn plan_query(&self, query: &Query) -> Option<Planned> {
+    fn plan_query(&self, query: &Query) -> Option<PlannedQuery> {
         plan_query(query, self.registry.state(), &OPTIONS).ok()
     }
 
@@ -183,7 +183,7 @@ impl Network {
     fn measure_class(&self, label: &str, queries: &[Query]) -> Summary {
         let (mut sizes, mut ratios, mut optimal_total) = (Vec::new(), Vec::new(), 0.0);
         for query in queries {
-            let Some(Planned { plan, estimated_bytes, .. }) = self.plan_query(query) else {
+            let Some(PlannedQuery { plan, estimated_bytes, .. }) = self.plan_query(query) else {
                 continue;
             };
             let estimate = self.scale_to_network(estimated_bytes as usize);

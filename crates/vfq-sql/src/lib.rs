@@ -9,11 +9,11 @@ mod planner;
 mod view_sql;
 
 pub use parser::{
-    BoundSql, Description, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, SqlError,
+    BoundSql, MAX_LITERALS, MAX_SQL_BYTES, Parameter, ParameterType, SqlError, StatementTypes,
     Template, describe_query, parse_query, parse_released_query, split_statements,
 };
 pub use planner::{
-    MAX_ANSWER_BYTES, PlanOptions, Planned, PlanningError, check_on_demand_plan,
+    MAX_ANSWER_BYTES, PlanOptions, PlannedQuery, PlanningError, check_on_demand_plan,
     estimate_proof_bytes, estimate_result_bytes, estimate_view_cells, plan_query,
 };
 pub use view_sql::{describe_scan, describe_view, parse_view};

@@ -18,7 +18,7 @@ use crate::appends::{AddedCells, AppendSplit, Appends};
 use crate::cells::Cells;
 use crate::layout::Layout;
 use crate::node::{NodeRef, map_children};
-use crate::node_writer::{Draft, NodeWriter};
+use crate::node_writer::{NodeWriter, UnhashedSubtree};
 use crate::packing::{add_to_cell, has_capacity, pack_leaf, sum_totals, unpack_leaf};
 use crate::view_tree::{ViewNode, ViewTree};
 
@@ -33,7 +33,7 @@ enum Subtree<'a> {
     /// A part of the earlier tree.
     Stored(NodeRef<'a>, Totals),
     /// A part of a rebuilt subtree, which exists only as a range of cells.
-    Planned(&'a Layout<'a>, Range<usize>),
+    PlannedQuery(&'a Layout<'a>, Range<usize>),
 }
 
 /// Creates the nodes of one tree, and holds the buffers for doing so.
@@ -113,13 +113,18 @@ fn zip_sides<A, B>([a0, a1]: [A; 2], [b0, b1]: [B; 2]) -> [(A, B); 2] {
 
 impl NodeBuilder<'_> {
     /// Writes the subtree that holds the cells of `old` and the `added` ones.
-    fn write_subtree(&mut self, old: Subtree, key_box: &mut KeyBox, added: AddedCells) -> Draft {
+    fn write_subtree(
+        &mut self,
+        old: Subtree,
+        key_box: &mut KeyBox,
+        added: AddedCells,
+    ) -> UnhashedSubtree {
         let old_count = match &old {
             Subtree::Stored(node, totals) if added.is_empty() => {
                 return self.nodes.write_existing(*node, *totals);
             }
             Subtree::Stored(_, totals) => totals.count() as u64,
-            Subtree::Planned(layout, range) => layout.count_rows(range),
+            Subtree::PlannedQuery(layout, range) => layout.count_rows(range),
         };
         let new_count = old_count + added.count_rows();
         if new_count == 0 {
@@ -141,7 +146,7 @@ impl NodeBuilder<'_> {
         let children = map_children(split, key_box, sides, |(old, added), key_box| {
             self.write_subtree(old, key_box, added)
         });
-        let [&left, &right] = children.each_ref().map(Draft::totals);
+        let [&left, &right] = children.each_ref().map(UnhashedSubtree::totals);
         TreeRecord::write_inner(&mut self.bits, self.space, key_box, &(left + right), split, &left);
         self.nodes.write_inner(self.bits.take_record(), children)
     }
@@ -154,9 +159,9 @@ impl NodeBuilder<'_> {
         view_row_count: u64,
         key_box: &mut KeyBox,
         later: AddedCells,
-    ) -> Draft {
+    ) -> UnhashedSubtree {
         let layout = Layout::new(self.space, &cells, view_row_count);
-        self.write_subtree(Subtree::Planned(&layout, cells.indexes()), key_box, later)
+        self.write_subtree(Subtree::PlannedQuery(&layout, cells.indexes()), key_box, later)
     }
 
     /// Writes the subtree that holds `self.leaf`, which has `row_count` rows, and the `added` cells.
@@ -166,7 +171,7 @@ impl NodeBuilder<'_> {
         mut row_count: u64,
         key_box: &mut KeyBox,
         mut added: AddedCells,
-    ) -> Draft {
+    ) -> UnhashedSubtree {
         while !added.is_empty() {
             let is_rebuilt = |added_row_count| {
                 self.passes_threshold(row_count, row_count + added_row_count, LEAF_THRESHOLD_BITS)
@@ -218,7 +223,7 @@ impl NodeBuilder<'_> {
                     read_node(self.space, node, &totals, key_box, &mut self.leaf)?;
                 Some((split, children.map(|(node, totals)| Subtree::Stored(node, totals))))
             }
-            Subtree::Planned(layout, range) => {
+            Subtree::PlannedQuery(layout, range) => {
                 if layout.prefers_leaf(&range)
                     && pack_leaf(self.space, layout.cells(), range.clone(), &mut self.leaf)
                 {
@@ -226,7 +231,7 @@ impl NodeBuilder<'_> {
                 }
                 let (split, middle) = layout.choose_split(&range, key_box);
                 let ranges = [range.start..middle, middle..range.end];
-                Some((split, ranges.map(|range| Subtree::Planned(layout, range))))
+                Some((split, ranges.map(|range| Subtree::PlannedQuery(layout, range))))
             }
         }
     }
@@ -247,7 +252,7 @@ impl NodeBuilder<'_> {
                 });
                 (&*old_cells, old_cells.indexes())
             }
-            Subtree::Planned(layout, range) => (layout.cells(), range),
+            Subtree::PlannedQuery(layout, range) => (layout.cells(), range),
         };
         let mut cells = Cells::empty(space);
         cells.set_to_union(old_cells, range, added.cells(), added.list_indexes());

@@ -25,7 +25,7 @@ pub(crate) struct NodeWriter<'a> {
 }
 
 /// A subtree that has been written but not hashed.
-pub(crate) struct Draft {
+pub(crate) struct UnhashedSubtree {
     node: DraftNode,
     totals: Totals,
 }
@@ -35,7 +35,7 @@ enum DraftNode {
     Buffered(Range<usize>),
     /// An index into [`NodeWriter::pages`].
     Page(usize),
-    Inner(Box<(InnerRecord, [Draft; 2])>),
+    Inner(Box<(InnerRecord, [UnhashedSubtree; 2])>),
     /// A subtree that needs no allocation.
     Shared(HashedNode),
 }
@@ -48,26 +48,33 @@ impl<'a> NodeWriter<'a> {
     }
 
     /// Writes a subtree without rows.
-    pub fn write_empty(&mut self) -> Draft {
+    pub fn write_empty(&mut self) -> UnhashedSubtree {
         self.write_existing(NodeRef::Paged(&[]), Totals::default())
     }
 
     /// Writes a subtree of an earlier tree.
-    pub fn write_existing(&mut self, node: NodeRef, totals: Totals) -> Draft {
+    pub fn write_existing(&mut self, node: NodeRef, totals: Totals) -> UnhashedSubtree {
         let node = match node {
             NodeRef::Hashed(node) => DraftNode::Shared(node.clone()),
             NodeRef::Paged(page) => self.push_page(|buffer| buffer.extend_from_slice(page)),
         };
-        Draft { node, totals }
+        UnhashedSubtree { node, totals }
     }
 
-    pub fn write_leaf(&mut self, record: &[u8], totals: Totals) -> Draft {
+    pub fn write_leaf(&mut self, record: &[u8], totals: Totals) -> UnhashedSubtree {
         let fields = &totals.0[..self.space.field_count()];
-        Draft { node: self.push_page(|buffer| write_leaf_page(buffer, fields, record)), totals }
+        UnhashedSubtree {
+            node: self.push_page(|buffer| write_leaf_page(buffer, fields, record)),
+            totals,
+        }
     }
 
     /// Writes the parent of `children`, which must be the last two subtrees without one.
-    pub fn write_inner(&mut self, record: InnerRecord, children: [Draft; 2]) -> Draft {
+    pub fn write_inner(
+        &mut self,
+        record: InnerRecord,
+        children: [UnhashedSubtree; 2],
+    ) -> UnhashedSubtree {
         let totals = children[0].totals + children[1].totals;
         let child_bytes = children.iter().map(|child| match &child.node {
             DraftNode::Buffered(range) => range.len(),
@@ -83,11 +90,11 @@ impl<'a> NodeWriter<'a> {
             ))),
         };
         self.buffer.drain(child_range);
-        Draft { node, totals }
+        UnhashedSubtree { node, totals }
     }
 
     /// Hashes the tree with `root`.
-    pub fn finish(mut self, root: Draft) -> ViewTree {
+    pub fn finish(mut self, root: UnhashedSubtree) -> ViewTree {
         let (totals, root, mut new_size_bytes) = (root.totals, self.complete_page(root), 0);
         let page_hashes = hash_pages(self.space.field_count(), &self.pages);
         let root = self.create_node(root, &page_hashes, &mut new_size_bytes);
@@ -101,7 +108,12 @@ impl<'a> NodeWriter<'a> {
     }
 
     /// Appends the page of an inner node to the buffer. Returns false if it cannot be a page.
-    fn join_pages(&mut self, record: &[u8], children: &[Draft; 2], max_page_bytes: u16) -> bool {
+    fn join_pages(
+        &mut self,
+        record: &[u8],
+        children: &[UnhashedSubtree; 2],
+        max_page_bytes: u16,
+    ) -> bool {
         // A page is either a range of the buffer or a slice, and the other one is empty.
         let pages = children.each_ref().map(|child| match &child.node {
             DraftNode::Buffered(range) => Some((range.clone(), &[][..])),
@@ -120,7 +132,10 @@ impl<'a> NodeWriter<'a> {
         true
     }
 
-    fn complete_page(&mut self, Draft { node, totals }: Draft) -> Draft {
+    fn complete_page(
+        &mut self,
+        UnhashedSubtree { node, totals }: UnhashedSubtree,
+    ) -> UnhashedSubtree {
         let node = match node {
             DraftNode::Buffered(range) if range.is_empty() => {
                 DraftNode::Shared(HashedNode::empty())
@@ -131,12 +146,12 @@ impl<'a> NodeWriter<'a> {
             }
             node => node,
         };
-        Draft { node, totals }
+        UnhashedSubtree { node, totals }
     }
 
     fn create_node(
         &self,
-        draft: Draft,
+        draft: UnhashedSubtree,
         page_hashes: &[Hash],
         new_size_bytes: &mut usize,
     ) -> HashedNode {
@@ -158,7 +173,7 @@ impl<'a> NodeWriter<'a> {
     }
 }
 
-impl Draft {
+impl UnhashedSubtree {
     pub fn totals(&self) -> &Totals {
         &self.totals
     }

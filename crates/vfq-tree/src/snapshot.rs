@@ -11,7 +11,7 @@ use vfq_core::tree_format::{
 use vfq_core::view::View;
 
 use crate::node::map_children;
-use crate::node_writer::{Draft, NodeWriter};
+use crate::node_writer::{NodeWriter, UnhashedSubtree};
 use crate::view_tree::ViewTree;
 
 const SNAPSHOT_VERSION: u8 = 1;
@@ -85,7 +85,7 @@ impl SnapshotReader<'_> {
         totals: &Totals,
         key_box: &mut KeyBox,
         depth: usize,
-    ) -> Result<Draft, FormatError> {
+    ) -> Result<UnhashedSubtree, FormatError> {
         if totals.count() == 0 {
             return Ok(self.nodes.write_empty());
         } else if depth == MAX_DEPTH {

@@ -28,11 +28,12 @@
 //! | `state`, `records`, `owner_summary` | The last leaf seals this catalog and these signed owner roots | `state`, `root`, `value`, `schema`, `base_schema`, `level`, `value_set`, `predicate`, `view` |
 //! | [`proof`] | A root commits to these totals for one scan | `scan`, `aggregate`, `tree_format`, `batch_hash`, `interner` |
 //! | [`round`] | The log holds these signed cells for one row scan, and no others | `round`, `row_scan`, `owner_set`, `assignment` |
-//! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table`, `bounds` |
+//! | [`answer`] | The scans compute the query, over exactly the listed owners | `query`, `plan`, `table` |
 //! | [`fraud`] | An owner has contradicted or proved its claim | No others |
 #![forbid(unsafe_code)]
 
 pub mod answer;
+pub mod bounds;
 mod checkpoint;
 mod fork;
 pub mod fraud;

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::checkpoint::{Epoch, RegistryKeySet};
 use vfq_core::entry::{Action, Write};
-use vfq_core::epoch::Epoch;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, RegistryState, ViewKind};
 use vfq_core::sync::SyncScope;

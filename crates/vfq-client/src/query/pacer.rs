@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::scatter::{RequestId, Scatter};
-use crate::downlink::{Demand, Transfer};
+use crate::downlink::{DownlinkReservation, Transfer};
 
 /// A fetch of at most this estimated size sends all of its requests together.
 const MAX_UNSLICED_BYTES: usize = 3 << 20;
@@ -64,7 +64,7 @@ impl<'a> Pacer<'a> {
     /// Reports the fetch's progress to the session, and returns the next request to send.
     pub fn pop_request(&mut self, scatter: &mut Scatter, now: Duration) -> Option<RequestId> {
         let proof_bytes = self.estimate_proof_bytes();
-        let grant = self.transfer.update_demand(Demand {
+        let grant = self.transfer.update_demand(DownlinkReservation {
             unrequested_bytes: scatter.count_planned() * proof_bytes,
             in_flight_bytes: scatter.count_in_flight() * proof_bytes,
         });
@@ -179,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn lone_query_keeps_the_link_busy_whatever_its_estimate() {
+    fn single_query_keeps_the_link_busy_whatever_its_estimate() {
         assert_eq!(simulate([LIGHT], None), [0]);
         for (expected_proof_bytes, max_delay_ms) in [(10_000, 0), (2_000, 0), (50_000, 80)] {
             let [delay_ms] = simulate([Query { expected_proof_bytes, ..HEAVY }], None);

@@ -76,7 +76,7 @@ async fn syncs_before_a_query_after_a_suspend() {
 }
 
 #[tokio::test]
-async fn judges_freshness_by_nonces_and_not_by_timestamps() {
+async fn checks_freshness_by_nonces_and_not_by_timestamps() {
     let network = MockNetwork::start();
     for timestamp_ms in [0, 4_000_000_000_000] {
         network.lock().registry.timestamp_ms = timestamp_ms;

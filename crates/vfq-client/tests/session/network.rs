@@ -251,7 +251,7 @@ impl Backend {
             hook();
         }
         self.sync_count += 1;
-        self.publish_new_views();
+        self.update_outdated_roots();
         let mut update = match behavior {
             Behavior::Lagging => self.first_registry.build_update(scope, 0),
             Behavior::IgnoresNonces => self.registry.build_update(scope, known_size),
@@ -266,8 +266,8 @@ impl Backend {
         Response::State(Box::new(update))
     }
 
-    /// Lets at most half of the owners commit new views, so that a client sees them in progress.
-    fn publish_new_views(&mut self) {
+    /// Publishes a root for at most half of the owners, among those whose roots lack a view.
+    fn update_outdated_roots(&mut self) {
         let state = self.registry.state().clone();
         let roots = state.owners().filter_map(|record| record.active_root());
         let outdated = roots.filter(|root| {

@@ -45,7 +45,7 @@ fn alter_rows(row_count: u64, attribute: AttributeId, value: Value, count: usize
 }
 
 /// Starts owners of one size. The views of owner 7 have `count` altered rows.
-fn start_with_lie(attribute: AttributeId, value: Value, count: usize) -> MockNetwork {
+fn start_with_false_value(attribute: AttributeId, value: Value, count: usize) -> MockNetwork {
     let network = MockNetwork::start();
     network.lock().owners[7].false_rows = Some(alter_rows(ROW_COUNT, attribute, value, count));
     (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, ROW_COUNT));
@@ -56,7 +56,7 @@ fn list_proved(answer: &Answer) -> Vec<u32> {
     answer.summary().statements[0].proved.iter().map(|owner| owner.0).collect()
 }
 
-async fn is_lie_rejected(network: &MockNetwork, sql: &str) -> bool {
+async fn is_false_value_rejected(network: &MockNetwork, sql: &str) -> bool {
     let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
     let is_rejected = list_exclusions(&answer) == ["7 cross_check_failed"];
     assert_eq!(answer.stats.row_proof_count, usize::from(is_rejected), "{sql}");
@@ -72,8 +72,12 @@ async fn proves_a_count_exactly_if_it_exceeds_both_the_floor_and_the_share() {
         (COUNT_DIABETES, "E11.9", 13, false),
         (COUNT_DIABETES, "E11.9", 15, true),
     ] {
-        let network = start_with_lie(DIAGNOSIS_CODE, code.into(), count);
-        assert_eq!(is_lie_rejected(&network, sql).await, expected, "{count} rows of {code}");
+        let network = start_with_false_value(DIAGNOSIS_CODE, code.into(), count);
+        assert_eq!(
+            is_false_value_rejected(&network, sql).await,
+            expected,
+            "{count} rows of {code}"
+        );
     }
 }
 
@@ -88,14 +92,14 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
         ("GROUP BY owner_id, diagnosis_code", true),
     ] {
         // A rejected lie suspends the owner, so each case needs its own network.
-        let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
+        let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
         let sql = format!("SELECT COUNT(*) FROM records {clauses}");
-        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+        assert_eq!(is_false_value_rejected(&network, &sql).await, expected, "{sql}");
     }
 }
 
 #[tokio::test]
-async fn proves_a_lie_that_may_have_dropped_its_row() {
+async fn proves_a_false_value_that_may_have_dropped_its_row() {
     let recode = || (DIAGNOSIS_CODE, Value::from("E11.9"), 100);
     let (lower_sum, raise_sum) =
         (|| (DAYS_SUPPLY, Value::from(-9_999), 1), || (DAYS_SUPPLY, Value::from(9_999), 1));
@@ -116,10 +120,10 @@ async fn proves_a_lie_that_may_have_dropped_its_row() {
         (raise_sum(), "ORDER BY AVG(days_supply) LIMIT 1", true),
         (raise_sum(), "HAVING SUM(days_supply) + COUNT(*) < 0", false),
     ] {
-        let network = start_with_lie(attribute, value, count);
+        let network = start_with_false_value(attribute, value, count);
         let key = if attribute == DAYS_SUPPLY { "sex" } else { "diagnosis_code" };
         let sql = format!("SELECT COUNT(*) FROM records GROUP BY {key} {clauses}");
-        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+        assert_eq!(is_false_value_rejected(&network, &sql).await, expected, "{sql}");
     }
 }
 
@@ -130,9 +134,9 @@ async fn proves_a_single_record_whose_extreme_drops_a_row() {
         ("HAVING MAX(diagnosis_code) > 'Z99.1'", false),
         ("HAVING COUNT(*) < 10", false),
     ] {
-        let network = start_with_lie(DIAGNOSIS_CODE, "Z99.0".into(), 1);
+        let network = start_with_false_value(DIAGNOSIS_CODE, "Z99.0".into(), 1);
         let sql = format!("SELECT MAX(diagnosis_code) FROM records {clauses}");
-        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{sql}");
+        assert_eq!(is_false_value_rejected(&network, &sql).await, expected, "{sql}");
     }
 }
 
@@ -144,24 +148,28 @@ async fn proves_a_single_record_that_sets_an_extreme() {
         ("A00.0", "MAX", false),
         ("A00.0", "MEDIAN", false),
     ] {
-        let network = start_with_lie(DIAGNOSIS_CODE, code.into(), 1);
+        let network = start_with_false_value(DIAGNOSIS_CODE, code.into(), 1);
         let sql = format!("SELECT {function}(diagnosis_code) FROM records");
-        assert_eq!(is_lie_rejected(&network, &sql).await, expected, "{function} with {code}");
+        assert_eq!(
+            is_false_value_rejected(&network, &sql).await,
+            expected,
+            "{function} with {code}"
+        );
     }
 }
 
 #[tokio::test]
 async fn proves_a_sum_by_its_absolute_value() {
     for (value, expected) in [(9_999, true), (-9_999, true), (4, false)] {
-        let network = start_with_lie(DAYS_SUPPLY, value.into(), 1);
+        let network = start_with_false_value(DAYS_SUPPLY, value.into(), 1);
         let sql = "SELECT SUM(days_supply) FROM records";
-        assert_eq!(is_lie_rejected(&network, sql).await, expected, "value {value}");
+        assert_eq!(is_false_value_rejected(&network, sql).await, expected, "value {value}");
     }
 }
 
 #[tokio::test]
 async fn proves_every_owner_of_a_small_selection_even_if_it_claims_nothing() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 100);
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 100);
     let sql = "SELECT COUNT(*) FROM records WHERE diagnosis_code = 'I10' AND owner_id < 10";
     let answer = network.connect().await.query(sql, &require_share(SHARE)).await.unwrap();
     assert_eq!((get_counts(&answer), answer.is_proved()), (vec![900], true));
@@ -170,7 +178,7 @@ async fn proves_every_owner_of_a_small_selection_even_if_it_claims_nothing() {
 
 #[tokio::test]
 async fn applies_the_rule_again_after_an_exclusion() {
-    let network = start_with_lie(DAYS_SUPPLY, 9_999.into(), 100);
+    let network = start_with_false_value(DAYS_SUPPLY, 9_999.into(), 100);
     network.lock().owners[3].false_rows = Some(alter_rows(ROW_COUNT, DAYS_SUPPLY, 9_999.into(), 1));
     network.lock().publish_root(3);
     let sql = "SELECT SUM(days_supply) FROM records";
@@ -180,7 +188,7 @@ async fn applies_the_rule_again_after_an_exclusion() {
 
 #[tokio::test]
 async fn saved_answer_shows_the_claims_of_the_owners_that_it_excludes() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 1);
+    let network = start_with_false_value(DIAGNOSIS_CODE, "E11.9".into(), 1);
     network.lock().owners[3].withholds_row_proofs = true;
     let session = network.connect().await;
     let live = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
@@ -214,7 +222,7 @@ async fn analyst_cannot_save_an_owner_as_proved_without_its_valid_proof() {
         }),
         ("max_unproved_share", |saved| saved.max_unproved_share = f64::NAN),
     ];
-    let network = start_with_lie(DIAGNOSIS_CODE, "E11.9".into(), 1);
+    let network = start_with_false_value(DIAGNOSIS_CODE, "E11.9".into(), 1);
     let session = network.connect().await;
     let answer = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
     let original: Signed<SavedAnswer> = ANSWER_FORMAT.decode(&answer.encode_file()).unwrap();
@@ -293,7 +301,7 @@ async fn restart_of_both_coordinators_excludes_no_owner() {
 
 #[tokio::test]
 async fn certifying_an_answer_keeps_its_values_or_names_the_owner() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 1);
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 1);
     let (session, options) = (network.connect().await, require_share(SHARE));
     let honest = session.query(COUNT_DIABETES, &options).await.unwrap();
     let dishonest = session.query(COUNT_CHOLERA, &options).await.unwrap();
@@ -326,7 +334,7 @@ async fn slow_proof_bounds_the_contribution_at_a_fresh_checkpoint() {
     };
     // Three appended rows can explain a count of up to 103.
     for (false_count, expected) in [(0, Some(101)), (2, Some(103)), (3, None)] {
-        let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+        let network = start_with_false_value(DIAGNOSIS_CODE, Value::Null, 0);
         let session = network.connect().await;
         network.lock().before_next_row_proof =
             Some(Box::new(move |backend| append_rows(backend, false_count)));
@@ -346,7 +354,7 @@ async fn slow_proof_does_not_exempt_a_large_later_addition() {
         ("SELECT SUM(days_supply) FROM records", DAYS_SUPPLY, Value::from(9_000), 1, 1),
         (COUNT_CHOLERA, DIAGNOSIS_CODE, "A00.0".into(), 26, 30),
     ] {
-        let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+        let network = start_with_false_value(DIAGNOSIS_CODE, Value::Null, 0);
         network.lock().owners[7].false_rows = None;
         network.lock().set_rows(7, 10 * ROW_COUNT);
         let (session, row_count) = (network.connect().await, 10 * ROW_COUNT + appended_count);
@@ -376,7 +384,7 @@ async fn excludes_an_owner_whose_slow_proofs_are_always_outdated() {
             delay_next_proof(backend, row_count + 2 * ROW_COUNT);
         }));
     }
-    let network = start_with_lie(DIAGNOSIS_CODE, Value::Null, 0);
+    let network = start_with_false_value(DIAGNOSIS_CODE, Value::Null, 0);
     network.lock().owners[7].false_rows = None;
     delay_next_proof(&mut network.lock(), 2 * ROW_COUNT);
     let options = QueryOptions { min_coverage: 0.5, ..require_share(SHARE) };
@@ -387,7 +395,7 @@ async fn excludes_an_owner_whose_slow_proofs_are_always_outdated() {
 
 #[tokio::test]
 async fn one_statement_of_a_group_is_saved_without_the_others_but_with_their_exclusions() {
-    let network = start_with_lie(DIAGNOSIS_CODE, "A00.0".into(), 40);
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
     let session = network.connect().await;
     let group = session.query_group(&[COUNT_CHOLERA, COUNT_DIABETES], &require_share(SHARE)).await;
     let content = group.unwrap().select_statement(1).unwrap().encode_file();

@@ -11,7 +11,7 @@ use super::query::Job;
 use crate::limits::MAX_TARGET_COST_BYTES;
 
 /// The capacity beyond [`Job::CHUNK_BYTES`] that lets a typical last proof fit without reallocation.
-const SPARE_BYTES: usize = 4 << 10;
+const EXTRA_CAPACITY_BYTES: usize = 4 << 10;
 
 /// A sweep sends a chunk whose first outcome is at least this old.
 const MAX_CHUNK_AGE: Duration = Duration::from_millis(200);
@@ -103,7 +103,7 @@ impl<J: Job> Collector<J> {
     fn append_outcome(&mut self, owner: OwnerId, outcome: Outcome<'_>, now: Duration) {
         if self.chunk.items.is_empty() {
             let expected_bytes = self.pending_count * self.query.estimate_target_bytes();
-            self.chunk.items.reserve(expected_bytes.min(J::CHUNK_BYTES + SPARE_BYTES));
+            self.chunk.items.reserve(expected_bytes.min(J::CHUNK_BYTES + EXTRA_CAPACITY_BYTES));
             self.chunk.started_at = now;
         }
         append_item(&mut self.chunk.items, &(owner, outcome));

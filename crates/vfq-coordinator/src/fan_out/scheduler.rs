@@ -20,7 +20,8 @@ use vfq_net::proofs::ProofTarget;
 use super::query::{Job as _, Query};
 use super::router::Assignment;
 use crate::limits::{
-    ANALYST_BURST, ANALYST_BYTES_PER_OWNER_SECOND, MAX_ANALYST_DEBT, MIN_ANALYST_BYTES_PER_SECOND,
+    ANALYST_BURST, ANALYST_BYTES_PER_OWNER_SECOND, MAX_ANALYST_DEFICIT,
+    MIN_ANALYST_BYTES_PER_SECOND,
 };
 
 /// A query of at most this cost, such as a retry, does not wait for the next batch.
@@ -132,12 +133,12 @@ impl Scheduler {
         let mut count = query.count_dispatchable_targets(targets.len());
         if now < self.contended_until {
             let charged_until = self.charged_until.entry(query.analyst).or_insert(now);
-            let debt = charged_until.duration_since(now) + convert_to_time(excess_bytes);
-            let budget = ANALYST_BURST.saturating_sub(debt);
+            let deficit = charged_until.duration_since(now) + convert_to_time(excess_bytes);
+            let budget = ANALYST_BURST.saturating_sub(deficit);
             count =
                 count.min(budget.div_duration_f64(convert_to_time(target_bytes)).ceil() as usize);
             *charged_until =
-                now + (debt + convert_to_time(count * target_bytes)).min(MAX_ANALYST_DEBT);
+                now + (deficit + convert_to_time(count * target_bytes)).min(MAX_ANALYST_DEFICIT);
         }
         query.add_prepaid_bytes(count * target_bytes);
         (count > 0)

@@ -30,7 +30,7 @@ use crate::totals::LabeledRow;
 /// The length of the prefix in which the format, the delimiter and the header are found.
 const SAMPLE_SIZE_BYTES: u64 = 1 << 16;
 const PARQUET_MAGIC: [u8; 4] = *b"PAR1";
-/// The first bytes, the description and the remedy of formats that users may try.
+/// The first bytes, the description and the hint of formats that users may try.
 const UNSUPPORTED_FORMATS: [(&[u8], &str, &str); 5] = [
     (b"\x1f\x8b", "compressed with gzip", "pipe it through zcat to standard input"),
     (b"\x28\xb5\x2f\xfd", "compressed with zstd", "pipe it through zstdcat to standard input"),
@@ -100,10 +100,10 @@ pub(crate) fn open_stream<'a>(
     let starts_with = |prefix: &[u8]| {
         sample.iter().filter(|byte| !byte.is_ascii_whitespace()).take(prefix.len()).eq(prefix)
     };
-    if let Some(&(_, description, remedy)) =
+    if let Some(&(_, description, hint)) =
         UNSUPPORTED_FORMATS.iter().find(|(magic, ..)| starts_with(magic))
     {
-        return Err(IngestError::UnsupportedFormat { description, remedy });
+        return Err(IngestError::UnsupportedFormat { description, hint });
     }
     Ok(if sample.starts_with(&PARQUET_MAGIC) {
         Box::new(ParquetSource::new(ParquetInput::from_stream(input)?, mapping, options)?)

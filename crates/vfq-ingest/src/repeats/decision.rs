@@ -43,14 +43,14 @@ struct Matches<'a> {
     /// match their stored rows.
     kinds: Vec<Option<MatchKind>>,
     /// The matches of the rows after the prefix.
-    tallies: BTreeMap<MatchKind, Tally>,
+    match_summaries: BTreeMap<MatchKind, MatchSummary>,
     /// For each date, the number of unmatched rows after the prefix and the first one's position.
     unmatched_dates: FxHashMap<i32, (usize, Position)>,
 }
 
 /// A summary of rows of the file, each of which is related to a stored row.
 #[derive(Clone, Copy)]
-struct Tally {
+struct MatchSummary {
     row_count: usize,
     first_position: Position,
     latest_stored_row: u64,
@@ -85,7 +85,7 @@ pub async fn select_rows<L: FileLoad>(
     let mut matches = Matches {
         file: &file,
         kinds: vec![None; row_count],
-        tallies: BTreeMap::new(),
+        match_summaries: BTreeMap::new(),
         unmatched_dates: FxHashMap::default(),
     };
     if let Some((prefix, first_position)) = prefix.as_ref().zip(first_position) {
@@ -110,10 +110,10 @@ pub async fn select_rows<L: FileLoad>(
         }
     }
     let selection = matches.apply_declarations(load, declarations).await?;
-    if let Some(tally) = unchecked_keys
+    if let Some(match_summary) = unchecked_keys
         && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
     {
-        let (evidence, _) = tally.describe(load, &file.columns).await?;
+        let (evidence, _) = match_summary.describe(load, &file.columns).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
     Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
@@ -151,7 +151,8 @@ impl Matches<'_> {
         }
         let kind = if is_changed { MatchKind::ChangedRecord } else { MatchKind::SameRecord };
         let (row_count, latest_stored_row) = (self.file.prefix_row_count, prefix.load.rows.start);
-        self.tallies.insert(kind, Tally { row_count, first_position, latest_stored_row });
+        self.match_summaries
+            .insert(kind, MatchSummary { row_count, first_position, latest_stored_row });
         Ok(())
     }
 
@@ -199,9 +200,12 @@ impl Matches<'_> {
                 if index >= prefix_end {
                     let (first_position, latest_stored_row) =
                         (batch.positions[index], stored_row.into());
-                    let tally = Tally { row_count: 1, first_position, latest_stored_row };
-                    let entry = self.tallies.entry(kind);
-                    entry.and_modify(|total| *total = total.merge(tally)).or_insert(tally);
+                    let match_summary =
+                        MatchSummary { row_count: 1, first_position, latest_stored_row };
+                    let entry = self.match_summaries.entry(kind);
+                    entry
+                        .and_modify(|total| *total = total.merge(match_summary))
+                        .or_insert(match_summary);
                 }
             }
         }
@@ -215,17 +219,17 @@ impl Matches<'_> {
     }
 
     /// Finds new rows whose dates have unmatched stored rows that no key could be compared with.
-    fn find_unchecked_keys(&self, comparisons: Vec<Comparison<'_>>) -> Option<Tally> {
+    fn find_unchecked_keys(&self, comparisons: Vec<Comparison<'_>>) -> Option<MatchSummary> {
         let mut comparisons = comparisons.into_iter().filter(Comparison::has_unchecked_keys);
         comparisons.find_map(|comparison| {
             let stored_dates = comparison.stored_rows.list_unmatched_dates();
-            let tallies =
+            let match_summaries =
                 self.unmatched_dates.iter().filter_map(|(date, &(row_count, first_position))| {
                     let date = if comparison.compares_dates() { date } else { &NULL_DATE };
                     let latest_stored_row = (*stored_dates.get(date)?).into();
-                    Some(Tally { row_count, first_position, latest_stored_row })
+                    Some(MatchSummary { row_count, first_position, latest_stored_row })
                 });
-            tallies.reduce(Tally::merge)
+            match_summaries.reduce(MatchSummary::merge)
         })
     }
 
@@ -234,33 +238,40 @@ impl Matches<'_> {
         history: &mut H,
         declarations: &Declarations<'_>,
     ) -> Result<Selection, LoadError<H::Error>> {
-        let has_identical_rows = self.tallies.contains_key(&MatchKind::Identical)
-            || self.file.columns.key.is_some() && self.tallies.contains_key(&MatchKind::SameRecord);
+        let has_identical_rows = self.match_summaries.contains_key(&MatchKind::Identical)
+            || self.file.columns.key.is_some()
+                && self.match_summaries.contains_key(&MatchKind::SameRecord);
         let (mut omitted, mut notices) = (BTreeMap::new(), Vec::new());
-        for (&kind, &tally) in &self.tallies {
+        for (&kind, &match_summary) in &self.match_summaries {
             match decide_omission(kind, declarations, has_identical_rows) {
                 Ok(is_omitted) => {
-                    omitted.extend(is_omitted.then_some((kind, tally)));
+                    omitted.extend(is_omitted.then_some((kind, match_summary)));
                     let notice = describe_decision(kind, is_omitted);
-                    notices.extend(notice.map(|notice| format!("{notice}: {}", tally.row_count)));
+                    notices.extend(
+                        notice.map(|notice| format!("{notice}: {}", match_summary.row_count)),
+                    );
                 }
                 Err(create_refusal) => {
                     // Without an action, the rows of all later kinds are undecided too.
                     let is_undecided = kind >= MatchKind::Identical
                         && declarations.options.repeated_rows.is_none();
                     let others = self
-                        .tallies
+                        .match_summaries
                         .range(kind..MatchKind::SameFields)
                         .skip(1)
                         .filter(|_| is_undecided);
-                    let tally = others.map(|(_, &other)| other).fold(tally, Tally::merge);
-                    let (evidence, new_names) = tally.describe(history, &self.file.columns).await?;
+                    let match_summary =
+                        others.map(|(_, &other)| other).fold(match_summary, MatchSummary::merge);
+                    let (evidence, new_names) =
+                        match_summary.describe(history, &self.file.columns).await?;
                     return Err(LoadError::Refused(create_refusal(evidence, new_names).into()));
                 }
             }
         }
-        let repeated = match omitted.values().copied().reduce(Tally::merge) {
-            Some(tally) => Some(tally.describe(history, &self.file.columns).await?.0),
+        let repeated = match omitted.values().copied().reduce(MatchSummary::merge) {
+            Some(match_summary) => {
+                Some(match_summary.describe(history, &self.file.columns).await?.0)
+            }
             None => None,
         };
         let is_omitted = self.kinds.into_iter().enumerate().map(|(index, kind)| {
@@ -276,7 +287,7 @@ impl Matches<'_> {
     }
 }
 
-impl Tally {
+impl MatchSummary {
     fn merge(self, other: Self) -> Self {
         Self {
             row_count: self.row_count + other.row_count,

@@ -117,7 +117,7 @@ pub struct Declarations<'a> {
 
 /// The result of [`append_new_rows`].
 #[derive(Debug)]
-pub struct Appended {
+pub struct AppendOutcome {
     /// The profile with which to commit the load.
     pub profile: FileProfile,
     /// The rows that were omitted.
@@ -147,7 +147,7 @@ impl<E> From<E> for LoadError<E> {
 pub async fn append_new_rows<L: FileLoad>(
     load: &mut L,
     declarations: &Declarations<'_>,
-) -> Result<Appended, LoadError<L::Error>> {
+) -> Result<AppendOutcome, LoadError<L::Error>> {
     let options = declarations.options;
     let keeps_every_row =
         options.repeated_rows == Some(RepeatedRows::Keep) && options.id_columns.is_empty();
@@ -170,7 +170,7 @@ pub async fn append_new_rows<L: FileLoad>(
     let columns = appending.await?;
     check_unique_keys(load, key_hashes, &options.id_columns).await?;
     let profile = FileProfile::new(options.get_source(), &columns, digests, extended_digests);
-    Ok(Appended { profile, repeated, notices })
+    Ok(AppendOutcome { profile, repeated, notices })
 }
 
 /// Indexes the latest loads now, which the next [`append_new_rows`] would otherwise do.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
-use vfq_core::spelling::normalize_text;
+use vfq_core::schema::spelling::normalize_text;
 use vfq_core::value::Value;
 use vfq_files::FileFormat;
 use vfq_rows::{Column, RowBatch};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::error::Position;
 
-const RESET_ADVICE: &str = "Stored rows never change: to replace them, ask the steward for vfq \
+const RESET_HINT: &str = "Stored rows never change: to replace them, ask the steward for vfq \
     owner reset, and load the right files into an empty data directory";
 
 /// Rows of a file that are related to stored rows.
@@ -46,7 +46,7 @@ pub enum Refusal {
     UnknownFields(Evidence),
     #[error(
         "{0} have the date and the unmapped columns of a stored row but other values, so they may \
-         be corrections, which would count twice. {RESET_ADVICE}. If they are new records, pass \
+         be corrections, which would count twice. {RESET_HINT}. If they are new records, pass \
          --repeated-rows keep, or skip-identical to omit the file's repeats"
     )]
     PossibleCorrections(Evidence),
@@ -63,23 +63,23 @@ pub enum Refusal {
     )]
     DuplicateKey { first: Position, second: Position, id_columns: Vec<String>, key_count: usize },
     #[error(
-        "{0} are stored records with other values. {RESET_ADVICE}. To keep the stored values and \
+        "{0} are stored records with other values. {RESET_HINT}. To keep the stored values and \
          add only the new records, pass --changed-rows skip. If they are different records, add an \
          --id-column that tells them apart, or pass --source NAME"
     )]
     ChangedRecords(Evidence),
     #[error(
         "{0} are records that were stored without {1:?}, so those values would be dropped. \
-         {RESET_ADVICE}. To leave them NULL and add only the new records, pass --changed-rows skip"
+         {RESET_HINT}. To leave them NULL and add only the new records, pass --changed-rows skip"
     )]
     NewAttributes(Evidence, Vec<String>),
     #[error(
         "the file was already loaded without {0:?}, so those values would be dropped. \
-         {RESET_ADVICE}. To leave them NULL, pass --changed-rows skip"
+         {RESET_HINT}. To leave them NULL, pass --changed-rows skip"
     )]
     ReloadWithNewAttributes(Vec<String>),
     #[error(
-        "the file was already loaded with options that gave other values. {RESET_ADVICE}. To keep \
+        "the file was already loaded with options that gave other values. {RESET_HINT}. To keep \
          the stored values, pass --changed-rows skip"
     )]
     ReloadWithOtherValues,

@@ -26,7 +26,7 @@ fn skips_a_final_totals_row_wherever_its_label_is() {
 }
 
 #[test]
-fn rejects_a_doubtful_totals_row_until_an_option_decides() {
+fn rejects_an_ambiguous_totals_row_until_an_option_decides() {
     for (label, later_row) in [
         ("Subtotal", "Cy,U,1\n"),
         ("Total for cardiology", ""),

@@ -52,7 +52,7 @@ impl Publisher {
                 continue;
             }
             let is_name_free = find_attribute(schema, &definition.name).is_none();
-            let remedy = if schema.get(id.index()) == Some(definition)
+            let hint = if schema.get(id.index()) == Some(definition)
                 || (is_name_free && schema.len() == id.index())
             {
                 let (identity, network) = (&context.identity, state.catalog().network());
@@ -75,7 +75,7 @@ impl Publisher {
             };
             return Err(OwnerError::LostAttribute {
                 name: definition.name.to_string(),
-                remedy: remedy.to_owned(),
+                hint: hint.to_owned(),
             });
         }
         let job = context.run_job(Queue::Disk, move |_| {

@@ -26,7 +26,7 @@ async fn publishes_past_one_dishonest_coordinator() {
 }
 
 #[tokio::test]
-async fn believes_neither_forged_receipts_nor_forged_rejections() {
+async fn accepts_neither_forged_receipts_nor_forged_rejections() {
     for fault in [ForgeReceipt, ForgeRejection] {
         let (network, batches) = (Network::start(), generate_batches::<1>());
         let owner = network.start_loaded_owner(&[]).await;

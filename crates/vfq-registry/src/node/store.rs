@@ -12,7 +12,7 @@ use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
 use crate::state_machine::StateMachine;
-use crate::storage::mark::Mark;
+use crate::storage::mark::RestartMark;
 use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 
@@ -51,7 +51,7 @@ impl Store {
         settings: Arc<NodeSettings>,
     ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
         let contents = load_wal(&settings.data_directory)?;
-        let condition = match Mark::read(&settings.mark_directory, &settings.mark_name) {
+        let condition = match RestartMark::read(&settings.mark_directory, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
             Some(mark) => DiskCondition::Unproved { lost_id: mark.last_id },
             None if contents.is_damaged => DiskCondition::Unproved { lost_id: LogId::MAX },
@@ -181,7 +181,7 @@ impl Store {
     }
 
     fn write_mark(&self, log: &RaftLog) -> io::Result<()> {
-        Mark::from(log).write(&self.settings.mark_directory, &self.settings.mark_name)
+        RestartMark::from(log).write(&self.settings.mark_directory, &self.settings.mark_name)
     }
 }
 

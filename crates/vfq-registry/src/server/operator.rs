@@ -6,7 +6,7 @@ use std::time::Duration;
 use vfq_files::read_secret_key;
 use vfq_net::{Endpoint, connect};
 
-use super::peers::{Hello, MAX_HELLO_BYTES};
+use super::peers::{MAX_HELLO_BYTES, PeerHandshake};
 use crate::{RecoveryRefusal, RegistryConfig, RegistryError};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,7 +25,7 @@ pub async fn force_recovery(
         Endpoint { address: config.peer_listen_address.clone(), public_key: key.public_key() };
     let exchange = async {
         let (mut reader, mut writer) = connect(&endpoint, &key).await?.into_split();
-        writer.write_message(&Hello::ForceRecovery { missing_nodes }).await?;
+        writer.write_message(&PeerHandshake::ForceRecovery { missing_nodes }).await?;
         let response = reader.read_message::<Result<(), RecoveryRefusal>>(MAX_HELLO_BYTES);
         Ok::<_, Box<dyn std::error::Error + Send + Sync>>(
             tokio::time::timeout(COMMAND_TIMEOUT, response).await??,

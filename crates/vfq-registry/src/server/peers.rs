@@ -25,7 +25,7 @@ use crate::node::message::PeerMessage;
 pub(super) const MAX_QUEUED_MESSAGES: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
 
-/// The limit for a [`Hello`] and its response.
+/// The limit for a [`PeerHandshake`] and its response.
 pub(super) const MAX_HELLO_BYTES: usize = 16 << 10;
 
 /// A message can hold a snapshot of the whole state.
@@ -40,7 +40,7 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
 /// The first frame of a connection. A new version of the protocol adds a variant.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Hello {
+pub(super) enum PeerHandshake {
     /// [`PeerMessage`]s follow. The key set has the dialer's key.
     Peer(Signed<RegistryKeySet>),
     /// An operator's command, under a node's key. The response is a `Result<(), RecoveryRefusal>`.
@@ -114,7 +114,7 @@ async fn send_messages(
 ) -> Result<Infallible, FrameError> {
     let peer_key = connection.peer_key();
     let (mut reader, mut writer) = connection.into_split();
-    writer.queue_message(&Hello::Peer(driver.key_set.borrow().clone()));
+    writer.queue_message(&PeerHandshake::Peer(driver.key_set.borrow().clone()));
     let mut keepalive_timer = std::pin::pin!(sleep(PEER_TIMEOUT));
     while driver.get_node_key(peer) == peer_key {
         tokio::select! {
@@ -143,12 +143,12 @@ async fn serve_peer(
     let hello =
         timeout(PEER_TIMEOUT, read_authorized_hello(&mut driver, &mut reader, peer_key)).await;
     match hello.map_err(|_| FrameError::Unresponsive)?? {
-        Hello::Peer(_) => {
+        PeerHandshake::Peer(_) => {
             let Err(error) = receive_messages(&driver, reader, writer, peer_key).await;
             driver.send_input(Input::Disconnect(peer_key)).await;
             Err(error)
         }
-        Hello::ForceRecovery { missing_nodes } => {
+        PeerHandshake::ForceRecovery { missing_nodes } => {
             let (reply, result) = oneshot::channel();
             driver.send_input(Input::ForceRecovery(missing_nodes, reply)).await;
             writer.write_message(&result.await.map_err(|_| FrameError::Closed)?).await
@@ -161,9 +161,9 @@ async fn read_authorized_hello(
     driver: &mut DriverHandle,
     reader: &mut FrameReader,
     peer_key: PublicKey,
-) -> Result<Hello, FrameError> {
+) -> Result<PeerHandshake, FrameError> {
     let hello = reader.read_message(MAX_HELLO_BYTES).await?;
-    if let Hello::Peer(key_set) = &hello {
+    if let PeerHandshake::Peer(key_set) = &hello {
         driver.send_input(Input::Message(peer_key, PeerMessage::KeySet(key_set.clone()))).await;
     }
     let has_key = |key_set: &Signed<RegistryKeySet>| key_set.body.find_key(&peer_key).is_some();

@@ -10,7 +10,7 @@ use crate::archive::blocks::{BlockId, BlockStore};
 use crate::node::message::PeerMessage;
 use crate::node::{Environment, Node};
 use crate::state_machine::SealedLog;
-use crate::storage::mark::Mark;
+use crate::storage::mark::RestartMark;
 use crate::storage::memory_disk::{Files, MemoryDisk};
 use crate::storage::wal::load_wal;
 use crate::{FaultHook, NodeRole, WriteFault};
@@ -84,7 +84,7 @@ impl Host {
             (0..head.get_block_count(stream))
                 .all(|index| store.read_block(BlockId { stream, index }).is_ok())
         };
-        let mark = Mark::read(&self.mark_disk.to_directory(), MARK_NAME);
+        let mark = RestartMark::read(&self.mark_disk.to_directory(), MARK_NAME);
         mark.is_some_and(|mark| mark.matches_wal(&load_wal(&self.disk.to_directory()).unwrap()))
             && archive.get_missing_blocks().iter().next().is_none()
             && head.list_streams().all(is_stream_intact)
@@ -92,7 +92,7 @@ impl Host {
 
     /// Makes the next start skip recovery, whatever the disk holds.
     pub fn forge_mark(&self) {
-        Mark::from(&load_wal(&self.disk.to_directory()).unwrap().log)
+        RestartMark::from(&load_wal(&self.disk.to_directory()).unwrap().log)
             .write(&self.mark_disk.to_directory(), MARK_NAME)
             .unwrap();
     }

@@ -13,13 +13,13 @@ use super::raft_log::{LogId, RaftLog};
 use super::wal::WalContents;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mark {
+pub(crate) struct RestartMark {
     pub term: u64,
     pub vote: u64,
     pub last_id: LogId,
 }
 
-impl Mark {
+impl RestartMark {
     /// Returns `None` if the mark is absent or unreadable.
     pub fn read(directory: &Directory, name: &str) -> Option<Self> {
         decode_record(&directory.read_file(name).ok()??)
@@ -37,7 +37,7 @@ impl Mark {
     }
 }
 
-impl From<&RaftLog> for Mark {
+impl From<&RaftLog> for RestartMark {
     fn from(log: &RaftLog) -> Self {
         Self { term: log.hard_state.term, vote: log.hard_state.vote, last_id: log.get_last_id() }
     }

@@ -9,7 +9,7 @@ use vfq_core::encoding::{decode, encode, encode_into};
 use vfq_files::record_log::{RecordWriter, scan_bytes};
 
 use super::directory::{Directory, FRAMING};
-use super::mark::Mark;
+use super::mark::RestartMark;
 use super::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 
 pub(crate) const WAL_FILE_NAME: &str = "raft.wal";
@@ -29,7 +29,7 @@ pub(crate) struct WalContents {
     pub log: RaftLog,
     /// The mark of the state before the last update. A crash between an update and the write of
     /// its mark leaves this one behind.
-    pub previous_mark: Option<Mark>,
+    pub previous_mark: Option<RestartMark>,
     /// Whether a record that was once durable is unreadable. A torn final record does not count.
     pub is_damaged: bool,
 }
@@ -65,7 +65,8 @@ pub(crate) fn load_wal(directory: &Directory) -> io::Result<WalContents> {
     };
     let (mut previous_mark, mut is_damaged) = (None, consecutive_count < records.len());
     for payload in payloads {
-        let (mark, update) = (Mark::from(&log), decode::<(HardState, Vec<RaftEntry>)>(payload));
+        let (mark, update) =
+            (RestartMark::from(&log), decode::<(HardState, Vec<RaftEntry>)>(payload));
         if !update.is_ok_and(|(hard_state, entries)| log.update(hard_state, &entries)) {
             is_damaged = true;
             break;
@@ -240,7 +241,7 @@ mod tests {
     fn detects_every_flipped_bit() {
         let disk = Arc::new(MemoryDisk::default());
         let last_offset = write_sample(&disk);
-        let mark = Mark::from(&load_wal(&disk.to_directory()).unwrap().log);
+        let mark = RestartMark::from(&load_wal(&disk.to_directory()).unwrap().log);
         for bit_index in 0..read_bytes(&disk).len() * 8 {
             disk.flip_bit(WAL_FILE_NAME, bit_index);
             let contents = load_wal(&disk.to_directory()).unwrap();

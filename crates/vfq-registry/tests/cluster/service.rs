@@ -1,8 +1,7 @@
 //! A healthy registry, as coordinators, auditors and operators see it.
 
-use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::checkpoint::{Epoch, SignedCheckpoint};
 use vfq_core::entry::{Entry, Write};
-use vfq_core::epoch::Epoch;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::{PublicKey, Signed};

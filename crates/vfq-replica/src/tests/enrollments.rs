@@ -1,6 +1,5 @@
-use vfq_core::checkpoint::RegistryKeySet;
+use vfq_core::checkpoint::{Epoch, RegistryKeySet};
 use vfq_core::entry::Role;
-use vfq_core::epoch::Epoch;
 
 use super::*;
 

@@ -16,7 +16,7 @@ use super::scalar::Scope;
 
 /// The types in a statement that may have placeholders.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Description {
+pub struct StatementTypes {
     /// The result columns.
     pub columns: Vec<ResultColumn>,
     /// The type of each placeholder whose context determines it, by its name without `$`.

@@ -31,7 +31,7 @@ use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
 
 use self::description::ParameterTypes;
-pub use self::description::{Description, ParameterType};
+pub use self::description::{ParameterType, StatementTypes};
 pub use self::error::SqlError;
 use self::error::{Diagnostic, Translation};
 pub use self::parameters::{BoundSql, Parameter, Template};
@@ -61,10 +61,10 @@ pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query,
 }
 
 /// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.
-pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<Description, SqlError> {
+pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
     let types = ParameterTypes::default();
     let query = translate_sql(sql, Scope { parameter_types: Some(&types), ..Scope::new(schema) })?;
-    Ok(Description { columns: query.list_columns(schema), parameter_types: types.into_map() })
+    Ok(StatementTypes { columns: query.list_columns(schema), parameter_types: types.into_map() })
 }
 
 fn translate_sql(sql: &str, names: Scope) -> Result<Query, SqlError> {

@@ -2,8 +2,8 @@
 
 use vfq_core::level::Level;
 use vfq_core::query::ScalarFunction;
+use vfq_core::schema::spelling::{normalize_code_prefix, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
-use vfq_core::spelling::{normalize_code_prefix, normalize_text};
 
 /// Characters that other tools use as wildcards, or to write a range of codes.
 const WILDCARDS: [char; 6] = ['*', '?', '%', '_', '[', '-'];
@@ -149,7 +149,7 @@ pub(super) fn describe_mismatch(text: &str, reason: &str) -> String {
     format!("'{text:.80}' can match no value: {reason}")
 }
 
-/// Returns the advice for a literal that uses `character` as a wildcard.
+/// Returns the hint for a literal that uses `character` as a wildcard.
 pub(super) fn describe_wildcard(character: char) -> String {
     format!(
         "{character} has no special meaning here; write LIKE 'prefix%' for a prefix, or BETWEEN \

@@ -96,10 +96,10 @@ impl<'a> GroupScope<'a> {
             Ok(expression)
                 if expression.as_scalar().is_some() || matches!(syntax, Expr::Identifier(_)) =>
             {
-                let advice = "must be in GROUP BY or inside an aggregate";
+                let hint = "must be in GROUP BY or inside an aggregate";
                 Err(Diagnostic::at(
                     syntax,
-                    format!("row selection is not supported: `{syntax}` {advice}"),
+                    format!("row selection is not supported: `{syntax}` {hint}"),
                 ))
             }
             Err(error) if !error.is_outside_rows => Err(error),

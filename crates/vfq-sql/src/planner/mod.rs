@@ -39,7 +39,7 @@ pub struct PlanOptions {
 
 /// The result of planning.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Planned {
+pub struct PlannedQuery {
     /// The plan.
     pub plan: Plan,
     /// The estimated size of all contributions.
@@ -76,7 +76,7 @@ pub fn plan_query(
     query: &Query,
     state: &RegistryState,
     options: &PlanOptions,
-) -> Result<Planned, PlanningError> {
+) -> Result<PlannedQuery, PlanningError> {
     let (catalog, decomposition) = (state.catalog(), Decomposition::new(query, state)?);
     let (schema, costs) = (catalog.attributes(), CostModel::new(state));
     for subquery in &decomposition.subqueries {
@@ -86,7 +86,7 @@ pub fn plan_query(
         let sizes = decomposition.subqueries.iter().zip(&choices).map(|(subquery, choice)| {
             (choice.proof_bytes, decomposition.owner_classes[subquery.owner_class].len())
         });
-        Planned::new(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()), sizes)
+        PlannedQuery::new(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()), sizes)
     });
     let planned = if options.standing_only {
         standing.map_err(|subquery| {
@@ -105,7 +105,7 @@ pub fn check_on_demand_plan(
     query: &Query,
     plan: Plan,
     state: &RegistryState,
-) -> Result<Planned, PlanningError> {
+) -> Result<PlannedQuery, PlanningError> {
     check_size(estimate_on_demand_plan(query, plan, state, &CostModel::new(state))?)
 }
 
@@ -114,16 +114,16 @@ fn estimate_on_demand_plan(
     plan: Plan,
     state: &RegistryState,
     costs: &CostModel,
-) -> Result<Planned, PlanError> {
+) -> Result<PlannedQuery, PlanError> {
     let scans = bind_plan(query, &plan, state)?.row_scans.into_iter();
-    Ok(Planned::new(
+    Ok(PlannedQuery::new(
         plan,
         scans.map(|bound| (costs.estimate_result_bytes(&bound.scan), bound.targets.len())),
     ))
 }
 
-fn check_size(planned: Planned) -> Result<Planned, PlanningError> {
-    let Planned { estimated_bytes, max_contribution_bytes, .. } = planned;
+fn check_size(planned: PlannedQuery) -> Result<PlannedQuery, PlanningError> {
+    let PlannedQuery { estimated_bytes, max_contribution_bytes, .. } = planned;
     if estimated_bytes > MAX_ANSWER_BYTES || max_contribution_bytes > MAX_PROOF_BYTES as u64 {
         return Err(PlanningError::TooLarge { estimated_bytes });
     }
@@ -136,7 +136,7 @@ pub fn estimate_view_cells(definition: &ViewDefinition, schema: &[Attribute]) ->
     estimate_cell_count(&definition.dimensions, schema, row_count).ceil() as u64
 }
 
-impl Planned {
+impl PlannedQuery {
     /// Each item of `sizes` is the size of one owner's contribution to a scan, and its owner count.
     fn new(plan: Plan, sizes: impl Iterator<Item = (u64, usize)>) -> Self {
         let mut planned = Self { plan, estimated_bytes: 0, max_contribution_bytes: 0 };

@@ -45,7 +45,7 @@ fn normalizes_literals_as_ingest_does() {
 
 #[test]
 fn rejects_and_names_a_literal_that_can_match_no_value() {
-    for (subject, operator, literal, expected_advice) in [
+    for (subject, operator, literal, expected_hint) in [
         ("payer", "=", "'private'", "commercial, medicaid"),
         ("payer", "LIKE", "'Medic%'", "commercial, medicaid"),
         ("LEFT(payer, 3)", "<>", "'medicare'", "com, med, oth"),
@@ -74,7 +74,7 @@ fn rejects_and_names_a_literal_that_can_match_no_value() {
         for sql in list_statements(subject, &format!("{operator} {literal}")) {
             let error = parse_query(&sql, &build_schema()).expect_err(&sql);
             assert!(error.message.contains(literal), "{sql}: {error}");
-            assert!(error.message.contains(expected_advice), "{sql}: {error}");
+            assert!(error.message.contains(expected_hint), "{sql}: {error}");
             assert_eq!(&sql[error.span.unwrap()], literal);
             parse_released_query(&sql, &build_schema()).unwrap();
         }

@@ -12,7 +12,8 @@ use vfq_core::schema::Attribute;
 use vfq_core::state::StandingView;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_sql::{
-    PlanOptions, Planned, PlanningError, estimate_view_cells, parse_query, parse_view, plan_query,
+    PlanOptions, PlannedQuery, PlanningError, estimate_view_cells, parse_query, parse_view,
+    plan_query,
 };
 
 pub struct Network {
@@ -54,7 +55,7 @@ impl Network {
         parse_query(sql, self.schema()).unwrap()
     }
 
-    pub fn plan_query(&self, sql: &str) -> Result<Planned, PlanningError> {
+    pub fn plan_query(&self, sql: &str) -> Result<PlannedQuery, PlanningError> {
         plan_query(&self.parse_query(sql), self.registry.state(), &self.options)
     }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::Rng;
 use vfq_core::aggregate::Aggregate;
-use vfq_core::bounds::is_valid_subset;
 use vfq_core::scan::Scan;
 use vfq_core::view::View;
 use vfq_tree::ViewMap;
+use vfq_verify::bounds::is_valid_subset;
 use vfq_verify::fraud::verify_scan;
 use vfq_verify::fraud::version1::{AttributeRange, derive_scans};
 

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::aggregate::Aggregate;
-use vfq_core::bounds::{Bound, bound_filter, is_valid_subset};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, EvidenceSubject};
 use vfq_core::ids::{AttributeId, OwnerId, ViewId};
@@ -22,6 +21,7 @@ use vfq_core::view::{MAX_DIMENSIONS, View};
 
 use super::{EvidenceError, LoggedRoot, get_view, verify_scan};
 use crate::Trust;
+use crate::bounds::{Bound, bound_filter, is_valid_subset};
 
 /// Two openings of one owner's logged roots that contradict each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

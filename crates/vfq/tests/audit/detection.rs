@@ -60,7 +60,7 @@ async fn background_check_of_a_session_suspends_the_owner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn audit_of_a_round_finds_a_lie_to_another_analyst() {
+async fn audit_of_a_round_finds_a_false_result_for_another_analyst() {
     let mut network = Network::start(1).await;
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let (auditor, analyst) =

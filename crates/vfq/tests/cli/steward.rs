@@ -65,7 +65,7 @@ fn owners_and_a_session_follow_the_removal_of_dead_coordinators_until_it_is_revo
 }
 
 #[test]
-fn owner_restarts_after_every_configured_coordinator_is_gone() {
+fn owner_restarts_after_every_configured_coordinator_is_removed() {
     let cluster = TestCluster::start("--owners 1 --registry-nodes 1");
     cluster.run_cluster_command("add-owner clinic").assert_success();
     let directory = cluster.open_directory();

@@ -55,7 +55,7 @@ fn steward_creates_and_retires_a_view_while_the_network_runs() {
 }
 
 #[test]
-fn steward_is_told_to_query_and_audit_as_an_analyst() {
+fn steward_must_query_and_audit_as_an_analyst() {
     let cluster = TestCluster::start(FLAGS);
     for arguments in [["query", "SELECT COUNT(*) FROM records"], ["audit", "--once"]] {
         run_as(&cluster, "steward", &arguments).assert_failure(1, "an analyst's configuration");

@@ -154,7 +154,7 @@ impl<'a> Scatter<'a> {
 
     /// Returns the number of contributions that wait for [`Self::pop_slice`].
     pub fn count_planned(&self) -> usize {
-        self.phase_counts[Phase::Planned as usize]
+        self.phase_counts[Phase::PlannedQuery as usize]
     }
 
     /// Returns the number of contributions about which some coordinator has yet to say anything.
@@ -280,7 +280,7 @@ impl<'a> Scatter<'a> {
                 owners_by_coordinator.resize(index + 1, Vec::new());
             }
             owners_by_coordinator[index].push(owner);
-            target.attempts[position] = Attempt::Planned;
+            target.attempts[position] = Attempt::PlannedQuery;
         };
         let mut planned_count = 0;
         for owner in owners {
@@ -289,12 +289,12 @@ impl<'a> Scatter<'a> {
         }
         for &owner in unavailable.iter().filter(|owner| owner.index() < self.routes.len()) {
             let (target, route) = (&mut targets[owner.index()], self.routes[owner.index()]);
-            if target.attempts[0] == Attempt::Planned && route[0] != route[1] {
+            if target.attempts[0] == Attempt::PlannedQuery && route[0] != route[1] {
                 plan_attempt(target, owner, 1);
             }
         }
         self.targets.push(targets);
-        self.phase_counts[Phase::Planned as usize] += planned_count;
+        self.phase_counts[Phase::PlannedQuery as usize] += planned_count;
         self.phase_counts[Phase::Resolved as usize] += self.routes.len() - planned_count;
 
         let earlier_share_count = self.shares.len();

@@ -16,7 +16,7 @@ pub(super) enum Attempt {
     #[default]
     Unused,
     /// Part of a share, which is requested as the session's window allows.
-    Planned,
+    PlannedQuery,
     /// Part of a retry, which does not wait for the window.
     Queued,
     Sent(RequestId),
@@ -28,7 +28,7 @@ pub(super) enum Attempt {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
     /// The next attempt waits for the session's window.
-    Planned,
+    PlannedQuery,
     /// A coordinator has yet to say anything about the owner.
     Pending,
     /// Only the owner itself is awaited.
@@ -52,11 +52,11 @@ impl Target {
     }
 
     pub fn get_phase(&self) -> Phase {
-        use Attempt::{Late, Planned, Queued, Sent, Succeeded};
+        use Attempt::{Late, PlannedQuery, Queued, Sent, Succeeded};
         match self.attempts {
             [Succeeded, _] | [_, Succeeded] => Phase::Resolved,
             [Queued | Sent(_), _] | [_, Queued | Sent(_)] => Phase::Pending,
-            [Planned, _] | [_, Planned] => Phase::Planned,
+            [PlannedQuery, _] | [_, PlannedQuery] => Phase::PlannedQuery,
             [Late(_), _] | [_, Late(_)] => Phase::Late,
             _ => Phase::Resolved,
         }
@@ -69,7 +69,9 @@ impl Target {
         }
         let reasons = self.attempts.iter().filter_map(|attempt| match attempt {
             Attempt::Unused | Attempt::Succeeded => None,
-            Attempt::Planned | Attempt::Queued | Attempt::Sent(_) => Some(ReportedReason::Timeout),
+            Attempt::PlannedQuery | Attempt::Queued | Attempt::Sent(_) => {
+                Some(ReportedReason::Timeout)
+            }
             Attempt::Late(_) => Some(ReportedReason::Stalled),
             Attempt::Failed(reason) => Some(*reason),
         });

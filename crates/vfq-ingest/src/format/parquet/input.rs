@@ -38,7 +38,7 @@ impl ParquetInput {
         if bytes.len() as u64 > MAX_STREAM_SIZE_BYTES {
             return Err(IngestError::UnsupportedFormat {
                 description: "Parquet of more than 1 GiB in a pipe",
-                remedy: "pass its path instead",
+                hint: "pass its path instead",
             });
         }
         Ok(Self::Memory(bytes.into()))

@@ -140,7 +140,7 @@ mod tests {
     }
 
     #[test]
-    fn has_no_buckets_for_text_or_a_vast_range() {
+    fn has_no_buckets_for_text_or_an_oversized_range() {
         assert_eq!(format_buckets(&[Cell::text("F")], Level::Exact), None);
         assert_eq!(format_buckets(&[Cell::Null], Level::Exact), None);
         let ends = [Cell::Integer(0), Cell::Integer(MAX_BUCKETS.into())];

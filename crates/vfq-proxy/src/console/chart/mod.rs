@@ -82,17 +82,17 @@ pub(super) fn render_chart(
 
     let mut labels = format_categories(&data.categories);
     let label_width = labels.iter().map(|label| label.chars().count() + 1).max().unwrap_or(0);
-    let has_room_for_labels = label_width * labels.len() <= MAX_AXIS_CHARACTERS;
+    let labels_fit = label_width * labels.len() <= MAX_AXIS_CHARACTERS;
     let is_date = table.columns[data.key_indexes[0]].cell_type == CellType::Date;
     let shape = match data.is_continuous {
         true if is_date && labels.len() > 2 => Shape::Lines,
         true if labels.len() * data.series.len() > MAX_BARS => Shape::Lines,
-        false if !has_room_for_labels => Shape::HorizontalBars,
+        false if !labels_fit => Shape::HorizontalBars,
         _ => Shape::VerticalBars,
     };
     let mut notes = list_notes(table, &data, measure_index, &axis_name);
     // NULL is no point of a line, and a crowded axis skips labels, so a note gives its values.
-    if (shape == Shape::Lines || data.is_continuous && !has_room_for_labels)
+    if (shape == Shape::Lines || data.is_continuous && !labels_fit)
         && data.categories.pop_if(|cell| *cell == Cell::Null).is_some()
     {
         labels.pop();
@@ -106,7 +106,7 @@ pub(super) fn render_chart(
         data.categories.reverse();
         labels.reverse();
     }
-    if !has_room_for_labels {
+    if !labels_fit {
         let padding = build_padding(label_width);
         labels.iter_mut().for_each(|label| *label = format!("{padding}{label}{padding}"));
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use vfq_core::aggregate::Aggregate;
-use vfq_core::bounds::is_valid_subset;
 use vfq_core::ids::OwnerId;
 use vfq_core::value::Value;
 use vfq_core::view::View;
 
 use super::{BoundCrossCheck, ScanProofs};
+use crate::bounds::is_valid_subset;
 use crate::proof::ScanVerifier;
 
 /// One owner's totals, by the index of a group that both views distinguish.

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::bounds::{Bound, bound_filter};
 use vfq_core::ids::ViewId;
 use vfq_core::level::Level;
 use vfq_core::plan::BoundPlan;
@@ -15,6 +14,8 @@ use vfq_core::scan::{Grouping, Scan};
 use vfq_core::state::{Catalog, ViewKind};
 use vfq_core::value::Value;
 use vfq_core::view::View;
+
+use crate::bounds::{Bound, bound_filter};
 
 /// Selects a standing view against which one scan of a plan is checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ use crate::harness::{TestCluster, run_vfq};
 
 const SIMULATED_OWNER_COUNT: usize = 5;
 const SESSION_COUNT: usize = 8;
-/// Owners publish new views only every few seconds, so many statements wait together.
+/// Concurrent statements share rounds, which shortens the test.
 const CONCURRENT_STATEMENT_COUNT: usize = 320;
 /// The timeout of queries and syncs. The statements saturate a small or busy machine.
 const TIMEOUT: Duration = Duration::from_secs(600);

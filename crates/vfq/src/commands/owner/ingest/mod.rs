@@ -12,7 +12,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::{read_toml, write_toml};
 use vfq_ingest::repeats::{
-    Appended, Declarations, History, ReloadChecker, append_new_rows, update_index,
+    AppendOutcome, Declarations, History, ReloadChecker, append_new_rows, update_index,
 };
 use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
 use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
@@ -115,7 +115,7 @@ impl Arguments {
         let declarations =
             Declarations { name: &input.absolute_name, options: &options, is_action_saved, key };
         let result = append_new_rows(load, &declarations).await;
-        let Appended { profile, repeated, notices } =
+        let AppendOutcome { profile, repeated, notices } =
             result.map_err(|error| load.report_error(error))?;
         for notice in load.report.notices.iter().chain(&notices) {
             print_diagnostic(format_args!("note: {notice}"));

@@ -3,14 +3,14 @@
 //! Fraud proofs rest on these functions, so they must hold for every filter that decodes, in
 //! canonical form or not. Otherwise an analyst could declare a view that frames honest owners.
 
-use crate::aggregate::Aggregate;
-use crate::ids::AttributeId;
-use crate::level::Level;
-use crate::predicate::Predicate;
-use crate::schema::Domain;
-use crate::value::Value;
-use crate::value_set::ValueSet;
-use crate::view::View;
+use vfq_core::aggregate::Aggregate;
+use vfq_core::ids::AttributeId;
+use vfq_core::level::Level;
+use vfq_core::predicate::Predicate;
+use vfq_core::schema::Domain;
+use vfq_core::value::Value;
+use vfq_core::value_set::ValueSet;
+use vfq_core::view::View;
 
 /// The side from which a set of cells approximates a condition on rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -93,12 +93,12 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::aggregate::MeasureTotal;
-    use crate::base_schema::{
+    use vfq_core::aggregate::MeasureTotal;
+    use vfq_core::base_schema::{
         AGE, DAYS_SUPPLY, DIAGNOSIS_CODE, SERVICE_DATE, SEX, build_base_schema,
     };
-    use crate::ids::ViewId;
-    use crate::view::{Dimension, ViewDefinition};
+    use vfq_core::ids::ViewId;
+    use vfq_core::view::{Dimension, ViewDefinition};
 
     fn build_view(dimensions: &[(AttributeId, Level)], measures: &[AttributeId]) -> View {
         let dimensions = dimensions.iter().map(|&(id, level)| Dimension::new(id, level)).collect();

@@ -2,6 +2,8 @@
 //!
 //! Nothing here is verified. `vfq_verify::VerifiedCheckpoint` checks the key set and the quorum.
 
+mod epoch;
+
 use std::collections::BTreeSet;
 use std::fmt;
 
@@ -10,7 +12,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::epoch::Epoch;
+pub use self::epoch::Epoch;
 use crate::hash::{Hash, hash_value};
 use crate::ids::NetworkId;
 use crate::keys::{PublicKey, SecretKey, Signable, Signature, Signed};

@@ -1,5 +1,7 @@
 //! Attribute definitions. A schema is a `&[Attribute]` indexed by [`AttributeId`].
 
+pub mod spelling;
+
 use std::fmt;
 
 use compact_str::CompactString;
