@@ -144,6 +144,7 @@ fn build_indexes(arguments: &Arguments) -> Result<Vec<RowIndex>> {
         max_rows: arguments.rows,
         diagnosis_codes: arguments.diagnosis_codes.clone(),
         drug_codes: arguments.drug_codes.clone(),
+        ..Default::default()
     })?;
     let indexes = (0..arguments.distinct_owners).into_par_iter().map(|id| {
         let owner = dataset.owner(OwnerId(id));

@@ -91,6 +91,7 @@ fn main() -> anyhow::Result<()> {
         max_rows: row_count,
         diagnosis_codes: options.diagnosis_codes.clone(),
         drug_codes: options.drug_codes.clone(),
+        ..Default::default()
     })?;
     let mut owners = (0..).map(|id| dataset.owner(OwnerId(id)));
     let owner = owners.find(|owner| owner.is_pharmacy() == options.pharmacy).expect("both occur");

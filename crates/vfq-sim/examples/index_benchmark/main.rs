@@ -91,6 +91,7 @@ fn main() -> Result<()> {
         max_rows: arguments.rows,
         diagnosis_codes: arguments.diagnosis_codes.clone(),
         drug_codes: arguments.drug_codes.clone(),
+        ..Default::default()
     })?;
     let mut registry = TestRegistry::new(4);
     let mut statements = match &arguments.workload {

@@ -73,8 +73,13 @@ impl Choices {
 impl<'a> ColumnGenerator<'a> {
     pub fn new(model: &'a Model, owner: OwnerProfile, rows: Range<u64>) -> Self {
         let draws = generate_draws(owner.row_seed, rows.clone(), Word::Diagnosis as u64);
-        let (tables, null_index) = (&model.diagnosis_tables, model.diagnoses.code_count() as u32);
-        let (specialty, all_codes) = (tables.by_prefix[owner.specialty_chapter], tables.all_codes);
+        let tables = if owner.is_specialty_clinic {
+            &model.category_tables
+        } else {
+            &model.diagnosis_tables
+        };
+        let null_index = model.diagnoses.code_count() as u32;
+        let (specialty, all_codes) = (tables.by_prefix[owner.specialty_prefix], tables.all_codes);
         let positions = combine_columns(&draws, &draws, move |draw, _| {
             let [special, general] =
                 [specialty, all_codes].map(|table| table.select_position(draw));

@@ -40,7 +40,7 @@ pub const LAST_YEAR: i32 = 2026;
 const BATCH_ROW_COUNT: usize = 4_096;
 
 /// Everything that determines a dataset.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct DatasetConfig {
     /// The seed of every owner's rows.
     pub seed: u64,
@@ -52,6 +52,8 @@ pub struct DatasetConfig {
     pub diagnosis_codes: Option<PathBuf>,
     /// A `code,weight` file that replaces the synthetic drug codes.
     pub drug_codes: Option<PathBuf>,
+    /// The fraction of clinics that have half of their diagnoses in one category.
+    pub specialty_fraction: Option<f64>,
 }
 
 /// The rows of any number of simulated owners. Clones share their tables.
@@ -80,6 +82,12 @@ impl Dataset {
             min_rows <= max_rows && max_rows <= MAX_ROW_COUNT,
             "rows {min_rows}..{max_rows} must be in order and at most {MAX_ROW_COUNT}"
         );
+        if let Some(fraction) = config.specialty_fraction {
+            ensure!(
+                (0.0..=1.0).contains(&fraction),
+                "the fraction of specialty clinics {fraction} is not between 0 and 1"
+            );
+        }
         let schema = build_base_schema();
         let load_codes =
             |path: &Option<PathBuf>, id: AttributeId, generate: fn() -> CodeList| match path {
@@ -125,12 +133,16 @@ impl Dataset {
     pub fn owner(&self, owner: OwnerId) -> OwnerData {
         let mut rng = ChaCha8Rng::seed_from_u64(self.config.seed);
         rng.set_stream(1 + u64::from(owner.0));
-        OwnerData {
+        let mut data = OwnerData {
             dataset: self.clone(),
             profile: self.model.sample_owner(&mut rng),
             region_index: rng.random_range(0..4),
             history_row_count: rng.random_range(self.config.min_rows..=self.config.max_rows),
+        };
+        if !data.is_pharmacy() && rng.random_bool(self.config.specialty_fraction.unwrap_or(0.0)) {
+            data.profile = self.model.specialize_clinic(data.profile, &mut rng);
         }
+        data
     }
 }
 
@@ -253,6 +265,27 @@ mod tests {
         assert_eq!(dates.len() as u64, owner.row_count());
         assert_eq!(decode_date(*dates.iter().min().unwrap()).to_string(), "2017-01-01");
         assert_eq!(decode_date(*dates.iter().max().unwrap()).to_string(), "2026-12-31");
+    }
+
+    #[test]
+    fn specialty_fraction_concentrates_some_clinics_and_changes_no_other_owner() {
+        let [plain, specialized] = [None, Some(0.3)].map(|specialty_fraction| {
+            Dataset::new(DatasetConfig { specialty_fraction, ..Default::default() }).unwrap()
+        });
+        let mut changed_count = 0;
+        for id in (0..100).map(OwnerId) {
+            let batch = specialized.owner(id).generate_appended_rows(0, 1_000);
+            if batch != plain.owner(id).generate_appended_rows(0, 1_000) {
+                changed_count += 1;
+                let codes = (0..1_000).map(|index| batch.get_value(DIAGNOSIS_CODE, index));
+                let mut categories =
+                    Vec::from_iter(codes.flat_map(|code| Some(code.as_text()?[..3].to_owned())));
+                categories.sort();
+                assert!(categories.chunk_by(String::eq).any(|run| run.len() > 400));
+                assert!(!plain.owner(id).is_pharmacy());
+            }
+        }
+        assert!((10..35).contains(&changed_count), "{changed_count}");
     }
 
     #[test]

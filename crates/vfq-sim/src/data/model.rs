@@ -18,6 +18,8 @@ pub(super) struct Model {
     pub drugs: CodeList,
     /// Its prefixes are chapters.
     pub diagnosis_tables: CodeTables,
+    /// Its prefixes are diagnosis categories.
+    pub category_tables: CodeTables,
     /// Its prefixes are drug classes.
     pub drug_tables: CodeTables,
     /// For each diagnosis, NULL included, the profile of its category.
@@ -33,7 +35,9 @@ pub(super) struct Model {
 pub(super) struct OwnerProfile {
     pub is_pharmacy: bool,
     pub row_seed: u64,
-    pub specialty_chapter: usize,
+    /// Whether `specialty_prefix` is the index of a category instead of a chapter.
+    pub is_specialty_clinic: bool,
+    pub specialty_prefix: usize,
     pub specialty: Probability,
     pub has_diagnosis: Probability,
     pub has_drug: Probability,
@@ -61,6 +65,7 @@ impl Model {
             |year| encode_date(NaiveDate::from_ymd_opt(year, 1, 1).expect("the date exists"));
         Self {
             diagnosis_tables: diagnoses.build_tables(1),
+            category_tables: diagnoses.build_tables(3),
             diagnoses,
             drugs,
             drug_tables,
@@ -76,13 +81,20 @@ impl Model {
         OwnerProfile {
             is_pharmacy,
             row_seed: rng.random(),
-            specialty_chapter: self.diagnosis_tables.find_prefix(self.diagnoses.sample_index(rng)),
+            is_specialty_clinic: false,
+            specialty_prefix: self.diagnosis_tables.find_prefix(self.diagnoses.sample_index(rng)),
             specialty: rng.random_range(0..=100),
             has_diagnosis: rng.random_range(if is_pharmacy { 60..=130 } else { 240..=254 }),
             has_drug: rng.random_range(if is_pharmacy { 250..=255 } else { 70..=150 }),
             low_income: rng.random_range(20..=140),
             age_shift: rng.random_range(-10..=10),
         }
+    }
+
+    /// Returns `clinic` with half of its diagnoses in one category, which is sampled by frequency.
+    pub fn specialize_clinic(&self, clinic: OwnerProfile, rng: &mut impl Rng) -> OwnerProfile {
+        let specialty_prefix = self.category_tables.find_prefix(self.diagnoses.sample_index(rng));
+        OwnerProfile { is_specialty_clinic: true, specialty_prefix, specialty: 128, ..clinic }
     }
 }
 

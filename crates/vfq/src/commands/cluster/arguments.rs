@@ -40,6 +40,9 @@ pub struct NetworkArguments {
     /// Drug codes to draw from: CSV with the header code,weight
     #[arg(long, value_name = "FILE")]
     drug_codes: Option<PathBuf>,
+    /// The fraction of clinics that have half of their diagnoses in one category [default: 0]
+    #[arg(long, value_name = "FRACTION")]
+    specialty_clinics: Option<f64>,
     /// The standing views: basic, compact or full [default: basic]
     #[arg(long, value_name = "SIZE")]
     catalog: Option<CatalogSize>,
@@ -128,6 +131,7 @@ impl NetworkArguments {
     fn override_settings(&self, base: ClusterSettings) -> anyhow::Result<ClusterSettings> {
         let mut dataset = base.dataset;
         dataset.seed = self.seed.unwrap_or(dataset.seed);
+        dataset.specialty_fraction = self.specialty_clinics.or(dataset.specialty_fraction);
         (dataset.min_rows, dataset.max_rows) =
             self.rows.unwrap_or((dataset.min_rows, dataset.max_rows));
         Ok(ClusterSettings {
