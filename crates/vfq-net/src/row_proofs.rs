@@ -16,8 +16,9 @@ use crate::proofs::MissingReason;
 
 /// The interval at which an owner repeats that it has accepted an unfinished task.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-/// The size of every part of a proof but the first and the last.
-pub const PART_BYTES: usize = 32 << 10;
+/// The size of every part of a proof but the first and the last. Each takes a round trip, and most
+/// proofs for the default rule fit one.
+pub const PART_BYTES: usize = 128 << 10;
 /// The most scans in one request.
 pub const MAX_PROVED_SCANS: usize = 1_024;
 /// The largest encoded [`ProvedCells`].

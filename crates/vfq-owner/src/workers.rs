@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle, Runtime};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// Number of jobs that may wait for the disk at once.
 const DISK_THREAD_COUNT: usize = 16;
@@ -19,10 +19,9 @@ const BACKGROUND_NICENESS: i32 = 3;
 const SLOW_LANE_NICENESS: i32 = 7;
 /// Niceness of the threads for row proofs that no live answer waits for.
 const BULK_PROOF_NICENESS: i32 = 10;
-/// One analyst occupies at most one thread of a proof queue, so a second one serves the others.
-const MIN_PROOF_THREAD_COUNT: usize = 2;
-/// An owner answers one challenge at a time. The other threads serve the owners that share a pool.
-const CHALLENGE_THREAD_COUNT: usize = 4;
+/// The proofs of one queue that may run at once, unless the pool has more threads. It covers all
+/// proving slots of one owner.
+const MIN_CONCURRENT_PROOFS: usize = 8;
 /// Each of an owner's coordinators occupies at most one thread of the slow lane.
 const COORDINATOR_COUNT: usize = 2;
 
@@ -36,9 +35,9 @@ pub struct WorkerPool {
     background: JobQueue,
     disk: BlockingThreads,
     slow_lane: BlockingThreads,
-    urgent_proof: JobQueue,
-    bulk_proof: JobQueue,
-    challenge_proof: JobQueue,
+    urgent_proof: ProofQueue,
+    bulk_proof: ProofQueue,
+    challenge_proof: ProofQueue,
 }
 
 /// Selects the threads that run a job.
@@ -63,20 +62,15 @@ impl WorkerPool {
     pub fn new(thread_count: usize) -> Arc<Self> {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
-        let proof_thread_count = thread_count.max(MIN_PROOF_THREAD_COUNT);
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
         Arc::new(Self {
             foreground,
             background: JobQueue::new("owner-backfill", thread_count, enter_background),
-            urgent_proof: JobQueue::new("owner-proof", proof_thread_count, enter_background),
-            bulk_proof: JobQueue::new("owner-bulk", proof_thread_count, || {
+            urgent_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
-            challenge_proof: JobQueue::new(
-                "owner-challenge",
-                CHALLENGE_THREAD_COUNT,
-                enter_background,
-            ),
+            challenge_proof: ProofQueue::new("owner-challenge", thread_count, enter_background),
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
@@ -98,18 +92,17 @@ impl WorkerPool {
         queue: Queue,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let JobQueue { threads, permits } = match queue {
-            Queue::Foreground => &self.foreground,
-            Queue::Background => &self.background,
+        let (threads, permit) = match queue {
+            Queue::Foreground => self.foreground.acquire_threads().await,
+            Queue::Background => self.background.acquire_threads().await,
             Queue::Disk => {
                 let result = self.disk.get_handle().spawn_blocking(job).await;
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
-            Queue::UrgentProof => &self.urgent_proof,
-            Queue::BulkProof => &self.bulk_proof,
-            Queue::ChallengeProof => &self.challenge_proof,
+            Queue::UrgentProof => self.urgent_proof.acquire_threads().await,
+            Queue::BulkProof => self.bulk_proof.acquire_threads().await,
+            Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };
-        let permit = permits.clone().acquire_owned().await.expect("the semaphore stays open");
         let (sender, receiver) = oneshot::channel();
         threads.spawn(move || {
             let result = job();
@@ -130,23 +123,62 @@ pub(crate) fn yield_if_background() {
 
 /// A first-in, first-out queue of jobs. Parallel iterators inside a job use the same threads.
 struct JobQueue {
-    threads: ThreadPool,
+    threads: Arc<ThreadPool>,
     /// A thread that waits inside a parallel iterator starts other queued jobs. Without this limit
     /// the number of started jobs, and their memory, would be unbounded.
     permits: Arc<Semaphore>,
 }
 
+/// A first-in, first-out queue that starts threads for each job. In a common pool, a short proof
+/// could not end before a long one whose work its waiting thread had taken.
+struct ProofQueue {
+    name: &'static str,
+    thread_count: usize,
+    initialize_thread: fn(),
+    permit_count: usize,
+    permits: Arc<Semaphore>,
+}
+
 impl JobQueue {
     fn new(name: &'static str, thread_count: usize, initialize_thread: fn()) -> Self {
-        let threads = ThreadPoolBuilder::new()
-            .num_threads(thread_count)
-            .thread_name(move |_| name.to_owned())
-            .start_handler(move |_| initialize_thread())
-            .build()
-            .expect("the operating system refused to start a worker thread");
+        let threads = start_threads(name, thread_count, initialize_thread);
         let permits = Arc::new(Semaphore::new(threads.current_num_threads()));
         Self { threads, permits }
     }
+
+    async fn acquire_threads(&self) -> (Arc<ThreadPool>, OwnedSemaphorePermit) {
+        (self.threads.clone(), acquire_permit(&self.permits).await)
+    }
+}
+
+impl ProofQueue {
+    fn new(name: &'static str, thread_count: usize, initialize_thread: fn()) -> Self {
+        let permit_count = thread_count.max(MIN_CONCURRENT_PROOFS);
+        let permits = Arc::new(Semaphore::new(permit_count));
+        Self { name, thread_count, initialize_thread, permit_count, permits }
+    }
+
+    /// Divides `thread_count` by the number of running jobs, so a lone job gets every core.
+    async fn acquire_threads(&self) -> (Arc<ThreadPool>, OwnedSemaphorePermit) {
+        let permit = acquire_permit(&self.permits).await;
+        let job_count = self.permit_count - self.permits.available_permits();
+        let thread_count = self.thread_count.div_ceil(job_count);
+        (start_threads(self.name, thread_count, self.initialize_thread), permit)
+    }
+}
+
+fn start_threads(name: &'static str, thread_count: usize, initialize: fn()) -> Arc<ThreadPool> {
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |_| name.to_owned())
+        .start_handler(move |_| initialize())
+        .build()
+        .expect("the operating system refused to start a worker thread")
+        .into()
+}
+
+async fn acquire_permit(permits: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    permits.clone().acquire_owned().await.expect("the semaphore stays open")
 }
 
 /// Threads for short, sequential jobs, in order. A job wakes one of them, whereas in a [`JobQueue`]

@@ -1,8 +1,8 @@
 //! The row-proof service: proves scans against the committed rows of any recent version.
 //!
-//! Each priority has its own [`FairQueue`], and the default rule also its own threads. So nothing
-//! that analysts ask for delays rounds or tree proofs, and one analyst's requests are refused or
-//! slowed only on its own account.
+//! Each coordinator has a [`FairQueue`] for each priority, and proofs run on threads of their own.
+//! So nothing that analysts ask for delays rounds or tree proofs, and the requests of one analyst
+//! or one coordinator are refused or slowed only on its own account.
 
 mod fair_queue;
 mod jobs;
@@ -39,20 +39,17 @@ use crate::segments::SegmentStore;
 use crate::storage::commitment_history::find_commitment;
 use crate::workers::Queue;
 
-/// The most proofs of each [`Priority`] that one owner computes at once. It bounds their memory.
+/// The most proofs of each [`Priority`] that run at once for one coordinator.
 const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 
 struct RowProofService {
     context: Arc<Context>,
-    /// One for each [`Priority`].
-    queues: [FairQueue; 3],
     jobs: Arc<Mutex<JobTable>>,
 }
 
 /// Serves the row-proof tasks of the owner's coordinators until the owner stops.
 pub async fn serve_row_proofs(context: Arc<Context>) {
-    let service =
-        &RowProofService { context, queues: SLOT_COUNTS.map(FairQueue::new), jobs: Arc::default() };
+    let service = &RowProofService { context, jobs: Arc::default() };
     let serve_links = |links: Vec<_>| async move {
         join_all(links.iter().map(|link| transport::serve_link(service, link))).await;
         pending().await
@@ -61,15 +58,19 @@ pub async fn serve_row_proofs(context: Arc<Context>) {
 }
 
 impl RowProofService {
-    /// Returns the encoded [`ProvedCells`] for `task`, or `None` if its analyst's queue is full.
-    async fn answer_task(&self, task: &RowProofTask) -> Result<Option<Bytes>, MissingReason> {
+    /// Returns the encoded [`ProvedCells`] for `task`, or `None` if its analyst has filled `queue`.
+    async fn answer_task(
+        &self,
+        task: &RowProofTask,
+        queue: &FairQueue,
+    ) -> Result<Option<Bytes>, MissingReason> {
         let scans = decode::<Arc<[RowScan]>>(&task.scans).ok();
         let scans = scans.filter(|scans| (1..=MAX_PROVED_SCANS).contains(&scans.len()));
         let scans = scans.ok_or(MissingReason::InvalidScan)?;
         if self.context.withholds_row_proof(task.analyst) {
             return pending().await;
         }
-        let result = self.prove_within_limits(task, &scans).await;
+        let result = self.prove_within_limits(task, &scans, queue).await;
         if let Some(query_buffer) =
             self.context.handler.query_buffer.as_ref().filter(|_| result != Ok(None))
         {
@@ -89,6 +90,7 @@ impl RowProofService {
         &self,
         task: &RowProofTask,
         scans: &Arc<[RowScan]>,
+        queue: &FairQueue,
     ) -> Result<Option<Bytes>, MissingReason> {
         let (context, limits) = (&self.context, &self.context.link_prover);
         let state = context.coordinators.wait_for_state(|_| true).await;
@@ -96,7 +98,7 @@ impl RowProofService {
             return Err(MissingReason::DataLost);
         }
         scans.iter().try_for_each(|scan| self.check_scan(scan, state.catalog()))?;
-        let Some(slot) = self.queues[task.priority as usize].request_slot(task.analyst) else {
+        let Some(slot) = queue.request_slot(task.analyst) else {
             return Ok(None);
         };
         limits.analyst_limit.charge_scans(task.analyst, scans.len() as u32)?;

@@ -14,8 +14,8 @@ use vfq_net::row_proofs::{
 };
 use vfq_net::{Link, LinkError};
 
-use super::RowProofService;
 use super::fair_queue::FairQueue;
+use super::{RowProofService, SLOT_COUNTS};
 use crate::coordinators::sleep_before_retry;
 
 /// The most unacknowledged parts on one connection. Rounds and tree proofs share it, and therefore
@@ -26,6 +26,8 @@ const UPLOAD_SLOT_COUNT: usize = 2;
 struct Subscription<'a> {
     service: &'a RowProofService,
     link: &'a Link,
+    /// The proving slots of each priority.
+    queues: &'a [FairQueue; 3],
     uploads: FairQueue,
     /// The reports other than parts, which are sent in batches.
     statuses: mpsc::UnboundedSender<(TaskId, TaskReport)>,
@@ -33,9 +35,10 @@ struct Subscription<'a> {
 
 /// Serves the tasks of the coordinator of `link`. Never returns.
 pub async fn serve_link(service: &RowProofService, link: &Link) {
+    let queues = SLOT_COUNTS.map(FairQueue::new);
     loop {
         link.wait_until_connected().await;
-        let Err(error) = serve_subscription(service, link).await;
+        let Err(error) = serve_subscription(service, link, &queues).await;
         tracing::debug!(%error, "the subscription to row-proof tasks has ended");
         if !link.is_disconnected() {
             sleep_before_retry().await;
@@ -46,11 +49,17 @@ pub async fn serve_link(service: &RowProofService, link: &Link) {
 async fn serve_subscription(
     service: &RowProofService,
     link: &Link,
+    queues: &[FairQueue; 3],
 ) -> Result<std::convert::Infallible, LinkError> {
     let mut commands = link.send_request(Request::SubscribeRowProofs);
     let (statuses, mut status_receiver) = mpsc::unbounded_channel();
-    let subscription =
-        &Subscription { service, link, uploads: FairQueue::new(UPLOAD_SLOT_COUNT), statuses };
+    let subscription = &Subscription {
+        service,
+        link,
+        queues,
+        uploads: FairQueue::new(UPLOAD_SLOT_COUNT),
+        statuses,
+    };
     let mut send_statuses = pin!(async {
         loop {
             let mut reports = Vec::new();
@@ -113,7 +122,7 @@ impl Subscription<'_> {
     ) -> Result<(), TaskReport> {
         let mut reply = self
             .service
-            .answer_task(task)
+            .answer_task(task, &self.queues[task.priority as usize])
             .await
             .map_err(TaskReport::Missing)?
             .ok_or(TaskReport::Busy)?;
