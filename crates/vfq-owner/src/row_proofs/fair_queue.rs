@@ -1,4 +1,5 @@
-//! Shares the time of some slots equally among the analysts that want it (start-time fair queuing).
+//! Shares the time of some slots equally among the analysts that want it (fair queuing). Those
+//! within their share are served in the order in which they began to wait, as coordinators expect.
 //!
 //! A job cannot be preempted. So an analyst holds at most one of the slots, and whatever one
 //! analyst asks for, another finds a slot free.
@@ -14,6 +15,8 @@ use vfq_core::ids::MemberId;
 
 /// The most waiting requests of one analyst in one queue.
 pub const MAX_WAITING_REQUESTS: usize = 32;
+/// An analyst may exceed its share by this much before later analysts pass it.
+const TOLERATED_EXCESS: Duration = Duration::from_secs(2);
 
 /// A queue for a fixed number of slots. Clones share it.
 #[derive(Clone)]
@@ -28,8 +31,9 @@ pub struct Slot {
 
 struct QueueState {
     free_slot_count: usize,
-    /// The `used_time` of the analyst that last got a slot. An idle analyst saves no time below it.
+    /// The share of an analyst that has always been active. An idle one saves no time below it.
     virtual_time: Duration,
+    turn_count: u64,
     accounts: BTreeMap<MemberId, Account>,
 }
 
@@ -37,6 +41,8 @@ struct QueueState {
 struct Account {
     used_time: Duration,
     holds_slot: bool,
+    /// The sort key of an analyst that can take a slot: a virtual time and a sequence number.
+    turn: Option<(Duration, u64)>,
     waiters: VecDeque<oneshot::Sender<Slot>>,
 }
 
@@ -45,6 +51,7 @@ impl FairQueue {
         let state = QueueState {
             free_slot_count: slot_count,
             virtual_time: Duration::ZERO,
+            turn_count: 0,
             accounts: BTreeMap::new(),
         };
         Self(Arc::new(Mutex::new(state)))
@@ -81,23 +88,29 @@ impl QueueState {
     fn select_waiter(&mut self) -> Option<(MemberId, oneshot::Sender<Slot>)> {
         self.accounts.retain(|_, account| {
             account.waiters.retain(|waiter| !waiter.is_closed());
-            account.holds_slot
-                || !account.waiters.is_empty()
-                || account.used_time > self.virtual_time
+            if account.holds_slot || account.waiters.is_empty() {
+                account.turn = None;
+            } else if account.turn.is_none() {
+                let start_time = account.used_time.saturating_sub(TOLERATED_EXCESS);
+                self.turn_count += 1;
+                account.turn = Some((start_time.max(self.virtual_time), self.turn_count));
+            }
+            account.is_active() || account.used_time > self.virtual_time
         });
-        if self.accounts.values().all(|account| !account.holds_slot && account.waiters.is_empty()) {
+        if !self.accounts.values().any(Account::is_active) {
             self.accounts.clear();
         }
         let free_slot_count = self.free_slot_count.checked_sub(1)?;
-        let candidates = self
-            .accounts
-            .iter_mut()
-            .filter(|(_, account)| !account.holds_slot && !account.waiters.is_empty());
-        let (&analyst, account) = candidates.min_by_key(|(_, account)| account.used_time)?;
-        account.holds_slot = true;
-        (self.free_slot_count, self.virtual_time) =
-            (free_slot_count, self.virtual_time.max(account.used_time));
+        let candidates = self.accounts.iter_mut().filter(|(_, account)| account.turn.is_some());
+        let (&analyst, account) = candidates.min_by_key(|(_, account)| account.turn)?;
+        (account.holds_slot, account.turn, self.free_slot_count) = (true, None, free_slot_count);
         Some((analyst, account.waiters.pop_front()?))
+    }
+}
+
+impl Account {
+    fn is_active(&self) -> bool {
+        self.holds_slot || !self.waiters.is_empty()
     }
 }
 
@@ -105,10 +118,13 @@ impl Drop for Slot {
     fn drop(&mut self) {
         {
             let mut state = self.queue.0.lock();
+            let held_time = self.start_time.elapsed();
+            let active_count = state.accounts.values().filter(|other| other.is_active()).count();
             state.free_slot_count += 1;
+            state.virtual_time += held_time / active_count as u32;
             let account = state.accounts.get_mut(&self.analyst).expect("a slot keeps its account");
             account.holds_slot = false;
-            account.used_time += self.start_time.elapsed();
+            account.used_time += held_time;
         }
         self.queue.grant_slots();
     }
@@ -132,6 +148,19 @@ mod tests {
         assert!(last.try_recv().is_err());
         drop(flood);
         assert!(last.try_recv().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn later_analysts_pass_neither_a_higher_id_nor_one_that_was_served_before() {
+        let queue = FairQueue::new(1);
+        let request_slot = |analyst| queue.request_slot(MemberId(analyst)).unwrap();
+        let mut requests = VecDeque::from([9, 8, 7].map(request_slot));
+        for analyst in [9, 3, 2, 8, 1, 0, 4, 5, 6] {
+            let slot = requests.pop_front().unwrap().try_recv().unwrap();
+            sleep(Duration::from_millis(500)).await;
+            drop(slot);
+            requests.push_back(request_slot(analyst));
+        }
     }
 
     #[tokio::test(start_paused = true)]
