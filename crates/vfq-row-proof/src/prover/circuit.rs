@@ -21,7 +21,7 @@ use crate::argument::table::{LANE_BITS, RowFunction, Table};
 use crate::field::{HALF, ONE, Scalar, ZERO};
 
 /// The fewest values that repay a task for another thread.
-const MIN_TASK_VALUE_COUNT: usize = 1024;
+const MIN_TASK_VALUE_COUNT: usize = 2048;
 
 /// The values of a formula in some chunks. It is zero beyond the table's last.
 type Values = Vec<Packed>;
@@ -58,6 +58,8 @@ pub struct ProductProver {
     point: Vec<Scalar>,
     lane_weights: Packed,
     degree: usize,
+    /// The next round applies this while the values are in the cache.
+    pending_fold: Option<Multiplier>,
     /// The values of the first round's polynomial, if they were needed for the claim.
     first_round: Option<Vec<Scalar>>,
 }
@@ -88,6 +90,7 @@ impl<'a> CircuitWitness<'a> {
             point: point.to_vec(),
             lane_weights: split_lanes(point).1,
             degree: find_degree(products),
+            pending_fold: None,
             first_round: None,
         }
     }
@@ -198,24 +201,26 @@ impl ProductProver {
 
     /// Returns the round polynomial at 0 to `degree`. With `skips_one`, its value at 1 is zero.
     fn evaluate_round(&mut self, round: usize, skips_one: bool) -> Vec<Scalar> {
-        if self.shards[0][0][0].len() == 1 {
-            for shard in self.shards.split_off(1) {
-                let pairs = self.shards[0].iter_mut().flatten().zip(shard.into_iter().flatten());
-                pairs.for_each(|(joined, values)| joined.extend(values));
-            }
-        }
-        for values in self.shards.last_mut().into_iter().flatten().flatten() {
-            if round + LANE_BITS == self.point.len() {
+        if round + LANE_BITS == self.point.len() {
+            for values in self.shards[0].iter_mut().flatten() {
                 *values = (0..LANE_COUNT).map(|lane| values[0].broadcast_lane(lane)).collect();
             }
-            values.resize(values.len().next_multiple_of(2), Packed::default());
         }
         let weights = create_round_weights(&self.point, round, &self.lane_weights);
         let is_uniform = self.point.iter().all(|&coordinate| coordinate == HALF);
-        let pair_count = self.shards[0][0][0].len() / 2;
-        let evaluate_shard = |(index, shard): (usize, &Shard)| {
+        let challenge = self.pending_fold.take();
+        let pair_count = self.shards[0][0][0].len() / if challenge.is_some() { 4 } else { 2 };
+        let min_length =
+            MIN_TASK_VALUE_COUNT.div_ceil(self.shards[0].iter().flatten().map(Vec::len).sum());
+        let evaluate_shard = |(index, shard): (usize, &mut Shard)| {
             let mut evaluations = [ZERO; MAX_FACTOR_COUNT + 1];
             for (weight, factors) in self.product_weights.iter().zip(shard) {
+                for values in &mut *factors {
+                    if let Some(challenge) = &challenge {
+                        fold_values(values, challenge);
+                    }
+                    values.resize(values.len().next_multiple_of(2), Packed::default());
+                }
                 let sums = dispatch!(sum_products(
                     factors,
                     index * pair_count,
@@ -230,14 +235,10 @@ impl ProductProver {
             }
             evaluations
         };
-        let shards = self.shards.par_iter().enumerate().with_min_len(self.count_task_shards());
+        let shards = self.shards.par_iter_mut().enumerate().with_min_len(min_length);
         let evaluations = (shards.map(evaluate_shard))
             .reduce(Default::default, |left, right| from_fn(|index| left[index] + right[index]));
         evaluations[..=self.degree].to_vec()
-    }
-
-    fn count_task_shards(&self) -> usize {
-        MIN_TASK_VALUE_COUNT.div_ceil(self.shards[0].iter().flatten().map(Vec::len).sum())
     }
 }
 
@@ -253,22 +254,32 @@ impl SumcheckProver for ProductProver {
     }
 
     fn bind_variable(&mut self, challenge: Scalar) {
-        #[inline(always)]
-        fn fold_values<V: Vector>(values: &mut Values, challenge: &Multiplier) {
-            for index in 0..values.len() / 2 {
-                let (low, high) = (values[2 * index].load::<V>(), values[2 * index + 1].load());
-                values[index] = low.interpolate(high, challenge).store();
+        self.pending_fold = Some(Multiplier::new(challenge));
+        if let Some(challenge) = self.pending_fold.take_if(|_| self.shards[0][0][0].len() == 2) {
+            self.shards
+                .iter_mut()
+                .flatten()
+                .flatten()
+                .for_each(|values| fold_values(values, &challenge));
+            for shard in self.shards.split_off(1) {
+                let pairs = self.shards[0].iter_mut().flatten().zip(shard.into_iter().flatten());
+                pairs.for_each(|(joined, values)| joined.extend(values));
             }
-            values.truncate(values.len() / 2);
         }
-        let challenge = Multiplier::new(challenge);
-        let min_length = self.count_task_shards();
-        self.shards.par_iter_mut().with_min_len(min_length).for_each(|shard| {
-            for values in shard.iter_mut().flatten() {
-                dispatch!(fold_values(values, &challenge));
-            }
-        });
     }
+}
+
+fn fold_values(values: &mut Values, challenge: &Multiplier) {
+    #[inline(always)]
+    fn fold_pairs<V: Vector>(values: &mut Values, challenge: &Multiplier) {
+        for index in 0..values.len() / 2 {
+            V::prefetch(values.as_chunks::<2>().0, index + 8);
+            let (low, high) = (values[2 * index].load::<V>(), values[2 * index + 1].load());
+            values[index] = low.interpolate(high, challenge).store();
+        }
+        values.truncate(values.len() / 2);
+    }
+    dispatch!(fold_pairs(values, challenge));
 }
 
 /// Returns the round polynomial of one product at 0 to `degree`, over the pairs from `first_pair`.

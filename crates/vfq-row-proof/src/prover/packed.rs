@@ -442,6 +442,7 @@ pub fn add_integer_multiples<'a>(
         for (index, output) in output.iter_mut().enumerate() {
             let mut sum = ProductSum::<V>::zero();
             for (weight, integers) in terms {
+                V::prefetch(integers, index + 3);
                 let integers = V::load(&Words(integers[index]));
                 sum.add_multiple(integers, &weight.0[0]);
                 let high_bits = integers.shift_right_unsigned(52);

@@ -94,8 +94,8 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn prefetch(words: &Words) {
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(words.0.as_ptr().cast()) }
+    fn prefetch_line(address: *const Words) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 
     #[inline(always)]

@@ -43,9 +43,19 @@ pub trait Vector: Copy {
     /// Takes `other` in each lane where `mask` is all ones. It must be zero in the others.
     fn blend(self, other: Self, mask: Self) -> Self;
     fn is_zero(self) -> bool;
-    /// Starts to load `_words` into the cache.
+    /// Starts to load the cache line at `_address`, which need not be valid.
     #[inline(always)]
-    fn prefetch(_words: &Words) {}
+    fn prefetch_line(_address: *const Words) {}
+
+    /// Starts to load `values[index]` into the cache. `index` may be out of bounds.
+    #[inline(always)]
+    fn prefetch<T>(values: &[T], index: usize) {
+        for line in 0..size_of::<T>().div_ceil(size_of::<Words>()) {
+            Self::prefetch_line(
+                values.as_ptr().wrapping_add(index).cast::<Words>().wrapping_add(line),
+            );
+        }
+    }
 
     /// Multiplies two numbers of five limbs below 2^52, in radix 2^52, and adds them to `sums`.
     ///
