@@ -10,6 +10,7 @@ use crate::field::{
     ONE, Scalar, ZERO, compute_dot_product, invert_challenge, iterate_powers, sample_scalar,
 };
 use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint, PAGE_SIZE, PAGE_SLOT_COUNT, sum_multiples};
+use crate::prover::Packed;
 
 /// How often the vector is halved. Each round costs the prover one commitment to a full page.
 pub const HALVING_COUNT: usize = 5;
@@ -32,7 +33,7 @@ pub struct Opening {
     pub slot_weights: [Scalar; PAGE_SLOT_COUNT],
     pub row_weights: Vec<Scalar>,
     /// The weighted sum of the pages, and of their blinding factors.
-    pub secret: Option<(Vec<Scalar>, Scalar)>,
+    pub secret: Option<(Vec<Packed>, Scalar)>,
 }
 
 /// The claim that `constant`, the weighted variables and the openings add up to zero.

@@ -95,16 +95,17 @@ impl Column {
 
     /// Returns the distinct key ranges of `headers`, ascending.
     pub fn list_key_ranges(&self, headers: &[ChunkHeader]) -> Vec<[Key; 2]> {
-        let mut ranges: Vec<_> = headers.iter().map(|header| self.get_key_range(header)).collect();
+        let mut ranges: Vec<_> = headers.iter().map(|header| self.get_word_range(header)).collect();
+        ranges.dedup();
         ranges.sort_unstable();
         ranges.dedup();
-        ranges
+        let repeat_word = |word| Key::from_elem(word, self.format.word_count);
+        ranges.into_iter().map(|range| range.map(repeat_word)).collect()
     }
 
-    fn get_key_range(&self, header: &ChunkHeader) -> [Key; 2] {
-        let range = header.bounds.get_key_range(self.format.attribute);
-        let words = range.unwrap_or([0, self.format.max_word()]);
-        words.map(|word| Key::from_elem(word, self.format.word_count))
+    /// Returns the value of every word in the least and in the greatest key of `header`.
+    fn get_word_range(&self, header: &ChunkHeader) -> [u64; 2] {
+        header.bounds.get_key_range(self.format.attribute).unwrap_or([0, self.format.max_word()])
     }
 }
 
@@ -131,8 +132,8 @@ impl<'a> Lookup<'a> {
         let piece_offsets = (0..=piece_starts.len()).map(find_offset).collect();
         let padding = Interval { tag: 0, first: format.null_key(), last: format.null_key() };
         let find_tag = |header| {
-            let range = column.get_key_range(header);
-            ranges.partition_point(|other| *other <= range) as u32
+            let range = column.get_word_range(header);
+            ranges.partition_point(|[first, last]| [first[0], last[0]] <= range) as u32
         };
         Self {
             column,

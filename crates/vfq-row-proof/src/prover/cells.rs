@@ -10,6 +10,7 @@ use vfq_core::value::Value;
 use super::commit::Page;
 use super::lookup::Interner;
 use crate::argument::lookup::Column;
+use crate::column::{KeySet, count_thresholds};
 use crate::generators::PAGE_SLOT_COUNT;
 use crate::scan_plan::{Filter, ScanPlan};
 
@@ -114,7 +115,7 @@ impl<'a> CellBuilder<'a> {
     fn evaluate_filter(&self, filter: &Filter, pages: &[Page], row_count: usize) -> Vec<bool> {
         match filter {
             Filter::In(column, set) => match &*list_words(&self.plan.columns[*column], pages) {
-                [words] => words[..row_count].iter().map(|&word| set.contains(&[word])).collect(),
+                [words] => test_membership(set, &words[..row_count]),
                 words => (0..row_count).map(|row| set.contains(&get_key(words, row))).collect(),
             },
             Filter::And(operands) | Filter::Or(operands) => {
@@ -142,6 +143,16 @@ impl Axis {
         });
         self.value_indexes.push(*index);
     }
+}
+
+/// Returns whether `set` contains each of `keys`. Few of its thresholds lie within a chunk.
+fn test_membership(KeySet(thresholds): &KeySet, keys: &[u64]) -> Vec<bool> {
+    let bounds = keys.iter().fold([u64::MAX, 0], |[min, max], &key| [min.min(key), max.max(key)]);
+    let [start, end] = bounds.map(|key| count_thresholds(thresholds, &[key]));
+    let thresholds: Vec<_> = thresholds[start..end].iter().map(|threshold| threshold[0]).collect();
+    let contains =
+        |key| (start + thresholds.partition_point(|threshold| threshold <= key)) % 2 == 1;
+    keys.iter().map(contains).collect()
 }
 
 /// Returns the values of each word of `column`.

@@ -23,7 +23,7 @@ pub use self::circuit::{CircuitWitness, ProductProver};
 pub use self::commit::{Page, commit_scalars, prepare_prover};
 pub use self::fractions::FractionTree;
 pub use self::lookup::{IndexedColumn, LookupWitness};
-pub use self::packed::combine_pages;
+pub use self::packed::{Packed, combine_pages};
 pub use self::proofs::{
     CommittedRows, ProvedCells, ProvedMerge, encode_transition, prove_merge, prove_scans,
 };

@@ -24,8 +24,6 @@ pub const MAX_PRODUCT_COUNT: usize = 128;
 const MODULUS: [u64; 5] = [0x2631a5cf5d3ed, 0xdea2f79cd6581, 0x14def9, 0, 1 << 44];
 /// The negated inverse of the modulus, modulo 2^52.
 const MONTGOMERY_FACTOR: u64 = 0x51da312547e1b;
-/// The ratio of this radix to the library's.
-const SIXTEEN: Scalar = MontFp!("16");
 /// 2^52, the radix of a limb.
 const LIMB_RADIX: Scalar = MontFp!("4503599627370496");
 
@@ -50,11 +48,27 @@ pub struct Multiplier([[u64; 5]; 5]);
 pub struct IntegerMultiplier([[u64; 5]; 2]);
 
 /// Returns the limbs of `value`, followed by zeros.
+#[inline]
 pub fn split_limbs(value: Scalar) -> Words {
-    let [a, b, c, d, e] = split_integer((value * SIXTEEN).0);
+    // This Montgomery radix is 16 times the library's.
+    let limbs = split_integer(value.0);
+    let [a, b, c, d, e] =
+        add_moduli(from_fn(|index| limbs[index] << 4), 1 - (limbs[4] >> 40) as i64);
     Words([a, b, c, d, e, 0, 0, 0])
 }
 
+/// Returns the limbs of `limbs` plus `count` moduli, which must be in 0..2^260.
+#[inline(always)]
+fn add_moduli(mut limbs: [u64; 5], count: i64) -> [u64; 5] {
+    let mut carry = 0;
+    for (limb, modulus) in limbs.iter_mut().zip(MODULUS) {
+        let sum = *limb as i64 + count * modulus as i64 + carry;
+        (*limb, carry) = (sum as u64 & LOW_52_BITS, sum >> 52);
+    }
+    limbs
+}
+
+#[inline(always)]
 fn split_integer(BigInt([a, b, c, d]): BigInt<4>) -> [u64; 5] {
     [a, a >> 52 | b << 12, b >> 40 | c << 24, c >> 28 | d << 36, d >> 16]
         .map(|limb| limb & LOW_52_BITS)
@@ -79,12 +93,7 @@ fn join_limbs(limbs: [u64; 5]) -> Scalar {
     // This multiple of the modulus makes the sum divisible by 16, positive and at most 48 moduli.
     let multiple =
         (limbs[0].wrapping_mul(MONTGOMERY_FACTOR) % 16) as i64 + 16 - 16 * (limbs[4] >> 48) as i64;
-    let mut carry = 0;
-    let [a, b, c, d, e] = from_fn(|index| {
-        let sum = limbs[index] as i64 + multiple * MODULUS[index] as i64 + carry;
-        carry = sum >> 52;
-        sum as u64 & LOW_52_BITS
-    });
+    let [a, b, c, d, e] = add_moduli(limbs, multiple);
     let mut integer =
         BigInt([a >> 4 | b << 48, b >> 16 | c << 36, c >> 28 | d << 24, d >> 40 | e << 12]);
     while integer >= Scalar::MODULUS {
@@ -95,7 +104,7 @@ fn join_limbs(limbs: [u64; 5]) -> Scalar {
 
 impl From<Scalar> for IntegerMultiplier {
     fn from(factor: Scalar) -> Self {
-        /// [`LIMB_RADIX`] times [`SIXTEEN`].
+        /// [`LIMB_RADIX`] times 16, the ratio of this Montgomery radix to the library's.
         const SCALE: Scalar = MontFp!("72057594037927936");
         let multiple = factor * SCALE;
         Self([split_integer(multiple.0), split_integer((multiple * LIMB_RADIX).0)])
@@ -363,6 +372,43 @@ impl SplitEqTable {
     }
 }
 
+/// Ignores the excess of the longer operand.
+pub fn compute_packed_dot_product(left: &[Packed], right: &[Packed]) -> Scalar {
+    #[inline(always)]
+    fn sum_products<V: Vector>(left: &[Packed], right: &[Packed]) -> Packed {
+        let mut sum = ProductSum::<V>::zero();
+        for (left, right) in left.iter().zip(right) {
+            sum = sum.add_product(left.load(), right.load());
+        }
+        sum.reduce().add_reduced(Lanes::zero()).store()
+    }
+    let blocks = left.chunks(MAX_PRODUCT_COUNT).zip(right.chunks(MAX_PRODUCT_COUNT));
+    blocks.map(|(left, right)| dispatch!(sum_products(left, right)).sum_lanes()).sum()
+}
+
+/// Adds `factor` times each of `terms` to `sums`.
+pub fn add_multiples(sums: &mut [Packed], factor: Scalar, terms: &[Packed]) {
+    #[inline(always)]
+    fn add_terms<V: Vector>(sums: &mut [Packed], factor: &Multiplier, terms: &[Packed]) {
+        for (sum, term) in sums.iter_mut().zip(terms) {
+            *sum = factor.multiply_add(term.load::<V>(), sum.load()).store();
+        }
+    }
+    let factor = Multiplier::new(factor);
+    dispatch!(add_terms(sums, &factor, terms));
+}
+
+/// Pads the last result with zeros.
+pub fn pack_scalars(values: &[Scalar]) -> Vec<Packed> {
+    let pack = |values: &[Scalar]| Packed::from_fn(|lane| *values.get(lane).unwrap_or(&ZERO));
+    values.chunks(LANE_COUNT).map(pack).collect()
+}
+
+pub fn unpack_scalars(values: &[Packed]) -> impl Iterator<Item = Scalar> {
+    (0..values.len() * LANE_COUNT)
+        .map(|index| values[index / LANE_COUNT].get_lane(index % LANE_COUNT))
+}
+
 /// Multiplies each of `values` by the next of `factors`.
 pub fn multiply_values<'a>(values: &mut [Packed], factors: impl IntoIterator<Item = &'a Packed>) {
     #[inline(always)]
@@ -405,14 +451,8 @@ impl Table {
 }
 
 /// Returns the sum of `pages` times `weights`, and that sum of their blinding factors.
-pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Scalar>, Scalar) {
+pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Packed>, Scalar) {
     const TASK_PAGE_COUNT: usize = 32;
-    #[inline(always)]
-    fn add_sums<V: Vector>(sums: &mut [Packed], terms: &[Packed]) {
-        for (sum, term) in sums.iter_mut().zip(terms) {
-            *sum = sum.load::<V>().add_reduced(term.load()).store();
-        }
-    }
     let create_sums = || vec![Packed::default(); PAGE_SIZE / LANE_COUNT];
     let sums = (pages.par_chunks(TASK_PAGE_COUNT).zip(weights.par_chunks(TASK_PAGE_COUNT)))
         .fold(create_sums, |mut sums, (pages, weights)| {
@@ -421,12 +461,11 @@ pub fn combine_pages(pages: &[Page], weights: &[Scalar]) -> (Vec<Scalar>, Scalar
             sums
         })
         .reduce_with(|mut sums, terms| {
-            dispatch!(add_sums(&mut sums, &terms));
+            add_multiples(&mut sums, ONE, &terms);
             sums
         });
-    let values =
-        sums.iter().flatten().flat_map(|sum| (0..LANE_COUNT).map(|lane| sum.get_lane(lane)));
-    (values.collect(), pages.iter().zip(weights).map(|(page, weight)| page.blinding * weight).sum())
+    let blinding = pages.iter().zip(weights).map(|(page, weight)| page.blinding * weight).sum();
+    (sums.expect("a table has a chunk"), blinding)
 }
 
 /// Adds each term's weight times its integers to `output`.
