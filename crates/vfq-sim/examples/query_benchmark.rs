@@ -285,7 +285,6 @@ impl Session {
             plan_query(&query, &self.state, &PlanOptions { standing_only: false })?;
             let statements = vec![(Statement::new(sql, Plan::OnDemand), query)];
             AnswerVerifier::new(&self.state, POLICY, statements.clone())?;
-            std::hint::black_box(self.state.compute_mean_row_count(&OwnerSet::all()));
             Ok(statements)
         })?;
         let mut sync_figures = Figures::default();
@@ -300,29 +299,29 @@ impl Session {
             Ok((answer, lanes.remove(0)))
         })?;
         let mut signed = Vec::from_iter((0..self.state.owners().len()).map(|_| None));
-        figures.measure_time("signed", || {
-            for batch in openings.chunks(batch_size) {
-                let results = (batch.iter().cloned()).map(|(owner, opening)| ReceivedResult {
-                    owner,
-                    assignment: Hash::ZERO,
-                    opening,
-                });
-                for ((owner, _), result) in
-                    batch.iter().zip(lane.verify_signatures(results.collect()))
-                {
-                    signed[owner.index()] = Some(result?);
+        for batch in openings.chunks(batch_size) {
+            let results = figures.measure_time("signed", || {
+                let receive =
+                    |(owner, opening)| ReceivedResult { owner, assignment: Hash::ZERO, opening };
+                let results = lane.verify_signatures(batch.iter().cloned().map(receive).collect());
+                Ok(results.collect::<Result<Vec<_>, _>>()?)
+            })?;
+            figures.measure_time("cells", || {
+                for ((owner, _), result) in batch.iter().zip(results) {
+                    answer.prepare_result(0, signed[owner.index()].insert(result));
                 }
+                Ok(())
+            })?;
+        }
+        // In the worst case, the remaining two steps follow the last byte.
+        figures.measure_time("logged", || {
+            for proof in &log_proofs {
+                let results =
+                    lane.verify_log_proof(decode(proof)?, |owner| signed[owner.index()].take())?;
+                results.into_iter().try_for_each(|result| answer.add_result(0, &result))?;
             }
             Ok(())
         })?;
-        for proof in &log_proofs {
-            let results = figures.measure_time("logged", || {
-                Ok(lane.verify_log_proof(decode(proof)?, |owner| signed[owner.index()].take())?)
-            })?;
-            figures.measure_time("cells", || {
-                Ok(results.into_iter().try_for_each(|result| answer.add_result(0, &result))?)
-            })?;
-        }
         figures.measure_time("finish", || {
             ensure!(answer.is_coverage_met(|_| false), "an owner is excluded from {sql}");
             let mut committed =

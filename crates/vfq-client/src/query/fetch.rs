@@ -279,7 +279,8 @@ impl Fetch<'_> {
             }
             (Source::Lane(lane), Ok((Response::Results(chunks), size_bytes))) => {
                 self.stats.answer_bytes += size_bytes as u64;
-                let add_chunk = |chunk| lane.add_chunk(&mut self.scatter, request, chunk, now);
+                let add_chunk =
+                    |chunk| lane.add_chunk(&mut self.scatter, self.verifier, request, chunk, now);
                 measure_cpu_time(&mut self.stats.verify_cpu_time, || {
                     chunks.iter().for_each(add_chunk)
                 });
@@ -383,7 +384,7 @@ impl Fetch<'_> {
         let (now, scan_index) =
             (self.start.elapsed(), self.scatter.get_request(request).scan_index);
         let Source::Lane(lane) = &mut self.sources[scan_index] else { return };
-        match lane.verify_log_proof(&mut self.scatter, request, proof) {
+        match lane.verify_log_proof(&mut self.scatter, self.verifier, request, proof) {
             Ok(results) => {
                 let size_bytes = results.iter().map(VerifiedResult::count_bytes).sum();
                 self.pacer.record_proofs(results.len(), size_bytes);

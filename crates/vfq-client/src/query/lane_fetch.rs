@@ -1,11 +1,12 @@
 //! Verifies the results of one lane as they arrive, and adds them to an answer. It performs no I/O.
 //!
-//! Signatures take most of the time, so they are checked while the results are still being logged.
+//! Log proofs queue behind the results on the analyst's link. So signatures are checked and cells
+//! are added up before those proofs arrive, and little work remains after the last byte.
 
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use vfq_core::ids::OwnerId;
 use vfq_core::round::LogProof;
 use vfq_net::proofs::{MissingReason, Outcome};
@@ -18,7 +19,7 @@ use vfq_verify::round::{
 use super::replies::convert_reason;
 use super::scatter::{RequestId, Scatter};
 
-/// A larger batch costs less for each signature, but more of it remains after the last result.
+/// A larger batch costs less for each signature, but holds its thread longer.
 const SIGNATURE_BATCH_SIZE: usize = 500;
 
 pub(super) struct LaneFetch {
@@ -29,6 +30,8 @@ pub(super) struct LaneFetch {
     unchecked: Vec<((RequestId, OwnerId), ReceivedResult)>,
     /// Every source so far, with its result while that waits only for a log proof.
     received: HashMap<(RequestId, OwnerId), Option<SignedResult>>,
+    /// The number of owners that are asked.
+    owner_count: usize,
 }
 
 impl LaneFetch {
@@ -39,13 +42,13 @@ impl LaneFetch {
     ) -> Result<Vec<Self>, RoundError> {
         let digests = Vec::from_iter(answer.round_scans().iter().map(|scan| scan.digest()));
         let lanes = LaneVerifier::for_scans(round, digests.iter().copied())?.into_iter();
-        let lanes = lanes.map(|verifier| Self {
-            scan_indexes: (0..digests.len())
-                .filter(|&index| verifier.scans().contains(&digests[index]))
-                .collect(),
-            verifier,
-            unchecked: Vec::new(),
-            received: HashMap::default(),
+        let lanes = lanes.map(|verifier| {
+            let is_in_lane = |&index: &usize| verifier.scans().contains(&digests[index]);
+            let scan_indexes = Vec::from_iter((0..digests.len()).filter(is_in_lane));
+            let count_targets = |&index: &usize| answer.round_scans()[index].bound().targets.len();
+            let owner_count = scan_indexes.iter().map(count_targets).max().unwrap_or(0);
+            let received = HashMap::with_capacity(owner_count);
+            Self { verifier, scan_indexes, unchecked: Vec::new(), received, owner_count }
         });
         Ok(lanes.collect())
     }
@@ -73,6 +76,7 @@ impl LaneFetch {
     pub fn add_chunk(
         &mut self,
         scatter: &mut Scatter,
+        answer: &mut AnswerVerifier,
         request: RequestId,
         chunk: &ResultChunk,
         now: Duration,
@@ -98,8 +102,10 @@ impl LaneFetch {
                 }
             }
         }
-        if self.unchecked.len() >= SIGNATURE_BATCH_SIZE {
-            self.check_signatures(scatter);
+        // Batches shrink towards the end, so that the last one is short.
+        let remaining_count = self.owner_count.saturating_sub(self.received.len());
+        if self.unchecked.len() >= remaining_count.clamp(1, SIGNATURE_BATCH_SIZE) {
+            self.check_signatures(scatter, answer);
         }
     }
 
@@ -107,23 +113,29 @@ impl LaneFetch {
     pub fn verify_log_proof(
         &mut self,
         scatter: &mut Scatter,
+        answer: &mut AnswerVerifier,
         request: RequestId,
         proof: LogProof,
     ) -> Result<Vec<VerifiedResult>, RoundError> {
         if self.unchecked.iter().any(|((other, _), _)| *other == request) {
-            self.check_signatures(scatter);
+            self.check_signatures(scatter, answer);
         }
         self.verifier
             .verify_log_proof(proof, |owner| self.received.get_mut(&(request, owner))?.take())
     }
 
-    fn check_signatures(&mut self, scatter: &mut Scatter) {
+    fn check_signatures(&mut self, scatter: &mut Scatter, answer: &mut AnswerVerifier) {
         let (sources, results): (Vec<_>, _) = self.unchecked.drain(..).unzip();
         for ((request, owner), result) in
             sources.into_iter().zip(self.verifier.verify_signatures(results))
         {
             match result {
-                Ok(result) => drop(self.received.insert((request, owner), Some(result))),
+                Ok(result) => {
+                    self.scan_indexes
+                        .iter()
+                        .for_each(|&index| answer.prepare_result(index, &result));
+                    self.received.insert((request, owner), Some(result));
+                }
                 Err(_) => scatter.record_failure(request, owner, ReportedReason::InvalidProof),
             }
         }

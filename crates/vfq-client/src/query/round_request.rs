@@ -5,6 +5,7 @@ use vfq_catalog::scan_cost::estimate_scan_cost;
 use vfq_core::encoding::encode;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::plan::BoundRowScan;
+use vfq_core::state::OwnerStatus;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::AnswerVerifier;
@@ -17,7 +18,7 @@ pub(super) fn list_scans(
     verifier: &AnswerVerifier,
     state: &VerifiedState,
 ) -> Vec<(Bytes, OwnerSet)> {
-    let active_count = state.owners().filter(|record| record.active_root().is_some()).count();
+    let active_count = list_active_row_counts(state).count();
     let scans = verifier.round_scans().iter().map(|results| {
         let BoundRowScan { scan, targets, .. } = results.bound();
         let owners = match targets.len() == active_count {
@@ -31,7 +32,8 @@ pub(super) fn list_scans(
 
 /// Estimates the size of all results for the round scans of `verifier`.
 pub(super) fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedState) -> u64 {
-    let row_count = state.compute_mean_row_count(&OwnerSet::all());
+    let row_counts = list_active_row_counts(state);
+    let row_count = row_counts.clone().sum::<u64>() / row_counts.count().max(1) as u64;
     let sizes = verifier.round_scans().iter().map(|results| {
         let BoundRowScan { scan, targets, .. } = results.bound();
         let cell_bytes =
@@ -39,4 +41,9 @@ pub(super) fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedS
         targets.len() as u64 * (cell_bytes.min(MAX_PROOF_BYTES as u64) + RESULT_OVERHEAD_BYTES)
     });
     sizes.sum()
+}
+
+fn list_active_row_counts(state: &VerifiedState) -> impl Iterator<Item = u64> + Clone {
+    let owners = state.owner_summaries().iter();
+    owners.filter(|owner| owner.status == OwnerStatus::Active).map(|owner| owner.row_count)
 }

@@ -183,6 +183,12 @@ impl<'a> Opening<'a> {
         Some(Self { signature: Signature::from_bytes(*signature), leaves, siblings })
     }
 
+    /// Decodes only the leaf with `index` of the opening in `bytes`.
+    pub fn decode_leaf(bytes: &'a [u8], index: usize) -> Option<ResultLeaf<'a>> {
+        let mut decoder = postcard::Deserializer::from_bytes(bytes.get(Self::SIGNATURE_BYTES..)?);
+        std::iter::from_fn(|| ResultLeaf::deserialize(&mut decoder).ok()).nth(index)
+    }
+
     /// Appends the encoding to `buffer`. It has no lengths, which the positions determine.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         buffer.extend(self.signature.to_bytes());

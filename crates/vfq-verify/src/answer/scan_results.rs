@@ -13,7 +13,7 @@ use super::slots::Slots;
 use super::{ContributionError, ReportedReason, ScanContributions};
 use crate::VerifiedState;
 use crate::proof::MAX_SCAN_GROUPS;
-use crate::round::{SavedResults, VerifiedResult};
+use crate::round::{SavedResults, SignedResult, VerifiedResult};
 
 /// What the targets of one row scan contributed to an answer.
 #[derive(Debug, Clone)]
@@ -66,12 +66,16 @@ impl RoundContributions {
 pub struct ScanResults {
     bound: BoundRowScan,
     digest: Hash,
-    results: Vec<VerifiedResult>,
+    state: VerifiedState,
+    /// Indexed by owner id.
+    results: Vec<Option<VerifiedResult>>,
     codec: CellCodec,
+    /// The sum of the cells in `slots` and in `unlogged_cells`.
     accumulator: CellAccumulator,
     pub(super) slots: Slots,
-    /// Indexed by owner id.
-    row_counts: Vec<u64>,
+    /// Indexed by owner id: the cells that were added up before their log proof arrived. It is
+    /// empty once that has been undone, so that owners cannot cause that cost repeatedly.
+    unlogged_cells: Vec<Option<Bytes>>,
     /// Longer cells are dropped, to keep the scan within [`MAX_SCAN_GROUPS`].
     max_cell_bytes: usize,
     /// The greatest total count of any one owner.
@@ -86,11 +90,12 @@ impl ScanResults {
         Ok(Self {
             accumulator: CellAccumulator::new(codec.clone()),
             slots: Slots::new(state.owners().len(), &bound.targets),
-            row_counts: state.owner_summaries().iter().map(|owner| owner.row_count).collect(),
+            unlogged_cells: vec![None; state.owners().len()],
+            state: state.clone(),
             max_cell_bytes: usize::MAX,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),
-            results: Vec::with_capacity(bound.targets.len()),
+            results: vec![None; state.owners().len()],
             bound,
             codec,
         })
@@ -115,23 +120,42 @@ impl ScanResults {
     pub(super) fn add_result(&mut self, result: &VerifiedResult) -> Result<(), ContributionError> {
         let cells = result.get_cells(&self.digest).map_err(ContributionError::Refused)?;
         self.add_cells(result.owner(), cells)?;
-        self.results.push(result.clone());
+        self.results[result.owner().index()] = Some(result.clone());
         Ok(())
     }
 
+    /// Does most of the work of [`Self::add_result`] in advance. The owner stays missing.
+    pub(super) fn prepare_result(&mut self, result: &SignedResult) {
+        let owner = result.owner();
+        if let Some(partition) = self.slots.find_missing_partition(owner)
+            && self.unlogged_cells.get(owner.index()) == Some(&None)
+            && self.accumulator.group_count() <= MAX_SCAN_GROUPS
+            && let Ok(cells) = result.get_cells(&self.digest)
+            && self.accumulate_cells(owner, partition, &cells).is_ok()
+        {
+            self.unlogged_cells[owner.index()] = Some(cells);
+        }
+    }
+
     fn add_cells(&mut self, owner: OwnerId, cells: Bytes) -> Result<(), ContributionError> {
+        if matches!(self.unlogged_cells.get(owner.index()), Some(Some(other)) if *other != cells) {
+            self.rebuild_totals();
+        }
         let partition = self.slots.fill(owner, cells.clone())?;
         if cells.len() > self.max_cell_bytes {
             self.slots.drop_contribution(owner);
-        } else {
-            match self.accumulator.add_cells(partition, &cells, self.row_counts[owner.index()]) {
-                Ok(count) => self.max_owner_count = self.max_owner_count.max(count),
+        } else if self.unlogged_cells.get_mut(owner.index()).and_then(Option::take).is_none() {
+            match self.accumulate_cells(owner, partition, &cells) {
+                Ok(()) => {}
                 Err(CellError::TooManyCells) => self.slots.drop_contribution(owner),
                 Err(error) => {
                     self.slots.reject(owner);
                     return Err(error.into());
                 }
             }
+        }
+        if self.accumulator.group_count() > MAX_SCAN_GROUPS {
+            self.discard_unlogged_cells();
         }
         // Limits that are powers of two leave the same owners in any order of arrival.
         while self.accumulator.group_count() > MAX_SCAN_GROUPS {
@@ -141,26 +165,48 @@ impl ScanResults {
             for (_, owner) in sizes.into_iter().filter(|&(size, _)| size > self.max_cell_bytes) {
                 self.slots.drop_contribution(owner);
             }
-            self.accumulator = self.accumulate_cells();
+            self.rebuild_totals();
         }
         Ok(())
     }
 
     pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
-        self.results.retain(|result| self.slots.is_filled(result.owner()));
-        self.results.sort_by_key(VerifiedResult::owner);
+        self.discard_unlogged_cells();
+        let results = self.results.into_iter().flatten();
+        let results = results.filter(|result| self.slots.is_filled(result.owner())).collect();
         let groups = self.accumulator.list_groups().collect();
         let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
-        (summary, RoundContributions { scan, cells, results: self.results })
+        (summary, RoundContributions { scan, cells, results })
     }
 
-    fn accumulate_cells(&self) -> CellAccumulator {
-        let mut accumulator = CellAccumulator::new(self.codec.clone());
-        for (owner, partition, cells) in self.slots.list_filled_except(&[]) {
-            let result = accumulator.add_cells(partition, cells, self.row_counts[owner.index()]);
+    fn accumulate_cells(
+        &mut self,
+        owner: OwnerId,
+        partition: u32,
+        cells: &[u8],
+    ) -> Result<(), CellError> {
+        let row_count = self.state.owner_summaries()[owner.index()].row_count;
+        let count = self.accumulator.add_cells(partition, cells, row_count)?;
+        self.max_owner_count = self.max_owner_count.max(count);
+        Ok(())
+    }
+
+    fn discard_unlogged_cells(&mut self) {
+        if self.unlogged_cells.iter().any(Option::is_some) {
+            self.rebuild_totals();
+        }
+    }
+
+    /// Adds up the cells in `slots` again, and no others.
+    fn rebuild_totals(&mut self) {
+        (self.accumulator, self.max_owner_count) = (CellAccumulator::new(self.codec.clone()), 0);
+        self.unlogged_cells = Vec::new();
+        let filled = self.slots.list_filled_except(&[]);
+        let filled = filled.map(|(owner, partition, cells)| (owner, partition, cells.clone()));
+        for (owner, partition, cells) in Vec::from_iter(filled) {
+            let result = self.accumulate_cells(owner, partition, &cells);
             result.expect("the same cells were accepted before");
         }
-        accumulator
     }
 }

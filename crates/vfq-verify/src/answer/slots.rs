@@ -66,7 +66,13 @@ impl Slots {
 
     /// Returns whether a contribution from `owner` is still expected.
     pub fn is_missing(&self, owner: OwnerId) -> bool {
-        matches!(self.0.get(owner.index()), Some(Slot::Missing { .. }))
+        self.find_missing_partition(owner).is_some()
+    }
+
+    /// Returns the partition of `owner` if its contribution is still expected.
+    pub(super) fn find_missing_partition(&self, owner: OwnerId) -> Option<u32> {
+        let &Slot::Missing { partition, .. } = self.0.get(owner.index())? else { return None };
+        Some(partition)
     }
 
     /// Returns whether the totals include a contribution from `owner`.

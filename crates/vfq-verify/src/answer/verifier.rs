@@ -19,7 +19,7 @@ use super::{
     CoverageReport, CoverageScope, ExclusionReason, PROVE_NONE, ReportedReason, SavedRoundScan,
     ScanContributions, ScanProofs, ScanResults, Slots, Statement, VerifiedAnswer,
 };
-use crate::round::{RoundError, VerifiedResult};
+use crate::round::{RoundError, SignedResult, VerifiedResult};
 use crate::{OwnerSummary, Trust, VerifiedState};
 
 /// The most statements in one answer.
@@ -190,6 +190,12 @@ impl AnswerVerifier {
             return Err(ContributionError::OtherRound);
         }
         self.round_scans[scan_index].add_result(result)
+    }
+
+    /// Adds up the cells of `result` while its log proof is in transit, which shortens
+    /// [`Self::add_result`]. It has no effect on the answer.
+    pub fn prepare_result(&mut self, scan_index: usize, result: &SignedResult) {
+        self.round_scans[scan_index].prepare_result(result);
     }
 
     /// Like [`Self::report_failure`], for one of [`Self::round_scans`].

@@ -162,7 +162,9 @@ impl LaneVerifier {
         proof: LogProof,
         mut take_result: impl FnMut(OwnerId) -> Option<SignedResult>,
     ) -> Result<Vec<VerifiedResult>, RoundError> {
-        let entry = self.verify_entry(proof.entry)?;
+        // Coordinators can prove one entry with different checkpoints, of which one suffices.
+        let known = self.entries.iter().find(|known| known.proof.entry == proof.entry.entry);
+        let entry = known.cloned().map_or_else(|| self.verify_entry(proof.entry), Ok)?;
         let (owners, layout) =
             entry.indexes.build_layout(&proof.owners).ok_or(RoundError::WrongEntry)?;
         let results = owners.into_iter().map(|owner| {
@@ -186,7 +188,7 @@ impl LaneVerifier {
     }
 
     /// Does both steps for the assignment and the opening of each owner of `proof`, by
-    /// ascending owner. Fails if any of them is invalid.
+    /// ascending owner. Fails if any part is invalid, even one that an earlier batch makes redundant.
     pub fn verify_batch(
         &mut self,
         proof: LogProof,
@@ -195,6 +197,7 @@ impl LaneVerifier {
         if openings.len() != proof.owners.len() {
             return Err(RoundError::WrongEntry);
         }
+        self.verify_entry(proof.entry.clone())?;
         let results = (proof.owners.iter().zip(openings))
             .map(|(owner, (assignment, opening))| ReceivedResult { owner, assignment, opening });
         let mut signed = (proof.owners.iter().zip(self.verify_signatures(results.collect())))
@@ -204,7 +207,7 @@ impl LaneVerifier {
     }
 
     fn verify_entry(&mut self, proof: Arc<EntryProof>) -> Result<Arc<VerifiedEntry>, RoundError> {
-        if let Some(known) = self.entries.iter().find(|known| known.proof.entry == proof.entry) {
+        if let Some(known) = self.entries.iter().find(|known| known.proof == proof) {
             return Ok(known.clone());
         }
         let Selection { round, lane, .. } = &*self.selection;
@@ -217,6 +220,17 @@ impl LaneVerifier {
         let entry = Entry::ResultRoots(proof.entry.clone());
         verify_entry(&checkpoint, &entry, proof.index, &proof.inclusion_proof)?;
         Ok(self.entries.push_mut(Arc::new(VerifiedEntry { proof, indexes, checkpoint })).clone())
+    }
+}
+
+impl SignedResult {
+    pub(crate) fn owner(&self) -> OwnerId {
+        self.received.owner
+    }
+
+    /// Like [`VerifiedResult::get_cells`]. The log may hold other cells.
+    pub(crate) fn get_cells(&self, digest: &Hash) -> Result<Bytes, Refusal> {
+        self.selection.get_cells(&self.received.opening, digest)
     }
 }
 
@@ -243,13 +257,7 @@ impl VerifiedResult {
 
     /// Returns the encoded cells of the scan with `digest`. Their bounds have not been checked.
     pub fn get_cells(&self, digest: &Hash) -> Result<Bytes, Refusal> {
-        match self.find_leaf(digest) {
-            Some((_, ResultLeaf::Cells(_, cells))) => Ok(self.received.opening.slice_ref(cells)),
-            Some((_, ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal))) => {
-                Err(refusal)
-            }
-            Some((_, ResultLeaf::Absent)) | None => Err(Refusal::NotAsked),
-        }
+        self.batch.selection.get_cells(&self.received.opening, digest)
     }
 
     /// Returns the owner's signed claim about `scan` alone, or `None` if it has no cells for it.
@@ -272,7 +280,8 @@ impl VerifiedResult {
         &self,
         digest: &Hash,
     ) -> Option<(Signed<ResultRoot>, u32, Opening<'_>)> {
-        let (selection, (position, leaf)) = (&self.batch.selection, self.find_leaf(digest)?);
+        let selection = &self.batch.selection;
+        let (position, leaf) = selection.find_leaf(&self.received.opening, digest)?;
         let mut roots = [selection.decode_result(&self.received)?];
         let mut slots = selection.hash_trees(&mut roots);
         slots.truncate(selection.scans.len() + selection.layout.sibling_count());
@@ -282,16 +291,25 @@ impl VerifiedResult {
         let opening = Opening { signature, leaves: [leaf][..].into(), siblings };
         Some((Signed { body, signature }, position, opening))
     }
-
-    fn find_leaf(&self, digest: &Hash) -> Option<(u32, ResultLeaf<'_>)> {
-        let Selection { scans, layout, .. } = &*self.batch.selection;
-        let index = scans.iter().position(|other| other == digest)?;
-        let leaf = Opening::decode(&self.received.opening, scans.len())?.leaves[index];
-        Some((layout.leaf_indexes()[index], leaf))
-    }
 }
 
 impl Selection {
+    fn get_cells(&self, opening: &Bytes, digest: &Hash) -> Result<Bytes, Refusal> {
+        match self.find_leaf(opening, digest) {
+            Some((_, ResultLeaf::Cells(_, cells))) => Ok(opening.slice_ref(cells)),
+            Some((_, ResultLeaf::Refused(_, refusal) | ResultLeaf::Withheld(_, refusal))) => {
+                Err(refusal)
+            }
+            Some((_, ResultLeaf::Absent)) | None => Err(Refusal::NotAsked),
+        }
+    }
+
+    fn find_leaf<'a>(&self, opening: &'a [u8], digest: &Hash) -> Option<(u32, ResultLeaf<'a>)> {
+        let index = self.scans.iter().position(|other| other == digest)?;
+        let leaf = Opening::decode_leaf(opening, index)?;
+        Some((self.layout.leaf_indexes()[index], leaf))
+    }
+
     /// Returns the result root of a well-formed `result`, without its `tree_root`, and the opening.
     fn decode_result<'a>(&self, result: &'a ReceivedResult) -> Option<(ResultRoot, Opening<'a>)> {
         let &ReceivedResult { owner, assignment, ref opening } = result;

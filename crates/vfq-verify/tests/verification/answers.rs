@@ -35,7 +35,7 @@ fn commit_owners(ranges: &[Range<i64>]) -> (TestRegistry, Vec<(OwnerId, Bytes)>)
     (registry, proofs)
 }
 
-fn bind_statement(
+pub fn bind_statement(
     registry: &TestRegistry,
     statement: Statement,
     min_coverage: f64,

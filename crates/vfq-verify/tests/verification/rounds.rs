@@ -3,27 +3,32 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vfq_core::base_schema::AGE;
+use vfq_core::base_schema::{AGE, build_base_schema};
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
+use vfq_core::plan::Plan;
 use vfq_core::predicate::Predicate;
 use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, Refusal, ResultLeaf, ResultRoot, ResultRoots, Round,
     RoundId, RoundProof, RoundRequest, RoundScan, hash_encoded_scan,
 };
-use vfq_core::row_scan::RowScan;
+use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::sync::Nonce;
+use vfq_core::table::Cell;
 use vfq_core::value_set::ValueSet;
 use vfq_replica::testing::{TestRegistry, derive_key};
+use vfq_verify::answer::Statement;
 use vfq_verify::round::{
-    KeyTable, LaneVerifier, RoundError, SavedResults, SignatureCheck, VerifiedResult, VerifiedRound,
+    KeyTable, LaneVerifier, ReceivedResult, RoundError, SavedResults, SignatureCheck,
+    VerifiedResult, VerifiedRound,
 };
 use vfq_verify::{SyncError, Trust};
 
+use crate::answers::bind_statement;
 use crate::{OWNER, SLOTS, verify_state};
 
 const OWNER_COUNT: u32 = 5;
@@ -37,7 +42,7 @@ struct Fixture {
     round: VerifiedRound,
 }
 
-/// One owner's signed tree, in which the cells at position `n` are `[value, n]`.
+/// One owner's signed tree, in which the cells at position `n` are `encode_count(value, n)`.
 struct OwnerTree {
     root: Signed<ResultRoot>,
     tree: PrunedTree,
@@ -47,6 +52,14 @@ struct OwnerTree {
 fn build_scan(position: u32) -> RowScan {
     let filter = Predicate::In(AGE, ValueSet::single(i64::from(position).into()));
     RowScan { filter, groups: Vec::new(), measures: Vec::new() }
+}
+
+/// Encodes one cell with a count of `value + position`.
+fn encode_count(value: u8, position: u32) -> Vec<u8> {
+    let (codec, mut cells) =
+        (CellCodec::new(&build_scan(position), &build_base_schema()), Vec::new());
+    codec.unwrap().encode_records(&[0, u64::from(value) + u64::from(position)], &mut cells);
+    cells
 }
 
 fn build_lane(positions: impl IntoIterator<Item = u32>) -> Vec<RoundScan> {
@@ -83,7 +96,7 @@ impl Fixture {
     fn sign_tree(&self, owner: OwnerId, value: u8, edit: fn(&mut ResultRoot)) -> OwnerTree {
         let owner_root = self.round.state().get_root_digest(owner).unwrap();
         let leaves = (0..SCAN_COUNT).map(|position| {
-            let cells = [value, position as u8];
+            let cells = encode_count(value, position);
             let leaf = ResultLeaf::Cells([0; 16], &cells);
             leaf.compute_hash(&build_scan(position).compute_digest(), &owner_root)
         });
@@ -134,9 +147,15 @@ impl Fixture {
 }
 
 impl OwnerTree {
+    fn to_received(&self) -> ReceivedResult {
+        let (owner, opening) = (self.root.body.owner, self.open_leaves(&[2]).into());
+        ReceivedResult { owner, assignment: Hash::ZERO, opening }
+    }
+
     fn open_leaves(&self, positions: &[u32]) -> Vec<u8> {
         let layout = MultiproofLayout::new(SCAN_COUNT, positions).unwrap();
-        let cells = Vec::from_iter(positions.iter().map(|&position| [self.value, position as u8]));
+        let cells =
+            Vec::from_iter(positions.iter().map(|&position| encode_count(self.value, position)));
         let opening = Opening {
             signature: self.root.signature,
             leaves: cells.iter().map(|cells| ResultLeaf::Cells([0; 16], cells)).collect(),
@@ -157,7 +176,7 @@ fn accepts_logged_results_and_extracts_evidence_of_one_owner_and_scan() {
     let results = fixture.verify_trees(&proof, &trees).unwrap();
     assert_eq!(results.len(), trees.len());
     for result in results {
-        assert_eq!(result.get_cells(&scan.compute_digest()).unwrap(), [1, 2][..]);
+        assert_eq!(result.get_cells(&scan.compute_digest()).unwrap(), encode_count(1, 2));
         assert_eq!(result.get_cells(&build_scan(1).compute_digest()), Err(Refusal::NotAsked));
         let mut evidence = result.to_evidence(&scan).unwrap();
         let key = derive_key("owner", result.owner().0).public_key();
@@ -183,6 +202,68 @@ fn saves_any_subset_of_owners_without_the_cells_of_other_scans() {
     let trust = Trust::from_catalog(state.catalog());
     let restored = saved.verify(&trust, state, digest, &mut Default::default()).unwrap();
     assert!(restored.iter().map(VerifiedResult::owner).eq([1, 2].map(|n| results[n].owner())));
+}
+
+#[test]
+fn rejects_a_saved_batch_whose_entry_only_an_earlier_batch_proves() {
+    let mut fixture = Fixture::new();
+    let trees = fixture.sign_honest_trees();
+    let proof = fixture.log_trees(&trees);
+    let [first, second] =
+        [0, 1].map(|index| fixture.verify_trees(&proof, &trees).unwrap().remove(index));
+    let (state, digest) = (fixture.round.state(), build_scan(2).compute_digest());
+    let trust = Trust::from_catalog(state.catalog());
+    let mut saved = SavedResults::new(&[first, second], &digest).unwrap();
+    assert!(saved.clone().verify(&trust, state, digest, &mut Default::default()).is_ok());
+    Arc::make_mut(&mut saved.batches[1].0.entry).checkpoint.signatures.clear();
+    assert!(saved.verify(&trust, state, digest, &mut Default::default()).is_err());
+}
+
+#[test]
+fn judges_each_result_of_a_batch_by_itself() {
+    let fixture = Fixture::new();
+    let mut results =
+        Vec::from_iter(fixture.sign_honest_trees().iter().map(OwnerTree::to_received));
+    results[0].opening.truncate(70);
+    results[2].assignment = Hash([1; 32]);
+    results[3].owner = OwnerId(OWNER_COUNT);
+    let lanes = LaneVerifier::for_scans(&fixture.round, [build_scan(2).compute_digest()]).unwrap();
+    let errors = Vec::from_iter(lanes[0].verify_signatures(results).map(Result::err));
+    let expected = [
+        Some(RoundError::MalformedResult(OwnerId(0))),
+        None,
+        Some(RoundError::InvalidSignature(OwnerId(2))),
+        Some(RoundError::MalformedResult(OwnerId(OWNER_COUNT))),
+        None,
+    ];
+    assert_eq!(errors, expected);
+}
+
+#[test]
+fn counts_only_logged_cells_whatever_was_prepared() {
+    let fixture = Fixture::new();
+    let trees = fixture.sign_honest_trees();
+    let proof = fixture.clone().log_trees(&trees);
+    let logged = fixture.verify_trees(&proof, &trees).unwrap();
+    let lanes = LaneVerifier::for_scans(&fixture.round, [build_scan(2).compute_digest()]).unwrap();
+    // The log holds a count of 3 for each owner. These give 3, 9 and 13, which exceeds
+    // an owner's `row_count`.
+    for (value, is_logged) in
+        [1, 7, 11].into_iter().flat_map(|value| [(value, true), (value, false)])
+    {
+        let statement =
+            Statement::new("SELECT COUNT(*) FROM records WHERE age = 2", Plan::OnDemand);
+        let mut verifier = bind_statement(&fixture.registry, statement, 0.0).unwrap();
+        let other = fixture.sign_tree(OWNER, value, |_| ());
+        let received = [&other].into_iter().chain(&trees).map(OwnerTree::to_received).collect();
+        let signed = Vec::from_iter(lanes[0].verify_signatures(received).map(Result::unwrap));
+        for result in logged.iter().filter(|result| is_logged || result.owner() != OWNER) {
+            signed.iter().for_each(|result| verifier.prepare_result(0, result));
+            verifier.add_result(0, result).unwrap();
+        }
+        let expected = Cell::Integer((3 * (OWNER_COUNT - u32::from(!is_logged))).into());
+        assert_eq!(verifier.finish().unwrap().tables()[0].rows[0].cells, [expected]);
+    }
 }
 
 #[test]
