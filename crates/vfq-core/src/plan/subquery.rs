@@ -70,13 +70,7 @@ impl Decomposition {
         state: &RegistryState,
         resolutions: Option<&[Resolution]>,
     ) -> Result<Self, PlanError> {
-        let owners =
-            state.owners().map(|owner| &owner.enrollment.body).map(|enrollment| OwnerValues {
-                id: enrollment.owner,
-                kind: &enrollment.kind,
-                region: &enrollment.region,
-                is_revoked: enrollment.is_revoked,
-            });
+        let owners = state.list_owner_values();
         Self::for_owners(query, state.catalog().share_attributes(), owners, resolutions)
     }
 

@@ -138,6 +138,7 @@ impl RegistryState {
         state.owners.merge_changes(owners, |row, _| {
             Ok(OwnerEntry::new(row.value.clone(), None, row.changed_at, network))
         })?;
+        owners.iter().for_each(|row| state.copy_owner_columns(&row.value.enrollment.body));
         state.owners.merge_changes(roots, |row, entry| {
             let patched =
                 entry.and_then(|entry| entry.apply_patch(&row.value, row.changed_at, network));

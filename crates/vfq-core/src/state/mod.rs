@@ -27,13 +27,16 @@ pub use records::{
 pub use root_patch::RootPatch;
 pub use table::Row;
 
+use compact_str::CompactString;
+
 use self::owner_entry::OwnerEntry;
 use self::table::{RowProof, Table};
-use crate::entry::MemberEnrollment;
+use crate::entry::{MemberEnrollment, OwnerEnrollment};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, NetworkId, OwnerId};
 use crate::keys::{PublicKey, Signed};
 use crate::owner_set::OwnerSet;
+use crate::query::OwnerValues;
 
 /// The most owners of a network, and the most members.
 pub const MAX_ENROLLMENTS: u64 = 65_536;
@@ -44,6 +47,9 @@ pub struct RegistryState {
     catalog: Catalog,
     members: Table<MemberRecord>,
     owners: Table<OwnerEntry>,
+    /// The kind, the region and the revocation of each owner. Every query reads them, and a pass
+    /// over the records would miss the processor's cache for each.
+    owner_columns: Arc<Vec<(CompactString, CompactString, bool)>>,
     /// The holder of the key in each current enrollment, revoked ones included.
     key_holders: Arc<HashMap<PublicKey, KeyHolder>>,
 }
@@ -82,6 +88,17 @@ impl RegistryState {
     /// Iterates over all owners, revoked ones included, by ascending identifier.
     pub fn owners(&self) -> impl ExactSizeIterator<Item = &OwnerRecord> + Clone {
         self.owners.iter().map(OwnerEntry::record)
+    }
+
+    /// Like [`Self::owners`], for only the values that a query can read.
+    pub fn list_owner_values(&self) -> impl Iterator<Item = OwnerValues<'_>> + Clone {
+        let owners = (0..).map(OwnerId).zip(&*self.owner_columns);
+        owners.map(|(id, (kind, region, is_revoked))| OwnerValues {
+            id,
+            kind,
+            region,
+            is_revoked: *is_revoked,
+        })
     }
 
     /// Returns the record of `owner`.
@@ -153,6 +170,7 @@ impl RegistryState {
             catalog,
             members: Table::default(),
             owners: Table::default(),
+            owner_columns: Arc::default(),
             key_holders: Arc::default(),
         }
     }
@@ -165,6 +183,7 @@ impl RegistryState {
     /// Adds `record`, or replaces the one with its identifier.
     pub fn set_owner(&mut self, record: OwnerRecord) {
         self.index_key(KeyHolder::Owner(record.id()), record.enrollment.body.public_key);
+        self.copy_owner_columns(&record.enrollment.body);
         let (index, log_index) = (record.id().0, self.tree_size());
         let entry = OwnerEntry::new(record, self.owners.get(index), log_index, self.network());
         self.owners.set(index, log_index, entry);
@@ -178,6 +197,17 @@ impl RegistryState {
         }
         self.index_key(KeyHolder::Member(id), enrollment.body.public_key);
         self.members.set(id.0, enrollment_index, MemberRecord { enrollment, enrollment_index });
+    }
+
+    /// The owner of `enrollment` must be known, or directly follow the last known one.
+    fn copy_owner_columns(&mut self, enrollment: &OwnerEnrollment) {
+        let OwnerEnrollment { owner, kind, region, is_revoked, .. } = enrollment;
+        let columns = (kind.clone(), region.clone(), *is_revoked);
+        if owner.index() == self.owner_columns.len() {
+            Arc::make_mut(&mut self.owner_columns).push(columns);
+        } else if self.owner_columns[owner.index()] != columns {
+            Arc::make_mut(&mut self.owner_columns)[owner.index()] = columns;
+        }
     }
 
     /// Makes `public_key` the key of `holder`. Call this before replacing the holder's record.
