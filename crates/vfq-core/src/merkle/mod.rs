@@ -3,6 +3,7 @@
 //! The registry log uses [`LogHasher`]. Row logs and nonce batches use [`Blake3Hasher`].
 //! Verification trusts nothing in a proof, and rejects missing and surplus hashes.
 
+#[cfg(feature = "builders")]
 mod frontier;
 mod multiproof;
 mod proof;
@@ -10,11 +11,13 @@ mod proof;
 mod tests;
 #[cfg(any(test, feature = "testing"))]
 mod uniform;
+#[cfg(feature = "builders")]
 mod window;
 
 use sha2::{Digest, Sha256};
 
 use crate::hash::Hash;
+#[cfg(feature = "builders")]
 pub use frontier::Frontier;
 pub use multiproof::{MultiproofLayout, PrunedTree};
 pub use proof::{
@@ -23,6 +26,7 @@ pub use proof::{
 };
 #[cfg(any(test, feature = "testing"))]
 pub use uniform::UniformTree;
+#[cfg(feature = "builders")]
 pub use window::MerkleWindow;
 
 /// The hash function of a tree. Leaves and inner nodes must have separate domains.

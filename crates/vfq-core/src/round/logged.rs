@@ -10,7 +10,7 @@ use crate::checkpoint::SignedCheckpoint;
 use crate::hash::Hash;
 use crate::ids::OwnerId;
 use crate::keys::PublicKey;
-use crate::merkle::{LogHasher, MultiproofLayout, NodeReader, PrunedTree, prove_inclusion};
+use crate::merkle::{MultiproofLayout, PrunedTree};
 use crate::owner_set::OwnerSet;
 use crate::state::RegistryState;
 use crate::sync::PrefixProof;
@@ -74,20 +74,7 @@ pub struct LeafIndexes {
     ranks: Vec<u32>,
 }
 
-impl EntryProof {
-    /// Proves the `entry` at `index` against `checkpoint`.
-    pub fn build<R: NodeReader<Hasher = LogHasher>>(
-        log: &R,
-        checkpoint: SignedCheckpoint,
-        index: u64,
-        entry: ResultRoots,
-    ) -> Result<Self, R::Error> {
-        let size = checkpoint.body.size;
-        let inclusion_proof = prove_inclusion(log, index, size)?;
-        let prefix_proof = PrefixProof::build(log, entry.lane.round.checkpoint_size(), size)?;
-        Ok(Self { entry, index, checkpoint, inclusion_proof, prefix_proof })
-    }
-}
+impl EntryProof {}
 
 impl LogOrder {
     /// Returns the order at `state`. That costs nothing if it equals this one.

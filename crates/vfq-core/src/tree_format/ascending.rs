@@ -5,8 +5,8 @@
 
 use multiversion::multiversion;
 
-use super::bits::{BitReader, BitWriter};
-use super::column::{read_column, write_column};
+use super::bits::BitReader;
+use super::column::read_column;
 
 /// For each byte, the indexes of its set bits, and then zeros.
 static SET_BIT_INDEXES: [[u16; 8]; 256] = list_set_bits();
@@ -23,17 +23,6 @@ pub(super) fn extend_consecutive(values: &mut Vec<u64>, first: u64, length: usiz
         block.iter_mut().for_each(|value| *value += 16);
     }
     values.truncate(end);
-}
-
-/// Writes one bit for each integer below `bit_count`, which says whether `values` has it.
-pub(super) fn write_bitmap(writer: &mut BitWriter, mut values: &[u64], bit_count: u64) {
-    for start in (0..bit_count).step_by(u64::BITS as usize) {
-        let end = bit_count.min(start + u64::from(u64::BITS));
-        let (members, rest) = values.split_at(values.partition_point(|&value| value < end));
-        let word = members.iter().fold(0, |word, value| word | 1 << (value - start));
-        writer.write_bits(word, (end - start) as u32);
-        values = rest;
-    }
 }
 
 /// Appends the indexes of the set bits among the next `bit_count` to `values`.
@@ -57,16 +46,6 @@ pub(super) fn read_bitmap(reader: &mut BitReader, bit_count: u64, values: &mut V
         }
         values.truncate(length + index);
     }
-}
-
-/// Writes the column of the gaps before those of `values` from `first_index` on. A gap is the
-/// number of integers that are skipped.
-pub(super) fn write_gaps(writer: &mut BitWriter, values: &[u64], first_index: usize) {
-    let get_gap = |index: usize| match index {
-        0 => values[0],
-        _ => values[index].wrapping_sub(values[index - 1]).wrapping_sub(1),
-    };
-    write_column(writer, (first_index..values.len()).map(get_gap));
 }
 
 /// Extends `values` by a column of `length` gaps. Returns the last value, or `u64::MAX` if a gap

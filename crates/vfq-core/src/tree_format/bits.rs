@@ -29,75 +29,10 @@ pub fn decode_zigzag(value: u64) -> i64 {
     (value >> 1) as i64 ^ -((value & 1) as i64)
 }
 
-/// Returns the class of `value` in the gamma code of `order`: its bits beyond `order`.
-#[inline]
-fn classify_value(value: u64, order: u32) -> u32 {
-    count_bits(value).saturating_sub(order)
-}
-
 /// Returns the bits that identify a value within its class. Above class 0 the top bit is implied.
 #[inline]
-fn count_payload_bits(class: u32, order: u32) -> u32 {
+pub(super) fn count_payload_bits(class: u32, order: u32) -> u32 {
     (order + class.saturating_sub(1)).min(u64::BITS - 1)
-}
-
-/// Writes one record.
-#[derive(Default)]
-pub struct BitWriter {
-    bytes: Vec<u8>,
-    pending: u64,
-    pending_bit_count: u32,
-}
-
-impl BitWriter {
-    /// Writes the low `width` bits of `value`. `width` is at most 64.
-    #[inline]
-    pub fn write_bits(&mut self, value: u64, width: u32) {
-        let value = value & !u64::MAX.unbounded_shl(width);
-        self.pending |= value << self.pending_bit_count;
-        self.pending_bit_count += width;
-        if self.pending_bit_count >= u64::BITS {
-            self.bytes.extend_from_slice(&self.pending.to_le_bytes());
-            self.pending_bit_count -= u64::BITS;
-            self.pending = value.unbounded_shr(width - self.pending_bit_count);
-        }
-    }
-
-    /// Writes one bit.
-    #[inline]
-    pub fn write_flag(&mut self, flag: bool) {
-        self.write_bits(flag.into(), 1);
-    }
-
-    /// Writes `value` in as many bits as `max` has.
-    #[inline]
-    pub fn write_bounded(&mut self, value: u64, max: u64) {
-        self.write_bits(value, count_bits(max));
-    }
-
-    /// Writes `value` in the gamma code of `order`: its class in unary, then its payload.
-    ///
-    /// # Panics
-    /// If `value` has more than `order + 56` bits.
-    pub fn write_gamma(&mut self, value: u64, order: u32) {
-        let class = classify_value(value, order);
-        assert!(
-            class < PEEK_BITS,
-            "value {value} is too large for the gamma code of order {order}"
-        );
-        self.write_bits(1 << class, class + 1);
-        self.write_bits(value, count_payload_bits(class, order));
-    }
-
-    /// Pads the record with zeros, converts it, and starts the next one.
-    pub fn take_record<T: for<'a> From<&'a [u8]>>(&mut self) -> T {
-        let pending_byte_count = self.pending_bit_count.div_ceil(8) as usize;
-        self.bytes.extend_from_slice(&self.pending.to_le_bytes()[..pending_byte_count]);
-        let record = T::from(&self.bytes);
-        self.bytes.clear();
-        (self.pending, self.pending_bit_count) = (0, 0);
-        record
-    }
 }
 
 /// Reads one record from the start of untrusted bytes.
@@ -208,6 +143,7 @@ fn read_last_bytes(bytes: &[u8], byte_index: usize) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tree_format::writer::BitWriter;
 
     #[test]
     fn round_trips_every_width_at_every_alignment() {

@@ -9,16 +9,16 @@ use std::hint::select_unpredictable;
 
 use multiversion::multiversion;
 
-use super::bits::{BitReader, BitWriter, PEEK_BITS, count_bits, keep_low_bits};
+use super::bits::{BitReader, PEEK_BITS, keep_low_bits};
 
-const BLOCK_LENGTH: usize = 4;
-const BASE_ORDER: u32 = 0;
-const WIDTH_ORDER: u32 = 1;
+pub(super) const BLOCK_LENGTH: usize = 4;
+pub(super) const BASE_ORDER: u32 = 0;
+pub(super) const WIDTH_ORDER: u32 = 1;
 /// The most bits in a block's *excess*: its width minus the column's least width.
-const MAX_EXCESS_BITS: u64 = 7;
+pub(super) const MAX_EXCESS_BITS: u64 = 7;
 /// Enough bits for any count or gap, and few enough that no sum of a leaf's values overflows.
 const NARROW_BITS: u32 = 48;
-const MAX_BASE: u64 = (1 << NARROW_BITS) - 1;
+pub(super) const MAX_BASE: u64 = (1 << NARROW_BITS) - 1;
 
 /// The layout of each width whose blocks one load covers.
 static BLOCK_LAYOUTS: [BlockLayout;
@@ -37,53 +37,6 @@ static BLOCK_LAYOUTS: [BlockLayout;
 struct BlockLayout {
     shifts: [u64; BLOCK_LENGTH],
     mask: u64,
-}
-
-/// Writes `values`. An empty column takes no bits.
-pub(super) fn write_column(writer: &mut BitWriter, values: impl Iterator<Item = u64>) {
-    write_values(writer, &mut values.collect::<Vec<_>>());
-}
-
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-fn write_values(writer: &mut BitWriter, values: &mut [u64]) {
-    let Some(base) = values.iter().copied().min().map(|min| min.min(MAX_BASE)) else { return };
-    values.iter_mut().for_each(|value| *value -= base);
-    // The loops over a complete block have a constant length, and unroll.
-    let (blocks, last_block) = values.as_chunks::<BLOCK_LENGTH>();
-    let find_width = |block: &[u64]| count_bits(block.iter().fold(0, |bits, value| bits | value));
-    let mut widths = vec![find_width(last_block); values.len().div_ceil(BLOCK_LENGTH)];
-    for (width, block) in widths.iter_mut().zip(blocks) {
-        *width = find_width(block);
-    }
-    let (min_width, excess_bits) = choose_widths(&widths);
-    writer.write_gamma(base, BASE_ORDER);
-    writer.write_gamma(min_width.into(), WIDTH_ORDER);
-    writer.write_bounded(excess_bits.into(), MAX_EXCESS_BITS);
-    for (block, &width) in blocks.iter().zip(&widths) {
-        write_block(writer, block, width, min_width, excess_bits);
-    }
-    if let Some(&width) = widths.get(blocks.len()) {
-        write_block(writer, last_block, width, min_width, excess_bits);
-    }
-}
-
-#[inline(always)]
-fn write_block(
-    writer: &mut BitWriter,
-    block: &[u64],
-    width: u32,
-    min_width: u32,
-    excess_bits: u32,
-) {
-    let width = width.max(min_width);
-    let (excess, block_bits) = (u64::from(width - min_width), width * block.len() as u32);
-    if excess_bits + block_bits < u64::BITS {
-        let word = block.iter().rfold(0, |word, value| word << width | value);
-        writer.write_bits(word << excess_bits | excess, excess_bits + block_bits);
-    } else {
-        writer.write_bits(excess, excess_bits);
-        block.iter().for_each(|&value| writer.write_bits(value, width));
-    }
 }
 
 /// Replaces `values` with a column of `length` values, each plus `offset`. Returns as
@@ -160,28 +113,14 @@ fn read_wide_block(mut reader: BitReader, width: u32) -> [u64; BLOCK_LENGTH] {
     array::from_fn(|_| reader.read_bits(width))
 }
 
-/// Returns the least width and the excess bits that are shortest for blocks that need `widths`.
-#[inline(always)]
-fn choose_widths(widths: &[u32]) -> (u32, u32) {
-    let widen = |(min, max): (u32, u32), &width: &u32| (min.min(width), max.max(width));
-    let (least, greatest) = widths.iter().fold((u64::BITS, 0), widen);
-    let mut shortest = (u32::MAX, 0, 0);
-    for excess_bits in 0..count_bits((greatest - least).into()) + 1 {
-        let min_width = greatest.saturating_sub((1 << excess_bits) - 1);
-        let width_sum: u32 = widths.iter().map(|&width| width.max(min_width)).sum();
-        let column_bits = width_sum * BLOCK_LENGTH as u32 + excess_bits * widths.len() as u32;
-        shortest = shortest.min((column_bits, excess_bits, min_width));
-    }
-    let (_, excess_bits, min_width) = shortest;
-    (min_width, excess_bits)
-}
-
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::tree_format::count_bits;
+    use crate::tree_format::writer::{BitWriter, write_column};
 
     fn encode_column(values: &[u64]) -> Vec<u8> {
         let mut writer = BitWriter::default();

@@ -6,17 +6,17 @@
 
 use multiversion::multiversion;
 
-use super::ascending::{extend_consecutive, read_bitmap, read_gaps, write_bitmap, write_gaps};
-use super::bits::{BitReader, BitWriter, decode_zigzag, encode_zigzag};
-use super::column::{read_values, write_column};
+use super::ascending::{extend_consecutive, read_bitmap, read_gaps};
+use super::bits::{BitReader, decode_zigzag};
+use super::column::read_values;
 use super::key_space::{Axis, Interval, KeyBox, KeySpace};
-use super::text::{increment_text, read_text, write_text};
+use super::text::{increment_text, read_text};
 use super::totals::{Totals, is_valid_measure};
 use super::{FormatError, MAX_GRID_SIZE, MAX_LEAF_CELLS};
 
-const KEY_COUNT_ORDER: u32 = 3;
+pub(super) const KEY_COUNT_ORDER: u32 = 3;
 /// Positions are a bitmap if the grid has at most this many for each cell, and otherwise gaps.
-const MAX_BITMAP_SPARSITY: u64 = 3;
+pub(super) const MAX_BITMAP_SPARSITY: u64 = 3;
 
 /// The cells of one leaf. Reusing a value for many leaves reuses its allocations.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -56,31 +56,6 @@ impl Leaf {
         }
     }
 
-    pub(super) fn write(
-        &self,
-        writer: &mut BitWriter,
-        space: &KeySpace,
-        key_box: &KeyBox,
-        totals: &Totals,
-    ) {
-        for ((keys, axis), interval) in self.dictionaries.iter().zip(space.axes()).zip(key_box) {
-            write_dictionary(writer, keys, axis, *interval);
-        }
-        self.write_positions(writer);
-
-        let last_index = self.positions.len() - 1;
-        let counts = &self.columns[0][..last_index];
-        write_column(writer, counts.iter().map(|count| count.wrapping_sub(1)));
-        for (index, [non_null_counts, sums]) in self.columns[1..].as_chunks().0.iter().enumerate() {
-            let model = MeasureModel::new(totals, index);
-            let pairs = counts.iter().zip(non_null_counts);
-            write_column(writer, pairs.map(|(&count, &part)| model.map_count(count, part)));
-            let pairs = non_null_counts[..last_index].iter().zip(sums);
-            let residuals = pairs.map(|(&part, sum)| sum.wrapping_sub(model.predict_sum(part)));
-            write_column(writer, residuals.map(|residual| encode_zigzag(residual as i64)));
-        }
-    }
-
     /// Reads the rest of a leaf record: valid cells that lie in `key_box` and add up to `totals`.
     #[inline]
     pub fn read(
@@ -91,24 +66,6 @@ impl Leaf {
         totals: &Totals,
     ) -> Result<(), FormatError> {
         read_leaf(self, reader, space, key_box, totals)
-    }
-
-    fn write_positions(&self, writer: &mut BitWriter) {
-        let (positions, grid_size) =
-            (&self.positions, self.compute_grid_size().unwrap_or(u64::MAX));
-        let cell_count = positions.len() as u64;
-        // Only gaps can express the positions of a forged leaf.
-        let is_dense = grid_size <= MAX_BITMAP_SPARSITY * cell_count
-            && positions.iter().chain([&grid_size]).is_sorted_by(|left, right| left < right);
-        writer.write_flag(is_dense);
-        if !is_dense {
-            writer.write_bounded(cell_count - 1, grid_size.min(MAX_LEAF_CELLS as u64) - 1);
-            return write_gaps(writer, positions, 0);
-        }
-        writer.write_flag(cell_count == grid_size);
-        if cell_count != grid_size {
-            write_bitmap(writer, positions, grid_size);
-        }
     }
 
     #[inline(always)]
@@ -184,13 +141,13 @@ impl Leaf {
 }
 
 /// What a leaf's totals predict about one measure in its cells.
-struct MeasureModel {
+pub(super) struct MeasureModel {
     is_mostly_null: bool,
     mean: i64,
 }
 
 impl MeasureModel {
-    fn new(totals: &Totals, index: usize) -> Self {
+    pub(super) fn new(totals: &Totals, index: usize) -> Self {
         let (non_null_count, sum) = totals.get_measure(index);
         Self {
             is_mostly_null: non_null_count <= totals.count() / 2,
@@ -199,11 +156,11 @@ impl MeasureModel {
     }
 
     /// Converts between a cell's non-null count and the count of whichever is rarer in the leaf.
-    fn map_count(&self, count: u64, part: u64) -> u64 {
+    pub(super) fn map_count(&self, count: u64, part: u64) -> u64 {
         if self.is_mostly_null { part } else { count.wrapping_sub(part) }
     }
 
-    fn predict_sum(&self, non_null_count: u64) -> u64 {
+    pub(super) fn predict_sum(&self, non_null_count: u64) -> u64 {
         non_null_count.wrapping_mul(self.mean as u64)
     }
 }
@@ -225,31 +182,6 @@ fn read_leaf(
         leaf.read_measure(reader, totals, index, range)?;
     }
     Ok(())
-}
-
-fn write_dictionary(writer: &mut BitWriter, keys: &[u64], axis: &Axis, interval: Interval) {
-    let Interval { min, max } = interval;
-    if min == max {
-        return;
-    }
-    writer.write_gamma(keys.len() as u64 - 1, KEY_COUNT_ORDER);
-    if let Some(length) = axis.text_length {
-        write_text(writer, keys[0], min, length);
-        for &[previous, key] in keys.array_windows() {
-            let is_increment = key == increment_text(previous);
-            writer.write_flag(is_increment);
-            if !is_increment {
-                write_text(writer, key, previous, length);
-            }
-        }
-    } else {
-        let has_gaps = keys.array_windows().any(|&[key, next]| next != key.wrapping_add(1));
-        writer.write_bounded(keys[0].wrapping_sub(min), max - min);
-        writer.write_flag(has_gaps);
-        if has_gaps {
-            write_gaps(writer, keys, 1);
-        }
-    }
 }
 
 /// Replaces `keys` with at least one key, in strictly ascending order and inside the interval.

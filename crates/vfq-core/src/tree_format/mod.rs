@@ -16,15 +16,19 @@ mod record;
 mod selector;
 mod text;
 mod totals;
+#[cfg(feature = "builders")]
+mod writer;
 
 pub use axis_rule::{AxisRule, SelectedKeys};
-pub use bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
+pub use bits::{BitReader, count_bits, decode_zigzag, encode_zigzag};
 pub use hash_input::{HashInput, NodeKind, TREE_HASH_KEY};
 pub use key_space::{Axis, Interval, KeyBox, KeySpace, NULL_KEY, decode_key, encode_key};
 pub use leaf::Leaf;
 pub use record::{MapRecord, Split, TreeRecord};
 pub use selector::{Child, Overlap, Selector, Undecided};
 pub use totals::Totals;
+#[cfg(feature = "builders")]
+pub use writer::BitWriter;
 
 /// The largest proof that an owner produces and a verifier reads.
 pub const MAX_PROOF_BYTES: usize = 4 << 20;

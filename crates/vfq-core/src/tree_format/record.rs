@@ -3,17 +3,17 @@
 //! The first bit of a record is 1 for a node with two children, and 0 for a leaf.
 
 use super::FormatError;
-use super::bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
+use super::bits::{BitReader, count_bits, decode_zigzag};
 use super::key_space::{Interval, KeyBox, KeySpace, MAX_AXES};
 use super::leaf::Leaf;
-use super::text::{read_text, write_text};
+use super::text::read_text;
 use super::totals::Totals;
 use crate::batch_hash::HASH_BYTES;
 use crate::schema::MAX_ROW_COUNT;
 use crate::view::View;
 
-const VIEW_ID_ORDER: u32 = 6;
-const VIEW_TOTALS_ORDER: u32 = 20;
+pub(super) const VIEW_ID_ORDER: u32 = 6;
+pub(super) const VIEW_TOTALS_ORDER: u32 = 20;
 
 /// A node on the path from a view slot to a view.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,20 +43,6 @@ pub struct Split {
 }
 
 impl MapRecord {
-    /// Writes the record of an inner node. `boundary` is below 2^62.
-    pub fn write_branch(writer: &mut BitWriter, boundary: u64) {
-        writer.write_flag(true);
-        writer.write_gamma(boundary, VIEW_ID_ORDER);
-    }
-
-    /// Writes the record of `view`. The count of an unfiltered view is implied by the owner root.
-    pub fn write_view(writer: &mut BitWriter, view: &View, totals: &Totals) {
-        writer.write_flag(false);
-        for &field in &totals.0[select_written_fields(view)] {
-            writer.write_gamma(encode_zigzag(field), VIEW_TOTALS_ORDER);
-        }
-    }
-
     /// Reads and checks a record on the path to `view`, in a root of `row_count` rows.
     #[inline(always)]
     pub fn read(reader: &mut BitReader, view: &View, row_count: u64) -> Result<Self, FormatError> {
@@ -90,32 +76,6 @@ impl MapRecord {
 }
 
 impl TreeRecord {
-    /// Writes the record of an inner node with `totals`, of which `left` are in its left child.
-    pub fn write_inner(
-        writer: &mut BitWriter,
-        space: &KeySpace,
-        key_box: &KeyBox,
-        totals: &Totals,
-        split: Split,
-        left: &Totals,
-    ) {
-        writer.write_flag(true);
-        split.write(writer, space, key_box);
-        left.write_part(writer, space.view(), totals);
-    }
-
-    /// Writes the record of a leaf whose cells add up to `totals`.
-    pub fn write_leaf(
-        writer: &mut BitWriter,
-        space: &KeySpace,
-        key_box: &KeyBox,
-        totals: &Totals,
-        leaf: &Leaf,
-    ) {
-        writer.write_flag(false);
-        leaf.write(writer, space, key_box, totals);
-    }
-
     /// Reads and checks the record of a node with `key_box` and valid `totals` of at least one row.
     #[inline]
     pub fn read(
@@ -151,15 +111,6 @@ impl Split {
         [Interval { min, max: self.boundary - 1 }, Interval { min: self.boundary, max }]
     }
 
-    fn write(self, writer: &mut BitWriter, space: &KeySpace, key_box: &KeyBox) {
-        writer.write_bits(self.axis as u64, count_axis_bits(key_box));
-        let Interval { min, max } = key_box[self.axis];
-        match space.axes()[self.axis].text_length {
-            None => writer.write_bounded(self.boundary.wrapping_sub(min), max - min),
-            Some(length) => write_text(writer, self.boundary, min, length),
-        }
-    }
-
     #[inline(always)]
     fn read(
         reader: &mut BitReader,
@@ -180,11 +131,11 @@ impl Split {
 }
 
 #[inline(always)]
-fn count_axis_bits(key_box: &KeyBox) -> u32 {
+pub(super) fn count_axis_bits(key_box: &KeyBox) -> u32 {
     count_bits((key_box.len().wrapping_sub(1) % MAX_AXES) as u64)
 }
 
 #[inline]
-fn select_written_fields(view: &View) -> std::ops::Range<usize> {
+pub(super) fn select_written_fields(view: &View) -> std::ops::Range<usize> {
     usize::from(view.definition.filter.is_true())..1 + 2 * view.measure_ranges.len()
 }

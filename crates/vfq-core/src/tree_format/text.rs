@@ -4,22 +4,22 @@
 //! which bytes of the reference are kept and how many symbols of which alphabet follow, so a key
 //! decodes with one table lookup and no branch.
 
-use super::bits::{BitReader, BitWriter, count_bits};
+use super::bits::{BitReader, count_bits};
 
 /// The digits with `.` and `-`, those with the uppercase letters, and all bytes.
-const ALPHABETS: [Alphabet; 3] =
+pub(super) const ALPHABETS: [Alphabet; 3] =
     [Alphabet::new(b'*', 4), Alphabet::new(b' ', 6), Alphabet::new(0, 8)];
 /// A form without symbols adds up to this much to one byte of the reference, and ends the key there.
-const MAX_STEP: usize = 2;
+pub(super) const MAX_STEP: usize = 2;
 
 /// Form 0 is the reference itself. The others are ordered by the first byte that they change,
 /// counted from the end, so a shorter axis needs fewer bits for the index.
 static FORMS: [Form; 128] = build_forms();
 
 /// The `2^symbol_bits` bytes from `first_byte` on.
-struct Alphabet {
-    first_byte: u8,
-    symbol_bits: u32,
+pub(super) struct Alphabet {
+    pub first_byte: u8,
+    pub symbol_bits: u32,
     /// Three steps give each of eight packed symbols a byte: they move the upper four, then the
     /// upper two of each four, then the upper one of each two. A step is the mask of the bits to
     /// move, and `2^distance - 1`.
@@ -35,27 +35,6 @@ struct Form {
     /// The size of all symbols together.
     bit_count: u32,
     shift: u32,
-}
-
-/// Writes `key`, a big-endian string of `length` bytes.
-pub(super) fn write_text(writer: &mut BitWriter, key: u64, reference: u64, length: u32) {
-    let mut write_form = |index: usize| writer.write_bits(index as u64, count_form_bits(length));
-    let Some(first_index) = (key ^ reference).checked_ilog2().map(|bit| bit as usize / 8) else {
-        return write_form(0);
-    };
-    let last_index = first_index.min(key.trailing_zeros() as usize / 8);
-    let bytes = &key.to_le_bytes()[last_index..=first_index];
-    if let &[byte] = bytes
-        && let Some(step) = byte.checked_sub(reference.to_le_bytes()[first_index])
-        && usize::from(step) <= MAX_STEP
-    {
-        return write_form(find_step_form(first_index, step.into()));
-    }
-    let has_bytes = |alphabet: &Alphabet| bytes.iter().all(|&byte| alphabet.contains(byte));
-    let alphabet_index = ALPHABETS.iter().position(has_bytes).expect("one alphabet has all bytes");
-    write_form(find_symbol_form(first_index, last_index, alphabet_index));
-    let Alphabet { first_byte, symbol_bits, .. } = ALPHABETS[alphabet_index];
-    bytes.iter().for_each(|byte| writer.write_bits((byte - first_byte).into(), symbol_bits));
 }
 
 /// Reads a key. It can be longer than `length` bytes, so callers check its range.
@@ -89,32 +68,20 @@ impl Alphabet {
         ];
         Self { first_byte, symbol_bits, spread_steps }
     }
-
-    fn contains(&self, byte: u8) -> bool {
-        u32::from(byte.wrapping_sub(self.first_byte)) >> self.symbol_bits == 0
-    }
 }
 
 /// Returns the number of forms that change only the last `length` bytes.
-const fn count_forms(length: usize) -> usize {
+pub(super) const fn count_forms(length: usize) -> usize {
     1 + MAX_STEP * length + ALPHABETS.len() * length * (length + 1) / 2
 }
 
 /// Returns the size of a form's index on an axis of `length` bytes.
 #[inline(always)]
-fn count_form_bits(length: u32) -> u32 {
+pub(super) fn count_form_bits(length: u32) -> u32 {
     static BIT_COUNTS: [u32; 8] = [3, 4, 5, 6, 6, 7, 7, 7];
     let bit_count = BIT_COUNTS[(length - 1) as usize % BIT_COUNTS.len()];
     debug_assert_eq!(bit_count, count_bits(count_forms(length as usize) as u64 - 1));
     bit_count
-}
-
-const fn find_step_form(byte_index: usize, step: usize) -> usize {
-    count_forms(byte_index) + step - 1
-}
-
-const fn find_symbol_form(first_index: usize, last_index: usize, alphabet_index: usize) -> usize {
-    count_forms(first_index) + MAX_STEP + ALPHABETS.len() * last_index + alphabet_index
 }
 
 const fn build_forms() -> [Form; 128] {
@@ -145,6 +112,7 @@ const fn build_forms() -> [Form; 128] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tree_format::writer::{BitWriter, write_text};
 
     #[test]
     fn round_trips_relative_to_any_reference() {

@@ -4,7 +4,7 @@ use std::array;
 use std::ops::{Add, Sub};
 
 use super::FormatError;
-use super::bits::{BitReader, BitWriter, count_bits, decode_zigzag, encode_zigzag};
+use super::bits::{BitReader, count_bits, decode_zigzag};
 use crate::view::{MAX_MEASURES, View};
 
 /// The least order of a gamma code that can hold any 64-bit value.
@@ -59,19 +59,6 @@ impl Totals {
         Ok(())
     }
 
-    /// Writes these totals as a part of `whole`. A field that `whole` determines takes no bits.
-    pub(super) fn write_part(&self, writer: &mut BitWriter, view: &View, whole: &Self) {
-        writer.write_bounded(self.count() as u64, whole.count() as u64);
-        for index in 0..view.measure_ranges.len() {
-            let (non_null_count, sum) = self.get_measure(index);
-            let (min, spread) = whole.bound_non_null_count(index, self.count());
-            writer.write_bounded(non_null_count.wrapping_sub(min) as u64, spread);
-            if whole.infer_sum(index, non_null_count).is_none() {
-                writer.write_gamma(encode_zigzag(sum), whole.choose_sum_order(index));
-            }
-        }
-    }
-
     /// Reads the rest of an inner record: the totals of the left child of a node with these valid
     /// totals. The right child's are the difference, and both are checked.
     #[inline(always)]
@@ -112,7 +99,7 @@ impl Totals {
 
     /// Returns the least non-null count of `part_count` of the rows, and how much more it can be.
     #[inline]
-    fn bound_non_null_count(&self, index: usize, part_count: i64) -> (i64, u64) {
+    pub(super) fn bound_non_null_count(&self, index: usize, part_count: i64) -> (i64, u64) {
         let non_null_count = self.get_measure(index).0;
         let min = part_count.wrapping_sub(self.count().wrapping_sub(non_null_count)).max(0);
         (min, non_null_count.min(part_count).wrapping_sub(min) as u64)
@@ -120,7 +107,7 @@ impl Totals {
 
     /// Returns the sum of a part that has none or all of the non-null values.
     #[inline]
-    fn infer_sum(&self, index: usize, part_non_null_count: i64) -> Option<i64> {
+    pub(super) fn infer_sum(&self, index: usize, part_non_null_count: i64) -> Option<i64> {
         let (non_null_count, sum) = self.get_measure(index);
         match part_non_null_count {
             0 => Some(0),
@@ -129,7 +116,7 @@ impl Totals {
     }
 
     #[inline]
-    fn choose_sum_order(&self, index: usize) -> u32 {
+    pub(super) fn choose_sum_order(&self, index: usize) -> u32 {
         count_bits(self.get_measure(index).1.unsigned_abs()).max(MIN_SUM_ORDER)
     }
 }

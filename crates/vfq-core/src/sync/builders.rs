@@ -1,0 +1,118 @@
+//! Builds updates, receipts and their proofs from a log and a state.
+
+use std::borrow::Borrow;
+
+use super::{
+    Nonce, NonceProof, PrefixProof, Receipt, SealedCheckpoint, SealedState, StateUpdate, SyncScope,
+};
+use crate::checkpoint::SignedCheckpoint;
+use crate::entry::Seal;
+use crate::hash::Hash;
+use crate::merkle::{
+    Blake3Hasher, LogHasher, MerkleWindow, NodeReader, compute_root, prove_consistency,
+    prove_inclusion,
+};
+use crate::round::{EntryProof, ResultRoots};
+use crate::state::RegistryState;
+
+/// The nonces that one coordinator submits to one seal, as a Merkle tree.
+#[derive(Debug, Clone)]
+pub struct NonceBatch {
+    tree: MerkleWindow<Blake3Hasher>,
+}
+
+impl<State: Borrow<RegistryState>> SealedState<State> {
+    /// Builds the update for a party that knows the prefix in `prefix_proof`, or nothing.
+    ///
+    /// Returns `None` if `scope` names an owner that is not enrolled.
+    pub fn build_update(
+        &self,
+        scope: SyncScope,
+        prefix_proof: Option<PrefixProof>,
+        nonce_proof: Option<NonceProof>,
+    ) -> Option<StateUpdate> {
+        let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
+        let delta = match scope {
+            SyncScope::Full => self.state.borrow().delta_since(known_size),
+            SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
+        };
+        Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })
+    }
+}
+
+impl SealedCheckpoint {
+    /// Adds the inclusion proof of `seal`, which must be the last leaf of `signed`.
+    pub fn build<R: NodeReader<Hasher = LogHasher>>(
+        log: &R,
+        signed: SignedCheckpoint,
+        seal: Seal,
+    ) -> Result<Self, R::Error> {
+        let seal_proof =
+            prove_inclusion(log, signed.body.size.saturating_sub(1), signed.body.size)?;
+        Ok(Self { signed, seal, seal_proof })
+    }
+}
+
+impl PrefixProof {
+    /// Proves the first `known_size` leaves of the log of `tree_size` leaves.
+    pub fn build<R: NodeReader<Hasher = LogHasher>>(
+        log: &R,
+        known_size: u64,
+        tree_size: u64,
+    ) -> Result<Self, R::Error> {
+        let proof = prove_consistency(log, known_size, tree_size)?;
+        Ok(Self { size: known_size, root: compute_root(log, known_size)?, proof })
+    }
+}
+
+impl Receipt {
+    /// Proves the `leaf_count` leaves from `index` on against `checkpoint`.
+    pub fn build<R: NodeReader<Hasher = LogHasher>>(
+        log: &R,
+        checkpoint: SignedCheckpoint,
+        index: u64,
+        leaf_count: u64,
+    ) -> Result<Self, R::Error> {
+        let proofs = (index..index.saturating_add(leaf_count))
+            .map(|leaf_index| prove_inclusion(log, leaf_index, checkpoint.body.size))
+            .collect::<Result<_, _>>()?;
+        Ok(Self { checkpoint, index, proofs })
+    }
+}
+
+impl EntryProof {
+    /// Proves the `entry` at `index` against `checkpoint`.
+    pub fn build<R: NodeReader<Hasher = LogHasher>>(
+        log: &R,
+        checkpoint: SignedCheckpoint,
+        index: u64,
+        entry: ResultRoots,
+    ) -> Result<Self, R::Error> {
+        let size = checkpoint.body.size;
+        let inclusion_proof = prove_inclusion(log, index, size)?;
+        let prefix_proof = PrefixProof::build(log, entry.lane.round.checkpoint_size(), size)?;
+        Ok(Self { entry, index, checkpoint, inclusion_proof, prefix_proof })
+    }
+}
+
+impl NonceBatch {
+    /// Builds the tree of `nonces`.
+    pub fn new(nonces: &[Nonce]) -> Self {
+        Self { tree: nonces.iter().map(Nonce::hash_leaf).collect() }
+    }
+
+    /// Returns the root to submit to the registry.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// Proves the nonce at `index`, or returns `None` if `index` is out of range.
+    pub fn prove_nonce(&self, index: usize) -> Option<NonceProof> {
+        let (index, nonce_count) = (index as u64, self.tree.size());
+        Some(NonceProof {
+            index,
+            nonce_count,
+            proof: self.tree.prove_inclusion(index, nonce_count).ok()?,
+        })
+    }
+}
