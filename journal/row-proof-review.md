@@ -64,3 +64,35 @@ words that is counted on the wrong side of a threshold; and a group renamed to a
 - A valid proof with overlapping bounds still costs the verifier as much as the invalid one did. Its author must then do the prover's work.
 - An honest owner is excluded from an answer if its proofs outlast two checkpoints, and each time its appended rows exceed the rule.
 - `segment_row_counts` is not compared with the layout, so `MAX_SEGMENT_COUNT` does not limit a dishonest owner's segments.
+
+## The encryption of challenges, and the tags of result roots
+
+This is a second model's review, of code that it had not written: `keys/encryption.rs` in `vfq-core`, `fraud/challenge.rs` in
+`vfq-verify`, `mac.rs` in `vfq-net`, and their callers. It found no way to decrypt a task, to forge a tag or to learn anything
+about a key.
+
+| Flaw | Evidence | Fix |
+| --- | --- | --- |
+| **The log showed the exact size of a challenged scan.** The cipher keeps lengths, and the size of every other field of a task follows from a logged root. Among known code lists, the size can identify the one asked for | Reading the code | The ciphertext is padded to a power of two, of at least 2 KiB. Scans of 0 to 100 codes now have one size. A challenge above 4 KiB counts up to twice as much against its quota |
+| **A refused challenge left no entry in the owner's query log.** The owner does not see the claim, and answers exactly if the digest matches its cells. So a dishonest leader with one analyst's key can test a guess of any cell, whatever the disclosure limits | Reading the code | The scan is logged before the digests are compared. The test of a guess remains possible, and a wrong guess makes the owner overdue in public |
+
+| Subject | Why it holds | Test |
+| --- | --- | --- |
+| Ephemeral keys of small or mixed order, or on the twist | Decryption encrypts again and compares, so even a right guess of the shared point is rejected | `rejects_a_chosen_ephemeral_key_even_with_the_matching_key_stream` |
+| Malleability | The same comparison. The leader also derives the only ciphertext that a claim allows | `only_the_recipient_decrypts_and_only_unaltered_bytes` |
+| A leader's key that the coordinator chooses | It must be on the curve. The scalar is a multiple of 8, a zero secret is refused, and only a hash of the secret leaves the owner | `shared_secret_does_not_depend_on_a_component_of_small_order` |
+| A tag for another leader | The key derivation has both public keys. That also separates a key from its negation, which X25519 does not | `tag_for_the_negated_key_of_the_leader_is_invalid` |
+| Replay of a tag | The leader computes the digest from its own network, round, lane, owner root and assignment. The digest names the owner, so a tag cannot be reflected | `a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_another_request`, except for the network and the lane |
+| Replay of a challenge or an answer | Both are signed for one network. The task has the network, the owner and the root, and the answer has the challenge's log index | By reading |
+| Guessable plaintexts | The only caller draws a salt of 256 bits. It enters the ephemeral key and the digest of the claim | By reading |
+| One key for Ed25519 and X25519 | Each use of a shared point is hashed in a context of its own, and signatures take their nonces from the other half of the expanded seed. A signed digest has 32 bytes, which no checkpoint note or TLS message has | By reading. The joint use has no proof here |
+
+These limits remain:
+
+- There is no forward secrecy, and the log is permanent. Whoever later obtains an owner's key, even a replaced one, reads the scans
+  and salts of its challenges, and can then guess small cells from their digests.
+- The proving time is public. It shows the cost of a scan and the size of its result to one second.
+- Whoever holds a registry node's key can forge any owner's tag for that node. While that node leads, they can get owners
+  excluded through a coordinator. They cannot change a value, because clients check each owner's signature.
+- Encryption to a key of small order hides nothing. The registry and the steward's tools refuse such keys. Refusing them in the
+  cipher too was rejected: an owner that an older log had admitted could then not be challenged.

@@ -52,6 +52,20 @@ mod tests {
         assert!(!derive(&other, &owner).unwrap().verify_tag(&digest, &tag));
     }
 
+    /// X25519 ignores the sign of a point, so only the key derivation tells the two apart.
+    #[test]
+    fn tag_for_the_negated_key_of_the_leader_is_invalid() {
+        let [owner, leader] = [0, 1].map(|index| derive_key("party", index));
+        let mut negated = leader.public_key();
+        negated.0[31] ^= 0x80;
+        let secret = leader.derive_shared_secret(&owner.public_key());
+        assert_eq!(owner.derive_shared_secret(&negated), secret);
+        let tag = MacKey::derive(&owner, &negated).unwrap().compute_tag(&Hash::ZERO);
+        assert!(
+            !MacKey::derive(&leader, &owner.public_key()).unwrap().verify_tag(&Hash::ZERO, &tag)
+        );
+    }
+
     #[test]
     fn shares_no_key_with_a_point_of_small_order() {
         assert!(MacKey::derive(&derive_key("party", 0), &PublicKey([0; 32])).is_none());

@@ -125,13 +125,14 @@ fn prove_claim(
         0..usize::MAX,
         |rows| prove_scans(root, schema, rows, scans),
     )?;
-    if task.hash_cells(&proved.cells[0]) != challenge.claim_digest {
-        return Err(refuse("the challenged cells differ from those of the committed rows"));
-    }
+    // A refusal also tells the challenger something about the cells, so it is logged too.
     if let Some(query_buffer) = &context.handler.query_buffer {
         let scan = &encode(&task.scan);
         let request = ProofRequest { analyst: CHALLENGER, version: root.version, scan };
         query_buffer.record_row_scan(request, Some(&task.scan), None);
+    }
+    if task.hash_cells(&proved.cells[0]) != challenge.claim_digest {
+        return Err(refuse("the challenged cells differ from those of the committed rows"));
     }
     let proof = RowProof::new(scans, schema, proved);
     Ok(encode(&AnswerEvidence { task, proof }).into())

@@ -11,6 +11,9 @@ use super::{PublicKey, SecretKey};
 use crate::hash::hash_value;
 
 impl PublicKey {
+    /// The size by which a ciphertext exceeds its plaintext.
+    pub const EPHEMERAL_KEY_BYTES: usize = 32;
+
     /// Returns the ephemeral key followed by the masked `plaintext`, unless this key is no point.
     pub fn encrypt_bytes(&self, plaintext: &[u8]) -> Option<Vec<u8>> {
         let recipient = self.to_montgomery()?;
@@ -57,6 +60,8 @@ fn apply_key_stream(ephemeral_key: &[u8; 32], shared: MontgomeryPoint, bytes: &[
 
 #[cfg(test)]
 mod tests {
+    use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
+
     use super::*;
 
     #[test]
@@ -71,6 +76,34 @@ mod tests {
             altered[index] ^= 1;
             assert_eq!(key.decrypt_bytes(&altered), None, "byte {index}");
             assert_eq!(key.decrypt_bytes(&ciphertext[..index]), None, "length {index}");
+        }
+    }
+
+    /// A correct guess of the shared point must not be observable, or it would reveal key bits.
+    #[test]
+    fn rejects_a_chosen_ephemeral_key_even_with_the_matching_key_stream() {
+        let key = SecretKey::from_seed([1; 32]);
+        let mixed_order = EIGHT_TORSION.map(|point| point + ED25519_BASEPOINT_POINT);
+        let on_curve = EIGHT_TORSION.iter().chain(&mixed_order).map(|point| point.to_montgomery());
+        let candidates = (0..16).map(|byte| MontgomeryPoint([byte; 32]));
+        let on_twist = Vec::from_iter(candidates.filter(|point| point.to_edwards(0).is_none()));
+        assert!(!on_twist.is_empty());
+        for point in on_curve.chain(on_twist) {
+            let masked = apply_key_stream(&point.0, key.multiply_point(point), b"plaintext");
+            assert_eq!(key.decrypt_bytes(&[&point.0[..], &masked].concat()), None, "{point:?}");
+        }
+    }
+
+    #[test]
+    fn shared_secret_does_not_depend_on_a_component_of_small_order() {
+        let key = SecretKey::from_seed([1; 32]);
+        let derive_secret = |point: curve25519_dalek::EdwardsPoint| {
+            key.derive_shared_secret(&PublicKey(point.compress().0))
+        };
+        let expected = key.public_key().to_montgomery().unwrap().0;
+        for point in EIGHT_TORSION {
+            assert_eq!(derive_secret(point), None);
+            assert_eq!(derive_secret(point + ED25519_BASEPOINT_POINT), Some(expected));
         }
     }
 }

@@ -31,6 +31,8 @@ const MAX_ANSWER_BYTES: u64 = 64 << 20;
 const MIN_MEAN_SEGMENT_ROWS: u64 = 1 << 17;
 /// The time to log one answer and to learn of it.
 const ANSWER_TIME_MS: u64 = 2_000;
+/// The size of every encrypted task whose scan has up to about 100 codes.
+const MIN_ENCRYPTED_TASK_BYTES: usize = 2_048;
 
 /// Shows that the owner has committed to what a challenge asks it to prove.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +80,7 @@ impl ChallengeEvidence {
         let commitment = claim.root.signed.body.row_commitment.clone();
         let commitment = commitment.ok_or(RowProofError::NoCommitment)?;
         let task = ChallengeTask { salt, context, commitment, scan: claim.scan().clone() };
-        let encrypted_task = owner_key.encrypt_bytes(&encode(&task));
+        let encrypted_task = task.encrypt(&owner_key);
         let proving_time_ms = match contradiction.clone() {
             None => task.compute_proving_time_ms(&cells, catalog.attributes())?,
             Some(contradiction) => {
@@ -99,7 +101,21 @@ impl ChallengeEvidence {
 impl ChallengeTask {
     /// Returns the task of `challenge`, if `key` is that of its owner.
     pub fn decrypt(challenge: &Challenge, key: &SecretKey) -> Option<Self> {
-        decode(&key.decrypt_bytes(&challenge.encrypted_task)?).ok()
+        Self::decode_padded(&key.decrypt_bytes(&challenge.encrypted_task)?)
+    }
+
+    /// The log shows the size of every field but the scan, and the exact size of a scan can
+    /// identify its code list. So a byte 1 and zeros pad the ciphertext to a power of two.
+    fn encrypt(&self, owner_key: &PublicKey) -> Option<Vec<u8>> {
+        let mut plaintext = encode(&(self, 1u8));
+        let size_bytes =
+            (PublicKey::EPHEMERAL_KEY_BYTES + plaintext.len()).max(MIN_ENCRYPTED_TASK_BYTES);
+        plaintext.resize(size_bytes.next_power_of_two() - PublicKey::EPHEMERAL_KEY_BYTES, 0);
+        owner_key.encrypt_bytes(&plaintext)
+    }
+
+    fn decode_padded(plaintext: &[u8]) -> Option<Self> {
+        decode(&plaintext[..plaintext.iter().rposition(|&byte| byte != 0)?]).ok()
     }
 
     /// Returns the scans of the row proof.
@@ -182,6 +198,23 @@ mod tests {
             commitment: RowCommitment { hash, segment_row_counts },
             scan: RowScan { filter: Predicate::TRUE, groups, measures: vec![DISPENSE_AMOUNT, AGE] },
         }
+    }
+
+    #[test]
+    fn ciphertext_size_shows_only_the_magnitude_of_a_code_list() {
+        let key = SecretKey::from_seed([1; 32]);
+        let sizes = [0, 1, 2, 100, 300, 301, 450].map(|code_count| {
+            let codes = (0..code_count).map(|index| format!("E{index:04}").as_str().into());
+            let mut task = build_task(1_000, SEX);
+            task.scan.filter = Predicate::In(DIAGNOSIS_CODE, codes.collect());
+            // The encoding then ends in a zero, as the padding does.
+            task.scan.measures.clear();
+            let ciphertext = task.encrypt(&key.public_key()).unwrap();
+            let plaintext = key.decrypt_bytes(&ciphertext).unwrap();
+            assert_eq!(ChallengeTask::decode_padded(&plaintext), Some(task));
+            ciphertext.len()
+        });
+        assert_eq!(sizes, [2_048, 2_048, 2_048, 2_048, 8_192, 8_192, 8_192]);
     }
 
     #[test]

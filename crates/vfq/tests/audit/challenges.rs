@@ -9,7 +9,7 @@ use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
-use vfq_owner::Availability;
+use vfq_owner::{Availability, CHALLENGER, LoggedQuery, OwnerConfig, read_query_log};
 use vfq_replica::Rejection;
 use vfq_replica::testing::derive_key;
 use vfq_verify::fraud::{
@@ -59,6 +59,18 @@ async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
     network.wait_for_record(is_overdue).await;
     let error = network.owners[0].get_status().last_error.unwrap();
     assert!(error.contains("the challenged cells differ"), "{error}");
+
+    // A stopped owner has written all of its query log.
+    let mut analysts = Vec::new();
+    let read_analysts = |config: &mut OwnerConfig, _: &mut _| {
+        let add_analyst = |query: LoggedQuery| {
+            analysts.push(query.analyst);
+            Ok(())
+        };
+        read_query_log(&config.data_directory, add_analyst).unwrap();
+    };
+    network.restart_owner(read_analysts).await;
+    assert!(analysts.contains(&CHALLENGER), "the refused challenge is not logged: {analysts:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
