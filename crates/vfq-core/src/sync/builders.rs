@@ -1,10 +1,6 @@
-//! Builds updates, receipts and their proofs from a log and a state.
+//! Builds the Merkle proofs of seals, prefixes, writes, entries and nonces.
 
-use std::borrow::Borrow;
-
-use super::{
-    Nonce, NonceProof, PrefixProof, Receipt, SealedCheckpoint, SealedState, StateUpdate, SyncScope,
-};
+use super::{Nonce, NonceProof, PrefixProof, Receipt, SealedCheckpoint};
 use crate::checkpoint::SignedCheckpoint;
 use crate::entry::Seal;
 use crate::hash::Hash;
@@ -13,31 +9,11 @@ use crate::merkle::{
     prove_inclusion,
 };
 use crate::round::{EntryProof, ResultRoots};
-use crate::state::RegistryState;
 
 /// The nonces that one coordinator submits to one seal, as a Merkle tree.
 #[derive(Debug, Clone)]
 pub struct NonceBatch {
     tree: MerkleWindow<Blake3Hasher>,
-}
-
-impl<State: Borrow<RegistryState>> SealedState<State> {
-    /// Builds the update for a party that knows the prefix in `prefix_proof`, or nothing.
-    ///
-    /// Returns `None` if `scope` names an owner that is not enrolled.
-    pub fn build_update(
-        &self,
-        scope: SyncScope,
-        prefix_proof: Option<PrefixProof>,
-        nonce_proof: Option<NonceProof>,
-    ) -> Option<StateUpdate> {
-        let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
-        let delta = match scope {
-            SyncScope::Full => self.state.borrow().delta_since(known_size),
-            SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
-        };
-        Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })
-    }
 }
 
 impl SealedCheckpoint {

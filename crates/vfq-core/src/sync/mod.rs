@@ -6,6 +6,8 @@
 #[cfg(feature = "builders")]
 mod builders;
 
+use std::borrow::Borrow;
+
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "builders")]
@@ -96,6 +98,25 @@ pub struct SealedState<State = RegistryState> {
     pub checkpoint: SealedCheckpoint,
     /// The state after the checkpoint's last leaf.
     pub state: State,
+}
+
+impl<State: Borrow<RegistryState>> SealedState<State> {
+    /// Builds the update for a party that knows the prefix in `prefix_proof`, or nothing.
+    ///
+    /// Returns `None` if `scope` names an owner that is not enrolled.
+    pub fn build_update(
+        &self,
+        scope: SyncScope,
+        prefix_proof: Option<PrefixProof>,
+        nonce_proof: Option<NonceProof>,
+    ) -> Option<StateUpdate> {
+        let known_size = prefix_proof.as_ref().map_or(0, |prefix| prefix.size);
+        let delta = match scope {
+            SyncScope::Full => self.state.borrow().delta_since(known_size),
+            SyncScope::Owner(owner) => self.state.borrow().owner_delta_since(owner, known_size)?,
+        };
+        Some(StateUpdate { checkpoint: self.checkpoint.clone(), prefix_proof, delta, nonce_proof })
+    }
 }
 
 impl SealedCheckpoint {
