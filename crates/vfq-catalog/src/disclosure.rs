@@ -124,16 +124,22 @@ fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[A
     let Domain::Integers { min, max } = schema[attribute.index()].value_type.domain() else {
         return false;
     };
-    let members = set.intersection(&ValueSet::range(min.into(), Some((max + 1).into())));
-    let ranges =
-        members.ranges().filter_map(|(start, end)| Some(start.as_integer()?..end?.as_integer()?));
+    // NULL orders before every integer, and a text after.
+    let clamp = |boundary: Option<&Value>| match boundary {
+        Some(Value::Null) => min,
+        Some(&Value::Integer(integer)) => integer.clamp(min, max + 1),
+        _ => max + 1,
+    };
+    let ranges = set.ranges().map(|(start, end)| clamp(Some(start))..clamp(end));
+    let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
     let group = scan.groups.iter().find(|group| group.attribute == attribute);
     match group.map(|group| &group.partition) {
         // The analyst chooses each class freely, so each counts as an alternative of the filter.
         Some(Partition::Classes(classes)) => has_class_of_one_value(classes, ranges),
         partition => {
+            let has_members = ranges.peek().is_some();
             let keys = ranges.flatten().map(|value| partition.map(|key| key.apply(&value.into())));
-            !members.is_empty() && keys.is_sorted_by(|left, right| left < right)
+            has_members && keys.is_sorted_by(|left, right| left < right)
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Evaluates a scan on each segment, and merges the records of their cells.
 //!
-//! For one segment, `condition` and `axis` translate the filter and the groups to ranks. `plan`
-//! selects a projection and lists the runs of rows that can match. `program` reads those in
+//! For one segment, `condition` and `axis` translate the filter and the groups to ranks. `access`
+//! selects a projection, and `runs` lists the runs of rows that can match. `program` reads those in
 //! batches, and `totals` adds them up.
 
+mod access;
 mod axis;
 mod batch;
 mod condition;
@@ -64,7 +65,9 @@ impl Scratch {
         records.clear();
         for filter in list_disjoint_filters(scan).iter() {
             for segment in segments {
-                let Some(plan) = Plan::new(*simd, segment, filter, scan, codec) else { continue };
+                let Some(mut plan) = Plan::new(*simd, segment, filter, scan, codec) else {
+                    continue;
+                };
                 totals.start(&plan, max_cell_count);
                 plan.add_rows(runs, buffers, totals)?;
                 totals.drain_records(&plan, codec, added);

@@ -1,5 +1,6 @@
 //! The plan of one scan on one segment: its conditions, its projection and its axes.
 
+use std::mem::{replace, take};
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -7,23 +8,26 @@ use vfq_catalog::scan_cost::MAX_DENSE_KEYS;
 use vfq_core::ids::AttributeId;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{CellCodec, RowScan};
-use vfq_core::view::MAX_MEASURES;
+use vfq_core::view::{MAX_DIMENSIONS, MAX_MEASURES};
 
+use super::access::Subtraction;
 use super::axis::{Axis, Piece};
 use super::condition::Condition;
 use super::program::{Buffers, Program};
 use super::runs::RunLists;
 use super::totals::Totals;
 use crate::EvaluationError;
-use crate::segment::Segment;
 use crate::segment::dictionary::Dictionary;
-use crate::segment::projection::{Projection, StoredColumn};
+use crate::segment::projection::Projection;
+use crate::segment::{DATE_COLUMN, Segment};
 use crate::simd::Simd;
 
 /// The bounds on the number of cells for which totals are kept in an array. Within them the limit
 /// is `DENSE_CELLS_PER_ROW` for each row that can match.
 const DENSE_CELL_LIMITS: [usize; 2] = [1 << 12, MAX_DENSE_KEYS];
 const DENSE_CELLS_PER_ROW: usize = 128;
+/// A subtraction visits every cell, so with many cells it needs this many rows for each.
+const MIN_SUBTRACTION_ROWS_PER_CELL: usize = 4;
 
 /// The dictionary of an attribute without a column.
 static NULL_DICTIONARY: Dictionary = Dictionary::Range { min: 0, length: 0 };
@@ -33,6 +37,7 @@ pub struct Plan<'a> {
     pub simd: Simd,
     pub segment: &'a Segment,
     pub projection: &'a Projection,
+    subtraction: Option<Subtraction>,
     /// A row matches if all of them hold.
     pub conjuncts: Vec<Condition>,
     /// One for each group.
@@ -62,6 +67,7 @@ impl<'a> Plan<'a> {
             simd,
             segment,
             projection: &segment.code_projections[0],
+            subtraction: None,
             conjuncts,
             axes: Vec::with_capacity(scan.groups.len()),
             measures: scan.measures.iter().map(|&id| segment.find_column(id)).collect(),
@@ -82,24 +88,77 @@ impl<'a> Plan<'a> {
                 find_digit,
             ));
         }
-        plan.projection = plan.select_projection();
-        plan.assign_strides();
+        let counts = plan.axes.iter().map(|axis| axis.position_count as usize);
+        let (cell_count, [min_limit, max_limit]) =
+            (counts.fold(1, usize::saturating_mul), DENSE_CELL_LIMITS);
+        let subtraction_limit = segment.row_count / MIN_SUBTRACTION_ROWS_PER_CELL;
+        (plan.projection, plan.subtraction) =
+            plan.select_access(cell_count <= subtraction_limit.clamp(min_limit, max_limit));
+        if cell_count <= min_limit
+            || plan.subtraction.is_some()
+            || cell_count <= max_limit.min(DENSE_CELLS_PER_ROW * plan.count_rows(plan.projection))
+        {
+            plan.dense_cell_count = Some(cell_count);
+            plan.axes.iter_mut().rfold(1, |stride, axis| {
+                axis.stride = stride;
+                stride * axis.position_count
+            });
+        }
         Some(plan)
     }
 
-    /// Adds the matching rows to `totals`.
+    /// Adds the matching rows to `totals`. Afterwards the plan only describes their cells.
     pub fn add_rows(
-        &self,
+        &mut self,
         runs: &mut RunLists,
         buffers: &mut Buffers,
         totals: &mut Totals,
     ) -> Result<(), EvaluationError> {
-        runs.list_runs(self, totals);
-        runs.skip_null_rows(self);
-        match runs.count_rows() {
-            0 => Ok(()),
-            row_count => Program::new(self, row_count).add_runs(runs, buffers, totals),
+        let mut add_runs = |plan: &Plan, totals: &mut Totals| {
+            runs.list_runs(plan, totals);
+            runs.skip_null_rows(plan);
+            match runs.count_rows() {
+                0 => Ok(()),
+                row_count => Program::new(plan, row_count).add_runs(runs, buffers, totals),
+            }
+        };
+        let Some((subtraction, by_date)) =
+            self.subtraction.zip(self.segment.date_projection.as_ref())
+        else {
+            return add_runs(self, totals);
+        };
+        let by_code = replace(&mut self.projection, by_date);
+        let excluded_codes = (subtraction == Subtraction::ExcludedCodes)
+            .then(|| self.take_negated_conjunct(by_code.leading_column));
+        let measures = take(&mut self.measures);
+        let null_columns: SmallVec<[_; MAX_DIMENSIONS]> = (self.axes.iter_mut())
+            .map(|axis| axis.column.take_if(|column| !by_date.has_column(*column)))
+            .collect();
+        add_runs(self, totals)?;
+        let all_counts = totals.take_counts(self);
+
+        (self.projection, self.measures) = (by_code, measures);
+        self.conjuncts.extend(excluded_codes);
+        for (axis, &column) in self.axes.iter_mut().zip(&null_columns) {
+            axis.column = axis.column.or(column);
         }
+        add_runs(self, totals)?;
+        match subtraction {
+            Subtraction::ExcludedCodes => totals.subtract_from(&all_counts),
+            Subtraction::OmittedRows => {
+                let axes = self.axes.iter().zip(null_columns);
+                let null_axes = axes.filter_map(|(axis, column)| column.map(|_| axis));
+                totals.add_omitted_rows(self, &Vec::from_iter(null_axes), &all_counts);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the periods from the first to the last one that has a matching date.
+    pub fn find_periods(&self) -> Range<usize> {
+        let (starts, dates) = (&self.segment.period_starts, self.get_intervals(DATE_COLUMN));
+        starts.partition_point(|&start| start <= dates[0].start) - 1
+            ..starts.partition_point(|&start| start < dates[dates.len() - 1].end)
     }
 
     /// Returns the index and the intervals of the first conjunct on `column` alone.
@@ -150,46 +209,5 @@ impl<'a> Plan<'a> {
             conjunct.visit_columns(&mut |column| result &= is_accepted(column));
         }
         result
-    }
-
-    /// Returns the projection by date if it has every column. Otherwise returns the one with the
-    /// fewest rows to read among those that have every matching row.
-    fn select_projection(&self) -> &'a Projection {
-        if let Some(projection) = &self.segment.date_projection
-            && self.reads_only(|column| !matches!(projection.columns[column], StoredColumn::Absent))
-        {
-            return projection;
-        }
-        let has_every_match = |projection: &Projection| {
-            let Some(omitted_nulls) = &projection.omitted_nulls else { return true };
-            let mut columns = self.conjuncts.iter().filter_map(Condition::get_non_null_column);
-            columns.any(|column| omitted_nulls[column])
-        };
-        match self.segment.code_projections.each_ref() {
-            [first, second] if !has_every_match(second) => first,
-            [first, second] if !has_every_match(first) => second,
-            [first, second] => std::cmp::min_by_key(first, second, |copy| self.count_rows(copy)),
-        }
-    }
-
-    /// Counts the rows of `projection` whose leading column can match.
-    fn count_rows(&self, projection: &Projection) -> usize {
-        let intervals = self.get_intervals(projection.leading_column);
-        intervals.iter().map(|ranks| projection.find_rows(ranks).len()).sum()
-    }
-
-    fn assign_strides(&mut self) {
-        let counts = self.axes.iter().map(|axis| axis.position_count as usize);
-        let (cell_count, [min_limit, max_limit]) =
-            (counts.fold(1, usize::saturating_mul), DENSE_CELL_LIMITS);
-        if cell_count <= min_limit
-            || cell_count <= max_limit.min(DENSE_CELLS_PER_ROW * self.count_rows(self.projection))
-        {
-            self.dense_cell_count = Some(cell_count);
-            self.axes.iter_mut().rfold(1, |stride, axis| {
-                axis.stride = stride;
-                stride * axis.position_count
-            });
-        }
     }
 }

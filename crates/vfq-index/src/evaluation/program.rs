@@ -1,5 +1,6 @@
 //! The work that remains for each row of a run: tests, positions and sums, a column at a time.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -18,6 +19,15 @@ use crate::simd::{Block, ByteTable, Simd};
 
 /// A set with more intervals is evaluated as a step function.
 const MAX_COMPARED_INTERVALS: usize = 6;
+/// In cycles: computing and counting the cells of one block,
+const BLOCK_COST: usize = 80;
+/// adding one group of a batch from its selection,
+const GROUP_COST: usize = 70;
+/// and what each run and each measure add to that.
+const GROUP_RUN_COST: usize = 8;
+const GROUP_MEASURE_COST: usize = 250;
+/// With fewer rows, a program does not find out whether a batch has few of many possible groups.
+const MIN_TRIAL_ROWS: usize = 16_384;
 
 /// The buffers of a [`Program`].
 #[derive(Default)]
@@ -36,6 +46,8 @@ pub struct Program<'a> {
     tests: Vec<Test<'a>>,
     axes: Vec<RowAxis>,
     columns: SmallVec<[usize; 8]>,
+    /// False once [`Self::add_groups`] has met too many groups in a batch.
+    expects_few_groups: Cell<bool>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,7 +86,8 @@ impl<'a> Program<'a> {
     /// Prepares `plan` for `row_count` rows.
     pub fn new(plan: &'a Plan<'a>, row_count: usize) -> Self {
         let (lengths, tests, axes, columns) = Default::default();
-        let mut program = Self { plan, lengths, tests, axes, columns };
+        let expects_few_groups = Cell::new(row_count >= MIN_TRIAL_ROWS);
+        let mut program = Self { plan, lengths, tests, axes, columns, expects_few_groups };
         let leading_column = plan.projection.leading_column;
         let sorted_conjuncts = [leading_column, DATE_COLUMN]
             .map(|column| plan.find_conjunct(column).map(|(index, _)| index));
@@ -156,10 +169,14 @@ impl<'a> Program<'a> {
             return Ok(());
         }
         if axis_count == 0 {
-            totals.add_runs(plan, &mut reader, &selection, cells);
+            totals.add_runs(plan, &mut reader, &selection, 0, cells);
             return Ok(());
         }
         if plan.dense_cell_count.is_some() {
+            self.add_groups(&self.axes[..axis_count], &mut reader, &mut selection, cells, totals);
+            if selection.is_empty() {
+                return Ok(());
+            }
             fill_cell_offsets(simd, &batch.runs, &mut cells.lanes);
             for axis in &self.axes[..axis_count] {
                 axis.add_positions(simd, &mut reader, axis.stride, &mut cells.lanes.0);
@@ -180,6 +197,68 @@ impl<'a> Program<'a> {
         }
         totals.add_rows(plan, &mut reader, &selection, cells);
         Ok(())
+    }
+
+    /// Moves lanes from `selection` to `totals`, one combination of positions on `axes` at a time,
+    /// for as long as that is cheaper than computing the cell of each lane.
+    fn add_groups(
+        &self,
+        axes: &[RowAxis],
+        reader: &mut BatchReader,
+        selection: &mut Selection,
+        cells: &mut CellBuffers,
+        totals: &mut Totals,
+    ) {
+        let (plan, batch) = (self.plan, reader.batch);
+        let get_radix = |axis: &RowAxis| plan.axes[axis.group_index].position_count;
+        let key_count = axes.iter().try_fold(1, |count, axis| match axis.positions {
+            RowPositions::Table(_) => Some(count * get_radix(axis)).filter(|&count| count <= 256),
+            _ => None,
+        });
+        let Some(key_count) = key_count else { return };
+        let (measure_count, pass_count) = (plan.measures.len(), 1 + plan.measures.len());
+        let group_cost = GROUP_COST
+            + GROUP_RUN_COST * batch.runs.len() * pass_count * pass_count
+            + GROUP_MEASURE_COST * measure_count;
+        let max_group_count = BLOCK_COST * batch.block_count * pass_count / group_cost;
+        let is_bounded = key_count as usize <= max_group_count;
+        if !(is_bounded || self.expects_few_groups.get() && batch.runs.len() == 1) {
+            return;
+        }
+        plan.simd.vectorize(
+            #[inline(always)]
+            move |simd| {
+                cells.bytes.0.fill([0; _]);
+                for axis in axes {
+                    let RowPositions::Table(table) = &axis.positions else { continue };
+                    let (table, radix) = (ByteTable { ..**table }, get_radix(axis) as u8);
+                    for (keys, ranks) in
+                        cells.bytes.0.iter_mut().zip(reader.read_bytes(axis.column))
+                    {
+                        for (key, position) in
+                            keys.iter_mut().zip(&simd.look_up_bytes(&table, ranks))
+                        {
+                            *key = key.wrapping_mul(radix).wrapping_add(*position);
+                        }
+                    }
+                }
+                for _ in 0..max_group_count {
+                    let Some(lane) = selection.find_first() else { return };
+                    let (key, mut group) = (cells.bytes.0.as_flattened()[lane], *selection);
+                    for (mask, keys) in group.0.iter_mut().zip(&cells.bytes.0) {
+                        *mask &= simd.match_byte(keys, key);
+                    }
+                    selection.subtract(&group);
+                    let (mut digits, mut offset) = (u32::from(key), 0);
+                    for axis in axes[1..].iter().rev() {
+                        offset += digits % get_radix(axis) * axis.stride;
+                        digits /= get_radix(axis);
+                    }
+                    totals.add_runs(plan, reader, &group, offset + digits * axes[0].stride, cells);
+                }
+                self.expects_few_groups.update(|is_expected| is_expected && selection.is_empty());
+            },
+        );
     }
 }
 

@@ -76,12 +76,8 @@ impl RunLists {
     fn list_code_runs(&mut self, plan: &Plan, pieces: &[Piece]) {
         let (projection, period_starts) = (plan.projection, &plan.segment.period_starts);
         let dates = plan.get_intervals(DATE_COLUMN);
-        let bounding_periods = [
-            0,
-            period_starts.partition_point(|&start| start <= dates[0].start) - 1,
-            period_starts.partition_point(|&start| start < dates[dates.len() - 1].end),
-            period_starts.len() - 1,
-        ];
+        let periods = plan.find_periods();
+        let bounding_periods = [0, periods.start, periods.end, period_starts.len() - 1];
         let locate_piece = |Piece { range, .. }: &Piece| {
             let [first, end] =
                 [range.start, range.end].map(|rank| projection.directory[rank as usize]);

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use vfq_core::row_scan::CellCodec;
 use vfq_core::view::{MAX_DIMENSIONS, MAX_MEASURES};
 
-use super::axis::Divisor;
+use super::axis::{Axis, Divisor};
 use super::batch::{Batch, BatchReader, Lanes, Selection};
 use super::plan::Plan;
 use crate::EvaluationError;
@@ -46,7 +46,8 @@ pub struct CellBuffers {
     /// Those of the `selected_count` selected lanes.
     selected: Lanes<u32>,
     selected_count: usize,
-    low_bytes: Lanes<u8>,
+    /// A temporary buffer.
+    pub bytes: Lanes<u8>,
 }
 
 impl CellBuffers {
@@ -79,6 +80,40 @@ impl Totals {
         self.counts[cell as usize] += count;
     }
 
+    /// Returns each cell that has a row with its count, and resets those. `plan` must be dense.
+    pub fn take_counts(&mut self, plan: &Plan) -> Vec<(u32, u32)> {
+        let counts = self.list_counts(plan);
+        counts.iter().for_each(|&(cell, _)| self.counts[cell as usize] = 0);
+        counts
+    }
+
+    /// Replaces the counts with those of the other rows among `all_counts`.
+    pub fn subtract_from(&mut self, all_counts: &[(u32, u32)]) {
+        for &(cell, count) in all_counts {
+            self.counts[cell as usize] = count - self.counts[cell as usize];
+        }
+    }
+
+    /// Adds the rows that `all_counts` have and the totals lack. Their measures are NULL. Like the
+    /// cells of `all_counts`, they have position 0 on `null_axes`.
+    pub fn add_omitted_rows(
+        &mut self,
+        plan: &Plan,
+        null_axes: &[&Axis],
+        all_counts: &[(u32, u32)],
+    ) {
+        let negated_counts = self.list_counts(plan).into_iter().map(|(cell, count)| {
+            let get_offset = |axis: &&Axis| cell / axis.stride % axis.position_count * axis.stride;
+            (cell - null_axes.iter().map(get_offset).sum::<u32>(), count.wrapping_neg())
+        });
+        for (cell, count) in negated_counts.chain(all_counts.iter().copied()) {
+            let measures = self.measures[..self.measure_count].iter_mut();
+            for counts in measures.map(|totals| &mut totals.null_counts).chain([&mut self.counts]) {
+                counts[cell as usize] = counts[cell as usize].wrapping_add(count);
+            }
+        }
+    }
+
     /// Writes the cell index of each of the `keys` of a plan that is not dense to `cells`.
     pub fn number_cells(
         &mut self,
@@ -97,19 +132,20 @@ impl Totals {
         Ok(())
     }
 
-    /// Adds the selected lanes of each run of the batch to the cell at its offset.
+    /// Adds the selected lanes of each run of the batch to the cell at its offset plus `offset`.
     pub fn add_runs(
         &mut self,
         plan: &Plan,
         reader: &mut BatchReader,
         selection: &Selection,
+        offset: u32,
         buffers: &mut CellBuffers,
     ) {
         plan.simd.vectorize(
             #[inline(always)]
             move |simd| {
                 let batch = reader.batch;
-                batch.count_runs(selection, |cell, count| self.add_count(cell, count));
+                batch.count_runs(selection, |cell, count| self.add_count(offset + cell, count));
                 for (totals, &column) in self.measures.iter_mut().zip(&plan.measures) {
                     let Some(ranks) = column.map(|column| reader.read_words(column)) else {
                         continue;
@@ -119,11 +155,16 @@ impl Totals {
                         *mask &= simd.match_range(ranks, 0, 1);
                     }
                     batch.count_runs(&nulls, |cell, count| {
-                        totals.null_counts[cell as usize] += count
+                        totals.null_counts[(offset + cell) as usize] += count
                     });
+                    let dictionary = plan.get_dictionary(column);
+                    if let ([run], Dictionary::Range { .. }) = (&batch.runs[..], dictionary) {
+                        totals.sums[(offset + run.cell_offset) as usize] +=
+                            simd.sum_words(ranks, &selection.0);
+                        continue;
+                    }
                     selection.compress(simd, ranks, &mut buffers.lanes);
-                    let (mut ranks, dictionary) =
-                        (buffers.lanes.0.as_flattened(), plan.get_dictionary(column));
+                    let mut ranks = buffers.lanes.0.as_flattened();
                     batch.count_runs(
                         selection,
                         #[inline(always)]
@@ -132,7 +173,7 @@ impl Totals {
                                 .split_off(..count as usize)
                                 .expect("runs are disjoint")
                                 .iter();
-                            let sum = &mut totals.sums[cell as usize];
+                            let sum = &mut totals.sums[(offset + cell) as usize];
                             *sum = match dictionary {
                                 Dictionary::Range { .. } => {
                                     *sum + ranks.map(|&rank| u64::from(rank)).sum::<u64>()
@@ -157,7 +198,7 @@ impl Totals {
         buffers: &mut CellBuffers,
     ) {
         let (simd, length) = (plan.simd, buffers.selected_count);
-        let CellBuffers { lanes, selected, low_bytes, .. } = buffers;
+        let CellBuffers { lanes, selected, bytes: low_bytes, .. } = buffers;
         let (min, max) = count_cells(simd, selected, length, low_bytes, &mut self.counts);
         for (totals, &column) in self.measures.iter_mut().zip(&plan.measures) {
             let Some(ranks) = column.map(|column| reader.read_words(column)) else { continue };
@@ -244,6 +285,19 @@ impl Totals {
                 }
             },
         );
+    }
+
+    fn list_counts(&self, plan: &Plan) -> Vec<(u32, u32)> {
+        let block_count = plan.dense_cell_count.unwrap_or(0).div_ceil(BLOCK_ROWS);
+        let mut counts = Vec::new();
+        for (index, block) in (0..).zip(&self.counts.as_chunks().0[..block_count]) {
+            let mut mask = !plan.simd.match_range(block, 0, 1);
+            while let lane @ ..64 = mask.trailing_zeros() {
+                counts.push((index * BLOCK_ROWS as u32 + lane, block[lane as usize]));
+                mask &= mask - 1;
+            }
+        }
+        counts
     }
 
     /// Moves the totals of `cell` to `fields`, the part of a record after its key.

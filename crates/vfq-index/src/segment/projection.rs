@@ -19,6 +19,8 @@ pub struct Projection {
     /// The first row of each frequent value in each period, and its end, by period.
     period_offsets: Box<[u32]>,
     frequent_count: usize,
+    /// The number of rows of the other values.
+    pub rare_row_count: usize,
     /// One entry for each column of the segment.
     pub columns: Vec<StoredColumn>,
     /// `None` if the projection has every row. Otherwise it omits those whose leading column is
@@ -66,6 +68,7 @@ impl Projection {
             directory: directory.collect(),
             period_offsets: Box::default(),
             frequent_count: 0,
+            rare_row_count: 0,
             columns: Vec::new(),
             omitted_nulls: (omitted_count > 0).then(Vec::new),
         }
@@ -82,7 +85,10 @@ impl Projection {
         let mut frequent_ranks = Vec::new();
         for rank in 0..self.directory.len() - 1 {
             let row_count = self.directory[rank + 1].first_row - self.directory[rank].first_row;
-            frequent_ranks.extend((row_count as usize >= min_row_count).then_some(rank));
+            match row_count as usize >= min_row_count {
+                true => frequent_ranks.push(rank),
+                false => self.rare_row_count += row_count as usize,
+            }
             self.directory[rank + 1].frequent_index = frequent_ranks.len() as u32;
         }
         let omitted_count = (leading_ranks.len() - self.row_count()) as u32;
@@ -105,6 +111,11 @@ impl Projection {
 
     pub fn row_count(&self) -> usize {
         self.directory[self.directory.len() - 1].first_row as usize
+    }
+
+    #[inline]
+    pub fn has_column(&self, column: usize) -> bool {
+        !matches!(self.columns[column], StoredColumn::Absent)
     }
 
     /// Returns the rows whose leading column has one of `ranks`.

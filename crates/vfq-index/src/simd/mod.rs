@@ -118,6 +118,8 @@ impl Simd {
         fn match_range(words: &Block<u32>, start: u32, length: u32) -> u64;
         /// Returns the number of `keys` below `limit`. They must be ascending.
         fn count_below(keys: &[u64; 16], limit: u64) -> u32;
+        /// Returns the sum of the words whose bits are set in `masks`, for at most 1,024 `blocks`.
+        fn sum_words(blocks: &[Block<u32>], masks: &[u64]) -> u64;
         /// Writes the words whose bits are set in `mask` to the start of `output`.
         fn compress_words(words: &Block<u32>, mask: u64, output: &mut Block<u32>);
     }
@@ -170,6 +172,13 @@ fn unpack_spans<T, const ROWS: usize>(
         }
         output = &mut output[span.len()..];
     }
+}
+
+/// Returns the sum of up to 2^16 words from that sum modulo 2^32, and the sum of their high halves.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn combine_sums(wrapped_sum: u32, high_sum: u32) -> u64 {
+    (u64::from(high_sum) << 16) + u64::from(wrapped_sum.wrapping_sub(high_sum << 16))
 }
 
 /// Returns the mask of the low `width <= 32` bits.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, build_base_schema};
+use vfq_core::base_schema::{BASE_ATTRIBUTE_COUNT, DRUG_CODE, build_base_schema};
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
@@ -23,6 +23,8 @@ pub struct Generator {
     pub null_shares: Vec<f64>,
     /// The attributes that scans use.
     pub scanned_attributes: Vec<AttributeId>,
+    /// The attributes that are NULL in each row without a drug.
+    pub dispensing_attributes: Vec<AttributeId>,
 }
 
 impl Generator {
@@ -35,7 +37,14 @@ impl Generator {
         let null_shares = schema.iter().map(|_| *shares.choose(&mut rng).unwrap()).collect();
         let indexes = (0..schema.len()).chain(0..BASE_ATTRIBUTE_COUNT).chain([0, 0, 0, 1, 1, 2]);
         let scanned_attributes = indexes.map(|index| AttributeId(index as _)).collect();
-        Self { rng, schema, pools, null_shares, scanned_attributes }
+        Self {
+            rng,
+            schema,
+            pools,
+            null_shares,
+            scanned_attributes,
+            dispensing_attributes: Vec::new(),
+        }
     }
 
     /// Makes rows draw `values` for `attribute`, and NULL with the probability `null_share`.
@@ -59,10 +68,13 @@ impl Generator {
             if index >= BASE_ATTRIBUTE_COUNT && rng.random_bool(0.2) {
                 continue;
             }
-            let indexes = (0..row_count).map(|_| match rng.random_bool(null_share) {
-                true => 0,
-                false => 1 + (rng.random::<f64>().powi(3) * (pool.len() - 1) as f64) as u32,
-            });
+            let needs_drug = self.dispensing_attributes.contains(&AttributeId(index as _));
+            let lacks_drug = |row| needs_drug && batch.get_value(DRUG_CODE, row).is_null();
+            let indexes =
+                (0..row_count).map(|row| match rng.random_bool(null_share) || lacks_drug(row) {
+                    true => 0,
+                    false => 1 + (rng.random::<f64>().powi(3) * (pool.len() - 1) as f64) as u32,
+                });
             let column = match value_type.is_text() {
                 true => Column::Texts { dictionary: pool.clone(), indexes: indexes.collect() },
                 false => Column::from_values(

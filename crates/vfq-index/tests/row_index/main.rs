@@ -138,6 +138,25 @@ fn population_counts_match_with_outlying_and_overfull_days() {
 }
 
 #[test]
+fn counts_of_omitted_rows_and_of_excluded_codes_match_by_subtraction() {
+    for mut fixture in list_seeds(2).map(Fixture::new) {
+        let (generator, is_pharmacy) = (&mut fixture.generator, fixture.seed % 2 == 1);
+        let codes = (0..300).map(|index| Value::Text(format!("{:03}", index * 7 % 300).into()));
+        generator.set_values(SERVICE_DATE, 0.01, 19_000..19_100);
+        generator.set_values(DIAGNOSIS_CODE, if is_pharmacy { 0.9 } else { 0.02 }, codes.clone());
+        generator.set_values(DRUG_CODE, 0.8, codes);
+        generator.set_values(DISPENSE_AMOUNT, 0.1, (-9..900).map(|index| index * 99_991));
+        generator.set_values(DAYS_SUPPLY, 0.1, [30, 7, 90]);
+        generator.set_values(AGE, 0.01, 0..20);
+        generator.set_values(SEX, 0.01, SEXES);
+        generator.dispensing_attributes = vec![DISPENSE_AMOUNT, DAYS_SUPPLY];
+        generator.scanned_attributes = (0..=SEX.0).map(AttributeId).collect();
+        fixture.append_rows(40_000, 2);
+        assert!(fixture.check_random_scans(150) > 60);
+    }
+}
+
+#[test]
 fn distinguishes_more_than_65536_codes() {
     let mut fixture = Fixture::new(0);
     let codes = (0..200_000).map(|index| format!("{:03}.{}", index % 1_000, index / 1_000));

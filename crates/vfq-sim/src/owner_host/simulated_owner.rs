@@ -10,6 +10,7 @@ use rand_distr::Exp1;
 use tokio::runtime::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
+use vfq_core::base_schema::build_base_schema;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType};
@@ -116,6 +117,11 @@ impl SimulatedOwner {
         let rows = first_row..first_row + rng.random_range(1..=MAX_APPEND_ROW_COUNT);
         let mut batch =
             self.data.generate_appended_rows(first_row, (rows.end - first_row) as usize);
+        // Like a loaded file, the batch lists only the codes that it uses. The owner validates each.
+        for (column, attribute) in batch.columns.values_mut().zip(build_base_schema()) {
+            let values = (0..batch.row_count).map(|row_index| column.get_value(row_index));
+            *column = Column::from_values(&attribute.value_type, values);
+        }
         if let Some(attribute) = score {
             let values = rows.clone().map(|_| rng.random_range(0..=MAX_SCORE)).collect();
             batch.columns.insert(attribute, Column::Integers(values));
