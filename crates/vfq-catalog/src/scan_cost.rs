@@ -1,10 +1,12 @@
 //! Estimates of what a row scan costs an owner, from the scan and the schema alone.
 //!
 //! Owners publish no statistics, so these describe typical health records. They affect only how
-//! scans are scheduled, never a result. The arithmetic is in integers, so every machine agrees.
+//! scans are scheduled, never a result.
+//! The `index_benchmark` example compares them with measured times.
 
 use vfq_core::base_schema::{
-    AGE, CARE_SETTING, DIAGNOSIS_CODE, DRUG_CODE, PAYER, SERVICE_DATE, SEX,
+    AGE, CARE_SETTING, DAYS_SUPPLY, DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, PAYER,
+    SERVICE_DATE, SEX,
 };
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
@@ -17,13 +19,33 @@ use vfq_core::view::Dimension;
 
 use crate::cardinality::estimate_key_count;
 
-/// The share that stands for every row.
-const WHOLE: u64 = 1 << 16;
-const HISTORY_DAYS: u64 = 3_650;
-/// One in this many rows has a rare code, and is read whatever the dates of the scan.
-const ROWS_PER_RARE_CODE_ROW: u64 = 8;
+const CODE_ATTRIBUTES: [AttributeId; 2] = [DIAGNOSIS_CODE, DRUG_CODE];
+const POPULATION_ATTRIBUTES: [AttributeId; 5] = [SERVICE_DATE, AGE, SEX, CARE_SETTING, PAYER];
+const HISTORY_DAYS: f64 = 3_650.0;
+/// Analysts tend to ask for frequent codes. A code list has this share of the rows, besides the
+/// mean share of each of its codes.
+const FREQUENT_CODE_SHARE: f64 = 0.006;
+/// The share of rows that have a rare code, and are read whatever the dates of the scan.
+const RARE_CODE_SHARES: [f64; 2] = [0.2, 0.05];
+/// The share of rows that have a drug, an amount and a supply.
+const DISPENSING_SHARE: f64 = 0.6;
 /// The cube leaves about one month of rows to read.
-const ROWS_PER_UNCOUNTED_ROW: u64 = 120;
+const UNCOUNTED_SHARE: f64 = 1.0 / 120.0;
+/// The share of rows that pass a condition on an attribute other than the date and the codes.
+const CONDITION_SHARE: f64 = 0.6;
+
+// The times of the row index on one core of an AMD EPYC (Zen 4), with cold caches.
+const SCAN_NS: f64 = 6_000.0;
+const GROUPING_NS: f64 = 900.0;
+const BOUNDARY_NS: f64 = 70.0;
+const GROUPED_CODE_NS: f64 = 11.0;
+const CELL_NS: f64 = 47.0;
+const CONDITION_ROW_NS: f64 = 0.15;
+const GROUPING_ROW_NS: f64 = 0.25;
+const MEASURE_ROW_NS: f64 = 0.6;
+const RARE_CODE_ROW_NS: f64 = 1.2;
+const HASHED_ROW_NS: f64 = 90.0;
+
 /// With more conditions inside disjunctions, an owner does not divide a filter into conjunctions.
 pub const MAX_SPLIT_CONDITIONS: usize = 4;
 /// With more possible keys, an owner looks up each row in a hash table.
@@ -41,102 +63,177 @@ pub struct ScanCost {
 /// Returns whether the scan only counts by date, age, sex, care setting and payer. Owners keep
 /// such counts in a cube.
 pub fn counts_population(scan: &RowScan) -> bool {
-    let is_population = |id| [SERVICE_DATE, AGE, SEX, CARE_SETTING, PAYER].contains(id);
-    scan.measures.is_empty() && scan.attributes().iter().all(is_population)
+    let mut result = scan.measures.is_empty();
+    scan.visit_attributes(|id| result &= POPULATION_ATTRIBUTES.contains(&id));
+    result
 }
 
 /// Estimates the cost at an owner with `row_count` rows. The scan must be valid for `schema`.
 pub fn estimate_scan_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) -> ScanCost {
-    let scale = |count: u64, share: u64| count.saturating_mul(share) / WHOLE;
-    let date_share = estimate_share(&scan.filter, &[SERVICE_DATE]);
-    let coded_row_count =
-        scale(row_count, estimate_share(&scan.filter, &[DIAGNOSIS_CODE, DRUG_CODE]));
-    let selected_row_count = scale(coded_row_count, date_share);
-    let key_count = scan.groups.iter().fold(1, |product: u64, grouping| {
-        let share = estimate_share(&scan.filter, &[grouping.attribute]);
-        product.saturating_mul(scale(estimate_group_count(grouping, schema), share).max(1))
-    });
-    let cell_count = key_count.min(selected_row_count).div_ceil(2);
-    let (mut set_count, mut boundary_count) = (0, 0);
-    scan.filter.visit_sets(&mut |_, set| {
-        set_count += 1;
-        boundary_count += set.boundaries().len() as u64;
-    });
-    for grouping in &scan.groups {
-        if let Partition::Classes(classes) = &grouping.partition {
-            boundary_count += classes.boundaries.len() as u64;
+    let (mut key_count, mut code_count, mut boundary_count) = (1.0, 0.0, 0);
+    scan.filter.visit_sets(&mut |_, set| boundary_count += set.boundaries().len());
+    for grouping @ &RowGrouping { attribute, ref partition } in &scan.groups {
+        let share = estimate_share(&scan.filter, &[attribute]);
+        key_count *= (share * estimate_group_count(grouping, schema)).max(1.0);
+        if CODE_ATTRIBUTES.contains(&attribute) {
+            code_count +=
+                share * estimate_key_count(Dimension::new(attribute, Level::Exact), schema);
+        }
+        if let Partition::Classes(classes) = partition {
+            boundary_count += classes.boundaries.len();
         }
     }
-    let read_row_count = match uses_cube(scan, set_count) {
-        true => selected_row_count.min(row_count / ROWS_PER_UNCOUNTED_ROW),
-        false => selected_row_count.max(coded_row_count / ROWS_PER_RARE_CODE_ROW),
-    };
-    let measure_count = scan.measures.len() as u64;
-    let row_ps = 150 * set_count + 250 * scan.groups.len() as u64 + 700 * measure_count;
-    let hashed_row_count = if key_count > MAX_DENSE_KEYS as u64 { selected_row_count } else { 0 };
-    let evaluation_ns = read_row_count.saturating_mul(row_ps) / 1_000
-        + hashed_row_count * 80
-        + cell_count * 40
-        + boundary_count * 80;
-    ScanCost {
-        evaluation_us: 3 + evaluation_ns / 1_000,
-        result_bytes: 4 + cell_count * (2 + 4 * measure_count),
+    let other_conditions = scan.filter.conjuncts().iter().filter(|conjunct| {
+        !matches!(conjunct, Predicate::In(SERVICE_DATE | DIAGNOSIS_CODE | DRUG_CODE, _))
+    });
+    let selected_row_count = row_count as f64
+        * estimate_share(&scan.filter, &[SERVICE_DATE])
+        * estimate_share(&scan.filter, &CODE_ATTRIBUTES)
+        * CONDITION_SHARE.powi(other_conditions.count().min(3) as i32);
+    let cell_count = 0.75 / (key_count.recip() + 2.0 / selected_row_count);
+    let evaluation_ns = SCAN_NS
+        + GROUPING_NS * scan.groups.len() as f64
+        + BOUNDARY_NS * boundary_count as f64
+        + GROUPED_CODE_NS * code_count
+        + estimate_row_ns(scan) * row_count as f64
+        + HASHED_ROW_NS * selected_row_count * f64::from(key_count > MAX_DENSE_KEYS as f64)
+        + CELL_NS * cell_count;
+    let result_bytes = 4.0 + cell_count * (2.0 + 4.0 * scan.measures.len() as f64);
+    let [evaluation_us, result_bytes] = [evaluation_ns / 1e3, result_bytes].map(|cost| cost as u32);
+    ScanCost { evaluation_us: evaluation_us.into(), result_bytes: result_bytes.into() }
+}
+
+/// Estimates the time for reading columns, divided by the owner's row count.
+fn estimate_row_ns(scan: &RowScan) -> f64 {
+    let (leading_attribute, read_share) = estimate_access(scan);
+    let is_read = |id| id != leading_attribute && id != SERVICE_DATE;
+    let mut row_ns = MEASURE_ROW_NS * scan.measures.len() as f64;
+    scan.filter.visit_sets(&mut |id, _| row_ns += CONDITION_ROW_NS * f64::from(is_read(id)));
+    let grouped_attributes = scan.groups.iter().map(|grouping| grouping.attribute);
+    // Without another column to read, the order of the rows gives the groups.
+    if row_ns > 0.0 || grouped_attributes.clone().any(is_read) {
+        row_ns += GROUPING_ROW_NS * grouped_attributes.filter(|&id| id != DRUG_CODE).count() as f64;
+    }
+    let date_share = estimate_share(&scan.filter, &[SERVICE_DATE]);
+    match CODE_ATTRIBUTES.iter().position(|&id| id == leading_attribute) {
+        None if uses_cube(scan) => row_ns * date_share.min(UNCOUNTED_SHARE),
+        Some(index) if scan.attributes().contains(&SERVICE_DATE) => {
+            read_share * (row_ns * date_share + RARE_CODE_ROW_NS * RARE_CODE_SHARES[index])
+        }
+        _ => read_share * row_ns * date_share,
     }
 }
 
-/// Returns whether the cube counts nearly all rows. The filter has `set_count` sets.
-fn uses_cube(scan: &RowScan, set_count: u64) -> bool {
-    let conjuncts = scan.filter.conjuncts().iter();
-    let plain_count = conjuncts.filter(|conjunct| matches!(conjunct, Predicate::In(..))).count();
+/// Returns the attribute in whose order an owner reads the rows, and the share that it reads of
+/// those within the scan's dates.
+fn estimate_access(scan: &RowScan) -> (AttributeId, f64) {
+    let attributes = scan.attributes();
+    let is_grouped = |id| scan.groups.iter().any(|grouping| grouping.attribute == id);
+    let reads_dispensings =
+        [DRUG_CODE, DISPENSE_AMOUNT, DAYS_SUPPLY].iter().any(|id| attributes.contains(id));
+    if !reads_dispensings && !attributes.contains(&DIAGNOSIS_CODE) {
+        return (SERVICE_DATE, 1.0);
+    }
+    let [diagnosis_share, drug_share] =
+        CODE_ATTRIBUTES.map(|id| estimate_share(&scan.filter, &[id]));
+    let prefers_diagnoses = is_grouped(DIAGNOSIS_CODE) || !reads_dispensings;
+    let (attribute, mut share) = match (diagnosis_share, !prefers_diagnoses) <= (drug_share, false)
+    {
+        true => (DIAGNOSIS_CODE, diagnosis_share),
+        false => (DRUG_CODE, drug_share.min(DISPENSING_SHARE)),
+    };
+    if diagnosis_share.min(drug_share) == 1.0 {
+        share = share.min(estimate_share(&scan.filter, &CODE_ATTRIBUTES));
+    }
+    let is_counted = |id: &AttributeId| *id == attribute || POPULATION_ATTRIBUTES.contains(id);
+    if scan.measures.is_empty()
+        && !is_grouped(attribute)
+        && attributes.iter().all(is_counted)
+        && is_divisible(&scan.filter)
+    {
+        // The owner subtracts the codes that a set excludes from the cube's counts.
+        let mut listed_share = 0.0;
+        scan.filter.visit_sets(&mut |id, set| {
+            let estimate = |set| estimate_set_share(id, set);
+            listed_share +=
+                f64::from(id == attribute) * estimate(set).min(estimate(&set.complement()));
+        });
+        share = share.min(listed_share);
+    }
+    (attribute, share)
+}
+
+/// Returns whether an owner divides `filter` into conjunctions.
+fn is_divisible(filter: &Predicate<AttributeId>) -> bool {
+    let mut set_count = 0;
+    for nested in filter.conjuncts().iter().filter(|operand| !matches!(operand, Predicate::In(..)))
+    {
+        nested.visit_sets(&mut |_, _| set_count += 1);
+    }
+    set_count <= MAX_SPLIT_CONDITIONS
+}
+
+/// Returns whether the cube counts nearly all rows.
+fn uses_cube(scan: &RowScan) -> bool {
     let keeps_months = |RowGrouping { attribute, partition }: &RowGrouping| {
         *attribute != SERVICE_DATE
             || matches!(partition, Partition::Level(level) if Level::Month.refines(*level))
     };
     counts_population(scan)
-        && set_count <= (plain_count + MAX_SPLIT_CONDITIONS) as u64
+        && is_divisible(&scan.filter)
         && scan.groups.iter().all(keeps_months)
         && scan.filter.project(SERVICE_DATE).ranges().len() <= 2
 }
 
 /// Estimates the share of rows that the conditions on `attributes` leave.
-fn estimate_share(filter: &Predicate<AttributeId>, attributes: &[AttributeId]) -> u64 {
+fn estimate_share(filter: &Predicate<AttributeId>, attributes: &[AttributeId]) -> f64 {
     let estimate = |operand| estimate_share(operand, attributes);
     match filter {
         Predicate::In(id, set) if attributes.contains(id) => estimate_set_share(*id, set),
-        Predicate::In(..) => WHOLE,
-        Predicate::And(operands) => operands.iter().map(estimate).min().unwrap_or(WHOLE),
+        Predicate::In(..) => 1.0,
+        Predicate::And(operands) => operands.iter().map(estimate).fold(1.0, f64::min),
         Predicate::Or(operands) => operands.iter().map(estimate).sum(),
     }
-    .min(WHOLE)
+    .min(1.0)
 }
 
-fn estimate_set_share(attribute: AttributeId, set: &ValueSet) -> u64 {
+fn estimate_set_share(attribute: AttributeId, set: &ValueSet) -> f64 {
+    // The number of distinct prefixes of each length.
+    let prefix_counts: [f64; 6] = match attribute {
+        DIAGNOSIS_CODE => [20.0, 150.0, 1_500.0, 1_500.0, 10_000.0, 30_000.0],
+        _ => [14.0, 20.0, 90.0, 270.0, 700.0, 2_500.0],
+    };
     let shares = set.ranges().map(|range| match (attribute, range) {
-        (SERVICE_DATE, (Value::Integer(start), Some(Value::Integer(end)))) => {
-            end.abs_diff(*start).min(HISTORY_DAYS) * WHOLE / HISTORY_DAYS
+        (SERVICE_DATE, (&Value::Integer(start), Some(&Value::Integer(end))))
+            if start > i64::MIN =>
+        {
+            end.abs_diff(start) as f64 / HISTORY_DAYS
         }
+        (SERVICE_DATE, _) => 0.5,
         (DIAGNOSIS_CODE | DRUG_CODE, (Value::Text(start), Some(Value::Text(end)))) => {
-            let pairs = start.bytes().zip(end.bytes());
-            match pairs.enumerate().find(|(_, (first, last))| first != last) {
-                Some((index @ 0..3, (first, last))) => {
-                    u64::from(last.abs_diff(first)) * WHOLE / [16, 64, 256][index]
-                }
-                _ => WHOLE / 2_048,
-            }
+            let pairs = start.bytes().zip(end.bytes()).zip(prefix_counts);
+            let mut widths =
+                pairs.map(|((first, last), count)| f64::from(last.abs_diff(first)) / count);
+            let is_single =
+                end.strip_suffix('\0') == Some(start) || start.len() >= prefix_counts.len();
+            widths.find(|&width| width > 0.0).unwrap_or(match is_single {
+                true => prefix_counts[prefix_counts.len() - 1].recip(),
+                false => prefix_counts[..start.len()].last().map_or(1.0, |count| count.recip()),
+            })
         }
-        _ => WHOLE,
+        (DIAGNOSIS_CODE | DRUG_CODE, (Value::Null, Some(Value::Integer(_)))) => 0.2,
+        _ => 1.0,
     });
-    shares.sum()
+    shares.sum::<f64>() + FREQUENT_CODE_SHARE * f64::from(CODE_ATTRIBUTES.contains(&attribute))
 }
 
-fn estimate_group_count(grouping: &RowGrouping, schema: &[Attribute]) -> u64 {
-    let attribute = grouping.attribute;
-    let estimate = |level| estimate_key_count(Dimension { attribute, level }, schema) as u64;
+fn estimate_group_count(grouping: &RowGrouping, schema: &[Attribute]) -> f64 {
+    let estimate = |level| estimate_key_count(Dimension::new(grouping.attribute, level), schema);
     match &grouping.partition {
         Partition::Level(level) => estimate(*level),
-        Partition::Week => estimate(Level::Exact) / 7,
+        Partition::Week => estimate(Level::Exact) / 7.0,
         Partition::Classes(classes) => {
-            classes.classes.iter().max().map_or(1, |&class| u64::from(class) + 1)
+            classes.classes.iter().max().map_or(1.0, |&class| f64::from(class) + 1.0)
         }
     }
 }
@@ -159,7 +256,9 @@ mod tests {
             |age: i64| Predicate::and([equals(AGE, age.into()), equals(SEX, "F".into())]);
         assert!(estimate_us(women_of_age(18)) < 30);
         assert!(estimate_us(Predicate::or([diagnosis.clone(), drug])) < 30);
-        assert!(estimate_us(Predicate::or([diagnosis, women_of_age(18)])) > 1_000);
+        assert!(estimate_us(Predicate::or([diagnosis.clone(), women_of_age(18)])) < 30);
+        assert!(estimate_us(diagnosis.complement()) < 30);
+        assert!(estimate_us(Predicate::or([diagnosis, equals(DAYS_SUPPLY, 30.into())])) > 500);
         assert!(estimate_us(Predicate::or((0..3).map(women_of_age))) > 1_000);
     }
 }

@@ -63,7 +63,7 @@ struct Arguments {
     /// The number of statements whose results at the first owner are compared with a row scan.
     #[arg(long, default_value_t = 0)]
     check: usize,
-    /// Also prints each statement's mean time and size, with their estimates.
+    /// Also prints each statement's mean time and size, their estimates and its attributes.
     #[arg(long)]
     each: bool,
 }
@@ -202,6 +202,7 @@ fn time_statements(
     let simd = Simd::list_supported().nth(arguments.simd).context("--simd is too high")?;
     let (mut scratch, mut classes) = (Scratch::new(simd), BTreeMap::<&str, Samples>::new());
     let (mut output, mut results) = (Vec::new(), Vec::new());
+    let mut estimate_ratios = Vec::new();
     for round in statements.chunks(arguments.round) {
         let encoded_scans = Vec::from_iter(round.iter().map(|statement| encode(&statement.scan)));
         output.clear();
@@ -222,12 +223,15 @@ fn time_statements(
             }
             let addition_time = start.elapsed() / arguments.owners;
             let cost = estimate_scan_cost(scan, schema, arguments.rows);
+            let time_us = results.clone().map(|(time, _)| time.as_secs_f64() * 1e6).sum::<f64>()
+                / f64::from(arguments.owners);
+            estimate_ratios.push(time_us / cost.evaluation_us as f64);
             if arguments.each {
-                let times = results.clone().map(|(time, _)| time.as_secs_f64() * 1e6);
-                let sizes = results.clone().map(|(_, range)| range.len() as f64);
-                let [time_us, size_bytes] =
-                    [times.collect(), sizes.collect()].map(|all| summarize(all)[0]);
-                println!("{class} {time_us:.1} {size_bytes:.0} {cost:?} {scan:?}");
+                let size_bytes =
+                    results.clone().map(|(_, range)| range.len()).sum::<usize>() / indexes.len();
+                let groups = Vec::from_iter(scan.groups.iter().map(|group| group.attribute));
+                let shape = (scan.filter.columns(), groups, &scan.measures);
+                println!("{class} {time_us:.1} {size_bytes} {cost:?} {shape:?}");
             }
             for class in [class, "total"] {
                 let samples = classes.entry(class).or_default();
@@ -250,6 +254,11 @@ fn time_statements(
         let addition = summarize(samples.addition_times_us)[0];
         println!("{class:22} {count:5} {times:7.1?} {sizes:6.0?} {estimates:6.0?} {addition:6.2}");
     }
+    let accurate_count =
+        estimate_ratios.iter().filter(|ratio| (0.5..=2.0).contains(*ratio)).count();
+    let (percent, ratios) =
+        (100 * accurate_count / statements.len().max(1), summarize(estimate_ratios));
+    println!("time over its estimate {ratios:.2?}, within a factor of two for {percent}%");
     Ok(())
 }
 
