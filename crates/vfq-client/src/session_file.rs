@@ -3,6 +3,7 @@
 //! The small checkpoint file holds the latest checkpoint, against which forks are detected. Each
 //! sync changes it by compare-and-swap. The session file holds the state at that checkpoint or an
 //! earlier one, which only shortens the first sync of the next process, so it is written rarely.
+//! The results file holds the checkpoint of the last results, which the next process compares too.
 //!
 //! The lock covers local file operations and is never held across a network request, so a slow
 //! sync delays no other process.
@@ -86,6 +87,26 @@ impl SessionFile {
             None
         })
         .await
+    }
+
+    /// Queries wait for this, so it neither locks nor syncs. A torn file fails its checksum.
+    pub async fn write_result_checkpoint(&self, checkpoint: &SignedCheckpoint) {
+        let (path, bytes) = (self.get_results_path(), CHECKPOINT_FORMAT.encode(checkpoint));
+        if let Err(error) = run_blocking(move || std::fs::write(path, bytes)).await {
+            tracing::debug!("cannot store the checkpoint of results: {error}");
+        }
+    }
+
+    /// Removes the results file instead if the session has ended.
+    pub fn read_result_checkpoint(&self) -> Option<SignedCheckpoint> {
+        if !self.path.exists() {
+            std::fs::remove_file(self.get_results_path()).ok()?;
+        }
+        CHECKPOINT_FORMAT.read(&self.get_results_path()).ok()
+    }
+
+    fn get_results_path(&self) -> PathBuf {
+        self.path.with_added_extension("results")
     }
 
     pub fn get_evidence_path(&self) -> PathBuf {

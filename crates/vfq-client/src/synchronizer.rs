@@ -8,10 +8,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use vfq_core::checkpoint::SignedCheckpoint;
-use vfq_core::sync::{Nonce, StateUpdate, SyncScope};
+use vfq_core::sync::{Nonce, PrefixProof, StateUpdate, SyncScope};
 use vfq_net::protocol::{Request, Response, SyncRequest};
 use vfq_net::{Link, LinkError};
 use vfq_verify::{
@@ -128,7 +129,10 @@ impl Synchronizer {
         };
         let known = self.read_session_file(known).await?;
         let snapshot = self.fetch_snapshot(known.as_ref()).await?;
-        self.adopt_snapshot(&snapshot, known.as_ref()).await?;
+        let noted = self.read_noted_checkpoint();
+        let checks =
+            noted.iter().map(|noted| self.verify_consistency([noted, snapshot.state.checkpoint()]));
+        tokio::try_join!(self.adopt_snapshot(&snapshot, known.as_ref()), try_join_all(checks))?;
         Ok(self.get_latest().expect("a snapshot has been adopted"))
     }
 
@@ -166,13 +170,20 @@ impl Synchronizer {
         }
     }
 
-    /// Keeps a checkpoint that has proved results, for [`Self::verify_noted_checkpoints`].
-    pub fn note_checkpoint(&self, checkpoint: &VerifiedCheckpoint) {
-        let mut noted = self.noted_checkpoints.lock();
-        if noted.len() < MAX_NOTED_CHECKPOINTS
-            && !noted.iter().any(|other| other.root() == checkpoint.root())
+    /// Keeps a checkpoint that has proved results, for [`Self::verify_noted_checkpoints`] and, in case
+    /// this process ends before that, for the next one.
+    pub async fn note_checkpoint(&self, checkpoint: &VerifiedCheckpoint) {
         {
-            noted.push(checkpoint.clone());
+            let mut noted = self.noted_checkpoints.lock();
+            if noted.iter().any(|other| other.root() == checkpoint.root()) {
+                return;
+            }
+            if noted.len() < MAX_NOTED_CHECKPOINTS {
+                noted.push(checkpoint.clone());
+            }
+        }
+        if let Some(file) = &self.file {
+            file.write_result_checkpoint(checkpoint.signed()).await;
         }
     }
 
@@ -183,7 +194,7 @@ impl Synchronizer {
         let mut noted = self.noted_checkpoints.lock().clone();
         noted.retain(|checkpoint| checkpoint.size() <= state.tree_size());
         let checks = noted.iter().map(|other| self.verify_consistency([other, state.checkpoint()]));
-        futures::future::try_join_all(checks).await?;
+        try_join_all(checks).await?;
         self.noted_checkpoints.lock().retain(|checkpoint| !noted.contains(checkpoint));
         Ok(())
     }
@@ -201,6 +212,11 @@ impl Synchronizer {
         let [shorter, longer] = checkpoints;
         if shorter.body() == longer.body() {
             return Ok(());
+        }
+        // Two roots for one size need no proof.
+        let identity = PrefixProof { size: longer.size(), root: longer.root(), proof: Vec::new() };
+        if let Ok(Some(evidence)) = ForkEvidence::detect(shorter, longer, &identity) {
+            return Err(self.stop_session(Box::new(evidence)));
         }
         let attempt = |link: Link| async move {
             let request =
@@ -223,6 +239,14 @@ impl Synchronizer {
     /// The analyst has accepted that the checkpoints of earlier epochs may be lost.
     fn is_current_epoch(&self, checkpoint: &SignedCheckpoint) -> bool {
         checkpoint.epoch_number() >= self.trust.epoch
+    }
+
+    /// Before the first sync, returns the checkpoint that an earlier process has noted last.
+    fn read_noted_checkpoint(&self) -> Option<VerifiedCheckpoint> {
+        let file = self.file.as_ref().filter(|_| self.latest.borrow().is_none())?;
+        let stored =
+            file.read_result_checkpoint().filter(|stored| self.is_current_epoch(stored))?;
+        VerifiedCheckpoint::verify(&self.trust, &stored).ok()
     }
 
     /// Returns `known`, or else the stored state. Fails if any process has stored fork evidence.

@@ -20,7 +20,7 @@ use vfq_replica::{Rejection, Replica};
 
 use crate::proofs::{ProofChunk, ProveRequest};
 use crate::request_parts::RequestPart;
-use crate::rounds::{ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
+use crate::rounds::{CheckpointLink, ResultChunk, ResultsRequest, RoundUpdate, SubmittedRoot};
 use crate::row_proofs::{RowProofOutcome, RowProofRequest, TaskCommand, TaskId, TaskReport};
 
 /// Identifies an unfinished request on one connection. The dialer chooses it.
@@ -196,7 +196,8 @@ pub enum Response {
     /// The outcomes of some owners in one lane.
     Results(Vec<ResultChunk>),
     /// The proof that some earlier results of the request are logged.
-    LogProof(LogProof),
+    /// It has the links between the round's checkpoints that this request has not yet received.
+    LogProof(LogProof, Vec<CheckpointLink>),
     /// The scans of a round whose entry is in the next [`Self::Entries`].
     RoundContent(Arc<Round>),
     /// The owners whose result roots do not match the round or their keys.

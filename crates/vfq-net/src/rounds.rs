@@ -9,7 +9,7 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundProof};
-use vfq_core::sync::StateUpdate;
+use vfq_core::sync::{PrefixProof, StateUpdate};
 
 use crate::mac::MacTag;
 use crate::proofs::ProofChunk;
@@ -51,6 +51,17 @@ pub struct ResultChunk {
     pub assignment: Hash,
     /// The outcomes.
     pub outcomes: ProofChunk,
+}
+
+/// Links two successive checkpoints that prove entries of one round.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointLink {
+    /// The size of the later checkpoint.
+    pub size: u64,
+    /// Its root.
+    pub root: Hash,
+    /// The proof that it extends the earlier one.
+    pub prefix: PrefixProof,
 }
 
 /// The parts of a signed [`ResultRoot`](vfq_core::round::ResultRoot) that the round does not fix.

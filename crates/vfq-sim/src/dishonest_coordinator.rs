@@ -170,7 +170,7 @@ impl FaultHook for DishonestCoordinator {
                     });
                 }
             }
-            (Response::LogProof(_), Some(CoordinatorBehavior::WithholdLogProofs)) => {
+            (Response::LogProof(..), Some(CoordinatorBehavior::WithholdLogProofs)) => {
                 self.fault_count.fetch_add(1, Ordering::Relaxed);
                 *response = Response::Results(Vec::new());
             }

@@ -25,6 +25,7 @@ use super::scatter::{RequestId, Scatter, Step};
 use crate::clock::measure_cpu_time;
 use crate::coordinators::{Preference, RoutingTable};
 use crate::proof_cache::KnownProofs;
+use crate::rounds::CheckpointLinks;
 use crate::{AnswerStats, QueryError, Session};
 
 /// The most bytes that a chunk adds to an owner's proof, including a notice that it is late.
@@ -80,6 +81,7 @@ pub(super) async fn fetch_contributions(
         sources: views.chain(lanes.into_iter().map(Source::Lane)).collect(),
         table: &table,
         fork: None,
+        links: CheckpointLinks::default(),
         verifier,
         known,
         limits,
@@ -92,10 +94,15 @@ pub(super) async fn fetch_contributions(
     fetch.report_failures();
     fetch.update_routing_table();
     let synchronizer = session.synchronizer();
-    let checkpoints = fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints());
-    checkpoints.for_each(|checkpoint| synchronizer.note_checkpoint(checkpoint));
     let has_lost_results = fetch.count_lost_results() > routes.len() / TOLERATED_LOSS_DIVISOR;
-    fetch.fork.map_or(Ok(has_lost_results), |evidence| Err(synchronizer.stop_session(evidence)))
+    if let Some(evidence) = fetch.fork {
+        return Err(synchronizer.stop_session(evidence));
+    }
+    fetch.replies.clear();
+    let checkpoints =
+        fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
+    fetch.links.verify_history(synchronizer, checkpoints).await?;
+    Ok(has_lost_results)
 }
 
 /// What one scan of the scatter stands for.
@@ -156,6 +163,7 @@ struct Fetch<'a> {
     /// Indexed like the scans of `scatter`.
     sources: Vec<Source>,
     fork: Option<Box<ForkEvidence>>,
+    links: CheckpointLinks,
     verifier: &'a mut AnswerVerifier,
     known: &'a KnownProofs,
     limits: FetchLimits,
@@ -285,7 +293,8 @@ impl Fetch<'_> {
                     chunks.iter().for_each(add_chunk)
                 });
             }
-            (Source::Lane(_), Ok((Response::LogProof(proof), size_bytes))) => {
+            (Source::Lane(_), Ok((Response::LogProof(proof, links), size_bytes))) => {
+                self.links.add_links(&links);
                 self.stats.answer_bytes += size_bytes as u64;
                 let owner_count = proof.owners.len().clamp(1, share.owners.len());
                 self.unverified.push(request, Received::LogProof(proof), owner_count, now);

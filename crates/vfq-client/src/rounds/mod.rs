@@ -1,5 +1,6 @@
 //! Gets row scans into a round, and the session to that round's checkpoint.
 
+mod checkpoint_links;
 mod sampling;
 mod window;
 
@@ -24,6 +25,7 @@ use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::synchronizer::Snapshot;
 use crate::{QueryError, Session};
 
+pub(crate) use self::checkpoint_links::CheckpointLinks;
 pub use self::sampling::AuditedRound;
 pub(crate) use self::window::ResultWindow;
 

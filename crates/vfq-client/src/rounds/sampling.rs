@@ -80,7 +80,7 @@ impl Session {
         let table = synchronizer.coordinators.get_table();
         let audited = ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
         let checkpoint = audited.round.state().checkpoint();
-        synchronizer.note_checkpoint(checkpoint);
+        synchronizer.note_checkpoint(checkpoint).await;
         if known.is_none() {
             synchronizer.verify_consistency([checkpoint, latest.checkpoint()]).await?;
         }
@@ -113,7 +113,7 @@ impl Session {
                 ));
             }
             for result in join_all(fetches).await.into_iter().flatten() {
-                self.synchronizer().note_checkpoint(result.checkpoint());
+                self.synchronizer().note_checkpoint(result.checkpoint()).await;
                 results.insert(result.owner(), result);
             }
         }
@@ -149,7 +149,7 @@ async fn fetch_share(
                         }
                     }
                 }
-                Ok(Response::LogProof(proof)) => {
+                Ok(Response::LogProof(proof, _)) => {
                     let batch = proof.owners.iter().map_while(|owner| openings.remove(&owner));
                     let batch = batch.collect();
                     let Ok(verified) = verifier.verify_batch(proof, batch) else { return };

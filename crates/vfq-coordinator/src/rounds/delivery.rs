@@ -32,6 +32,8 @@ enum Stage {
 }
 
 pub struct Delivery {
+    round: Arc<OpenRound>,
+    sent_link_count: usize,
     analyst: MemberId,
     layout: MultiproofLayout,
     /// For each leaf of `layout`, the owners that know the analyst as a reader of it.
@@ -49,7 +51,7 @@ pub struct Delivery {
 
 impl Delivery {
     pub fn new(
-        round: &OpenRound,
+        round: &Arc<OpenRound>,
         analyst: MemberId,
         request: &ResultsRequest,
     ) -> Result<Self, RequestError> {
@@ -67,6 +69,8 @@ impl Delivery {
         let owners = Vec::from_iter(owners);
         owners.iter().for_each(|owner| stages[owner.index()] = Stage::Silent);
         Ok(Self {
+            round: round.clone(),
+            sent_link_count: 0,
             analyst,
             layout,
             readable_owners: asked_owners.collect::<Option<_>>().unwrap_or_default(),
@@ -113,9 +117,7 @@ impl Delivery {
                     }
                     Event::Logged { entry, tree, owners } => {
                         send_response(self.take_results());
-                        send_response(
-                            self.prove_owners(entry, tree, owners).map(Response::LogProof),
-                        );
+                        send_response(self.prove_owners(entry, tree, owners));
                     }
                 }
             }
@@ -192,7 +194,7 @@ impl Delivery {
         entry: &Arc<LoggedEntry>,
         tree: &PrunedTree,
         owners: &[OwnerId],
-    ) -> Option<LogProof> {
+    ) -> Option<Response> {
         let owners = owners
             .iter()
             .copied()
@@ -200,7 +202,9 @@ impl Delivery {
             .collect();
         let (ordered, layout) = entry.indexes.build_layout(&owners)?;
         let siblings = tree.prove(&layout)?.split_off(ordered.len());
-        Some(LogProof { entry: entry.proof.clone(), owners, siblings })
+        let links = self.round.checkpoints.lock().links[self.sent_link_count..].to_vec();
+        self.sent_link_count += links.len();
+        Some(Response::LogProof(LogProof { entry: entry.proof.clone(), owners, siblings }, links))
     }
 
     /// Moves `owner` to `stage` unless it is finished, and returns whether it did.

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
+use vfq_core::checkpoint::Checkpoint;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::round::{
@@ -27,7 +28,7 @@ use vfq_core::round::{
 };
 use vfq_net::Responder;
 use vfq_net::protocol::{Request, RequestError};
-use vfq_net::rounds::ResultsRequest;
+use vfq_net::rounds::{CheckpointLink, ResultsRequest};
 use vfq_replica::{Replica, SealedReplica};
 
 use self::delivery::Delivery;
@@ -36,7 +37,7 @@ use self::plan::LanePlan;
 use crate::admission::Account;
 use crate::backend::Backend;
 use crate::limits::MAX_REQUESTS_PER_SECOND;
-use crate::mirror::{RoundEntry, RoundEvents};
+use crate::mirror::{Mirror, RoundEntry, RoundEvents};
 
 /// The time without effect after which a submission is repeated, since the leader may have failed.
 const RESUBMIT_DELAY: Duration = Duration::from_millis(250);
@@ -68,6 +69,14 @@ pub struct OpenRound {
     state: Replica,
     order: LogOrder,
     lanes: [OpenLane; Lane::ALL.len()],
+    checkpoints: Mutex<EntryCheckpoints>,
+}
+
+/// The checkpoints that prove the entries of a round.
+#[derive(Default)]
+struct EntryCheckpoints {
+    last_size: Option<u64>,
+    links: Vec<CheckpointLink>,
 }
 
 #[derive(Default)]
@@ -197,6 +206,7 @@ pub async fn follow_rounds(
                         state: *state,
                         order: order.clone(),
                         lanes: Default::default(),
+                        checkpoints: Mutex::default(),
                     });
                     let is_used = |lane: &Lane| !round.content.lanes[lane.index()].is_empty();
                     for lane in
@@ -214,6 +224,10 @@ pub async fn follow_rounds(
                         && let Some(indexes) = round.order.index_leaves(&entry.owners)
                         && let Some(proof) = backend.mirror.prove_entry(&sealed, index, entry)
                     {
+                        round
+                            .checkpoints
+                            .lock()
+                            .add_checkpoint(&backend.mirror, &proof.checkpoint.body);
                         let entry = Arc::new(LoggedEntry { proof: Arc::new(proof), indexes });
                         round.lanes[lane.index()].entries.send_modify(|all| all.push(entry));
                     }
@@ -227,6 +241,14 @@ pub async fn follow_rounds(
             }
             false
         });
+    }
+}
+
+impl EntryCheckpoints {
+    fn add_checkpoint(&mut self, mirror: &Mirror, &Checkpoint { size, root, .. }: &Checkpoint) {
+        let previous_size = self.last_size.replace(size).filter(|&previous| previous < size);
+        let prefix = previous_size.and_then(|previous| mirror.prove_prefix(previous, size));
+        self.links.extend(prefix.map(|prefix| CheckpointLink { size, root, prefix }));
     }
 }
 

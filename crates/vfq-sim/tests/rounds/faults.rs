@@ -16,7 +16,7 @@ use vfq_sim::hooks::Hooks;
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
 /// Returns a statement whose size alone puts it in the slow lane.
-fn build_slow_statement() -> String {
+pub fn build_slow_statement() -> String {
     let amounts = Vec::from_iter((1..8_000).map(|amount| amount.to_string()));
     format!("SELECT COUNT(*) FROM records WHERE dispense_amount IN ({})", amounts.join(", "))
 }
@@ -98,7 +98,7 @@ impl FaultHook for LostPaths {
     }
 
     fn alter_response(&self, response: &mut Response) {
-        if let Response::LogProof(proof) = response
+        if let Response::LogProof(proof, _) = response
             && let round = proof.entry.entry.lane.round
             && *self.0.get_or_init(|| round) == round
         {

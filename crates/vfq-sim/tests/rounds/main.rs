@@ -1,6 +1,7 @@
 //! Rounds on a whole network in one process.
 
 mod faults;
+mod forks;
 mod owners;
 mod positions;
 
