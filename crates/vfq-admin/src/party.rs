@@ -52,8 +52,10 @@ pub enum PartyRole {
         /// The most rows that it can commit. `None` stands for the enrolled or the default limit.
         max_rows: Option<u64>,
     },
-    /// An analyst or an auditor.
+    /// An analyst.
     Analyst,
+    /// An analyst that may also sample other analysts' scans.
+    Auditor,
 }
 
 impl Party {
@@ -109,6 +111,7 @@ impl PartyRole {
             Self::Coordinator { .. } => "coordinator",
             Self::Owner { .. } => "owner",
             Self::Analyst => "analyst",
+            Self::Auditor => "auditor",
         }
     }
 
@@ -117,7 +120,7 @@ impl PartyRole {
         match self {
             Self::Registry { address, peer_address } => [Some(address), Some(peer_address)],
             Self::Coordinator { address } => [Some(address), None],
-            Self::Owner { .. } | Self::Analyst => [None; 2],
+            Self::Owner { .. } | Self::Analyst | Self::Auditor => [None; 2],
         }
     }
 }

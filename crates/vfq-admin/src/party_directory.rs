@@ -140,7 +140,7 @@ impl PartyDirectory<'_> {
                 let build = |network: &Network| network.build_owner_config(OwnerId(id));
                 update_config_file(&path, previous, next, build)
             }
-            PartyRole::Analyst => {
+            PartyRole::Analyst | PartyRole::Auditor => {
                 update_config_file(&path, previous, next, Network::build_client_config)
             }
         }?;

@@ -106,7 +106,8 @@ impl Auditor {
         owners.map(|owner| self.audit_owner(owner)).buffer_unordered(MAX_CONCURRENT_AUDITS)
     }
 
-    /// Audits without end: all owners in random order, and samples of other analysts' rounds.
+    /// Audits without end: all owners in random order, and, with an auditor's key, samples of other
+    /// analysts' rounds.
     pub fn audit_continuously(&self) -> impl Stream<Item = Result<AuditReport, QueryError>> {
         let sweeps = stream::unfold(Instant::now(), move |start_time| async move {
             sleep_until(start_time).await;
@@ -116,7 +117,7 @@ impl Auditor {
         });
         let rounds = stream::repeat(()).filter_map(move |()| async move {
             sleep(ROUND_SAMPLE_INTERVAL).await;
-            self.audit_next_round().await.transpose()
+            self.session.is_auditor().then(|| self.audit_next_round())?.await.transpose()
         });
         stream::select(self.audit_owners(sweeps.flatten()), rounds)
     }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use vfq_core::ids::MemberId;
 use vfq_core::round::RoundProof;
 use vfq_core::state::{Principal, RecordsDelta};
 use vfq_core::sync::{NonceProof, PrefixProof, StateUpdate, SyncScope};
@@ -57,6 +58,12 @@ impl Backend {
             return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
         }
         Ok(())
+    }
+
+    /// Fails unless `analyst` may see the scans and results of other analysts.
+    pub fn require_auditor(&self, analyst: MemberId) -> Result<(), RequestError> {
+        let latest = self.mirror.get_latest().filter(|sealed| sealed.state.is_auditor(analyst));
+        latest.map(drop).ok_or(RequestError::Forbidden)
     }
 }
 
@@ -147,7 +154,8 @@ impl PeerHandler {
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))??;
                 Response::Round(self.build_round_update(&round, known_size).await?)
             }
-            (Request::GetRound { first, known_size }, Principal::Analyst(_)) => {
+            (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
+                backend.require_auditor(analyst)?;
                 backend.require_recent_checkpoint()?;
                 let round = timeout(SYNC_TIMEOUT, rounds.wait_for_round_from(first)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))?;

@@ -183,9 +183,15 @@ pub struct MemberEnrollment {
     sequence: u32,
     pub key: Key,
     name: String,
-    /// `None` for an analyst.
-    pub coordinator_address: Option<String>,
+    pub role: Role,
     pub is_revoked: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Role {
+    Analyst,
+    Coordinator { address: String },
+    Auditor,
 }
 
 #[derive(Serialize, Deserialize, Clone)]

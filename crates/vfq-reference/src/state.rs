@@ -45,7 +45,8 @@ impl<'a> Registry<'a> {
     pub fn find_analyst(&self, key: Key) -> Option<u32> {
         let mut members = list_records(&self.state.members).map(|(signed, _)| &signed.body);
         let member = members.find(|member| member.key == key)?;
-        (member.coordinator_address.is_none() && !member.is_revoked).then_some(member.member)
+        (matches!(member.role, Role::Analyst | Role::Auditor) && !member.is_revoked)
+            .then_some(member.member)
     }
 
     /// `owner` must be enrolled.

@@ -1,14 +1,14 @@
 //! The admission rules for the steward's enrollments and key sets.
 
 use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet};
-use vfq_core::entry::{MemberEnrollment, OwnerEnrollment};
+use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use vfq_core::keys::{PublicKey, Signed};
 use vfq_core::schema::MAX_ROW_COUNT;
 use vfq_core::state::{Challenges, KeyHolder, MAX_ENROLLMENTS, OwnerRecord};
 use vfq_core::value::MAX_TEXT_BYTES;
 
 use crate::error::{check_limit, check_sequence};
-use crate::{Admission, Rejection, Replica};
+use crate::{Admission, Rejection, Replica, require_rounds};
 
 /// The longest address of a coordinator.
 pub const MAX_ADDRESS_BYTES: usize = 260;
@@ -78,6 +78,9 @@ impl Replica {
             )));
         }
         self.check_key_available(&body.public_key, KeyHolder::Member(body.member))?;
+        if body.role == Role::Auditor {
+            require_rounds(self)?;
+        }
         if let Some(address) = body.address() {
             check_text("address", address, MAX_ADDRESS_BYTES)?;
         }

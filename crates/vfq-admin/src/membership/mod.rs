@@ -152,6 +152,7 @@ impl Enrollment {
             PartyRole::Registry { .. } => return None,
             PartyRole::Coordinator { address } => Role::Coordinator { address },
             PartyRole::Analyst => Role::Analyst,
+            PartyRole::Auditor => Role::Auditor,
             PartyRole::Owner { kind, region, max_rows } => {
                 let max_rows = max_rows.unwrap_or(DEFAULT_MAX_ROWS);
                 let first = OwnerEnrollment::new(OwnerId(id), public_key, &kind, &region, max_rows);
@@ -170,6 +171,7 @@ impl From<MemberEnrollment> for Enrollment {
         let MemberEnrollment { member, sequence, public_key, name, role, is_revoked } = logged;
         let role = match role {
             Role::Analyst => PartyRole::Analyst,
+            Role::Auditor => PartyRole::Auditor,
             Role::Coordinator { address } => PartyRole::Coordinator { address },
         };
         Self { party: Party { name, public_key, role }, id: member.0, sequence, is_revoked }
@@ -189,7 +191,9 @@ impl From<&PartyRole> for Table {
     fn from(role: &PartyRole) -> Self {
         match role {
             PartyRole::Registry { .. } => Self::RegistryNodes,
-            PartyRole::Coordinator { .. } | PartyRole::Analyst => Self::Members,
+            PartyRole::Coordinator { .. } | PartyRole::Analyst | PartyRole::Auditor => {
+                Self::Members
+            }
             PartyRole::Owner { .. } => Self::Owners,
         }
     }

@@ -185,6 +185,7 @@ impl Header {
                 max_rows: max_rows.map(parse_row_count).transpose()?,
             },
             "analyst" => PartyRole::Analyst,
+            "auditor" => PartyRole::Auditor,
             _ => return Err(Problem::UnknownRole(role.to_owned())),
         };
         let public_key = parse_public_key(public_key.ok_or(Problem::MissingValue("public_key"))?)?;

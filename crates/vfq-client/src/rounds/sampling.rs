@@ -12,6 +12,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::RoundId;
 use vfq_core::row_scan::RowScan;
+use vfq_core::state::Principal;
 use vfq_net::Link;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_net::proofs::Outcome;
@@ -34,6 +35,14 @@ pub struct AuditedRound {
 }
 
 impl Session {
+    /// Returns whether the session's key is enrolled as an auditor. Coordinators show the scans and
+    /// results of other analysts to no other key.
+    pub fn is_auditor(&self) -> bool {
+        let state = self.state();
+        let principal = state.find_principal(&self.key().public_key());
+        matches!(principal, Some(Principal::Analyst(analyst)) if state.is_auditor(analyst))
+    }
+
     /// Returns a new round in which `owners` evaluate `scans`.
     pub async fn start_round(
         &self,

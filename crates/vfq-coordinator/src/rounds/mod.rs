@@ -173,6 +173,7 @@ pub async fn send_results(
     let run = if !delivery.is_audit() {
         get_shared_run(backend, &round, lane)
     } else {
+        backend.require_auditor(analyst)?;
         // Owners must log and limit every reader, so an auditor's results come from them anew.
         let plan = LanePlan::new(round, lane, Some((analyst, request.positions)));
         let charge = MIN_AUDIT_CHARGE.max(plan.estimate_time() * AUDIT_CHARGE_FACTOR);

@@ -57,6 +57,8 @@ pub enum Role {
         /// The `host:port` that owners and analysts dial.
         address: String,
     },
+    /// An analyst that may also sample the scans and results of the others. It needs format version 2.
+    Auditor,
 }
 
 impl OwnerEnrollment {
@@ -82,7 +84,7 @@ impl MemberEnrollment {
     /// Returns the address if the member is a coordinator.
     pub fn address(&self) -> Option<&str> {
         match &self.role {
-            Role::Analyst => None,
+            Role::Analyst | Role::Auditor => None,
             Role::Coordinator { address } => Some(address),
         }
     }

@@ -31,7 +31,7 @@ use compact_str::CompactString;
 
 use self::owner_entry::OwnerEntry;
 use self::table::{RowProof, Table};
-use crate::entry::{MemberEnrollment, OwnerEnrollment};
+use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, NetworkId, OwnerId};
 use crate::keys::{PublicKey, Signed};
@@ -143,6 +143,11 @@ impl RegistryState {
     /// Returns the owner or member, even a revoked one, whose enrollment names `public_key`.
     pub fn find_key_holder(&self, public_key: &PublicKey) -> Option<KeyHolder> {
         self.key_holders.get(public_key).copied()
+    }
+
+    /// Returns whether the steward lets `analyst` see the scans of other analysts.
+    pub fn is_auditor(&self, analyst: MemberId) -> bool {
+        self.get_member(analyst).is_some_and(|member| member.enrollment.body.role == Role::Auditor)
     }
 
     /// Returns who holds `public_key`, or `None` if it is unknown, replaced or revoked.

@@ -175,7 +175,10 @@ impl ClusterDirectory {
         let analyst_names = (0..settings.analyst_count).map(|index| format!("analysts/{index}"));
         let analyst_names =
             ["analyst".into(), AUDITOR_NAME.into()].into_iter().chain(analyst_names);
-        let analysts = analyst_names.map(|name| (name, PartyRole::Analyst));
+        let analysts = analyst_names.map(|name| {
+            let role = if name == AUDITOR_NAME { PartyRole::Auditor } else { PartyRole::Analyst };
+            (name, role)
+        });
         let owners = (0..settings.owner_count).into_par_iter().map(OwnerId);
         let rows: Vec<RosterRow> = (servers.into_iter().chain(analysts).collect::<Vec<_>>())
             .into_par_iter()

@@ -161,6 +161,11 @@ impl ClusterDirectory {
         self.get_member_config(&format!("analysts/{index}"))
     }
 
+    /// Returns the auditor's configuration.
+    pub fn get_auditor_config(&self) -> ClientConfig {
+        self.get_member_config("auditor")
+    }
+
     /// Returns the steward's configuration, without a session file.
     pub fn get_steward_config(&self) -> ClientConfig {
         self.get_member_config("steward")

@@ -75,6 +75,10 @@ impl Network {
         let cluster = cluster.await.unwrap();
         Self { session: cluster.connect_analyst(0).await.unwrap(), cluster, probe }
     }
+
+    async fn connect_auditor(&self) -> Session {
+        Session::connect(&self.cluster.directory.get_auditor_config()).await.unwrap()
+    }
 }
 
 /// Asks for no row proofs. The grace period is long enough for a loaded machine.

@@ -95,7 +95,7 @@ async fn a_statement_on_a_few_owners_reaches_only_those() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_is_asked_for_a_lane_again_does_not_evaluate_it_again() {
     let network = Network::start(ClusterSettings::for_tests(1)).await;
-    let auditor = network.cluster.connect_analyst(1).await.unwrap();
+    let auditor = network.connect_auditor().await;
     let answer = network.session.query(SQL, &require_coverage(1.0)).await.unwrap();
     let contributions = &answer.statements()[0].round_scans()[0];
     let evaluation_count = network.probe.evaluations.borrow().len();
@@ -113,7 +113,7 @@ async fn an_owner_that_is_asked_for_a_lane_again_does_not_evaluate_it_again() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both_readers() {
     let mut site = Site::start(|_, _| ()).await;
-    let auditor = site.network.cluster.connect_analyst(1).await.unwrap();
+    let auditor = site.network.connect_auditor().await;
     let answer = site.query_as(0, SQL).await;
     site.restart().await;
 
@@ -130,6 +130,23 @@ async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both
     let queries = site.read_query_log().await;
     assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 2);
     assert!(queries.iter().all(|query| query.build_definition().is_some()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_an_auditor_lists_the_scans_of_another_analyst_or_reads_their_results() {
+    let network = Network::start(ClusterSettings::for_tests(1)).await;
+    let analyst = network.cluster.connect_analyst(1).await.unwrap();
+    for (reader, is_allowed) in [(analyst, false), (network.connect_auditor().await, true)] {
+        let answer = network.session.query(SQL, &require_coverage(1.0)).await.unwrap();
+        let contributions = &answer.statements()[0].round_scans()[0];
+        let round = contributions.results()[0].round();
+        let results = reader.fetch_round_results(round, contributions.scan(), &[OwnerId(0)]).await;
+        assert_eq!(results.unwrap().len(), usize::from(is_allowed));
+        match reader.get_round(Some(round.id())).await {
+            Err(QueryError::Denied(_)) => assert!(!is_allowed),
+            result => assert!(is_allowed && result.is_ok()),
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -50,6 +50,7 @@ fn build_scan(age: i64) -> RowScan {
 impl RogueCoordinator {
     async fn start() -> Self {
         let mut network = Network::start(ClusterSettings::for_tests(OWNER_COUNT)).await;
+        network.session = network.connect_auditor().await;
         network.cluster.owners.append_rows(VICTIM).await.unwrap();
         let state = network.session.sync().await.unwrap();
         let is_primary = |key: &PublicKey| {

@@ -60,8 +60,10 @@ pub enum InitCommand {
         #[arg(long)]
         region: String,
     },
-    /// An analyst or an auditor
+    /// An analyst
     Analyst(IdentityArguments),
+    /// An analyst whose audits may also sample other analysts' scans
+    Auditor(IdentityArguments),
 }
 
 #[derive(clap::Args)]
@@ -111,6 +113,7 @@ impl InitCommand {
                 (identity, PartyRole::Owner { kind, region, max_rows: None })
             }
             Self::Analyst(identity) => (identity, PartyRole::Analyst),
+            Self::Auditor(identity) => (identity, PartyRole::Auditor),
         })
     }
 }
@@ -126,6 +129,7 @@ fn print_next_step(
         PartyRole::Analyst => {
             writeln!(stdout(), "Query with: vfq query --config {config_file} SQL")
         }
+        PartyRole::Auditor => writeln!(stdout(), "Audit with: vfq audit --config {config_file}"),
         _ => {
             writeln!(stdout(), "It takes effect at the next: vfq {role} run --config {config_file}")
         }

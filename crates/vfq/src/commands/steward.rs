@@ -287,7 +287,7 @@ fn describe_enrollment(Enrollment { party, id, is_revoked, .. }: &Enrollment) ->
         PartyRole::Owner { kind, region, max_rows } => {
             format!("{kind}, {region}, at most {} rows", max_rows.unwrap_or_default())
         }
-        PartyRole::Analyst => String::new(),
+        PartyRole::Analyst | PartyRole::Auditor => String::new(),
     };
     let status = if *is_revoked { "revoked" } else { "enrolled" };
     let key = format!("{:.16}", party.public_key.to_string());

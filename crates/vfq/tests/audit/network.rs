@@ -149,6 +149,8 @@ impl Network {
             member.body.role = Role::Coordinator { address };
             *member = Signed::sign(member.body.clone(), network, &steward_key);
         }
+        let auditor = MemberEnrollment { role: Role::Auditor, ..genesis.members[0].body.clone() };
+        genesis.members[0] = Signed::sign(auditor, network, &steward_key);
         write_genesis_file(&build_path("genesis"), &genesis.clone().sign(&steward_key)).unwrap();
         write_toml(&build_path("trust.toml"), &Trust::new(ORIGIN, steward_key.public_key()))
             .unwrap();
