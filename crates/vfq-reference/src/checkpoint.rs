@@ -14,6 +14,7 @@ use crate::hashing::{Hash, Key, compute_merkle_root, encode, hash_value, verify_
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trust {
+    version: Option<u32>,
     pub(crate) origin: String,
     #[serde(with = "hex")]
     pub(crate) steward_key: Key,
@@ -36,6 +37,7 @@ impl Checkpoint {
     /// Checks that the steward signed the key set, and that a quorum of it signed the checkpoint.
     pub fn verify(&self, trust: &Trust) -> Result<()> {
         let Self { origin, size, root, key_set, signatures } = self;
+        ensure!(trust.version.unwrap_or(1) == 1, "the trust file has an unknown version");
         ensure!(*origin == trust.origin, "the checkpoint has the origin {origin:?}");
         key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
         let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);

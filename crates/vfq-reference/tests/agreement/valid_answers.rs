@@ -137,6 +137,13 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
 }
 
 #[test]
+fn reads_the_trust_file_that_a_cluster_writes() {
+    let text = fs::read_to_string(get_fixture_path("network-v1/cluster/trust.toml")).unwrap();
+    assert!(toml::from_str::<vfq_reference::Trust>(&text).is_ok());
+    assert!(toml::from_str::<vfq_reference::Trust>(&format!("{text}min_signature = 4")).is_err());
+}
+
+#[test]
 fn version_2_answer_fixture_verifies() {
     let paths = ["answers-v2/trust.toml", "answers-v2/answer.vfq"].map(get_fixture_path);
     if should_regenerate_fixtures() {
