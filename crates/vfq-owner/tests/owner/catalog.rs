@@ -96,11 +96,7 @@ async fn appends_continue_during_a_build_and_replay_after_it() {
 
     drop(gate_sender);
     network.wait_for_view(&view).await;
-    owner.shutdown().await;
-    let logged_root = network.get_root();
-    let _owner = network.start_loaded_owner(&[]).await;
-    assert_eq!(network.get_root(), logged_root);
-    network.assert_committed_rows(&batches).await;
+    assert_restart_keeps_root(&network, owner, &batches).await;
 }
 
 #[tokio::test]
@@ -137,11 +133,7 @@ async fn restart_replays_more_appends_than_one_pass_holds_while_views_change() {
             load_batch(&owner, batch).await.unwrap();
         }
     }
-    owner.shutdown().await;
-    let logged_root = network.get_root();
-    let _owner = network.start_loaded_owner(&[]).await;
-    assert_eq!(network.get_root(), logged_root);
-    network.assert_committed_rows(&batches).await;
+    assert_restart_keeps_root(&network, owner, &batches).await;
 }
 
 #[tokio::test]
@@ -220,4 +212,12 @@ async fn publishes_rows_of_a_lost_announcement_only_under_its_original_identifie
             network.assert_committed_rows(&batches).await;
         }
     }
+}
+
+async fn assert_restart_keeps_root(network: &Network, owner: OwnerHandle, batches: &[RowBatch]) {
+    owner.shutdown().await;
+    let logged_root = network.get_root();
+    let _owner = network.start_loaded_owner(&[]).await;
+    assert_eq!(network.get_root(), logged_root);
+    network.assert_committed_rows(batches).await;
 }

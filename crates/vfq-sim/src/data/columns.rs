@@ -22,15 +22,20 @@ use vfq_rows::NULL_INTEGER;
 use super::draws::{Draw, combine_columns, generate_draws};
 use super::model::{DiagnosisProfile, Model, OwnerProfile};
 
-const DAYS_SUPPLY: Choices =
-    Choices::new([3, 5, 7, 10, 14, 28, 28, 30, 30, 30, 30, 30, 30, 60, 90, 90]);
+const DAYS_SUPPLY: ByteDistribution =
+    ByteDistribution::new([3, 5, 7, 10, 14, 28, 28, 30, 30, 30, 30, 30, 30, 60, 90, 90]);
 // These hold indexes into `CARE_SETTINGS` and `PAYERS`.
 const PHARMACY_SETTING: u32 = 3;
-const ROUTINE_SETTINGS: Choices = Choices::new([0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 4, 4]);
-const ACUTE_SETTINGS: Choices = Choices::new([0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2, 2]);
-const SENIOR_PAYERS: Choices = Choices::new([0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 4]);
-const INSURED_PAYERS: Choices = Choices::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
-const LOW_INCOME_PAYERS: Choices = Choices::new([0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 3, 4, 4, 4]);
+const ROUTINE_SETTINGS: ByteDistribution =
+    ByteDistribution::new([0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 4, 4]);
+const ACUTE_SETTINGS: ByteDistribution =
+    ByteDistribution::new([0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 2, 2]);
+const SENIOR_PAYERS: ByteDistribution =
+    ByteDistribution::new([0, 0, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 4]);
+const INSURED_PAYERS: ByteDistribution =
+    ByteDistribution::new([0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 3, 4]);
+const LOW_INCOME_PAYERS: ByteDistribution =
+    ByteDistribution::new([0, 0, 1, 1, 1, 1, 1, 1, 1, 1, 1, 2, 3, 4, 4, 4]);
 
 /// The columns of a range of one owner's rows. Each depends on the owner and the row index alone,
 /// so any range and any subset of the columns can be regenerated.
@@ -56,9 +61,9 @@ enum Word {
 
 /// 16 equally likely bytes. They are held in words, because shifts vectorize and indexing does not.
 #[derive(Clone, Copy)]
-struct Choices([u64; 2]);
+struct ByteDistribution([u64; 2]);
 
-impl Choices {
+impl ByteDistribution {
     const fn new(bytes: [u8; 16]) -> Self {
         let bits = u128::from_le_bytes(bytes);
         Self([bits as u64, (bits >> 64) as u64])

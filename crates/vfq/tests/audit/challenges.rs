@@ -19,7 +19,7 @@ use vfq_verify::row_proof::RowProof;
 
 use crate::commands::{parse_report, run_command};
 use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT};
-use crate::owners::{Forger, Withholder};
+use crate::owners::{Forger, ProofWithholdingOwner};
 
 fn is_overdue(record: &OwnerRecord) -> bool {
     record.get_status() == OwnerStatus::ChallengeOverdue
@@ -32,7 +32,7 @@ fn is_answered(record: &OwnerRecord) -> bool {
 #[tokio::test(flavor = "multi_thread")]
 async fn owner_that_withholds_a_proof_is_challenged_and_then_delays_no_query() {
     let mut network = Network::start(2).await;
-    network.corrupt_owner(Withholder { answers_challenges: false }).await;
+    network.corrupt_owner(ProofWithholdingOwner { answers_challenges: false }).await;
     let query = format!("query --config analyst.toml --format json -- {CODE_SQL}");
     let report = parse_report(&run_command(&network, &query, 3).await);
     assert_eq!(report["excluded"][0]["reason"], "no_row_proof");
@@ -185,8 +185,8 @@ async fn challenge_must_equal_the_one_that_a_claim_justifies_and_discloses_no_sc
     let valid =
         evidence.derive_request(session.trust(), session.state().catalog(), owner_key).unwrap();
     let contradiction = Some(Contradiction::Claim(evidence.claim.clone().into()));
-    let unfounded = ChallengeEvidence { contradiction, ..evidence.clone() };
-    let result = unfounded.derive_request(session.trust(), session.state().catalog(), owner_key);
+    let unsupported = ChallengeEvidence { contradiction, ..evidence.clone() };
+    let result = unsupported.derive_request(session.trust(), session.state().catalog(), owner_key);
     assert_eq!(result, Err(EvidenceError::NoContradiction));
     let sign_request = |request| {
         Write::sign_request(
@@ -221,7 +221,7 @@ async fn challenge_must_equal_the_one_that_a_claim_justifies_and_discloses_no_sc
 async fn audit_reports_whether_the_owner_answered_its_challenge() {
     let audit_owner = async |answers_challenges, exit_code, expected| {
         let mut network = Network::start(1).await;
-        network.corrupt_owner(Withholder { answers_challenges }).await;
+        network.corrupt_owner(ProofWithholdingOwner { answers_challenges }).await;
         network.get_claim(CODE_SQL).await;
         let output = run_command(&network, "audit --config analyst.toml --once", exit_code).await;
         assert!(output.contains(&format!("{expected} the challenge at log index")), "{output}");

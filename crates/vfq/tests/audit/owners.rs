@@ -26,7 +26,7 @@ pub struct Forger {
 }
 
 /// Has true values, but gives analysts no row proof.
-pub struct Withholder {
+pub struct ProofWithholdingOwner {
     pub answers_challenges: bool,
 }
 
@@ -77,7 +77,7 @@ impl Interceptor for Forger {
     }
 }
 
-impl Interceptor for Withholder {
+impl Interceptor for ProofWithholdingOwner {
     fn withholds_row_proof(&self, analyst: MemberId) -> bool {
         !(self.answers_challenges && analyst == CHALLENGER)
     }
