@@ -34,6 +34,9 @@ const OWNER: OwnerId = OwnerId(0);
 struct Options {
     #[arg(long, default_value_t = 3_000_000)]
     rows: u64,
+    /// Measure the first clinic or pharmacy from this identifier on.
+    #[arg(long, default_value_t = 0)]
+    owner: u32,
     /// Measure a pharmacy instead of a clinic.
     #[arg(long)]
     pharmacy: bool,
@@ -93,7 +96,7 @@ fn main() -> anyhow::Result<()> {
         drug_codes: options.drug_codes.clone(),
         ..Default::default()
     })?;
-    let mut owners = (0..).map(|id| dataset.owner(OwnerId(id)));
+    let mut owners = (options.owner..).map(|id| dataset.owner(OwnerId(id)));
     let owner = owners.find(|owner| owner.is_pharmacy() == options.pharmacy).expect("both occur");
     println!("generators: {:.1} ms", measure_cpu_ms(prepare_generators).1);
     println!("prover tables: {:.1} ms", measure_cpu_ms(prepare_prover).1);

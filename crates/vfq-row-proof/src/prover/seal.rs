@@ -19,6 +19,10 @@ use crate::field::{Scalar, truncate_to_scalar};
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SLOT_COUNT};
 use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT};
 
+/// The flags in [`SortKey::code`] that order the rows with one code after those with both.
+const DIAGNOSIS_ONLY: u64 = 1 << 62;
+const DRUG_ONLY: u64 = 1 << 63;
+
 /// The words of one row in one column group.
 type Row = [u64; PAGE_SLOT_COUNT];
 
@@ -33,6 +37,13 @@ struct EncodedRows<'a> {
     groups: BTreeMap<u32, Vec<Row>>,
     row_count: usize,
     capacity: usize,
+}
+
+/// All that a row's order and bounds depend on. Reading the row again would miss the cache.
+struct SortKey {
+    code: u64,
+    index: u32,
+    diagnosis_prefix: u32,
 }
 
 impl BlindingKey {
@@ -185,31 +196,38 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
     if (rows.len() as u64) < MIN_SORTED_ROW_COUNT {
         return ((0..rows.len() as u32).collect(), vec![Bounds::ALL; chunk_count]);
     }
-    let get_codes = |index: u32| BOUNDED_ATTRIBUTES.map(|id| rows[index as usize][id.index()]);
-    let create_key = |index: u32| match get_codes(index) {
-        [0, drug] => (2 << 62 | drug, index),
-        [diagnosis, 0] => (1 << 62 | diagnosis, index),
-        [diagnosis, _] => (diagnosis, index),
+    let [diagnosis_slot, drug_slot] = BOUNDED_ATTRIBUTES.map(|id| id.index());
+    let create_key = |(index, row): (usize, &Row)| SortKey {
+        code: match [row[diagnosis_slot], row[drug_slot]] {
+            [0, drug] => DRUG_ONLY | drug,
+            [diagnosis, 0] => DIAGNOSIS_ONLY | diagnosis,
+            [diagnosis, _] => diagnosis,
+        },
+        index: index as u32,
+        diagnosis_prefix: (row[diagnosis_slot] >> SUFFIX_BITS[0]) as u32,
     };
-    let sort_keys = |keys: &mut [(u64, u32)]| {
-        keys.par_sort_unstable_by_key(|&(code, index)| u128::from(code) << 64 | u128::from(index));
+    let sort_keys = |keys: &mut [SortKey]| {
+        keys.par_sort_unstable_by_key(|key| u128::from(key.code) << 64 | u128::from(key.index));
     };
-    let mut keys: Vec<_> = (0..rows.len() as u32).map(create_key).collect();
+    let mut keys: Vec<_> = rows.par_iter().enumerate().map(create_key).collect();
     sort_keys(&mut keys);
-    let pair_count = keys.partition_point(|(code, _)| code >> 62 == 0);
+    let pair_count = keys.partition_point(|key| key.code < DIAGNOSIS_ONLY);
     let tile_count = pair_count / CHUNK_ROW_COUNT;
     // Each stripe is a subtree. A drug costs a Merkle path in each, so they are few and long.
     let stripe_length = (2 * tile_count).isqrt().next_power_of_two();
     for stripe in keys[..tile_count * CHUNK_ROW_COUNT].chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
-        stripe.iter_mut().for_each(|(code, index)| *code = get_codes(*index)[1]);
+        stripe.iter_mut().for_each(|key| key.code = rows[key.index as usize][drug_slot]);
         sort_keys(stripe);
     }
-    let order: Vec<_> = keys.iter().map(|&(_, index)| index).collect();
+    for key in &mut keys[tile_count * CHUNK_ROW_COUNT..] {
+        key.code = key.code.saturating_sub(DRUG_ONLY);
+    }
+    // Each code is now the drug, except in rows with both codes that fill no tile.
     let get_bounds =
-        |&index: &u32| Bounds([0, 1].map(|code| [get_codes(index)[code] >> SUFFIX_BITS[code]; 2]));
-    let mut bounds: Vec<_> = order
+        |key: &SortKey| Bounds([[key.diagnosis_prefix.into(); 2], [key.code >> SUFFIX_BITS[1]; 2]]);
+    let mut bounds: Vec<_> = keys
         .chunks(CHUNK_ROW_COUNT)
-        .filter_map(|indexes| indexes.iter().map(get_bounds).reduce(Bounds::join))
+        .filter_map(|keys| keys.iter().map(get_bounds).reduce(Bounds::join))
         .collect();
     // A stripe shares its diagnosis bounds, so that no bound relates a diagnosis to a drug.
     for stripe in bounds[..tile_count].chunks_mut(stripe_length) {
@@ -221,5 +239,5 @@ fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
         bounds[tile_count].0[1] = Bounds::ALL.0[1];
     }
     expose_to_tests!(Bounds(&mut bounds));
-    (order, bounds)
+    (keys.iter().map(|key| key.index).collect(), bounds)
 }
