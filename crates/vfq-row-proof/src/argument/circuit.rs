@@ -117,7 +117,8 @@ impl Circuit {
         let mut point = vec![HALF; CHUNK_ROW_BITS + table.chunk_bits()];
         let mut products: Products =
             self.outputs.iter().map(|(weight, output)| (*weight, output.list_factors())).collect();
-        let mut prover = witness.as_ref().map(|witness| witness.start_sumcheck(&products, &point));
+        let mut prover =
+            witness.as_ref().map(|witness| ProductProver::new(witness, &products, &point));
         let scale = HALF.pow([point.len() as u64]);
         let total = prover.as_mut().map(|prover| prover.compute_claim() / scale);
         let mut claim = Linear::default()
@@ -132,7 +133,7 @@ impl Circuit {
             }
             (products, claim) =
                 combine_evaluations(evaluations, session.draw_challenge()?, mask_value);
-            prover = witness.as_ref().map(|witness| witness.start_sumcheck(&products, &point));
+            prover = witness.as_ref().map(|witness| ProductProver::new(witness, &products, &point));
         };
 
         let indexed_columns = witness.as_ref().map(|witness| witness.columns.as_slice());

@@ -14,16 +14,18 @@ mod integer_leaves;
 mod lookup;
 mod packed;
 mod packing;
+mod products;
 mod proofs;
 mod seal;
 mod segment;
 mod vector;
 
-pub use self::circuit::{CircuitWitness, ProductProver};
+pub use self::circuit::CircuitWitness;
 pub use self::commit::{Page, commit_scalars, prepare_prover};
 pub use self::fractions::FractionTree;
 pub use self::lookup::{IndexedColumn, LookupWitness};
 pub use self::packed::{Packed, combine_pages};
+pub use self::products::ProductProver;
 pub use self::proofs::{
     CommittedRows, ProvedCells, ProvedMerge, encode_transition, prove_merge, prove_scans,
 };

@@ -74,17 +74,11 @@ fn every_instruction_set_and_thread_count_seals_the_same_bytes_and_proves() {
     let mut sampler = Sampler::new(2, build_wide_schema());
     let rows = sampler.sample_rows(600);
     let expected = Owner::load(&sampler.schema, &rows);
-    for (instruction_set, thread_count) in
-        InstructionSet::list_supported().into_iter().zip([1, 3, 2])
-    {
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
-        let pool = pool.start_handler(move |_| instruction_set.select_for_thread());
-        pool.build().unwrap().install(|| {
-            let owner = Owner::load(&sampler.schema, &rows);
-            assert!(owner.segments == expected.segments, "{instruction_set:?}");
-            owner.assert_proves(&rows, &[(); 4].map(|()| sampler.sample_scan()));
-        });
-    }
+    super::run_with_each_instruction_set(|| {
+        let owner = Owner::load(&sampler.schema, &rows);
+        assert!(owner.segments == expected.segments);
+        owner.assert_proves(&rows, &[(); 4].map(|()| sampler.sample_scan()));
+    });
 }
 
 #[test]

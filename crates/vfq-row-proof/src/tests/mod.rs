@@ -17,12 +17,12 @@ use std::mem::forget;
 
 use vfq_core::row_scan::Cells;
 
-use crate::SegmentSummary;
 use crate::argument::inner_product::Opening;
 use crate::argument::session::Linear;
 use crate::chunk_tree::Bounds;
 use crate::field::Scalar;
 use crate::prover::{Entry, Page};
+use crate::{InstructionSet, SegmentSummary};
 
 /// A value of the prover, before it is used.
 pub enum Secret<'a> {
@@ -72,4 +72,16 @@ fn run_cheating<T>(strategy: impl FnMut(Secret) + 'static, function: impl FnOnce
     let result = function();
     STRATEGY.set(None);
     result
+}
+
+/// Runs `function` with each supported instruction set, in pools of different sizes.
+pub fn run_with_each_instruction_set(mut function: impl FnMut() + Send) {
+    for (instruction_set, thread_count) in
+        InstructionSet::list_supported().into_iter().zip([1, 3, 2])
+    {
+        println!("instruction_set {instruction_set:?}, thread_count {thread_count}");
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+        let pool = pool.start_handler(move |_| instruction_set.select_for_thread());
+        pool.build().unwrap().install(&mut function);
+    }
 }

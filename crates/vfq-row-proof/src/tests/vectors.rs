@@ -99,6 +99,10 @@ fn sorted_segment_matches_the_test_vector() {
 
 #[test]
 fn commitments_match_the_curve_library() {
+    super::run_with_each_instruction_set(compare_commitments);
+}
+
+fn compare_commitments() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let commit = |scalars: &[Scalar]| {
         sum_multiples(scalars.iter().copied().zip(GENERATORS.iter())).compress().0
