@@ -72,6 +72,11 @@ struct WindowEstimator {
 }
 
 impl Downlink {
+    /// Returns the highest recent delivery rate in bytes a second, or 0.
+    pub fn get_max_rate(&self) -> f64 {
+        self.0.lock().estimator.max_rate.map_or(0.0, |(rate, _)| rate)
+    }
+
     /// Adds a fetch that has no demand yet.
     pub fn start_transfer(&self) -> Result<Transfer<'_>, QueryError> {
         let mut schedule = self.0.lock();

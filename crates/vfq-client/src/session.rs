@@ -207,7 +207,8 @@ impl Session {
 
     /// Waits until the session's link has room for results of `size_bytes`.
     pub(crate) async fn reserve_results(&self, size_bytes: u64) -> SemaphorePermit<'_> {
-        self.0.result_window.reserve_share(size_bytes, self.state().owners().len()).await
+        let rate = self.synchronizer().coordinators.downlink.get_max_rate();
+        self.0.result_window.reserve_share(size_bytes, self.state().owners().len(), rate).await
     }
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
