@@ -17,10 +17,11 @@ use vfq_core::merkle::PrunedTree;
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{
     Lane, LaneId, LeafIndexes, LogOrder, MAX_REQUEST_BYTES, MAX_REQUEST_SCANS, Manifest,
-    ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, Round, RoundId, RoundRequest,
+    ROUND_REQUEST_LIFETIME_MS, ResultRoot, ResultRoots, Round, RoundId, RoundRequest, RoundScan,
 };
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::Principal;
+use vfq_core::state::RegistryState;
 use vfq_net::rounds::SubmittedRoot;
 use vfq_replica::{Rejection, Replica, require_rounds};
 use vfq_verify::round::{KeyTable, SignatureCheck};
@@ -28,7 +29,7 @@ use vfq_verify::round::{KeyTable, SignatureCheck};
 use crate::mac_keys::MacKeys;
 
 /// A scan that is expected to take an owner longer goes to the slow lane,
-const MAX_FAST_EVALUATION_US: u64 = 2_000;
+const MAX_FAST_EVALUATION_US: u64 = 500;
 /// and so does one with a larger result
 const MAX_FAST_RESULT_BYTES: u64 = 8 << 10;
 /// or a longer encoding.
@@ -39,6 +40,7 @@ const UPLINK_BYTES_PER_US: u64 = 2;
 const DOWNLINK_BYTES_PER_US: u64 = 10;
 /// The salt, the path and the signature that accompany a result.
 const RESULT_OVERHEAD_BYTES: u64 = 220;
+const ROW_COUNT_SAMPLE_SIZE: usize = 128;
 
 /// The rounds that still admit result roots, ascending. No snapshot holds them, so a node can lack
 /// some. Clones share their content.
@@ -58,6 +60,7 @@ pub(crate) struct RecentRound {
     /// Shared by all rounds, so that each owner's key is decompressed once.
     shared_keys: Arc<Mutex<KeyTable>>,
     keys: OnceLock<KeyTable>,
+    asked_counts: [OnceLock<usize>; Lane::ALL.len()],
     /// The trees of the entries that this node has proposed, by root.
     trees: Mutex<BTreeMap<Hash, Arc<(LeafIndexes, PrunedTree)>>>,
 }
@@ -84,6 +87,36 @@ pub(crate) struct AuthenticatedRoots {
     pub digests: Vec<(OwnerId, Hash)>,
 }
 
+/// Submitted result roots whose tags have been checked.
+pub(crate) struct RootChecks {
+    roots: AuthenticatedRoots,
+    invalid_owners: Vec<OwnerId>,
+    /// The signatures of the roots without a valid tag.
+    checks: Vec<SignatureCheck>,
+}
+
+impl RootChecks {
+    pub fn has_signatures(&self) -> bool {
+        !self.checks.is_empty()
+    }
+
+    /// Returns the roots with a valid tag or signature, and the owners of the others.
+    pub fn check_signatures(self) -> (AuthenticatedRoots, OwnerSet) {
+        let Self { mut roots, mut invalid_owners, checks } = self;
+        let RecentRound { keys, shared_keys, state, .. } = &*roots.round;
+        let get_keys = || keys.get_or_init(|| shared_keys.lock().update(state));
+        let verdicts = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
+        for (is_valid, check) in verdicts.into_iter().flatten().zip(checks) {
+            if is_valid {
+                roots.digests.push((check.owner, check.digest));
+            } else {
+                invalid_owners.push(check.owner);
+            }
+        }
+        (roots, invalid_owners.into_iter().collect())
+    }
+}
+
 impl RecentRounds {
     /// Adds the round whose entry `state` has just admitted.
     pub fn push_round(&mut self, content: Round, manifest: Manifest, state: &Replica) {
@@ -96,6 +129,7 @@ impl RecentRounds {
             order: self.order.clone(),
             shared_keys: self.keys.clone(),
             keys: OnceLock::new(),
+            asked_counts: Default::default(),
             trees: Mutex::default(),
         }));
     }
@@ -118,14 +152,19 @@ impl RecentRounds {
 }
 
 impl RecentRound {
-    /// Checks each tag, or else the signature, against the owner's root and assignment in this
-    /// round. Also returns the owners whose roots fail.
-    pub fn authenticate_roots(
+    /// Returns the number of active owners that any scan of `lane` asks.
+    pub fn count_asked_owners(&self, lane: Lane) -> usize {
+        let count = || count_owners(&self.content.lanes[lane.index()], &self.state).0;
+        *self.asked_counts[lane.index()].get_or_init(count)
+    }
+
+    /// Checks each tag against the owner's root and assignment in this round.
+    pub fn check_tags(
         self: Arc<Self>,
         lane: Lane,
         roots: &[SubmittedRoot],
         mac_keys: &MacKeys,
-    ) -> (AuthenticatedRoots, OwnerSet) {
+    ) -> RootChecks {
         let (mut checks, mut invalid_owners) = (Vec::new(), Vec::new());
         let mut digests = Vec::with_capacity(roots.len());
         let mut assignments = BTreeMap::new();
@@ -150,16 +189,8 @@ impl RecentRound {
                 checks.push(SignatureCheck { owner, digest, signature });
             }
         }
-        let get_keys = || self.keys.get_or_init(|| self.shared_keys.lock().update(&self.state));
-        let verdicts = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
-        for (is_valid, check) in verdicts.into_iter().flatten().zip(checks) {
-            if is_valid {
-                digests.push((check.owner, check.digest));
-            } else {
-                invalid_owners.push(check.owner);
-            }
-        }
-        (AuthenticatedRoots { round: self, lane, digests }, invalid_owners.into_iter().collect())
+        let roots = AuthenticatedRoots { round: self, lane, digests };
+        RootChecks { roots, invalid_owners, checks }
     }
 
     /// Builds the entry of `digests`, and keeps its tree. Returns `None` if there is no digest.
@@ -175,6 +206,15 @@ impl RecentRound {
         let (indexes, tree) = &*self.trees.lock().get(root).cloned()?;
         tree.prove(&indexes.build_layout(owners)?.1)
     }
+}
+
+/// Returns the number of active owners that any of `scans` asks, and of all active owners.
+pub(crate) fn count_owners(scans: &[RoundScan], state: &RegistryState) -> (usize, usize) {
+    let asked = scans.iter().fold(OwnerSet::default(), |all, scan| all.union(&scan.list_owners()));
+    let active = state.owners().filter(|record| record.active_root().is_some());
+    active.fold((0, 0), |(asked_count, active_count), record| {
+        (asked_count + usize::from(asked.contains(record.id())), active_count + 1)
+    })
 }
 
 /// Checks `request` against `state`, and assigns each of its scans a lane and a cost.
@@ -217,7 +257,7 @@ fn classify_scan(
     decoded.validate(schema).map_err(reject_scan)?;
     check_scan(state.catalog().limits().disclosure, &decoded, schema)?;
     let ScanCost { evaluation_us, result_bytes } =
-        estimate_scan_cost(&decoded, schema, state.compute_mean_row_count(&owners));
+        estimate_scan_cost(&decoded, schema, estimate_mean_row_count(state, &owners));
     let is_fast = evaluation_us <= MAX_FAST_EVALUATION_US
         && result_bytes <= MAX_FAST_RESULT_BYTES
         && scan.len() <= MAX_FAST_SCAN_BYTES;
@@ -230,6 +270,17 @@ fn classify_scan(
         lane: if is_fast { Lane::Fast } else { Lane::Slow },
         cost_us,
     })
+}
+
+/// Returns the mean row count of the active ones among `owners`, from a sample if they are all.
+fn estimate_mean_row_count(state: &RegistryState, owners: &OwnerSet) -> u64 {
+    let owner_count = state.owners().len();
+    let step = if *owners == OwnerSet::all() { 1 + owner_count / ROW_COUNT_SAMPLE_SIZE } else { 1 };
+    let sample =
+        (0..owner_count as u32).step_by(step).map(OwnerId).filter(|&id| owners.contains(id));
+    let roots = sample.filter_map(|owner| state.get_owner(owner)?.active_root());
+    let (sum, count) = roots.fold((0, 0), |(sum, count), root| (sum + root.row_count, count + 1));
+    sum / count.max(1)
 }
 
 fn reject_scan(error: impl std::fmt::Display) -> Rejection {

@@ -35,7 +35,6 @@ use crate::entry::{MemberEnrollment, OwnerEnrollment, Role};
 use crate::hash::{Hash, hash_value};
 use crate::ids::{MemberId, NetworkId, OwnerId};
 use crate::keys::{PublicKey, Signed};
-use crate::owner_set::OwnerSet;
 use crate::query::OwnerValues;
 
 /// The most owners of a network, and the most members.
@@ -129,15 +128,6 @@ impl RegistryState {
     /// Returns the record of `member`.
     pub fn get_member(&self, member: MemberId) -> Option<&MemberRecord> {
         self.members.get(member.0)
-    }
-
-    /// Returns the mean row count of the active ones among `owners`, or 0.
-    pub fn compute_mean_row_count(&self, owners: &OwnerSet) -> u64 {
-        let roots = self.owners().filter_map(|record| record.active_root());
-        let roots = roots.filter(|root| owners.contains(root.owner));
-        let (sum, count) =
-            roots.fold((0, 0), |(sum, count), root| (sum + root.row_count, count + 1));
-        sum / count.max(1)
     }
 
     /// Returns the owner or member, even a revoked one, whose enrollment names `public_key`.

@@ -23,6 +23,9 @@ const MAX_CONCURRENT_CHECKS: usize = 2;
 /// The most bytes of one connection's requests that wait for those threads.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 
+/// Up to this size, a check with at most one signature takes less time than waking another thread.
+const MAX_INLINE_CHECK_BYTES: usize = 32 << 10;
+
 /// The handler of one connection.
 pub(super) struct RoundService {
     driver: DriverHandle,
@@ -41,7 +44,8 @@ impl RoundService {
         let log = self.get_leader_log()?;
         let size_bytes = vfq_core::encoding::count_encoded_bytes(&request);
         let check = move || authenticate_request(&log.sealed.state, request);
-        let request = self.run_check(size_bytes, check).await?.map_err(RequestError::Rejected)?;
+        let request =
+            self.run_light_check(size_bytes, check).await?.map_err(RequestError::Rejected)?;
         let result = self.send_input(|reply| Input::RoundRequest(request, reply)).await;
         let outcome = result.as_ref().map_or_else(RequestError::get_label, |_| "ok");
         counter!("vfq_registry_round_requests_total", "outcome" => outcome).increment(1);
@@ -51,8 +55,13 @@ impl RoundService {
     pub async fn submit_roots(&self, lane: LaneId, roots: Vec<SubmittedRoot>) -> RequestResult {
         let (round, size_bytes) = (self.get_round(lane.round)?, size_of_val(&roots[..]));
         let mac_keys = self.mac_keys.clone();
-        let check = move || round.authenticate_roots(lane.lane, &roots, &mac_keys);
-        let (roots, invalid_owners) = self.run_check(size_bytes, check).await?;
+        let check_tags = move || round.check_tags(lane.lane, &roots, &mac_keys);
+        let checks = self.run_light_check(size_bytes, check_tags).await?;
+        let (roots, invalid_owners) = if checks.has_signatures() {
+            self.run_check(size_bytes, || checks.check_signatures()).await?
+        } else {
+            checks.check_signatures()
+        };
         self.send_input(|reply| Input::ResultRoots(roots, reply)).await?;
         Ok(Response::InvalidOwners(invalid_owners))
     }
@@ -74,6 +83,19 @@ impl RoundService {
             return Err(RequestError::Unavailable(format!("the node has not reached round {id}")));
         }
         log.rounds.get_round(id).cloned().ok_or(RequestError::Rejected(Rejection::RoundNotOpen(id)))
+    }
+
+    async fn run_light_check<T: Send + 'static>(
+        &self,
+        size_bytes: usize,
+        check: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, RequestError> {
+        if size_bytes > MAX_INLINE_CHECK_BYTES {
+            return self.run_check(size_bytes, check).await;
+        }
+        // A connection with many requests must let the others run.
+        tokio::task::coop::consume_budget().await;
+        Ok(check())
     }
 
     async fn run_check<T: Send + 'static>(

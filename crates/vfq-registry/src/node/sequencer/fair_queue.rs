@@ -22,15 +22,21 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
     }
 
-    /// Returns the cost that a new item of `analyst` would wait for: its own earlier items, and as
+    /// Returns the costs that a new item of `analyst` would wait for: its own earlier items, and as
     /// much of each other analyst.
-    pub fn compute_wait(&self, analyst: MemberId) -> u64 {
+    pub fn compute_waits(&self, analyst: MemberId) -> (u64, u64) {
         let earlier_items = self.items.range(..=(self.get_start_time(analyst), u64::MAX));
-        earlier_items.map(|(_, (_, cost, _))| cost).sum()
+        earlier_items.fold((0, 0), |(own, others), (_, (asker, cost, _))| {
+            if *asker == analyst { (own + cost, others) } else { (own, others + cost) }
+        })
     }
 
     pub fn push(&mut self, analyst: MemberId, cost: u64, item: T) {

@@ -5,6 +5,7 @@ mod root_queue;
 mod round_queue;
 #[cfg(test)]
 mod round_tests;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -29,6 +30,9 @@ const BUSY_SEAL_INTERVAL_TICKS: u64 = count_ticks(100);
 
 /// Leaves a margin, so that checkpoints are at most a second apart.
 const IDLE_SEAL_INTERVAL_TICKS: u64 = count_ticks(900);
+
+/// The most seals between two ticks for result roots that answers wait for.
+const MAX_EARLY_SEALS_PER_TICK: u32 = 2;
 
 /// A batch ends with the write that reaches this size.
 const FULL_BATCH_SIZE_BYTES: usize = 1 << 20;
@@ -58,6 +62,7 @@ pub(super) struct Sequencer {
     latest_recovery_nonces: BTreeMap<usize, Nonce>,
     /// `None` before the first batch, which is due at once.
     ticks_since_batch: Option<u64>,
+    early_seal_count: u32,
     /// The replies of each proposed batch, by Raft index.
     proposed_replies: BTreeMap<u64, Vec<WriteReply>>,
     unsigned_writes: VecDeque<UnsignedWrite>,
@@ -96,6 +101,7 @@ impl Node {
 impl Sequencer {
     pub fn tick(&mut self) {
         self.rounds.tick();
+        self.early_seal_count = 0;
         self.ticks_since_batch = self.ticks_since_batch.map(|ticks| ticks + 1);
     }
 
@@ -147,7 +153,10 @@ impl Sequencer {
             && round.is_none()
             && self.ticks_since_batch.is_some_and(|ticks| ticks < interval_ticks)
         {
-            return None;
+            if !self.result_roots.is_urgent() || self.early_seal_count == MAX_EARLY_SEALS_PER_TICK {
+                return None;
+            }
+            self.early_seal_count += 1;
         }
         let (mut writes, mut replies, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         while size_bytes < FULL_BATCH_SIZE_BYTES

@@ -10,10 +10,14 @@ use vfq_replica::Replica;
 
 use crate::rounds::{AuthenticatedRoots, RecentRound};
 
+/// Once this percentage of a lane's owners have answered, its roots do not wait for more.
+const URGENT_PERCENT: usize = 96;
+
 /// The state rejects a whole entry for one repeated owner, so repeats are removed here.
 #[derive(Default)]
 pub(super) struct RootQueue {
     queued: BTreeMap<LaneId, (Arc<RecentRound>, BTreeMap<OwnerId, Hash>)>,
+    is_urgent: bool,
     /// The entries that the latest checkpoint lacks, by Raft index.
     proposed: BTreeMap<u64, ProposedEntries>,
 }
@@ -29,6 +33,11 @@ impl RootQueue {
         self.queued.is_empty()
     }
 
+    /// Returns whether a queued lane is nearly complete, so that only a seal delays its answers.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
     /// Queues the first root of each owner, and returns their number. `state` is that of the
     /// latest checkpoint.
     pub fn add_roots(&mut self, roots: AuthenticatedRoots, state: &Replica) -> usize {
@@ -37,22 +46,27 @@ impl RootQueue {
         let Some(admitted) = state.get_admitted_owners(lane) else { return 0 };
         let entries = self.proposed.values().flat_map(|proposed| &proposed.entries);
         let proposed = entries.filter(|entry| entry.lane == lane).map(|entry| &entry.owners);
+        let mut known_count = 0;
         for owners in proposed.chain([admitted]) {
+            known_count += owners.len();
             digests.retain(|(owner, _)| !owners.contains(*owner));
         }
         if digests.is_empty() {
             return 0;
         }
-        let (_, queued) = self.queued.entry(lane).or_insert_with(|| (round, BTreeMap::new()));
+        let (round, queued) = self.queued.entry(lane).or_insert_with(|| (round, BTreeMap::new()));
         let earlier_count = queued.len();
         for (owner, digest) in digests {
             queued.entry(owner).or_insert(digest);
         }
+        self.is_urgent |= 100 * (known_count + queued.len())
+            >= URGENT_PERCENT * round.count_asked_owners(lane.lane);
         queued.len() - earlier_count
     }
 
     /// Returns the entries of the batch at `raft_index`.
     pub fn take_entries(&mut self, raft_index: u64) -> Vec<ResultRoots> {
+        self.is_urgent = false;
         let entries = std::mem::take(&mut self.queued).into_iter();
         let entries = Vec::from_iter(entries.filter_map(|(id, (round, digests))| {
             round.build_entry(id.lane, digests.into_iter().collect())

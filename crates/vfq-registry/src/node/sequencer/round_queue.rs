@@ -2,28 +2,26 @@
 //!
 //! This is the network's admission control. Each lane has a budget for each tick, and a window of
 //! cost that owners have not answered yet. When owners or coordinators fall behind, the window
-//! fills, requests queue, and those that would wait for too much cost are refused at once.
+//! fills and shrinks, requests queue, and those that would wait too long are refused at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use vfq_core::hash::Hash;
-use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{Lane, ROUND_REQUEST_LIFETIME_MS, Round, RoundScan};
 use vfq_core::state::RegistryState;
 use vfq_net::protocol::RequestError;
 
 use super::fair_queue::FairQueue;
+use super::window::Window;
 use crate::node::{TICK_INTERVAL, count_ticks};
-use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
+use crate::rounds::{AuthenticatedRequest, ClassifiedScan, count_owners};
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
 const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
-    LaneLimits { window_us: 40_000, burst_capacity_us: 200_000, standing_capacity_us: 30_000 },
-    LaneLimits {
-        window_us: 300_000,
-        burst_capacity_us: 2_000_000,
-        standing_capacity_us: 1_000_000,
-    },
+    LaneLimits { window_us: 12_000.0..=120_000.0, burst_capacity_us: 120_000 },
+    // This lane's latency depends on its scans, and so does not indicate a queue.
+    LaneLimits { window_us: 300_000.0..=300_000.0, burst_capacity_us: 2_000_000 },
 ];
 /// Each lane may take half of an owner's time.
 const TICK_BUDGET_US: i64 = TICK_INTERVAL.as_micros() as i64 / 2;
@@ -32,20 +30,19 @@ const MAX_CHARGE_US: u64 = 250_000;
 /// The most lanes in a window. Whatever its scans, a lane costs each owner a message and a
 /// signature, so rounds become fewer and larger when the network is slow.
 const MAX_UNANSWERED_LANES: f64 = 4.0;
-/// A queue that has not been empty for this long holds excess load, not a burst.
-const STANDING_QUEUE_TICKS: u64 = count_ticks(1_000);
+/// The interval at which a queue is judged to hold either a burst or excess load.
+const OVERLOAD_INTERVAL_TICKS: u64 = count_ticks(500);
+/// One request counts as at most this fraction of a queue's capacity.
+const MAX_REQUEST_SHARE_DIVISOR: u64 = 32;
 /// A lane leaves the window after this time, even if most of its owners have not answered.
 const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
 
 struct LaneLimits {
-    window_us: u64,
+    window_us: RangeInclusive<f64>,
     /// The most that a request waits for. It exceeds what accumulates during an election.
     burst_capacity_us: u64,
-    /// The same after [`STANDING_QUEUE_TICKS`], which bounds the wait under overload.
-    standing_capacity_us: u64,
 }
 
-#[derive(Default)]
 pub(super) struct RoundQueue {
     lanes: [LaneQueue; Lane::ALL.len()],
     tick_count: u64,
@@ -55,11 +52,17 @@ pub(super) struct RoundQueue {
     request_expiries: VecDeque<(u64, Hash)>,
 }
 
-#[derive(Default)]
 struct LaneQueue {
     /// A request waits in the slowest lane that it uses.
     requests: FairQueue<AuthenticatedRequest>,
-    last_empty_tick: u64,
+    window: Window,
+    /// Whether requests remained after the latest round, or were refused before it.
+    has_backlog: bool,
+    /// Whether requests may wait for only one round.
+    is_overloaded: bool,
+    /// The least length of `requests` in the previous interval and in this one.
+    min_lengths: [usize; 2],
+    has_refused_in_interval: bool,
     /// The charges that the budgets of past ticks have not covered.
     debt_us: i64,
     unanswered: Vec<UnansweredLane>,
@@ -73,7 +76,29 @@ struct UnansweredLane {
     owner_share: f64,
     /// The result roots that are still needed for half of the lane's owners.
     missing_count: usize,
-    timeout_tick: u64,
+    start_tick: u64,
+}
+
+impl Default for RoundQueue {
+    fn default() -> Self {
+        let lanes = LANE_LIMITS.map(|limits| LaneQueue {
+            requests: FairQueue::default(),
+            window: Window::new(limits.window_us),
+            has_backlog: false,
+            is_overloaded: false,
+            min_lengths: [0; 2],
+            has_refused_in_interval: false,
+            debt_us: 0,
+            unanswered: Vec::new(),
+        });
+        Self {
+            lanes,
+            tick_count: 0,
+            has_closed_round_this_tick: false,
+            known_requests: BTreeSet::new(),
+            request_expiries: VecDeque::new(),
+        }
+    }
 }
 
 impl RoundQueue {
@@ -83,7 +108,14 @@ impl RoundQueue {
         let now = self.tick_count;
         for lane in &mut self.lanes {
             lane.debt_us = (lane.debt_us - TICK_BUDGET_US).max(0);
-            lane.unanswered.retain(|unanswered| unanswered.timeout_tick > now);
+            lane.unanswered.retain(|unanswered| unanswered.start_tick + WINDOW_TIMEOUT_TICKS > now);
+            if now.is_multiple_of(OVERLOAD_INTERVAL_TICKS) {
+                // The backlog of a burst or of an election shrinks, and that of excess load grows.
+                let [previous, latest] = lane.min_lengths;
+                let has_refused = std::mem::take(&mut lane.has_refused_in_interval);
+                lane.is_overloaded = has_refused || (previous > 0 && latest >= previous);
+                lane.min_lengths = [latest, lane.requests.len()];
+            }
         }
         while let Some((_, digest)) = self.request_expiries.pop_front_if(|(tick, _)| *tick <= now) {
             self.known_requests.remove(&digest);
@@ -96,24 +128,24 @@ impl RoundQueue {
         }
         let index = request.scans.iter().map(|scan| scan.lane.index()).max().unwrap_or(0);
         let (lane, limits) = (&mut self.lanes[index], &LANE_LIMITS[index]);
-        if lane.requests.is_empty() {
-            lane.last_empty_tick = self.tick_count;
-        }
-        let capacity_us = if self.tick_count - lane.last_empty_tick < STANDING_QUEUE_TICKS {
-            limits.burst_capacity_us
-        } else {
-            limits.standing_capacity_us
-        };
-        if lane.requests.compute_wait(request.analyst) >= capacity_us {
+        // An analyst's own batch may always wait behind itself, since that delays nobody else.
+        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(request.analyst);
+        if own_wait_us + other_wait_us >= limits.burst_capacity_us
+            || (lane.is_overloaded && other_wait_us >= lane.window.get_max_round_cost_us())
+        {
+            lane.has_refused_in_interval |= other_wait_us > own_wait_us;
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
         self.known_requests.insert(request.digest);
         let expiry_tick = self.tick_count + count_ticks(ROUND_REQUEST_LIFETIME_MS);
         self.request_expiries.push_back((expiry_tick, request.digest));
-        // One request must not fill the queue by itself.
         let cost_us = request.scans.iter().map(|scan| scan.cost_us).sum::<u64>();
-        lane.requests.push(request.analyst, cost_us.min(limits.standing_capacity_us / 8), request);
+        lane.requests.push(
+            request.analyst,
+            cost_us.min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR),
+            request,
+        );
         Ok(())
     }
 
@@ -131,7 +163,9 @@ impl RoundQueue {
         let (mut round, mut costs_us) = (Round::default(), [0; Lane::ALL.len()]);
         let mut positions = BTreeMap::new();
         for queue in Lane::ALL {
+            let max_cost_us = self.lanes[queue.index()].window.get_max_round_cost_us();
             while self.is_ready(queue)
+                && costs_us[queue.index()] < max_cost_us
                 && let Some(request) = self.lanes[queue.index()].requests.pop()
             {
                 round.requests.push(request.digest);
@@ -148,6 +182,10 @@ impl RoundQueue {
                 }
                 self.lanes[queue.index()].debt_us += charge_us.min(MAX_CHARGE_US) as i64;
             }
+            let LaneQueue { requests, min_lengths, has_backlog, is_overloaded, .. } =
+                &mut self.lanes[queue.index()];
+            min_lengths[1] = min_lengths[1].min(requests.len());
+            *has_backlog = *is_overloaded || !requests.is_empty();
         }
         for (index, scans) in round.lanes.iter().enumerate().filter(|(_, scans)| !scans.is_empty())
         {
@@ -157,7 +195,7 @@ impl RoundQueue {
                 cost_us: costs_us[index],
                 owner_share: asked_count as f64 / active_count.max(1) as f64,
                 missing_count: asked_count.div_ceil(2),
-                timeout_tick: self.tick_count + WINDOW_TIMEOUT_TICKS,
+                start_tick: self.tick_count,
             });
         }
         Some(round)
@@ -165,29 +203,28 @@ impl RoundQueue {
 
     /// Records that `owner_count` more owners have answered `lane` of `round`.
     pub fn record_answers(&mut self, round: &Round, lane: Lane, owner_count: usize) {
-        self.lanes[lane.index()].unanswered.retain_mut(|unanswered| {
+        let LaneQueue { unanswered, window, has_backlog, .. } = &mut self.lanes[lane.index()];
+        unanswered.retain_mut(|unanswered| {
             if round.requests.first() == Some(&unanswered.first_request) {
                 unanswered.missing_count = unanswered.missing_count.saturating_sub(owner_count);
+            }
+            // The latency of a few owners says nothing about the network.
+            if unanswered.missing_count == 0 && unanswered.owner_share > 0.5 {
+                window.record_latency(self.tick_count - unanswered.start_tick, *has_backlog);
             }
             unanswered.missing_count > 0
         });
     }
 
     fn is_ready(&self, lane: Lane) -> bool {
-        let LaneQueue { requests, debt_us, unanswered, .. } = &self.lanes[lane.index()];
-        let costs_us = unanswered.iter().map(|other| other.cost_us as f64 * other.owner_share);
+        let LaneQueue { requests, debt_us, unanswered, window, .. } = &self.lanes[lane.index()];
         !requests.is_empty()
             && *debt_us < TICK_BUDGET_US
-            && costs_us.sum::<f64>() < LANE_LIMITS[lane.index()].window_us as f64
+            && sum_costs(unanswered) < window.size_us
             && unanswered.iter().map(|other| other.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
     }
 }
 
-/// Returns the number of active owners that any of `scans` asks, and of all active owners.
-fn count_owners(scans: &[RoundScan], state: &RegistryState) -> (usize, usize) {
-    let asked = scans.iter().fold(OwnerSet::default(), |all, scan| all.union(&scan.list_owners()));
-    let active = state.owners().filter(|record| record.active_root().is_some());
-    active.fold((0, 0), |(asked_count, active_count), record| {
-        (asked_count + usize::from(asked.contains(record.id())), active_count + 1)
-    })
+fn sum_costs(lanes: &[UnansweredLane]) -> f64 {
+    lanes.iter().map(|lane| lane.cost_us as f64 * lane.owner_share).sum()
 }

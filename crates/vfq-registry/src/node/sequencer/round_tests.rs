@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use vfq_core::encoding::encode;
+use vfq_core::entry::Entry;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::owner_set::OwnerSet;
-use vfq_core::round::{Lane, Round};
+use vfq_core::round::{Lane, Round, RoundId};
 use vfq_replica::Replica;
 use vfq_replica::testing::TestRegistry;
 
+use super::root_queue::RootQueue;
 use super::round_queue::RoundQueue;
 use crate::node::count_ticks;
-use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
+use crate::rounds::{AuthenticatedRequest, AuthenticatedRoots, ClassifiedScan, RecentRounds};
 
 const OWNER_COUNT: u32 = 20;
 /// The cost of a typical statement.
@@ -144,5 +146,36 @@ fn an_unanswered_slow_lane_or_an_offline_owner_blocks_no_fast_scan() {
         let scan_counts = queue.take_round(&state).unwrap().lanes.map(|scans| scans.len());
         assert_eq!(scan_counts, [1, usize::from(tick == 0)]);
         queue.tick();
+    }
+}
+
+#[test]
+fn latency_is_normal_two_seconds_after_a_tenfold_burst() {
+    let (peak, burst) = (spread_over_analysts(300), spread_over_analysts(3_000));
+    let burst_ticks = count_ticks(5_000)..count_ticks(8_000);
+    let totals =
+        run_load(1_000, |tick| if burst_ticks.contains(&tick) { burst(tick) } else { peak(tick) });
+    assert!(totals.refused.is_empty(), "{totals:?}");
+    assert_eq!(totals.max_latency_ticks, run_load(1_000, &peak).max_latency_ticks);
+}
+
+#[test]
+fn roots_are_urgent_once_their_lane_is_nearly_complete() {
+    let (mut state, mut queue, mut rounds) =
+        (build_state(), RoundQueue::default(), RecentRounds::default());
+    queue.add_request(build_request(0, 0, Lane::Fast, COST_US)).unwrap();
+    let content = queue.take_round(&state).unwrap();
+    let manifest = content.to_manifest();
+    state.replay_leaf(&Entry::Round(manifest.compute_digest()).to_leaves()[0]).unwrap();
+    rounds.push_round(content, manifest, &state);
+    let (round, mut roots) = (rounds.list_from(RoundId(0)).next().unwrap(), RootQueue::default());
+    for owner in 0..OWNER_COUNT {
+        roots.take_entries(owner.into());
+        let digests = vec![(OwnerId(owner), Hash::ZERO)];
+        roots.add_roots(
+            AuthenticatedRoots { round: round.clone(), lane: Lane::Fast, digests },
+            &state,
+        );
+        assert_eq!(roots.is_urgent(), owner == OWNER_COUNT - 1);
     }
 }
