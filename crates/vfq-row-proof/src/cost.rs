@@ -10,7 +10,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
 
-use crate::argument::circuit::MAX_FACTOR_COUNT;
+use crate::argument::circuit::{Circuit, MAX_FACTOR_COUNT};
 use crate::argument::fractions::MAX_TREE_CHUNK_COUNT;
 use crate::argument::transcript::Transcript;
 use crate::chunk_tree::BOUNDED_ATTRIBUTES;
@@ -90,19 +90,55 @@ pub fn bound_proof_bytes(
     let tree_bytes = segment_row_counts.len() * root_count * (ELEMENT_BYTES + 3)
         + chunk_count * (ITEM_BYTES + opened_group_count * ELEMENT_BYTES);
 
-    let part_size = find_part_size(&circuit, groups.len()).min(chunk_count.next_power_of_two());
-    let (leaf_count, part_count) = (circuit.count_leaves(), chunk_count.div_ceil(part_size));
+    let piece_counts = Vec::from_iter(circuit.columns.iter().map(|column| {
+        let groupings = scans.iter().flat_map(|scan| &scan.groups);
+        let groupings = groupings.filter(|grouping| grouping.attribute == column.format.attribute);
+        column.piece_starts.len() + 2 * groupings.count() * max_cell_count as usize
+    }));
+    let bounded_piece_counts = (circuit.columns.iter().zip(&piece_counts))
+        .filter(|(column, _)| BOUNDED_ATTRIBUTES.contains(&column.format.attribute))
+        .map(|(_, &piece_count)| piece_count);
+
+    // Two halves are at least as large as their part, so each level halves as many parts as it can.
+    let mut part_size = find_part_size(&circuit, groups.len()).min(chunk_count.next_power_of_two());
+    let mut part_count = chunk_count.div_ceil(part_size);
+    let (mut final_part_count, mut argument_bytes) = (0, 0usize);
+    let count_intervals = |part_count: usize, piece_count: usize| {
+        (overlap_count + 3 * part_count) * piece_count + chunk_count
+    };
+    while part_count > 0 {
+        let split_counts = (bounded_piece_counts.clone())
+            .filter(|piece_count| (part_size - 1) * piece_count > MAX_EXCESS_INTERVAL_COUNT)
+            .map(|piece_count| {
+                count_intervals(part_count, piece_count) / MAX_EXCESS_INTERVAL_COUNT
+            });
+        let split_count = part_count.min(split_counts.sum());
+        let part_bytes = bound_part_bytes(&circuit, scans.len(), &piece_counts, part_size);
+        final_part_count += part_count - split_count;
+        argument_bytes =
+            argument_bytes.saturating_add((part_count - split_count).saturating_mul(part_bytes));
+        (part_size, part_count) = (part_size / 2, 2 * split_count);
+    }
+    let interval_counts =
+        bounded_piece_counts.map(|piece_count| count_intervals(final_part_count, piece_count));
+    let interval_bytes = count_page_bytes(2 * interval_counts.sum::<usize>());
+    Ok(argument_bytes.saturating_add(16 + tree_bytes + interval_bytes) as u64)
+}
+
+/// Bounds the argument for `part_size` chunks, apart from the intervals beyond `piece_counts`.
+fn bound_part_bytes(
+    circuit: &Circuit,
+    scan_count: usize,
+    piece_counts: &[usize],
+    part_size: usize,
+) -> usize {
+    let leaf_count = circuit.count_leaves();
     let layer_count =
         circuit.outputs.iter().map(|(_, output)| output.find_depth()).max().unwrap_or(1);
     let (mut variable_count, mut series_chunk_count) = ((2 * layer_count + 2) * leaf_count, 0);
-    let mut element_count = leaf_count + 8 * scans.len();
-    let (mut excess_count, mut split_count) = (0, 0);
-    for column in &circuit.columns {
-        let (attribute, key_count) =
-            (column.format.attribute, column.format.max_word().min(1 << 32) as usize + 2);
-        let groupings = scans.iter().flat_map(|scan| &scan.groups);
-        let grouping_count = groupings.filter(|grouping| grouping.attribute == attribute).count();
-        let piece_count = column.piece_starts.len() + 2 * grouping_count * max_cell_count as usize;
+    let mut element_count = leaf_count + 8 * scan_count;
+    for (column, &piece_count) in circuit.columns.iter().zip(piece_counts) {
+        let key_count = column.format.max_word().min(1 << 32) as usize + 2;
         series_chunk_count += part_size;
         element_count += 2;
         let Some(format) = column.get_key_table_format() else {
@@ -114,22 +150,17 @@ pub fn bound_proof_bytes(
         series_chunk_count += table_size * format.slot_count();
         element_count +=
             table_size * format.slot_count().div_ceil(PAGE_SLOT_COUNT) + 3 * format.slot_count();
-        if BOUNDED_ATTRIBUTES.contains(&attribute) {
-            // Each halving of a part needs that many intervals, on each of the levels of halving.
-            let interval_count = (overlap_count + 3 * part_count) * piece_count + chunk_count;
-            excess_count += interval_count;
-            split_count += interval_count / MAX_EXCESS_INTERVAL_COUNT * part_size.ilog2() as usize;
-        }
     }
-    // A page of variables takes a commitment and two cross terms.
-    let count_page_bytes = |count: usize| 3 * ELEMENT_BYTES * count.div_ceil(PAGE_SIZE);
-    let part_bytes = ENDING_BYTES
+    ENDING_BYTES
         + layer_count * LAYER_BYTES
         + element_count * ELEMENT_BYTES
         + series_chunk_count.div_ceil(MAX_TREE_CHUNK_COUNT) * FRACTION_TREE_BYTES
-        + count_page_bytes(variable_count);
-    let argument_bytes = (part_count + split_count).min(chunk_count).saturating_mul(part_bytes);
-    Ok(argument_bytes.saturating_add(16 + tree_bytes + count_page_bytes(2 * excess_count)) as u64)
+        + count_page_bytes(variable_count)
+}
+
+/// A page of variables takes a commitment and two cross terms.
+fn count_page_bytes(variable_count: usize) -> usize {
+    3 * ELEMENT_BYTES * variable_count.div_ceil(PAGE_SIZE)
 }
 
 /// Returns the nesting depth of the products that `filter` becomes.
