@@ -40,15 +40,20 @@ scan and the cells, which the log must not hold. Only the last of these designs 
 - The task holds the root's row commitment. With only its version, an owner that returned after 24 hours might have dropped
   that version, and could never answer.
 - One open challenge for each owner would let an allied analyst occupy the position. So each analyst has one, and
-  deadlines queue. The ally can still postpone later deadlines by its own proving time.
+  deadlines queue. With one queue, the ally could still postpone later deadlines by hours. Sharing the processor among all
+  challenges needs unbounded memory, and answering the shortest first lets the ally postpone a long one forever. So an owner answers two at
+  once, which doubles each proving time.
 - A signed result is no evidence by itself, since the holder of a replaced key could sign one for an old root. A claim carries
   the result's path into the log.
 - The registry refuses a challenge whose honest answer might not fit. The bound must assume that every row has another code,
   which gives 60 MB for 100 codes at 50M rows. A limit of 32 MiB refused even 10 codes at that size, so the limit is 64 MiB.
+- That bound charged each halved part as a whole one, on all 12 levels of halving. Counting level by level gives 45 MiB for two sums and
+  100 codes at 50M rows, 54 MiB for 3,000 codes and 66 MiB for 5,000. Accepting a valid prefix of an oversized proof would gain nothing,
+  since an owner can pad its proof up to the bound.
 - A fraud proof above 1 MiB first became a plain challenge, which gave a proven liar of 50M rows 17 minutes. The leader now
   verifies the contradiction, and the owner gets only the 30 s timeout.
 
-The proving time of two sums by sex over all rows is 3 s at 1,000 rows, 66 s at 3M and 1,003 s at 50M.
+Before that doubling, the proving time of two sums by sex over all rows was 3 s at 1,000 rows, 66 s at 3M and 1,003 s at 50M.
 
 ## Sampling
 

@@ -58,9 +58,7 @@ words that is counted on the wrong side of a threshold; and a group renamed to a
 
 ## Limits that remain
 
-- **A lie can remove a row from a result without a proof.** The default rule covers returned cells and the total count. An owner can
-  add so much to a cell that `HAVING`, or `ORDER BY` with `LIMIT`, drops it: one large negative amount removes the costliest group.
-  A Verified answer detects it. Applying the rule to every cell would close this, at the cost in proofs of the statement without its limit.
+- A lie could remove a row under `HAVING` or `LIMIT`. [The rule now covers such rows](proof-rule.md#dropped-rows).
 - A valid proof with overlapping bounds still costs the verifier as much as the invalid one did. Its author must then do the prover's work.
 - An honest owner is excluded from an answer if its proofs outlast two checkpoints, and each time its appended rows exceed the rule.
 - `segment_row_counts` is not compared with the layout, so `MAX_SEGMENT_COUNT` does not limit a dishonest owner's segments.

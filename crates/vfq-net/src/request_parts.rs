@@ -6,13 +6,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use vfq_core::encoding::{decode, encode};
+use vfq_core::state::CONCURRENT_CHALLENGE_COUNT;
 
 use crate::limits::{MAX_EVIDENCE_BYTES, SERVER_IDLE_TIMEOUT};
 use crate::protocol::{Request, RequestError, Response};
 use crate::{Link, LinkError};
 
 /// The memory for the incomplete requests of one connection.
-const MAX_BUFFERED_BYTES: usize = MAX_EVIDENCE_BYTES + (4 << 20);
+const MAX_BUFFERED_BYTES: usize = CONCURRENT_CHALLENGE_COUNT * MAX_EVIDENCE_BYTES + (4 << 20);
 const MAX_INCOMPLETE_REQUESTS: usize = 64;
 
 /// Some bytes of an encoded [`Request`].

@@ -1,6 +1,6 @@
 //! Answers the challenges that the registry logs for this owner.
 //!
-//! It answers them one at a time, in the order of their deadlines and on threads of their own, so no
+//! It answers them two at a time, oldest first and on threads of their own, so no
 //! other work makes it miss one. Neither the disclosure limits nor the rate limits apply: an answer
 //! goes only to the registry, and has only cells that the owner has already given the challenger.
 
@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
 use vfq_core::encoding::encode;
 use vfq_core::entry::{ChallengeAnswer, Write};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::schema::Attribute;
-use vfq_core::state::{Challenge, OwnerState};
+use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Challenge, OwnerState};
 use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_row_proof::prove_scans;
@@ -36,25 +37,31 @@ const PROOF_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Answers each open challenge until the owner stops.
 pub async fn answer_challenges(context: Arc<Context>) {
-    let mut finished_indexes = BTreeSet::new();
-    loop {
+    let context = &context;
+    let challenges = stream::unfold(BTreeSet::new(), |mut started_indexes| async move {
         let find_challenge = |state: &OwnerState| {
             let mut open = state.record().challenges.list_open();
-            open.find(|challenge| !finished_indexes.contains(&challenge.entry_index)).cloned()
+            open.find(|challenge| !started_indexes.contains(&challenge.entry_index)).cloned()
         };
         let state = context.coordinators.wait_for_state(|state| find_challenge(state).is_some());
         let state = state.await;
         let challenge = find_challenge(&state).expect("the state has a challenge");
-        let entry_index = challenge.entry_index;
-        let challenge_closed =
-            context.coordinators.wait_for_state(|state| !is_open(state, entry_index));
-        tokio::select! {
-            () = answer_challenge(&context, &state, challenge) => {}
-            _ = challenge_closed => {}
-        }
-        finished_indexes.retain(|&index| is_open(&state, index));
-        finished_indexes.insert(entry_index);
-    }
+        started_indexes.retain(|&index| is_open(&state, index));
+        started_indexes.insert(challenge.entry_index);
+        Some(((state, challenge), started_indexes))
+    });
+    let answers = challenges.for_each_concurrent(
+        CONCURRENT_CHALLENGE_COUNT,
+        |(state, challenge)| async move {
+            let entry_index = challenge.entry_index;
+            let closure = context.coordinators.wait_for_state(|state| !is_open(state, entry_index));
+            tokio::select! {
+                () = answer_challenge(context, &state, challenge) => {}
+                _ = closure => {}
+            }
+        },
+    );
+    answers.await;
 }
 
 /// Answers each challenge of a network that has not been upgraded.

@@ -4,7 +4,9 @@ use bytes::Bytes;
 use vfq_core::entry::{ChallengeAnswer, ChallengeRequest, EvidenceSubject};
 use vfq_core::ids::ViewId;
 use vfq_core::keys::PublicKey;
-use vfq_core::state::{Challenge, ChallengeStatus, Challenges, OwnerRecord, Suspension};
+use vfq_core::state::{
+    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, Challenges, OwnerRecord, Suspension,
+};
 
 use crate::catalog_rules::require_view;
 use crate::error::{check_limit, check_sequence};
@@ -32,8 +34,8 @@ impl Replica {
         Ok(())
     }
 
-    /// The time of a challenge starts at the deadline of the one before it, so an owner that
-    /// answers in order meets every deadline, however many analysts challenge it.
+    /// The time of a challenge starts once at most one earlier deadline lies ahead. So an owner that
+    /// answers two at a time, in order, meets every deadline, however many analysts challenge it.
     pub(crate) fn challenge_owner(
         &mut self,
         challenger: PublicKey,
@@ -51,9 +53,12 @@ impl Replica {
         self.check_challenge_quota(challenger)?;
 
         let timeout_end_ms = clock_ms.saturating_add(self.catalog().limits().challenge_timeout_ms);
-        let deadlines = record.challenges.list_open().map(|earlier| earlier.deadline_ms);
-        let deadline_ms =
-            deadlines.fold(timeout_end_ms, u64::max).saturating_add(request.proving_time_ms);
+        let mut deadlines =
+            Vec::from_iter(record.challenges.list_open().map(|earlier| earlier.deadline_ms));
+        deadlines.sort();
+        let awaited_deadlines = deadlines.into_iter().rev().skip(CONCURRENT_CHALLENGE_COUNT - 1);
+        let start_ms = awaited_deadlines.fold(timeout_end_ms, u64::max);
+        let deadline_ms = start_ms.saturating_add(request.proving_time_ms);
         let quota_period_ms = REQUEST_LIFETIME_MS * charged_bytes.div_ceil(QUOTA_BYTES);
         challenges.push(Challenge {
             entry_index: self.tree_size(),

@@ -13,6 +13,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
+use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
 use vfq_replica::CHALLENGES_PER_MINUTE;
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
@@ -64,11 +65,18 @@ impl<'a> PendingProofs<'a> {
         Self { session, answer, missing: missing.to_vec(), start_time: Instant::now() }
     }
 
-    /// Challenges those of `owners` that have no open challenge.
+    /// Challenges those of `owners` that this analyst has not just challenged, unless several others
+    /// await an answer. A single one could be in league with the owner.
     pub async fn challenge_owners(mut self, owners: &[OwnerId]) {
         let (session, state) = (self.session, self.session.state());
         let is_unchallenged = |&owner: &OwnerId| {
-            state.get_owner(owner).is_some_and(|record| record.challenges.list_open().count() == 0)
+            state.get_owner(owner).is_some_and(|OwnerRecord { challenges, .. }| {
+                challenges.list_open().count() < CONCURRENT_CHALLENGE_COUNT
+                    && challenges
+                        .as_slice()
+                        .iter()
+                        .all(|other| other.challenger != session.key().public_key())
+            })
         };
         let claims = self.take_claims(owners.iter().copied().filter(is_unchallenged).collect());
         let tasks = claims.into_iter().filter_map(|claim| {

@@ -7,6 +7,10 @@ use crate::hash::Hash;
 use crate::keys::PublicKey;
 use crate::scan::Scan;
 
+/// An owner answers this many challenges at once, oldest first. With only one, an analyst in league
+/// with it could postpone every deadline by a costly challenge of its own.
+pub const CONCURRENT_CHALLENGE_COUNT: usize = 2;
+
 /// The open and the recent challenges to one owner.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Challenges {
@@ -87,7 +91,7 @@ impl Challenges {
         if let Self::V2(challenges) = self { challenges } else { &[] }
     }
 
-    /// Iterates over the challenges that the owner has to answer, by ascending deadline.
+    /// Iterates over the challenges that the owner has to answer, oldest first.
     pub fn list_open(&self) -> impl Iterator<Item = &Challenge> {
         self.as_slice().iter().filter(|challenge| challenge.is_open())
     }

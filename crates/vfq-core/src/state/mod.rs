@@ -18,7 +18,10 @@ pub use catalog::{
     Catalog, CatalogDelta, Coordinator, Counters, CrossCheckStatus, Settings, StandingView,
     ViewKind, ViewRecord,
 };
-pub use challenges::{Challenge, ChallengeStatus, ChallengeStatusV1, ChallengeV1, Challenges};
+pub use challenges::{
+    CONCURRENT_CHALLENGE_COUNT, Challenge, ChallengeStatus, ChallengeStatusV1, ChallengeV1,
+    Challenges,
+};
 pub use delta::{DeltaError, OwnerState, RecordProof, RecordsDelta, StateDelta};
 pub use records::{
     AnnouncedAttribute, MemberRecord, NextRoot, OwnerRecord, OwnerStatus, Principal, RootState,

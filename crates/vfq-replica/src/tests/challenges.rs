@@ -24,15 +24,17 @@ fn assert_status_after(registry: &mut TestRegistry, duration_ms: u64, expected: 
 }
 
 #[test]
-fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
+fn deadlines_queue_behind_all_but_one_challenge_and_exclude_the_owner_until_it_answers() {
     let mut registry =
         TestRegistry::from_genesis(Genesis { views: Vec::new(), ..build_genesis(1) });
     registry.publish_root(OWNER, 1, SLOTS).unwrap();
-    let request = ChallengeRequest { proving_time_ms: 100_000, ..registry.build_challenge(OWNER) };
-    let indexes = [0, 1].map(|analyst| {
-        registry.submit_with_retry(sign_challenge(&registry, analyst, request.clone()))
+    let challenges = [("analyst", 0, 1_000_000), ("analyst", 1, 100_000), ("steward", 0, 100_000)];
+    let [costly, second, third] = challenges.map(|(role, index, proving_time_ms)| {
+        let request = ChallengeRequest { proving_time_ms, ..registry.build_challenge(OWNER) };
+        let (action, key) = (Action::Challenge(request), derive_key(role, index));
+        registry.submit_with_retry(Write::sign_request(action, registry.state().catalog(), &key))
     });
-    for (index, duration_ms) in indexes.into_iter().zip([127_000, 94_000]) {
+    for (index, duration_ms) in [(second, 127_000), (third, 94_000), (costly, 793_000)] {
         assert_status_after(&mut registry, duration_ms, OwnerStatus::Active);
         assert_status_after(&mut registry, 6_000, OwnerStatus::ChallengeOverdue);
         let other_claim = sign_answer(&registry, index, Hash([1; 32]));
@@ -45,7 +47,7 @@ fn deadlines_queue_by_cost_and_exclude_the_owner_until_it_answers() {
     // This test vector fixes the encodings of both writes and of the owner's record.
     assert_eq!(
         registry.log().root().to_string(),
-        "fd6124f2c75bc50e863cc509bed2e3d058f19c27a1741c7251e77d5f9e04bac9"
+        "d9de448494b5d965401222a4f231a2dbd35fd4ee95af6ab12d0590a411100ddf"
     );
 }
 

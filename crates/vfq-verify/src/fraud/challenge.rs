@@ -11,7 +11,7 @@ use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::root::RowCommitment;
 use vfq_core::row_scan::{CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
-use vfq_core::state::{Catalog, Challenge};
+use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, Catalog, Challenge};
 use vfq_row_proof::{RootContext, bound_proof_bytes, estimate_proving_cost_us};
 
 use super::{Claim, Contradiction, EvidenceError, FraudProof, VerifiedClaim};
@@ -154,6 +154,8 @@ impl ChallengeTask {
         let cost_us = estimate_proving_cost_us(scans, row_count);
         let time_us =
             cost_us * COST_TOLERANCE + row_count * ROW_TIME_US + size_bytes * BYTE_TIME_US;
+        // The owner may be answering another challenge at the same time.
+        let time_us = time_us * CONCURRENT_CHALLENGE_COUNT as u64;
         Ok(ANSWER_TIME_MS + time_us.div_ceil(1_000_000) * 1_000)
     }
 }
@@ -229,6 +231,17 @@ mod tests {
         for segment_row_count in [1 << 22, 50_000_000 / 2_500] {
             large.commitment.segment_row_counts = [segment_row_count; 2_500].into();
             assert!(compute_time_ms(&large) < time_ms + time_ms / 100);
+        }
+    }
+
+    #[test]
+    fn long_code_lists_can_be_challenged_at_large_owners() {
+        for (row_count, code_count) in [(3_000_000, 20_000), (50_000_000, 3_000)] {
+            let codes = (0..code_count)
+                .map(|index| format!("E{:02}.{:03}", index % 100, index / 100).as_str().into());
+            let mut task = build_task(row_count, SEX);
+            task.scan.filter = Predicate::In(DIAGNOSIS_CODE, codes.collect());
+            task.compute_proving_time_ms(&Cells::new(), &build_base_schema()).unwrap();
         }
     }
 

@@ -19,7 +19,7 @@ use vfq_verify::row_proof::RowProof;
 
 use crate::commands::{parse_report, run_command};
 use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL, OWNER, ROW_COUNT};
-use crate::owners::{Forger, ProofWithholdingOwner};
+use crate::owners::{Forger, ProofWithholdingOwner, SlowFirstChallenge};
 
 fn is_overdue(record: &OwnerRecord) -> bool {
     record.get_status() == OwnerStatus::ChallengeOverdue
@@ -127,6 +127,27 @@ async fn offline_owner_is_included_again_once_it_has_answered_for_an_old_root() 
     network.wait_for_record(is_overdue).await;
     network.restart_owner(|config, _| config.disclosure.max_attributes = Some(1)).await;
     network.wait_for_record(|record| record.get_status() == OwnerStatus::Active).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn costly_challenge_of_one_analyst_neither_replaces_nor_postpones_that_of_another() {
+    let (mut network, (sender, receiver)) = (Network::start(1).await, std::sync::mpsc::channel());
+    network.corrupt_owner(SlowFirstChallenge(Some(receiver).into())).await;
+    let terms =
+        Vec::from_iter((0..2_000).map(|value| {
+            format!("(dispense_amount = {value} AND days_supply <> {})", value % 300)
+        }));
+    let sql = format!("SELECT COUNT(*) FROM records WHERE {}", terms.join(" OR "));
+    let accomplice = network.connect_analyst(1, Network::build_options()).await;
+    accomplice.challenge_claim(network.get_claim(&sql).await).await.unwrap();
+    network.session.query(CODE_SQL, &QueryOptions::default()).await.unwrap_err();
+
+    let record = network.get_record().await;
+    let [costly, later] = record.challenges.as_slice() else { panic!("{:?}", record.challenges) };
+    assert!(later.deadline_ms < costly.deadline_ms);
+    network.wait_for_record(|record| !record.challenges.as_slice()[1].is_open()).await;
+    drop(sender);
+    network.wait_for_record(|record| record.challenges.list_open().count() == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! Dishonest owners.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, mpsc};
 
 use vfq_core::base_schema::{DIAGNOSIS_CODE, SEX, build_base_schema};
 use vfq_core::ids::{AttributeId, MemberId, ViewId};
@@ -33,6 +33,9 @@ pub struct ProofWithholdingOwner {
 /// Answers only challenges, and counts the analysts' tasks.
 #[derive(Clone, Default)]
 pub struct TaskCounter(pub Arc<AtomicUsize>);
+
+/// Finishes the proof for its first challenge only once the sender is dropped.
+pub struct SlowFirstChallenge(pub Mutex<Option<mpsc::Receiver<()>>>);
 
 /// Claims to have no matching rows in the rounds that it evaluates while the flag is set.
 #[derive(Clone, Default)]
@@ -86,6 +89,14 @@ impl Interceptor for ProofWithholdingOwner {
 impl Interceptor for TaskCounter {
     fn withholds_row_proof(&self, analyst: MemberId) -> bool {
         self.0.fetch_add(usize::from(analyst != CHALLENGER), Ordering::SeqCst);
+        analyst != CHALLENGER
+    }
+}
+
+impl Interceptor for SlowFirstChallenge {
+    fn withholds_row_proof(&self, analyst: MemberId) -> bool {
+        let receiver = self.0.lock().unwrap().take_if(|_| analyst == CHALLENGER);
+        receiver.into_iter().flatten().for_each(drop);
         analyst != CHALLENGER
     }
 }
