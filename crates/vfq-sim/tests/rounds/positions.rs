@@ -167,6 +167,11 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
     );
     assert!(rogue.submit_root(lane, SubmittedRoot { tag: attempts[1].tag, ..honest }).await);
     assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(0..OWNER_COUNT));
+
+    // The next round has the same scans and the same root of the owner.
+    rogue.network.session.sync().await.unwrap();
+    let next_lane = LaneId { round: rogue.open_round().await.round.id(), ..lane };
+    assert!(next_lane != lane && !rogue.submit_root(next_lane, honest).await, "replay");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
