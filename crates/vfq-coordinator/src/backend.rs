@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use vfq_net::RegistryClient;
-use vfq_net::protocol::Response;
+use vfq_net::protocol::{Request, Response};
 
 use crate::fan_out::FanOut;
 use crate::mirror::Mirror;
@@ -37,5 +37,16 @@ impl Backend {
             return altered;
         }
         response
+    }
+
+    /// Like [`Self::apply_fault_hook`], for a request to the registry.
+    pub fn alter_registry_request(&self, request: Request) -> Request {
+        #[cfg(feature = "simulation")]
+        if let Some(hook) = &self.fault_hook {
+            let mut altered = request;
+            hook.alter_registry_request(&mut altered);
+            return altered;
+        }
+        request
     }
 }

@@ -8,6 +8,8 @@ pub trait FaultHook: Send + Sync {
     fn intercept_request(&self, request: &mut Request) -> Interception;
     /// Called before `response` is sent.
     fn alter_response(&self, response: &mut Response);
+    /// Called before `request`, which concerns a round's results, is sent to the registry.
+    fn alter_registry_request(&self, _request: &mut Request) {}
 }
 
 /// What a [`FaultHook`] does with a request.

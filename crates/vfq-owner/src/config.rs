@@ -105,6 +105,11 @@ pub trait Interceptor: Send + Sync {
     fn alter_cells(&self, _: &RowScan, _schema: &[Attribute], _: &OwnerRoot, _cells: &mut Vec<u8>) {
     }
 
+    /// Returns whether to evaluate a lane again for each request, which can give another result root.
+    fn repeats_evaluations(&self) -> bool {
+        false
+    }
+
     /// Returns rows that a view aggregates in place of the batch that starts at the given row index.
     fn alter_view_rows(
         &self,

@@ -1,5 +1,6 @@
 //! A coordinator that runs the real code, but alters what it receives and sends.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use vfq_coordinator::{FaultHook, Interception};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
 use vfq_core::predicate::Predicate;
 use vfq_core::scan::Scan;
@@ -14,7 +16,8 @@ use vfq_core::state::RecordsDelta;
 use vfq_core::sync::{Receipt, SealedCheckpoint, StateUpdate};
 use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, append_item};
 use vfq_net::protocol::{Request, RequestError, Response};
-use vfq_net::rounds::RoundUpdate;
+use vfq_net::rounds::{RoundUpdate, SubmittedRoot};
+use vfq_net::row_proofs::RowProofOutcome;
 use vfq_replica::Rejection;
 
 /// One way in which a coordinator departs from the protocol.
@@ -59,6 +62,12 @@ pub enum CoordinatorBehavior {
     ReplayRound,
     /// Refuses every request for a round as overload.
     RefuseRounds,
+    /// Submits each owner's signed result root of the previous round in place of the current one.
+    OccupyPositions,
+    /// Reports that owners are still working on the row proofs that they have sent.
+    WithholdRowProofs,
+    /// Flips one bit of every row proof.
+    AlterRowProofs,
 }
 
 /// The fault hook of a coordinator whose behavior can change while it runs. It starts honest.
@@ -69,6 +78,7 @@ pub struct DishonestCoordinator {
     recorded_updates: Mutex<[Option<StateUpdate>; 2]>,
     recorded_receipt: Mutex<Option<Box<Receipt>>>,
     recorded_round: Mutex<Option<Box<RoundUpdate>>>,
+    recorded_roots: Mutex<HashMap<OwnerId, SubmittedRoot>>,
     fault_count: AtomicUsize,
 }
 
@@ -157,6 +167,17 @@ impl FaultHook for DishonestCoordinator {
         interception
     }
 
+    fn alter_registry_request(&self, request: &mut Request) {
+        let Request::SubmitResultRoots(_, roots) = request else { return };
+        let is_dishonest = *self.behavior.lock() == Some(CoordinatorBehavior::OccupyPositions);
+        for root in roots {
+            let previous = self.recorded_roots.lock().insert(root.owner, *root);
+            if let Some(previous) = previous.filter(|_| is_dishonest) {
+                self.alter_value(root, |root| *root = previous);
+            }
+        }
+    }
+
     fn alter_response(&self, response: &mut Response) {
         let behavior = *self.behavior.lock();
         match (&mut *response, behavior) {
@@ -174,6 +195,9 @@ impl FaultHook for DishonestCoordinator {
                 self.fault_count.fetch_add(1, Ordering::Relaxed);
                 *response = Response::Results(Vec::new());
             }
+            (Response::RowProof(_, outcome), Some(behavior)) => {
+                self.alter_value(outcome, |outcome| alter_row_proof(behavior, outcome));
+            }
             (Response::Round(round), _) => {
                 *self.recorded_round.lock() = Some(round.clone());
                 self.alter_value(&mut round.update, |update| self.alter_update(behavior, update));
@@ -186,6 +210,20 @@ impl FaultHook for DishonestCoordinator {
             }
             _ => {}
         }
+    }
+}
+
+fn alter_row_proof(behavior: CoordinatorBehavior, outcome: &mut RowProofOutcome) {
+    match (behavior, &mut *outcome) {
+        (CoordinatorBehavior::WithholdRowProofs, RowProofOutcome::Proof(_)) => {
+            *outcome = RowProofOutcome::Accepted;
+        }
+        (CoordinatorBehavior::AlterRowProofs, RowProofOutcome::Proof(reply)) => {
+            let mut proof = reply.proof.to_vec();
+            proof[reply.proof.len() / 2] ^= 1;
+            reply.proof = proof.into();
+        }
+        _ => {}
     }
 }
 

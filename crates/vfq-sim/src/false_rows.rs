@@ -1,5 +1,6 @@
 //! The owner of `--false-rows`: its views and results misreport rows that it commits truthfully.
 
+use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::value::Value;
 use vfq_core::view::View;
@@ -10,6 +11,7 @@ use vfq_rows::{Column, RowBatch, RowSource};
 pub const FALSE_CODE: &str = "A00.0";
 
 /// The interceptor that gives an owner's first rows [`FALSE_CODE`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FalseRows {
     /// The index after the last false row.
     end_row: u64,

@@ -42,3 +42,8 @@ fn keeps_answers_complete_while_a_coordinator_and_owners_are_dishonest() {
 fn keeps_answers_fresh_through_a_partition_and_a_suspend() {
     run_chaos(3, &["registry-partition", "coordinator-kill", "client-suspend"]);
 }
+
+#[test]
+fn counts_no_false_rows_while_leaders_fail_within_rounds() {
+    run_chaos(4, &["owner-false-rows", "registry-kill-in-round"]);
+}

@@ -317,6 +317,7 @@ impl Collector {
         request: Request,
         convert: impl FnOnce(Result<Response, RequestError>) -> CallResult + Send + 'static,
     ) {
+        let request = self.backend.alter_registry_request(request);
         let registry = self.backend.registry.clone();
         self.calls.push(async move { convert(registry.call(request).await) }.boxed());
     }

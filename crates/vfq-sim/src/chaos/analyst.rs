@@ -7,10 +7,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use parking_lot::Mutex;
-use vfq_client::{
-    BootClock, Clock, DEFAULT_MAX_UNPROVED_SHARE, ErrorKind, PROVE_NONE, QueryOptions, Session,
-    SessionOptions,
-};
+use vfq_client::{BootClock, Clock, ErrorKind, QueryOptions, Session, SessionOptions};
 use vfq_core::ids::MemberId;
 use vfq_core::state::Principal;
 use vfq_files::read_secret_key;
@@ -27,7 +24,7 @@ pub(super) trait QueryClient: Send + Sync + 'static {
     /// Returns the name of its session in the history.
     fn session_name(&self) -> &str;
 
-    /// Returns how `request` ended. An error is a failure that no fault excuses.
+    /// Returns how `request` ended. An error is a failure that no fault permits.
     fn run_query(
         &self,
         request: &QueryRequest,
@@ -56,15 +53,15 @@ pub(super) struct SuspendableClock(Mutex<Duration>);
 /// Returns a query that opens every owner's cells, and waits for all owners that can answer.
 pub(super) fn build_probe_request() -> QueryRequest {
     let sql = "SELECT sex, COUNT(*) FROM records GROUP BY sex".to_owned();
-    QueryRequest { sql, min_coverage: 1.0, is_standing_only: true, has_row_proofs: false }
+    QueryRequest { sql, min_coverage: 1.0, is_standing_only: true }
 }
 
-/// Like [`build_probe_request`], for a statement that needs a round and row proofs.
+/// Like [`build_probe_request`], for a statement that needs a round.
 pub(super) fn build_round_probe_request() -> QueryRequest {
     let sql =
         "SELECT sex, COUNT(*) FROM records WHERE dispense_amount >= 12.34 AND drug_code LIKE 'A1%' \
                GROUP BY sex".into();
-    QueryRequest { sql, min_coverage: 1.0, is_standing_only: false, has_row_proofs: true }
+    QueryRequest { sql, min_coverage: 1.0, is_standing_only: false }
 }
 
 impl Analyst {
@@ -104,11 +101,6 @@ impl QueryClient for Analyst {
         let options = QueryOptions {
             min_coverage: request.min_coverage,
             standing_only: request.is_standing_only,
-            max_unproved_share: if request.has_row_proofs {
-                DEFAULT_MAX_UNPROVED_SHARE
-            } else {
-                PROVE_NONE
-            },
             ..Default::default()
         };
         let convert_report =
@@ -138,7 +130,6 @@ impl CommandLineAnalyst {
         let mut command = Command::new(&self.executable);
         command.args(["query", "--format", "json", "--config"]).arg(&self.config_file);
         command.args(request.is_standing_only.then_some("--standing-only"));
-        command.args((!request.has_row_proofs).then_some("--no-cross-check"));
         command.args(["--min-coverage", &request.min_coverage.to_string(), &request.sql]);
         command
     }

@@ -17,6 +17,7 @@ use vfq_owner::Publication;
 use vfq_registry::NodeRole;
 
 use crate::cluster::{ClusterDirectory, open_for_append};
+use crate::dishonest_owner::OwnerBehavior;
 use crate::hooks::OwnerWrite;
 
 const LOG_FORMAT: FileFormat = FileFormat { magic: b"vfq-history-log", version: 1 };
@@ -60,6 +61,8 @@ pub enum Event {
     Role { time_ms: u64, node: String, role: NodeRole },
     /// A fault was injected and has ended.
     Fault(FaultRecord),
+    /// `owner` had `behavior` at some time in `period_ms`.
+    DishonestOwner { period_ms: Range<u64>, owner: OwnerId, behavior: OwnerBehavior },
     /// A fault that was in force throughout `period_ms` must have had this effect.
     Expectation { period_ms: Range<u64>, expectation: Expectation },
 }
@@ -85,15 +88,12 @@ pub struct QueryRecord {
 /// A statement and its options.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryRequest {
-    /// A statement that selects every owner and reads only base attributes.
+    /// A statement that reads no announced attribute.
     pub sql: String,
     /// The coverage threshold.
     pub min_coverage: f64,
     /// Whether the query must not use a round.
     pub is_standing_only: bool,
-    /// Whether the default rule for row proofs applies. Otherwise the query asks for none.
-    #[serde(default)]
-    pub has_row_proofs: bool,
 }
 
 /// How a query ended.
@@ -104,9 +104,9 @@ pub enum QueryOutcome {
     Answered(AnswerRecord),
     /// It was refused for coverage.
     Refused(AnswerRecord),
-    /// The network was unavailable, which an outage excuses.
+    /// The network was unavailable, which an outage permits.
     Unavailable(String),
-    /// It failed in a way that no fault excuses.
+    /// It failed in a way that no fault permits.
     Failed(String),
 }
 
@@ -143,6 +143,8 @@ pub struct IncludedOwner {
     pub version: u64,
     pub root: Hash,
     pub row_count: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proved: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -153,7 +155,7 @@ pub struct ExcludedOwner {
     pub row_count: u64,
 }
 
-/// A fault, and the loss of service that it excuses. No fault excuses a broken promise.
+/// A fault, and the loss of service that it permits. No fault permits a broken promise.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FaultRecord {
@@ -171,7 +173,7 @@ pub struct FaultRecord {
 pub enum Impact {
     /// Nothing: answers stay complete and writes are acknowledged.
     Tolerated,
-    /// One coordinator. By itself this excuses nothing either.
+    /// One coordinator. By itself this permits nothing either.
     OneCoordinator,
     /// These owners' contributions and writes.
     Owners(Vec<OwnerId>),
@@ -222,7 +224,7 @@ impl History {
         for (index, line) in fs::read(path)?.split(|&byte| byte == b'\n').enumerate() {
             // A crash can truncate a line, and a power loss can fill its end with zeros.
             let line = line.split(|&byte| byte == 0).next().unwrap_or_default();
-            match serde_json::from_slice(line) {
+            match serde_json::from_slice(line).or_else(|_| parse_released_event(line)) {
                 Err(error) if error.is_eof() => {}
                 result => self
                     .events
@@ -231,6 +233,16 @@ impl History {
         }
         Ok(())
     }
+}
+
+/// Parses a line of release 0.1.0, which wrote a root update as an object.
+fn parse_released_event(line: &[u8]) -> serde_json::Result<Event> {
+    let mut event: serde_json::Value = serde_json::from_slice(line)?;
+    if let Some(update) = event.pointer_mut("/write_returned/result/Ok/update") {
+        *update =
+            serde_json::json!([[update["root"], update["public_key"], update["row_log_proof"]]]);
+    }
+    serde_json::from_value(event)
 }
 
 impl ProcessName {

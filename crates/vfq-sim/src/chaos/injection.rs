@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,11 +21,14 @@ use super::history::{Event, HistoryWriter, ProcessName};
 use crate::cluster::{ClusterDirectory, ProcessSpec};
 use crate::dishonest_coordinator::{CoordinatorBehavior, DishonestCoordinator};
 use crate::dishonest_owner::{DishonestOwner, OwnerBehavior};
+use crate::false_rows::FalseRows;
 use crate::hooks::{Hooks, OwnerWrite};
-use crate::time::read_unix_time_ms;
+use crate::time::{read_unix_time_ms, wait_until};
 
-pub(super) const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 };
-pub(super) const FAULTS_EXTENSION: &str = "faults";
+const FAULTS_FORMAT: FileFormat = FileFormat { magic: b"vfq-faults", version: 1 };
+const FAULTS_EXTENSION: &str = "faults";
+/// The longest wait for a process to read its faults.
+const INJECTION_TIMEOUT: Duration = Duration::from_secs(120);
 const UNLOGGED_ROW_COUNT: usize = 10;
 /// At most about 30 appends of 250 rows. Runs are short, and faults should meet replays, snapshots
 /// and journal compaction.
@@ -50,6 +54,8 @@ pub(super) struct Instrumentation {
     faults: Arc<SharedFaults>,
     coordinator: Arc<DishonestCoordinator>,
     owners: BTreeMap<OwnerId, Arc<DishonestOwner>>,
+    /// The behaviors of owners without an injected one.
+    default_behaviors: BTreeMap<OwnerId, OwnerBehavior>,
     history: HistoryWriter,
 }
 
@@ -59,6 +65,39 @@ struct SharedFaults(Mutex<InjectedFaults>);
 struct FaultyDisk {
     owner: OwnerId,
     faults: Arc<SharedFaults>,
+}
+
+/// Returns the behavior of each owner that the cluster's settings make dishonest.
+pub(super) fn list_configured_behaviors(
+    directory: &ClusterDirectory,
+) -> io::Result<BTreeMap<OwnerId, OwnerBehavior>> {
+    let build_behavior = |&(owner, row_count): &(OwnerId, u64)| {
+        let false_rows = FalseRows::new(&directory.dataset().owner(owner), row_count)?;
+        Ok((owner, OwnerBehavior::FalsifyRows(false_rows)))
+    };
+    directory.settings().false_rows.iter().map(build_behavior).collect()
+}
+
+impl InjectedFaults {
+    pub fn for_owner(owner: OwnerId, behavior: OwnerBehavior) -> Self {
+        Self { owner_behaviors: [(owner, behavior)].into(), ..Default::default() }
+    }
+
+    /// Writes the faults for the process called `name`. A stopped one reads them before it starts.
+    pub fn write(&self, directory: &ClusterDirectory, name: &str) -> anyhow::Result<()> {
+        Ok(FAULTS_FORMAT.write(&directory.get_run_path(name, FAULTS_EXTENSION), self)?)
+    }
+
+    /// Replaces the faults inside the processes called `names`, and waits until they are in force.
+    pub fn inject(&self, directory: &ClusterDirectory, names: &[&str]) -> anyhow::Result<()> {
+        names.iter().try_for_each(|name| self.write(directory, name))?;
+        let is_read = |name: &&str| !directory.get_run_path(name, FAULTS_EXTENSION).exists();
+        anyhow::ensure!(
+            wait_until(INJECTION_TIMEOUT, || names.iter().all(is_read)),
+            "{names:?} did not read their faults in {INJECTION_TIMEOUT:?}"
+        );
+        Ok(())
+    }
 }
 
 impl Instrumentation {
@@ -74,6 +113,7 @@ impl Instrumentation {
             faults: Arc::default(),
             coordinator: Arc::default(),
             owners: process.owners().map(OwnerId).map(create_interceptor).collect(),
+            default_behaviors: list_configured_behaviors(directory)?,
             history: HistoryWriter::open(directory, &process.name)?,
         };
         if process.kind.is_owner_host() {
@@ -82,6 +122,8 @@ impl Instrumentation {
                 process: instrumentation.process.clone(),
             });
         }
+        instrumentation.set_faults(InjectedFaults::default());
+        instrumentation.apply_new_faults()?;
         Ok(instrumentation)
     }
 
@@ -92,12 +134,17 @@ impl Instrumentation {
             result => result?,
         };
         tracing::info!(?faults, "injecting faults");
+        self.set_faults(faults);
+        Ok(std::fs::remove_file(&self.faults_file)?)
+    }
+
+    fn set_faults(&self, faults: InjectedFaults) {
         self.coordinator.set_behavior(faults.coordinator_behavior);
         for (owner, interceptor) in &self.owners {
-            interceptor.set_behavior(faults.owner_behaviors.get(owner).copied());
+            let behavior = faults.owner_behaviors.get(owner).or(self.default_behaviors.get(owner));
+            interceptor.set_behavior(behavior.copied());
         }
         *self.faults.0.lock() = faults;
-        Ok(std::fs::remove_file(&self.faults_file)?)
     }
 
     /// A full disk is one of the faults under test, so it must not stop the process.

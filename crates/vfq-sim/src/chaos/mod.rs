@@ -5,16 +5,19 @@
 
 mod analyst;
 mod check;
+mod external_fault;
 mod faults;
 pub mod history;
 mod injection;
+mod load;
 mod network;
 mod node;
 mod recorder;
 mod relay;
 mod runner;
 
-pub use check::{Check, CheckResult, Report, check_history};
+pub use check::{Check, CheckResult, DEFAULT_MAX_SCANNED_ROW_COUNT, Report, check_history};
+pub use external_fault::inject_behavior;
 pub use faults::Fault;
 pub use node::run_node;
 pub use recorder::{Recorder, RecorderConfig};

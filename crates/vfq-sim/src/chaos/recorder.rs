@@ -6,12 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rand_distr::Exp1;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_client::{Session, SessionOptions};
 use vfq_core::checkpoint::Checkpoint;
@@ -19,24 +15,15 @@ use vfq_monitor::{HttpSource, Tiles};
 
 use super::analyst::{Analyst, CommandLineAnalyst, QueryClient};
 use super::history::{Event, HistoryWriter, QueryOutcome, QueryRecord, QueryRequest};
+use super::load::{Arrival, Schedule, build_schedules, list_dashboard_requests};
 use crate::cluster::{ClusterDirectory, ProcessKind, fetch_node_file, fetch_node_status};
 use crate::time::read_unix_time_ms;
-use crate::workload::{QueryClass, StatementGenerator};
+use crate::workload::ScheduledQuery;
 
-const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
-/// Statements for tree proofs, and for a round.
-const QUERY_CLASSES: [QueryClass; 2] = [QueryClass::Standard, QueryClass::AdHoc];
-/// The share of queries that run as `vfq query` processes.
-const COMMAND_LINE_PROBABILITY: f64 = 0.2;
-/// The rate of each kind of query with row proofs. In a small network, every owner must give one.
-const PROVED_QUERIES_PER_SECOND: f64 = 0.2;
-/// The first letters of the codes that the session with a proof cache counts, and its delay for each.
-const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
+/// The delay before each query of the session with a proof cache.
 const DASHBOARD_DELAY: Duration = Duration::from_millis(200);
-/// The delay between the queries of the session that always asks for row proofs.
-const PROVED_QUERY_DELAY: Duration = Duration::from_millis(100);
 /// Far above the client's own timeouts.
-const HUNG_QUERY_TIMEOUT: Duration = Duration::from_secs(180);
+const QUERY_WATCHDOG_TIMEOUT: Duration = Duration::from_secs(180);
 const NODE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The log is read this long after the recording ends, so that it holds every write which another
 /// machine's clock dates before the end.
@@ -53,6 +40,8 @@ pub struct RecorderConfig {
     pub session_count: NonZeroUsize,
     /// The mean number of queries per second for tree proofs. As many use a round.
     pub query_rate: f64,
+    /// Further queries, which must read no announced attribute.
+    pub workload: Vec<ScheduledQuery>,
     /// The vfq binary.
     pub executable: PathBuf,
 }
@@ -94,22 +83,15 @@ impl Recorder {
             }
         }
         let session = analysts[0].session.clone();
-        let load = QueryLoad {
-            history: history.clone(),
-            analysts,
-            command_line: command_line.clone(),
-            statements: StatementGenerator::new(directory.dataset().clone(), config.seed),
-            rng: ChaCha8Rng::seed_from_u64(config.seed),
-            query_rate: config.query_rate,
-        };
-        tasks.spawn(load.send_queries(stop.clone()));
+        let load =
+            QueryLoad { history: history.clone(), analysts, command_line: command_line.clone() };
+        for schedule in build_schedules(directory.dataset(), config) {
+            tasks.spawn(load.clone().send_queries(schedule, stop.clone()));
+        }
         let (name, cache_bytes) =
             (format!("{}/dashboard", config.name), SessionOptions::default().proof_cache_bytes);
         let dashboard = Analyst::connect_with_cache(directory, 0, name, cache_bytes).await?;
         tasks.spawn(run_dashboard(history.clone(), dashboard, stop.clone()));
-        let analyst = Analyst::connect(directory, 0, format!("{}/row-proofs", config.name)).await?;
-        let statements = StatementGenerator::new(directory.dataset().clone(), !config.seed);
-        tasks.spawn(send_proved_queries(history.clone(), analyst, statements, stop.clone()));
         Ok(Self {
             history,
             session,
@@ -148,104 +130,53 @@ impl Recorder {
     }
 }
 
+#[derive(Clone)]
 struct QueryLoad {
     history: Arc<HistoryWriter>,
     analysts: Vec<Arc<Analyst>>,
     command_line: Arc<CommandLineAnalyst>,
-    statements: StatementGenerator,
-    rng: ChaCha8Rng,
-    query_rate: f64,
 }
 
 impl QueryLoad {
-    /// Sends queries as a Poisson process, whether or not earlier ones have returned.
-    async fn send_queries(mut self, stop: CancellationToken) -> Result<()> {
-        let mut queries = JoinSet::new();
-        loop {
-            let delay =
-                Duration::try_from_secs_f64(self.rng.sample::<f64, _>(Exp1) / self.query_rate)?;
+    /// Sends each query at its time, whether or not earlier ones have returned.
+    async fn send_queries(self, schedule: Schedule, stop: CancellationToken) -> Result<()> {
+        let (start_time, mut queries) = (Instant::now(), JoinSet::new());
+        for Arrival { offset, session_index, request } in schedule {
+            let delay = offset.saturating_sub(start_time.elapsed());
             if stop.run_until_cancelled(sleep(delay)).await.is_none() {
-                return queries.join_all().await.into_iter().collect();
+                break;
             }
-            if self.rng.random_bool(COMMAND_LINE_PROBABILITY) {
-                self.spawn_queries(&mut queries, self.command_line.clone());
-            } else {
-                let index = self.rng.random_range(0..self.analysts.len());
-                self.spawn_queries(&mut queries, self.analysts[index].clone());
+            match session_index {
+                Some(index) => self.spawn_query(&mut queries, &self.analysts[index], request),
+                None => self.spawn_query(&mut queries, &self.command_line, request),
             }
             while let Some(result) = queries.try_join_next() {
                 result??;
             }
         }
+        queries.join_all().await.into_iter().collect()
     }
 
-    /// Starts one query for tree proofs, and one for a round.
-    fn spawn_queries(&mut self, queries: &mut JoinSet<Result<()>>, client: Arc<impl QueryClient>) {
-        for class in QUERY_CLASSES {
-            let request = QueryRequest {
-                sql: self.statements.generate_statement(class).sql,
-                min_coverage: COVERAGE_THRESHOLDS
-                    .choose(&mut self.rng)
-                    .copied()
-                    .unwrap_or_default(),
-                is_standing_only: class == QueryClass::Standard,
-                has_row_proofs: self
-                    .rng
-                    .random_bool((PROVED_QUERIES_PER_SECOND / self.query_rate).min(1.0)),
-            };
-            let (history, client) = (self.history.clone(), client.clone());
-            queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });
-        }
+    fn spawn_query(
+        &self,
+        queries: &mut JoinSet<Result<()>>,
+        client: &Arc<impl QueryClient>,
+        request: QueryRequest,
+    ) {
+        let (history, client) = (self.history.clone(), client.clone());
+        queries.spawn(async move { record_query(&history, &*client, request).await.map(drop) });
     }
 }
 
-/// Counts the diagnoses of one chapter after another, in a cycle. So each query takes whole proofs
-/// or their prefixes from the cache of `analyst`.
 async fn run_dashboard(
     history: Arc<HistoryWriter>,
     analyst: Analyst,
     stop: CancellationToken,
 ) -> Result<()> {
-    for (chapter, min_coverage) in
-        DASHBOARD_CHAPTERS.iter().cycle().zip(COVERAGE_THRESHOLDS.into_iter().cycle())
-    {
+    for request in list_dashboard_requests() {
         if stop.run_until_cancelled(sleep(DASHBOARD_DELAY)).await.is_none() {
             break;
         }
-        let sql = format!(
-            "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records \
-             WHERE diagnosis_code LIKE '{chapter}1%' GROUP BY DATE_TRUNC('month', service_date)"
-        );
-        record_query(
-            &history,
-            &analyst,
-            QueryRequest { sql, min_coverage, is_standing_only: true, has_row_proofs: false },
-        )
-        .await?;
-    }
-    Ok(())
-}
-
-/// Sends one query with row proofs after another. So every fault meets the default options, and a
-/// slow machine accumulates no backlog of proofs.
-async fn send_proved_queries(
-    history: Arc<HistoryWriter>,
-    analyst: Analyst,
-    mut statements: StatementGenerator,
-    stop: CancellationToken,
-) -> Result<()> {
-    for (class, min_coverage) in
-        QUERY_CLASSES.into_iter().cycle().zip(COVERAGE_THRESHOLDS.into_iter().cycle())
-    {
-        if stop.run_until_cancelled(sleep(PROVED_QUERY_DELAY)).await.is_none() {
-            break;
-        }
-        let request = QueryRequest {
-            sql: statements.generate_statement(class).sql,
-            min_coverage,
-            is_standing_only: class == QueryClass::Standard,
-            has_row_proofs: true,
-        };
         record_query(&history, &analyst, request).await?;
     }
     Ok(())
@@ -257,9 +188,9 @@ async fn record_query(
     request: QueryRequest,
 ) -> Result<QueryOutcome> {
     let start_ms = read_unix_time_ms();
-    let outcome = timeout(HUNG_QUERY_TIMEOUT, client.run_query(&request))
+    let outcome = timeout(QUERY_WATCHDOG_TIMEOUT, client.run_query(&request))
         .await
-        .unwrap_or_else(|_| Err(anyhow!("the client did not return in {HUNG_QUERY_TIMEOUT:?}")))
+        .unwrap_or_else(|_| Err(anyhow!("the client did not return in {QUERY_WATCHDOG_TIMEOUT:?}")))
         .unwrap_or_else(|error| QueryOutcome::Failed(format!("{error:#}")));
     let (session, period_ms) = (client.session_name().to_owned(), start_ms..read_unix_time_ms());
     let record = QueryRecord { session, period_ms, request, outcome: outcome.clone() };

@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use vfq_registry::NodeRole;
 
 use super::analyst::Analyst;
-use super::check::{RECOVERY_TIMEOUT_MS, Report, check_history};
+use super::check::{DEFAULT_MAX_SCANNED_ROW_COUNT, RECOVERY_TIMEOUT_MS, Report, check_history};
 use super::faults::{Fault, Injector, Testbed};
 use super::history::{Event, FaultRecord, History};
 use super::network::RelayedNetwork;
@@ -55,7 +55,8 @@ pub fn run_chaos(
     let directory = create_cluster(path, config)?;
     let outcome = record_history(&directory, config, runtime, cancellation, report_round);
     outcome.and(directory.stop_all())?;
-    check_history(&directory, History::read(&[directory.get_history_directory()])?)
+    let history = History::read(&[directory.get_history_directory()])?;
+    check_history(&directory, history, DEFAULT_MAX_SCANNED_ROW_COUNT)
 }
 
 fn create_cluster(path: &Path, config: &ChaosConfig) -> Result<ClusterDirectory> {
@@ -123,11 +124,11 @@ fn plan_rounds(config: &ChaosConfig, rng: &mut impl Rng) -> Vec<Vec<Fault>> {
     faults.shuffle(rng);
     let mut rounds: Vec<Vec<Fault>> = Vec::new();
     for fault in faults {
-        let has_room = |round: &&mut Vec<Fault>| {
+        let has_capacity = |round: &&mut Vec<Fault>| {
             round.len() < config.concurrency.get()
                 && round.iter().all(|other| other.role() != fault.role())
         };
-        match rounds.iter_mut().find(has_room) {
+        match rounds.iter_mut().find(has_capacity) {
             Some(round) => round.push(fault),
             None => rounds.push(vec![fault]),
         }

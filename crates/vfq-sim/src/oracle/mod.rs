@@ -4,6 +4,7 @@
 //! planner, the views or the verifier, so a defect in any of them shows as a difference.
 
 mod expression;
+mod proof_rule;
 mod scan;
 mod select;
 
@@ -13,9 +14,12 @@ use anyhow::Context;
 use rayon::prelude::*;
 use vfq_core::ids::OwnerId;
 use vfq_core::schema::Attribute;
+use vfq_core::state::{OwnerRecord, RegistryState};
 use vfq_rows::RowSource;
 
-use self::scan::{GroupScan, Groups};
+use self::expression::{Datum, Expression};
+use self::proof_rule::list_large_contributors;
+use self::scan::{GroupScan, Groups, list_conjuncts, read_owner_column};
 use self::select::Select;
 
 /// The rows of one owner that an answer includes.
@@ -44,24 +48,66 @@ pub fn check_answer(
 ) -> anyhow::Result<()> {
     let check = || {
         let select = Select::parse(sql)?;
-        let chunk_size = owners.len().div_ceil(rayon::current_num_threads()).max(1);
-        let scans =
-            owners.par_chunks(chunk_size).map(|owners| scan_owners(&select, schema, owners));
-        let mut groups = Groups::new();
-        for scan in scans.collect::<anyhow::Result<Vec<_>>>()? {
-            scan.merge_into(&mut groups);
-        }
-        select.check_rows(groups, actual_rows)
+        select.check_rows(&scan_owners(&select, schema, owners, usize::MAX)?, actual_rows)
+    };
+    check().map(drop).with_context(|| format!("row scan of `{sql}`"))
+}
+
+/// Like [`check_answer`], and returns the owners of which the default rule requires a row proof.
+pub fn check_contributions(
+    sql: &str,
+    schema: &[Attribute],
+    owners: &[OwnerRows],
+    actual_rows: &[Vec<serde_json::Value>],
+) -> anyhow::Result<Vec<OwnerId>> {
+    let check = || {
+        let select = Select::parse(sql)?;
+        let contributions = scan_owners(&select, schema, owners, 1)?;
+        let returned_keys = select.check_rows(&contributions, actual_rows)?;
+        anyhow::Ok(list_large_contributors(&select, owners, &contributions, &returned_keys))
     };
     check().with_context(|| format!("row scan of `{sql}`"))
 }
 
-fn scan_owners<'a>(
-    select: &'a Select,
-    schema: &'a [Attribute],
+/// Returns the owners that satisfy each conjunct of the filter of `sql` that reads no row.
+pub fn select_owners<'a>(
+    sql: &str,
+    state: &'a RegistryState,
+) -> anyhow::Result<Vec<&'a OwnerRecord>> {
+    let select = Select::parse(sql)?;
+    let mut conjuncts = list_conjuncts(&select.filter);
+    conjuncts
+        .retain(|conjunct| conjunct.list_columns().iter().all(|name| name.starts_with("owner_")));
+    let is_selected = |record: &&OwnerRecord| {
+        let owner = &record.enrollment.body;
+        let resolve = |node: &Expression| match node {
+            Expression::Column(name) => {
+                read_owner_column(name, record.id(), &owner.kind, &owner.region)
+            }
+            _ => None,
+        };
+        let mut verdicts = conjuncts.iter().filter_map(|conjunct| conjunct.evaluate(&resolve));
+        verdicts.all(|verdict| verdict == Datum::Boolean(true))
+    };
+    Ok(state.owners().filter(is_selected).collect())
+}
+
+/// Divides `owners` into consecutive parts of at most `max_part_size`, and returns each part's groups.
+fn scan_owners(
+    select: &Select,
+    schema: &[Attribute],
     owners: &[OwnerRows],
-) -> anyhow::Result<GroupScan<'a>> {
-    let mut scan = GroupScan::new(select, schema)?;
+    max_part_size: usize,
+) -> anyhow::Result<Vec<Groups>> {
+    let chunk_size = owners.len().div_ceil(rayon::current_num_threads()).max(1);
+    let chunks = owners.par_chunks(chunk_size).map(|owners| {
+        let mut scan = GroupScan::new(select, schema)?;
+        owners.chunks(max_part_size).map(|part| scan_part(&mut scan, part)).collect()
+    });
+    Ok(chunks.collect::<anyhow::Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
+}
+
+fn scan_part(scan: &mut GroupScan, owners: &[OwnerRows]) -> anyhow::Result<Groups> {
     let attributes = scan.list_attributes();
     for owner in owners {
         let mut result = Ok(());
@@ -72,7 +118,7 @@ fn scan_owners<'a>(
         })?;
         result?;
     }
-    Ok(scan)
+    Ok(scan.take_groups())
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use anyhow::{Context, bail};
 use indexmap::IndexSet;
 use rust_decimal::Decimal;
 use rustc_hash::FxHashMap;
-use vfq_core::ids::AttributeId;
+use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::schema::{Attribute, ValueType, find_attribute};
 use vfq_core::value::Value;
 use vfq_rows::{Column, RowBatch};
@@ -85,6 +85,24 @@ struct Selection<'a> {
     row_indexes: &'a [usize],
 }
 
+/// Adds `totals` to the group with `key`.
+pub(super) fn add_group(
+    groups: &mut Groups,
+    key: Vec<Datum>,
+    totals: impl ExactSizeIterator<Item = Total>,
+) {
+    let sums = groups.entry(key).or_insert_with(|| vec![Total::default(); totals.len()]);
+    sums.iter_mut().zip(totals).for_each(|(sum, total)| *sum = *sum + total);
+}
+
+impl std::ops::Add for Total {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { count: self.count + other.count, sum: self.sum + other.sum }
+    }
+}
+
 impl<'a> GroupScan<'a> {
     pub fn new(select: &'a Select, schema: &'a [Attribute]) -> anyhow::Result<Self> {
         let memoize_all = |expressions: &'a [Expression]| -> anyhow::Result<_> {
@@ -145,16 +163,10 @@ impl<'a> GroupScan<'a> {
         Ok(())
     }
 
-    pub fn merge_into(self, groups: &mut Groups) {
-        for (key, totals) in
-            self.groups.into_iter().filter_map(|node| Some((node.key, node.totals?)))
-        {
-            let merged = groups.entry(key).or_insert(vec![Total::default(); totals.len()]);
-            for (merged, total) in merged.iter_mut().zip(totals) {
-                merged.count += total.count;
-                merged.sum += total.sum;
-            }
-        }
+    /// Returns the groups of the rows since the last call.
+    pub fn take_groups(&mut self) -> Groups {
+        let nodes = std::mem::replace(&mut self.groups, vec![GroupNode::default()]);
+        nodes.into_iter().filter_map(|node| Some((node.key, node.totals?))).collect()
     }
 
     /// Returns the index of the node whose keys have `results`, which is created if it is missing.
@@ -237,12 +249,9 @@ impl<'a> ColumnFunction<'a> {
         let column =
             self.attribute.and_then(|(id, value_type)| Some((batch.columns.get(&id)?, value_type)));
         let Some((column, value_type)) = column else {
-            let constant = match self.column_name {
-                "owner_id" => Datum::Number(owner.id.0.into()),
-                "owner_kind" => Datum::Text(owner.kind.clone()),
-                "owner_region" => Datum::Text(owner.region.clone()),
-                _ => Datum::Null,
-            };
+            let constant =
+                read_owner_column(self.column_name, owner.id, &owner.kind, &owner.region)
+                    .unwrap_or(Datum::Null);
             return Ok(vec![self.interpret(constant)?; row_indexes.len()]);
         };
         let mut results = vec![UNKNOWN; row_indexes.len()];
@@ -293,8 +302,23 @@ impl<'a> ColumnFunction<'a> {
     }
 }
 
+/// Returns the value of the column `name`, if it describes the owner.
+pub(super) fn read_owner_column(
+    name: &str,
+    id: OwnerId,
+    kind: &str,
+    region: &str,
+) -> Option<Datum> {
+    match name {
+        "owner_id" => Some(Datum::Number(id.0.into())),
+        "owner_kind" => Some(Datum::Text(kind.into())),
+        "owner_region" => Some(Datum::Text(region.into())),
+        _ => None,
+    }
+}
+
 /// Splits `filter` into conditions that must all be TRUE. One on a single column stays whole.
-fn list_conjuncts(filter: &Expression) -> Vec<&Expression> {
+pub(super) fn list_conjuncts(filter: &Expression) -> Vec<&Expression> {
     match filter {
         Expression::Call(Operator::And, operands) if filter.list_columns().len() > 1 => {
             operands.iter().flat_map(list_conjuncts).collect()

@@ -1,6 +1,7 @@
 //! A parsed `SELECT` statement, and the comparison of its result with an answer.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
 use rust_decimal::Decimal;
@@ -11,7 +12,7 @@ use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
 
 use super::expression::{Datum, Expression, Operator};
-use super::scan::{Groups, Total};
+use super::scan::{Groups, Total, add_group};
 
 /// The relative error allowed in an average, which answers give as a floating-point number.
 const AVERAGE_TOLERANCE: f64 = 1e-12;
@@ -19,7 +20,7 @@ const AVERAGE_TOLERANCE: f64 = 1e-12;
 pub(super) struct Select {
     pub filter: Expression,
     pub groups: Vec<Expression>,
-    /// The distinct arguments of the aggregate functions.
+    /// The distinct arguments of the aggregate functions. The first is that of `COUNT(*)`.
     pub arguments: Vec<Expression>,
     outputs: Vec<Expression>,
     having: Expression,
@@ -35,6 +36,7 @@ struct SortKey {
 
 /// A result row before `ORDER BY` and `LIMIT`.
 struct ExpectedRow {
+    keys: Vec<Datum>,
     outputs: Vec<Datum>,
     sort_values: Vec<Datum>,
 }
@@ -101,8 +103,17 @@ impl Select {
         })
     }
 
-    /// Checks that `actual_rows` are a correct result for `groups`. Tied rows can be in any order.
-    pub fn check_rows(&self, groups: Groups, actual_rows: &[Vec<Json>]) -> anyhow::Result<()> {
+    /// Checks that `actual_rows` are a correct result for the sum of `parts`, and returns the keys of
+    /// their groups. Tied rows can be in any order.
+    pub fn check_rows(
+        &self,
+        parts: &[Groups],
+        actual_rows: &[Vec<Json>],
+    ) -> anyhow::Result<BTreeSet<Vec<Datum>>> {
+        let mut groups = Groups::new();
+        for (key, totals) in parts.iter().flatten() {
+            add_group(&mut groups, key.clone(), totals.iter().copied());
+        }
         let mut expected_rows =
             self.evaluate_rows(groups).context("an output has invalid operands")?;
         expected_rows.sort_by(|left, right| self.compare_rows(left, right));
@@ -126,7 +137,7 @@ impl Select {
                 })?;
             expected_rows.swap(index, index + offset);
         }
-        Ok(())
+        Ok(expected_rows.into_iter().take(actual_count).map(|row| row.keys).collect())
     }
 
     fn evaluate_rows(&self, mut groups: Groups) -> Option<Vec<ExpectedRow>> {
@@ -164,6 +175,7 @@ impl Select {
                 rows.push(ExpectedRow {
                     outputs: outputs.collect::<Option<_>>()?,
                     sort_values: sort_values.collect::<Option<_>>()?,
+                    keys,
                 });
             }
         }
@@ -181,7 +193,7 @@ impl Select {
 }
 
 fn list_arguments<'a>(expressions: impl Iterator<Item = &'a Expression>) -> Vec<Expression> {
-    let mut arguments = Vec::new();
+    let mut arguments = vec![Expression::Literal(Datum::Boolean(true))];
     for expression in expressions {
         expression.visit_nodes(&mut |node| {
             if let Expression::Call(Operator::Count | Operator::Sum | Operator::Average, operands) =

@@ -12,8 +12,10 @@ use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 use vfq_sim::chaos::history::{Event, FaultRecord, History, Impact};
 use vfq_sim::chaos::{
-    ChaosConfig, Fault, Recorder, RecorderConfig, Report, check_history, run_chaos,
+    ChaosConfig, DEFAULT_MAX_SCANNED_ROW_COUNT, Fault, Recorder, RecorderConfig, Report,
+    check_history, inject_behavior, run_chaos,
 };
+use vfq_sim::workload::read_workload;
 
 use super::cluster::DirectoryArgument;
 use crate::exit::{CommandResult, Failure, FailureKind};
@@ -46,6 +48,18 @@ enum Step {
         #[command(flatten)]
         load: LoadArguments,
     },
+    /// Make a coordinator or an owner on this machine dishonest for a time, and record that
+    Inject {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The name of a coordinator, or the ID of a simulated owner
+        target: String,
+        /// For example alter_contributions or double_results. An unknown name lists the others
+        behavior: String,
+        /// How long the behavior lasts
+        #[arg(long, value_name = "N", default_value_t = 10)]
+        seconds: u64,
+    },
     /// Check a recorded history
     Check {
         #[command(flatten)]
@@ -53,9 +67,12 @@ enum Step {
         /// The directories that hold every machine's history files [default: DIR/history]
         #[arg(value_name = "HISTORY_DIR")]
         history_directories: Vec<PathBuf>,
-        /// A period, in Unix seconds, in which a fault excuses any loss of service; repeatable
+        /// A period, in Unix seconds, in which a fault permits any loss of service; repeatable
         #[arg(long, value_name = "START..END", value_parser = parse_period_ms)]
         outage: Vec<Range<u64>>,
+        /// Beyond this many rows in all answers, scan an evenly spaced sample of the answers
+        #[arg(long, value_name = "N", default_value_t = DEFAULT_MAX_SCANNED_ROW_COUNT)]
+        max_scanned_rows: u64,
         /// The output format
         #[arg(long, value_enum, default_value_t)]
         format: ReportFormat,
@@ -91,9 +108,12 @@ struct LoadArguments {
     /// The seed of the rows, queries and faults
     #[arg(long, value_name = "N", default_value_t = 1)]
     seed: u64,
-    /// Queries per second
+    /// Queries per second for standing views. As many more need a round
     #[arg(long, value_name = "QPS", default_value_t = 20.0)]
     rate: f64,
+    /// Also send the queries of this file, which has the format of `vfq bench --workload`
+    #[arg(long, value_name = "FILE")]
+    workload: Option<PathBuf>,
     /// The number of long-lived sessions
     #[arg(long, value_name = "N", default_value = "4")]
     sessions: NonZeroUsize,
@@ -115,7 +135,17 @@ impl ChaosCommand {
                 signal.await.unwrap_or(Ok(()))?;
                 Ok(recorder.finish().await?)
             }),
-            Some(Step::Check { directory, mut history_directories, outage, format }) => {
+            Some(Step::Inject { directory, target, behavior, seconds }) => {
+                let duration = Duration::from_secs(seconds);
+                Ok(inject_behavior(&directory.open()?, &target, &behavior, duration)?)
+            }
+            Some(Step::Check {
+                directory,
+                mut history_directories,
+                outage,
+                max_scanned_rows,
+                format,
+            }) => {
                 let cluster = directory.open()?;
                 if history_directories.is_empty() {
                     history_directories.push(cluster.get_history_directory());
@@ -128,19 +158,21 @@ impl ChaosCommand {
                         impact: Impact::Outage,
                     })
                 }));
-                print_report(&check_history(&cluster, history)?, format)
+                print_report(&check_history(&cluster, history, max_scanned_rows)?, format)
             }
         }
     }
 }
 
 impl LoadArguments {
-    fn to_config(&self, name: &str) -> io::Result<RecorderConfig> {
+    fn to_config(&self, name: &str) -> Result<RecorderConfig, Failure> {
+        let workload = self.workload.as_deref().map(read_workload).transpose();
         Ok(RecorderConfig {
             name: name.to_owned(),
             seed: self.seed,
             session_count: self.sessions,
             query_rate: self.rate,
+            workload: workload.map_err(Failure::usage)?.unwrap_or_default(),
             executable: std::env::current_exe()?,
         })
     }

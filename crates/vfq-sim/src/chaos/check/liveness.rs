@@ -1,4 +1,4 @@
-//! Checks that service is complete whenever no fault excuses its absence.
+//! Checks that service is complete whenever no fault permits its absence.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -10,6 +10,7 @@ use vfq_registry::NodeRole;
 use super::promises::compute_coverage;
 use super::{CheckResult, Evidence, encloses, list_expectations, list_queries, list_recordings};
 use crate::chaos::history::{Event, Expectation, FaultRecord, Impact, QueryOutcome, QueryRecord};
+use crate::oracle::select_owners;
 
 /// The time after the end of a fault within which service must resume.
 pub(crate) const RECOVERY_TIMEOUT_MS: u64 = 10_000;
@@ -31,7 +32,7 @@ pub(super) fn check_liveness(evidence: &Evidence, result: &mut CheckResult) {
     }
 }
 
-/// A query returns in time, and omits only what a fault excuses.
+/// A query returns in time, and omits only what a fault permits.
 fn check_query(
     state: &RegistryState,
     faults: &Faults,
@@ -50,14 +51,14 @@ fn check_query(
         QueryOutcome::Unavailable(message) => {
             // A client does not refuse for coverage on one coordinator's word. If it cannot ask the
             // other about a faulty owner, it reports the network as unavailable instead.
-            let is_excused = faults.excuses(period_ms, |impact| *impact == Impact::Outage)
-                || faults.excuses(period_ms, |impact| *impact == Impact::OneCoordinator)
+            let is_permitted = faults.permits(period_ms, |impact| *impact == Impact::Outage)
+                || faults.permits(period_ms, |impact| *impact == Impact::OneCoordinator)
                     && needs_faulty_owners(state, faults, query);
-            (!is_excused).then(|| message.clone())
+            (!is_permitted).then(|| message.clone())
         }
         QueryOutcome::Answered(answer) | QueryOutcome::Refused(answer) => (answer.excluded.iter())
             .find(|excluded| {
-                !faults.excuses(period_ms, |impact| affects_owner(impact, excluded.owner_id))
+                !faults.permits(period_ms, |impact| affects_owner(impact, excluded.owner_id))
             })
             .map(|excluded| {
                 format!("healthy owner {} is excluded as {}", excluded.owner_id, excluded.reason)
@@ -71,17 +72,18 @@ fn check_query(
 /// Returns whether the owners that no fault affects fall short of the query's threshold.
 fn needs_faulty_owners(state: &RegistryState, faults: &Faults, query: &QueryRecord) -> bool {
     let is_healthy = |record: &&OwnerRecord| {
-        !faults.excuses(&query.period_ms, |impact| affects_owner(impact, record.id()))
+        !faults.permits(&query.period_ms, |impact| affects_owner(impact, record.id()))
     };
-    let coverage =
-        compute_coverage(state, state.owners().filter(is_healthy).map(OwnerRecord::row_count));
+    let selected = select_owners(&query.request.sql, state).unwrap_or_default();
+    let healthy = selected.iter().copied().filter(is_healthy);
+    let coverage = compute_coverage(&selected, healthy.map(OwnerRecord::row_count));
     coverage.owners.min(coverage.rows) < query.request.min_coverage
 }
 
-/// A write is acknowledged in time, unless the process that received it died first, or a fault
-/// excuses its refusal. Nothing that happens to another process of the same owner counts.
+/// A write is acknowledged in time, unless the process that received it exited first, or a fault
+/// permits its refusal. Nothing that happens to another process of the same owner counts.
 fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) {
-    let (mut writes, mut returns, mut deaths) = (Vec::new(), HashMap::new(), Vec::new());
+    let (mut writes, mut returns, mut exits) = (Vec::new(), HashMap::new(), Vec::new());
     for event in evidence.events {
         match event {
             Event::WriteSent { process, write } => writes.push((process, write)),
@@ -90,7 +92,7 @@ fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) 
             }
             Event::OwnersStarted { time_ms, process }
             | Event::OwnersKilled { time_ms, process } => {
-                deaths.push((time_ms, process));
+                exits.push((time_ms, process));
             }
             _ => {}
         }
@@ -107,13 +109,13 @@ fn check_writes(evidence: &Evidence, faults: &Faults, result: &mut CheckResult) 
         let problem = match outcome.filter(|(time_ms, _)| *time_ms <= allowed_ms.end) {
             Some((_, Ok(_))) => None,
             Some((time_ms, Err(message))) => {
-                (!faults.excuses(&(write.sent_at_ms..*time_ms), is_relevant)).then_some(&**message)
+                (!faults.permits(&(write.sent_at_ms..*time_ms), is_relevant)).then_some(&**message)
             }
             None => {
-                let has_died = (deaths.iter()).any(|&(time_ms, dead_process)| {
-                    dead_process == process && allowed_ms.contains(time_ms)
+                let has_exited = (exits.iter()).any(|&(time_ms, exited_process)| {
+                    exited_process == process && allowed_ms.contains(time_ms)
                 });
-                (!has_died).then_some("it did not return in time")
+                (!has_exited).then_some("it did not return in time")
             }
         };
         result.assert(problem.is_none(), || {
@@ -143,7 +145,7 @@ impl<'a> Faults<'a> {
     }
 
     /// Returns whether `period_ms` overlaps a relevant fault, or the recovery from one.
-    fn excuses(&self, period_ms: &Range<u64>, is_relevant: impl Fn(&Impact) -> bool) -> bool {
+    fn permits(&self, period_ms: &Range<u64>, is_relevant: impl Fn(&Impact) -> bool) -> bool {
         self.list_overlapping(period_ms).any(|fault| is_relevant(&fault.impact))
     }
 

@@ -3,6 +3,7 @@
 //! The checkers trust nothing that a client reported. They compare it with the registry's final
 //! log, which they replay themselves, and with rows that they regenerate from the seed.
 
+mod contributions;
 mod liveness;
 mod promises;
 mod replay;
@@ -17,13 +18,17 @@ use serde::Serialize;
 use vfq_core::state::OwnerRecord;
 use vfq_verify::Trust;
 
+use self::contributions::{ScannedAnswer, scan_answers};
 pub(super) use self::liveness::RECOVERY_TIMEOUT_MS;
 use self::replay::ReplayedLog;
 use super::history::{AnswerRecord, Event, Expectation, FaultRecord, History, Impact, QueryRecord};
+use super::injection::list_configured_behaviors;
 use crate::cluster::ClusterDirectory;
 use crate::oracle::OwnerRows;
 use crate::owner_host::schedule_outages;
 
+/// The number of rows in all answers beyond which only a sample of the answers is scanned.
+pub const DEFAULT_MAX_SCANNED_ROW_COUNT: u64 = 1_000_000_000;
 /// The most violations of one check that a report spells out.
 const MAX_LISTED_VIOLATIONS: usize = 10;
 
@@ -40,6 +45,9 @@ pub enum Check {
     /// Every answer names the roots of its checkpoint, and excludes dishonest owners.
     #[strum(to_string = "P3 verifiable answers")]
     VerifiableAnswers,
+    /// Every contribution that the default rule names has a row proof, and is no lie.
+    #[strum(to_string = "P3a row proofs")]
+    RowProofs,
     /// Checkpoints are at most 10 s old, and never go backwards in a session.
     #[strum(to_string = "P4 freshness")]
     Freshness,
@@ -49,7 +57,7 @@ pub enum Check {
     /// Answers equal a scan of the included owners' rows.
     #[strum(to_string = "values")]
     Values,
-    /// Service is complete, except during a fault that excuses it and for 10 s afterwards.
+    /// Service is complete, except during a fault that permits it and for 10 s afterwards.
     #[strum(to_string = "liveness")]
     Liveness,
 }
@@ -82,10 +90,15 @@ struct Evidence<'a> {
     get_owner_rows: &'a dyn Fn(&OwnerRecord) -> anyhow::Result<OwnerRows>,
     /// The end of the last recording. The log need not hold what was acknowledged later.
     end_ms: u64,
+    scanned_answers: Vec<(&'a QueryRecord, anyhow::Result<ScannedAnswer>)>,
 }
 
 /// Checks `history`, which was recorded on the cluster in `directory`.
-pub fn check_history(directory: &ClusterDirectory, mut history: History) -> anyhow::Result<Report> {
+pub fn check_history(
+    directory: &ClusterDirectory,
+    mut history: History,
+    max_scanned_row_count: u64,
+) -> anyhow::Result<Report> {
     let (load, load_start_ms) = directory.get_load();
     let end_ms = find_end_ms(&history.events)?;
     for outages in schedule_outages(directory.settings(), &load, load_start_ms) {
@@ -97,7 +110,12 @@ pub fn check_history(directory: &ClusterDirectory, mut history: History) -> anyh
             },
         ));
     }
-    run_checks(&history, &directory.read_trust()?, &|record| {
+    history.events.extend(
+        list_configured_behaviors(directory)?.into_iter().map(|(owner, behavior)| {
+            Event::DishonestOwner { period_ms: 0..end_ms, owner, behavior }
+        }),
+    );
+    run_checks(&history, &directory.read_trust()?, max_scanned_row_count, &|record| {
         directory.regenerate_owner_rows(record)
     })
 }
@@ -105,20 +123,24 @@ pub fn check_history(directory: &ClusterDirectory, mut history: History) -> anyh
 fn run_checks(
     history: &History,
     trust: &Trust,
+    max_scanned_row_count: u64,
     get_owner_rows: &dyn Fn(&OwnerRecord) -> anyhow::Result<OwnerRows>,
 ) -> anyhow::Result<Report> {
     let (events, end_ms) = (&history.events[..], find_end_ms(&history.events)?);
     let sizes = list_answers(events).map(|(_, answer)| answer.checkpoint.size).collect();
     let log = ReplayedLog::new(&history.log, &sizes).context("the registry's log is invalid")?;
-    let evidence = Evidence { events, trust, log, get_owner_rows, end_ms };
+    let mut evidence =
+        Evidence { events, trust, log, get_owner_rows, end_ms, scanned_answers: Vec::new() };
+    evidence.scanned_answers = scan_answers(&evidence, max_scanned_row_count);
     let run_check = |&check| {
         let checker = match check {
             Check::Durability => promises::check_durability,
             Check::OneHistory => promises::check_one_history,
             Check::VerifiableAnswers => promises::check_verifiable_answers,
+            Check::RowProofs => contributions::check_row_proofs,
             Check::Freshness => promises::check_freshness,
             Check::Coverage => promises::check_coverage,
-            Check::Values => promises::check_values,
+            Check::Values => contributions::check_values,
             Check::Liveness => liveness::check_liveness,
         };
         let mut result =
@@ -149,7 +171,7 @@ impl CheckResult {
         }
     }
 
-    fn assert_ok(&mut self, subject: impl fmt::Display, outcome: anyhow::Result<()>) {
+    fn assert_ok(&mut self, subject: impl fmt::Display, outcome: Result<(), impl fmt::Display>) {
         match outcome {
             Ok(()) => self.assertion_count += 1,
             Err(error) => self.assert(false, || format!("{subject}: {error:#}")),

@@ -19,11 +19,9 @@ use crate::chaos::history::{
     AnswerRecord, CoverageRecord, Event, Expectation, IncludedOwner, QueryOutcome, QueryRecord,
 };
 use crate::hooks::{Change, OwnerWrite};
-use crate::oracle::check_answer;
+use crate::oracle::select_owners;
 
 const MAX_CHECKPOINT_AGE_MS: u64 = 10_000;
-/// Beyond this many rows in all answers, an evenly spaced sample of the answers is scanned.
-const MAX_SCANNED_ROW_COUNT: u64 = 1_000_000_000;
 /// JSON does not preserve the last bits of a fraction.
 const COVERAGE_TOLERANCE: f64 = 1e-9;
 
@@ -136,32 +134,10 @@ pub(super) fn check_freshness(evidence: &Evidence, result: &mut CheckResult) {
     }
 }
 
-/// P5: each owner is listed once, and the recomputed coverage decides between answer and refusal.
+/// P5: each selected owner is listed once, and the recomputed coverage decides between answer and refusal.
 pub(super) fn check_coverage(evidence: &Evidence, result: &mut CheckResult) {
     for (query, answer) in list_answers(evidence.events) {
         result.assert_ok(query, check_answer_coverage(evidence, query, answer));
-    }
-}
-
-/// An answer's rows equal an independent scan of the included owners' rows.
-pub(super) fn check_values(evidence: &Evidence, result: &mut CheckResult) {
-    let list_answered = || {
-        list_answers(evidence.events)
-            .filter(|(query, _)| matches!(query.outcome, QueryOutcome::Answered(_)))
-    };
-    let row_count: u64 =
-        list_answered().flat_map(|(_, answer)| &answer.included).map(|owner| owner.row_count).sum();
-    let scan_rows = |sql: &str, answer: &AnswerRecord| {
-        let state = evidence.log.get_state(answer.checkpoint.size)?;
-        let owners: Vec<_> = (answer.included.iter())
-            .map(|included| (evidence.get_owner_rows)(get_record(state, included.owner_id)?))
-            .collect::<anyhow::Result<_>>()?;
-        check_answer(sql, state.catalog().attributes(), &owners, &answer.rows)
-            .context(sql.to_owned())
-    };
-    for (query, answer) in list_answered().step_by((row_count / MAX_SCANNED_ROW_COUNT) as usize + 1)
-    {
-        result.assert_ok(query, scan_rows(&query.request.sql, answer));
     }
 }
 
@@ -196,7 +172,8 @@ fn check_roots(evidence: &Evidence, answer: &AnswerRecord) -> anyhow::Result<()>
     let state = evidence.log.get_state(answer.checkpoint.size)?;
     for included in &answer.included {
         let logged = describe_root(state, get_record(state, included.owner_id)?);
-        ensure!(logged == Some(*included), "it names {included:?}, but the log holds {logged:?}");
+        let named = IncludedOwner { proved: false, ..*included };
+        ensure!(logged == Some(named), "it names {named:?}, but the log holds {logged:?}");
     }
     Ok(())
 }
@@ -208,6 +185,7 @@ pub(super) fn describe_root(state: &RegistryState, record: &OwnerRecord) -> Opti
         version: root.version,
         root: root.compute_digest(state.network()),
         row_count: root.row_count,
+        proved: false,
     })
 }
 
@@ -221,13 +199,14 @@ fn check_answer_coverage(
     let excluded = answer.excluded.iter().map(|owner| (owner.owner_id, owner.row_count));
     let mut listed: Vec<(OwnerId, u64)> = included.clone().chain(excluded).collect();
     listed.sort_unstable();
+    let selected = select_owners(&query.request.sql, state)?;
     ensure!(
-        state.owners().map(|record| (record.id(), record.row_count())).eq(listed),
+        selected.iter().map(|record| (record.id(), record.row_count())).eq(listed),
         "it does not list each of the {} owners once with its logged row_count",
-        state.owners().len()
+        selected.len()
     );
     let CoverageRecord { owners, rows } =
-        compute_coverage(state, included.map(|(_, row_count)| row_count));
+        compute_coverage(&selected, included.map(|(_, row_count)| row_count));
     let reported = answer.coverage;
     ensure!(
         (reported.owners - owners).abs().max((reported.rows - rows).abs()) < COVERAGE_TOLERANCE,
@@ -243,19 +222,19 @@ fn check_answer_coverage(
     Ok(())
 }
 
-/// Returns the share of `state` that owners with these `row_counts` make up.
+/// Returns the share of `selected` that owners with these `row_counts` make up.
 pub(super) fn compute_coverage(
-    state: &RegistryState,
+    selected: &[&OwnerRecord],
     row_counts: impl Iterator<Item = u64> + Clone,
 ) -> CoverageRecord {
     let divide = |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
     CoverageRecord {
-        owners: divide(row_counts.clone().count() as u64, state.owners().len() as u64),
-        rows: divide(row_counts.sum(), state.owners().map(OwnerRecord::row_count).sum()),
+        owners: divide(row_counts.clone().count() as u64, selected.len() as u64),
+        rows: divide(row_counts.sum(), selected.iter().map(|record| record.row_count()).sum()),
     }
 }
 
-fn get_record(state: &RegistryState, owner: OwnerId) -> anyhow::Result<&OwnerRecord> {
+pub(super) fn get_record(state: &RegistryState, owner: OwnerId) -> anyhow::Result<&OwnerRecord> {
     state.get_owner(owner).with_context(|| format!("owner {owner} is not enrolled"))
 }
 

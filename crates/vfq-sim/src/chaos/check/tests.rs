@@ -13,28 +13,34 @@ use vfq_replica::testing::{TestRegistry, derive_key};
 use super::promises::describe_root;
 use super::*;
 use crate::chaos::history::{
-    CheckpointRecord, CoverageRecord, ExcludedOwner, ProcessName, QueryOutcome, QueryRequest,
+    CheckpointRecord, CoverageRecord, ExcludedOwner, IncludedOwner, ProcessName, QueryOutcome,
+    QueryRequest,
 };
 use crate::data::{Dataset, DatasetConfig};
+use crate::dishonest_owner::OwnerBehavior;
+use crate::false_rows::{FALSE_CODE, FalseRows};
 use crate::hooks::{Change, OwnerWrite};
 
 const APPEND_ROW_COUNT: u64 = 100;
+const COUNT_SQL: &str = "SELECT COUNT(*) FROM records";
 /// The process that receives every write.
 const SENDER: &str = "data/owners-0";
 
-/// Builds a history of two owners, in which each operation takes 100 ms.
+/// Builds a history in which each operation takes 100 ms.
 struct HistoryBuilder {
     registry: TestRegistry,
     events: Vec<Event>,
     time_ms: u64,
+    /// The statement of the next queries.
+    sql: String,
 }
 
 impl HistoryBuilder {
     /// Starts with one append by each owner, and one query.
-    fn new() -> Self {
-        let mut builder = Self { registry: TestRegistry::new(2), events: Vec::new(), time_ms: 1 };
-        builder.append_rows(0);
-        builder.append_rows(1);
+    fn new(owner_count: u32) -> Self {
+        let (registry, sql) = (TestRegistry::new(owner_count), COUNT_SQL.into());
+        let mut builder = Self { registry, events: Vec::new(), time_ms: 1, sql };
+        (0..owner_count).for_each(|owner_index| builder.append_rows(owner_index));
         builder.add_answer(|_| {});
         builder
     }
@@ -75,11 +81,12 @@ impl HistoryBuilder {
     /// Returns the right answer to a count at the latest checkpoint.
     fn build_answer(&self) -> AnswerRecord {
         let (state, body) = (self.registry.state(), &self.registry.sealed().checkpoint.signed.body);
+        let roots = state.owners().filter_map(|record| describe_root(state, record));
         AnswerRecord {
             rows: vec![vec![json!(state.owners().map(OwnerRecord::row_count).sum::<u64>())]],
             checkpoint: CheckpointRecord { size: body.size, root: body.format_root() },
             coverage: CoverageRecord { owners: 1.0, rows: 1.0 },
-            included: state.owners().filter_map(|record| describe_root(state, record)).collect(),
+            included: roots.map(|root| IncludedOwner { proved: true, ..root }).collect(),
             excluded: Vec::new(),
         }
     }
@@ -91,9 +98,8 @@ impl HistoryBuilder {
     }
 
     fn add_query(&mut self, min_coverage: f64, duration_ms: u64, outcome: QueryOutcome) {
-        let sql = "SELECT COUNT(*) FROM records".to_owned();
-        let request =
-            QueryRequest { sql, min_coverage, is_standing_only: true, has_row_proofs: false };
+        let sql = self.sql.clone();
+        let request = QueryRequest { sql, min_coverage, is_standing_only: true };
         let period_ms = self.advance_time(duration_ms);
         self.events.push(Event::Query(Box::new(QueryRecord {
             session: "a".into(),
@@ -103,7 +109,7 @@ impl HistoryBuilder {
         })));
     }
 
-    /// Adds a fault that lasts 1 s, and so excuses the next 10 s.
+    /// Adds a fault that lasts 1 s, and so permits the next 10 s.
     fn add_fault(&mut self, impact: Impact) {
         let period_ms = self.advance_time(1_000);
         self.events.push(Event::Fault(FaultRecord {
@@ -118,6 +124,10 @@ impl HistoryBuilder {
         let period_ms = self.time_ms + 1..self.time_ms + 1 + duration_ms;
         self.events.push(Event::Expectation { period_ms, expectation });
     }
+}
+
+fn create_dataset() -> Dataset {
+    Dataset::new(DatasetConfig { min_rows: 1_000, max_rows: 1_000, ..Default::default() }).unwrap()
 }
 
 fn name_process(name: &str) -> ProcessName {
@@ -139,13 +149,11 @@ fn exclude_owner(answer: &mut AnswerRecord) {
 /// Asserts that exactly the `expected` checks fail once `extend_history` has run.
 #[track_caller]
 fn assert_failed_checks(expected: &[Check], extend_history: impl FnOnce(&mut HistoryBuilder)) {
-    let mut builder = HistoryBuilder::new();
+    let mut builder = HistoryBuilder::new(2);
     extend_history(&mut builder);
     builder.events.push(Event::Recording { period_ms: 0..builder.time_ms + 60_000 });
     let history = History { events: builder.events, log: builder.registry.leaves().to_vec() };
-    let dataset =
-        Dataset::new(DatasetConfig { min_rows: 1_000, max_rows: 1_000, ..Default::default() })
-            .unwrap();
+    let dataset = create_dataset();
     let get_owner_rows = |record: &OwnerRecord| {
         let (id, (kind, region)) = (record.id(), Default::default());
         Ok(OwnerRows {
@@ -157,12 +165,13 @@ fn assert_failed_checks(expected: &[Check], extend_history: impl FnOnce(&mut His
         })
     };
     let trust = Trust::from_catalog(builder.registry.state().catalog());
-    let report = run_checks(&history, &trust, &get_owner_rows).unwrap();
+    let report =
+        run_checks(&history, &trust, DEFAULT_MAX_SCANNED_ROW_COUNT, &get_owner_rows).unwrap();
     assert_eq!(report.list_failed_checks(), expected, "{report}");
 }
 
 #[test]
-fn accepts_a_correct_history_with_excused_losses_of_service() {
+fn accepts_a_correct_history_with_permitted_losses_of_service() {
     assert_failed_checks(&[], |history| {
         history.add_fault(Impact::Owners(vec![OwnerId(1)]));
         history.add_answer(exclude_owner);
@@ -315,7 +324,54 @@ fn detects_a_wrong_count() {
 }
 
 #[test]
-fn detects_every_unexcused_loss_of_service() {
+fn detects_a_missing_row_proof_only_above_five_percent() {
+    // Of 21 equal owners, each adds exactly 5% of the others' total.
+    for (owner_count, expected) in [(21, &[][..]), (20, &[Check::RowProofs])] {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(owner_count);
+            history.add_answer(|answer| answer.included[3].proved = false);
+        });
+    }
+}
+
+#[test]
+fn accepts_only_an_injected_lie_that_is_unproved_and_within_the_rule() {
+    for (false_count, answered_count, proved, duration_ms, expected) in [
+        (25, 25, false, 100, &[][..]),
+        (26, 26, false, 100, &[Check::RowProofs]),
+        (26, 26, false, 6_000, &[Check::RowProofs]),
+        (25, 25, true, 100, &[Check::Values]),
+        (25, 24, false, 100, &[Check::Values]),
+    ] {
+        assert_failed_checks(expected, |history| {
+            *history = HistoryBuilder::new(21);
+            history.sql = format!("{COUNT_SQL} WHERE diagnosis_code = '{FALSE_CODE}'");
+            let (owner, period_ms) = (OwnerId(0), history.time_ms + 1..history.time_ms + 2);
+            let false_rows = FalseRows::new(&create_dataset().owner(owner), false_count).unwrap();
+            let behavior = OwnerBehavior::FalsifyRows(false_rows);
+            history.events.push(Event::DishonestOwner { period_ms, owner, behavior });
+            let mut answer = history.build_answer();
+            (answer.rows[0][0], answer.included[0].proved) = (json!(answered_count), proved);
+            history.add_query(0.5, duration_ms, QueryOutcome::Answered(answer));
+        });
+    }
+}
+
+#[test]
+fn expects_exactly_the_owners_that_a_statement_selects() {
+    for (is_listed, expected) in [(false, &[][..]), (true, &[Check::Coverage])] {
+        assert_failed_checks(expected, |history| {
+            history.sql = format!("{COUNT_SQL} WHERE owner_id = 0");
+            history.add_answer(|answer| {
+                answer.included.truncate(1 + usize::from(is_listed));
+                answer.rows[0][0] = json!(APPEND_ROW_COUNT);
+            });
+        });
+    }
+}
+
+#[test]
+fn detects_every_unpermitted_loss_of_service() {
     let losses: [fn(&mut HistoryBuilder); 7] = [
         |history| {
             history.add_fault(Impact::Outage);
@@ -351,7 +407,7 @@ fn detects_every_unexcused_loss_of_service() {
 }
 
 #[test]
-fn excuses_a_faulty_coordinator_only_where_faulty_owners_prevent_an_answer() {
+fn permits_a_faulty_coordinator_only_where_faulty_owners_prevent_an_answer() {
     let cases = [
         (vec![OwnerId(1)], 0.6, &[][..]),
         (vec![OwnerId(1)], 0.5, &[Check::Liveness]),
@@ -367,8 +423,8 @@ fn excuses_a_faulty_coordinator_only_where_faulty_owners_prevent_an_answer() {
 }
 
 #[test]
-fn excuses_an_unreturned_write_only_if_its_own_process_dies_before_the_deadline() {
-    let build_deaths: [fn(u64, ProcessName) -> Event; 2] = [
+fn permits_an_unreturned_write_only_if_its_own_process_exits_before_the_deadline() {
+    let build_exits: [fn(u64, ProcessName) -> Event; 2] = [
         |time_ms, process| Event::OwnersKilled { time_ms, process },
         |time_ms, process| Event::OwnersStarted { time_ms, process },
     ];
@@ -379,11 +435,11 @@ fn excuses_an_unreturned_write_only_if_its_own_process_dies_before_the_deadline(
         (SENDER, -1, &[Check::Liveness]),
         ("duplicate/data/owners-0", 100, &[Check::Liveness]),
     ] {
-        for build_death in build_deaths {
+        for build_exit in build_exits {
             assert_failed_checks(expected, |history| {
                 let write = history.send_write(OwnerId(0), 100..200);
                 let time_ms = write.sent_at_ms.strict_add_signed(delay_ms);
-                history.events.push(build_death(time_ms, name_process(process)));
+                history.events.push(build_exit(time_ms, name_process(process)));
             });
         }
     }

@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use strum::VariantArray;
 
 use super::Injector;
+use crate::chaos::analyst::{build_probe_request, build_round_probe_request};
 use crate::chaos::history::Impact;
 use crate::chaos::injection::InjectedFaults;
 use crate::chaos::relay::RelayMode;
@@ -36,8 +37,8 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector.inject_faults(&[coordinator], faults)?;
         injector.sleep(BEHAVIOR_DURATION)?;
         // At least one query must end without the help of a change of behavior.
-        injector.record_probe_query()?;
-        injector.record_round_probe()?;
+        injector.record_query(build_probe_request())?;
+        injector.record_query(build_round_probe_request())?;
     }
     injector.inject_faults(&[coordinator], InjectedFaults::default())?;
     Ok(Impact::OneCoordinator)

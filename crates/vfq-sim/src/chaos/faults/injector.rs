@@ -13,12 +13,13 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
+use vfq_client::{ClientConfig, Session};
 use vfq_registry::WriteFault;
 use walkdir::WalkDir;
 
-use crate::chaos::analyst::{Analyst, build_probe_request, build_round_probe_request};
-use crate::chaos::history::{Event, Expectation, QueryOutcome};
-use crate::chaos::injection::{FAULTS_EXTENSION, FAULTS_FORMAT, InjectedFaults};
+use crate::chaos::analyst::{Analyst, build_probe_request};
+use crate::chaos::history::{Event, Expectation, QueryOutcome, QueryRequest};
+use crate::chaos::injection::InjectedFaults;
 use crate::chaos::network::RelayedNetwork;
 use crate::chaos::recorder::Recorder;
 use crate::cluster::{ClusterDirectory, ProcessKind};
@@ -137,19 +138,26 @@ impl Testbed<'_> {
 
     /// Records queries of the probe session until one is answered or refused.
     pub(super) fn wait_for_probe_answer(&self) -> Result<()> {
+        self.wait_for_answer(&build_probe_request())
+    }
+
+    /// Like [`Self::wait_for_probe_answer`], for `request`.
+    pub(super) fn wait_for_answer(&self, request: &QueryRequest) -> Result<()> {
         self.wait_for("a probe query", || {
-            self.record_probe_query().map(|outcome| outcome.get_record().map(drop)).transpose()
+            self.record_query(request.clone())
+                .map(|outcome| outcome.get_record().map(drop))
+                .transpose()
         })?
     }
 
     /// Records one query of the probe session.
-    pub(super) fn record_probe_query(&self) -> Result<QueryOutcome> {
-        self.runtime.block_on(self.recorder.record_query(&self.probe, build_probe_request()))
+    pub(super) fn record_query(&self, request: QueryRequest) -> Result<QueryOutcome> {
+        self.runtime.block_on(self.recorder.record_query(&self.probe, request))
     }
 
-    /// Records one query of the probe session that needs a round.
-    pub(super) fn record_round_probe(&self) -> Result<QueryOutcome> {
-        self.runtime.block_on(self.recorder.record_query(&self.probe, build_round_probe_request()))
+    /// Opens a session whose requests are not recorded, once the network allows that.
+    pub(super) fn connect_session(&self, config: &ClientConfig) -> Result<Session> {
+        self.wait_for("a session", || self.runtime.block_on(Session::connect(config)).ok())
     }
 
     /// Polls until `get_value` returns one.
@@ -184,11 +192,8 @@ impl Testbed<'_> {
         self.directory.start_processes(self.executable, &processes?)
     }
 
-    /// Replaces the faults inside the processes called `names`, and waits until they are in force.
     pub(super) fn inject_faults(&self, names: &[&str], faults: InjectedFaults) -> Result<()> {
-        let get_path = |name| self.directory.get_run_path(name, FAULTS_EXTENSION);
-        names.iter().try_for_each(|name| FAULTS_FORMAT.write(&get_path(name), &faults))?;
-        self.wait_until("injected faults", || names.iter().all(|name| !get_path(name).exists()))
+        faults.inject(self.directory, names)
     }
 
     /// Copies the data directory of the process called `name`, which is paused meanwhile.

@@ -4,6 +4,7 @@ mod client;
 mod coordinator;
 mod injector;
 mod owner;
+mod owner_lies;
 mod registry;
 
 use strum::{EnumMessage, IntoStaticStr, VariantArray};
@@ -17,6 +18,8 @@ use super::history::Impact;
 pub enum Fault {
     /// Kills the leader and as many other nodes as leave a majority.
     RegistryKill,
+    /// Kills three leaders in turn, each just after it has logged a round.
+    RegistryKillInRound,
     /// Pauses the leader.
     RegistryPause,
     /// Cuts a minority with the leader off from the other nodes, but not from coordinators.
@@ -67,8 +70,16 @@ pub enum Fault {
     OwnerReset,
     /// Runs a second process with the same owners' keys.
     OwnerDuplicate,
-    /// Has owners go through every dishonest behavior.
+    /// Has owners go through every way to falsify a tree or its proof.
     OwnerDishonest,
+    /// Has an owner double its results in rounds, and then has the steward reset it.
+    OwnerFalseResults,
+    /// Has an owner sign another result root for each of its coordinators.
+    OwnerTwoRoots,
+    /// Has an owner misreport more rows than the default rule allows without a row proof.
+    OwnerFalseRows,
+    /// Has an owner withhold row proofs, and then waits until coordinators ask it again.
+    OwnerWithheldProofs,
     /// Advances a session's boot clock by an hour, as a suspend does.
     ClientSuspend,
     /// Kills `vfq query` calls at random points while others use the same session file.
@@ -105,10 +116,11 @@ impl Fault {
         self.get_documentation().unwrap_or_default()
     }
 
-    /// Injects the fault, and returns what it excuses once it has ended.
+    /// Injects the fault, and returns what it permits once it has ended.
     pub(super) fn run(self, injector: &mut Injector) -> anyhow::Result<Impact> {
         let procedure = match self {
             Self::RegistryKill => registry::kill_minority,
+            Self::RegistryKillInRound => registry::kill_leader_within_rounds,
             Self::RegistryPause => registry::pause_leader,
             Self::RegistryPartition => registry::partition_minority,
             Self::RegistryOneWayPartition => registry::partition_one_way,
@@ -135,6 +147,10 @@ impl Fault {
             Self::OwnerReset => owner::erase_disk_and_reset,
             Self::OwnerDuplicate => owner::start_duplicate,
             Self::OwnerDishonest => owner::cycle_dishonest_behaviors,
+            Self::OwnerFalseResults => owner_lies::double_results,
+            Self::OwnerTwoRoots => owner_lies::sign_two_roots,
+            Self::OwnerFalseRows => owner_lies::falsify_rows,
+            Self::OwnerWithheldProofs => owner_lies::withhold_row_proofs,
             Self::ClientSuspend => client::suspend_session,
             Self::ClientKill => client::kill_calls,
         };

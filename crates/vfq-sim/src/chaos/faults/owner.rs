@@ -7,14 +7,13 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::seq::SliceRandom;
 use tempfile::TempDir;
-use vfq_client::Session;
 use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::state::OwnerRecord;
 use vfq_registry::WriteFault;
 use vfq_tree::forgery::Forgery;
 
-use super::Injector;
+use super::{Injector, Testbed};
 use crate::chaos::history::{Event, Expectation, Impact, ProcessName};
 use crate::chaos::injection::InjectedFaults;
 use crate::chaos::relay::RelayMode;
@@ -83,18 +82,8 @@ pub fn restore_backup(injector: &mut Injector) -> Result<Impact> {
 pub fn erase_disk_and_reset(injector: &mut Injector) -> Result<Impact> {
     let (host, owners) = choose_host(injector)?;
     let testbed = injector.testbed;
-    let erase_disk = || Ok(fs::remove_dir_all(testbed.directory.get_data_directory(host))?);
-    let reset_owners = || {
-        let config = testbed.directory.get_steward_config();
-        let steward = testbed
-            .wait_for("a session", || testbed.runtime.block_on(Session::connect(&config)).ok())?;
-        owners.iter().try_for_each(|&owner| {
-            let submit_reset =
-                || testbed.runtime.block_on(steward.submit_action(Action::ResetOwner(owner)));
-            testbed.wait_until("the reset", || submit_reset().is_ok())
-        })
-    };
-    lose_rows(injector, host, &owners, erase_disk, reset_owners)?;
+    let repair = || reset_owners(testbed, &owners);
+    lose_rows(injector, host, &owners, || erase_disk(testbed, host), repair)?;
     Ok(Impact::Owners(owners))
 }
 
@@ -139,8 +128,22 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
     Ok(Impact::Owners(owners))
 }
 
+pub(super) fn erase_disk(testbed: &Testbed, host: &str) -> Result<()> {
+    Ok(fs::remove_dir_all(testbed.directory.get_data_directory(host))?)
+}
+
+/// Has the steward reset `owners`.
+pub(super) fn reset_owners(testbed: &Testbed, owners: &[OwnerId]) -> Result<()> {
+    let steward = testbed.connect_session(&testbed.directory.get_steward_config())?;
+    owners.iter().try_for_each(|&owner| {
+        let submit_reset =
+            || testbed.runtime.block_on(steward.submit_action(Action::ResetOwner(owner)));
+        testbed.wait_until("the reset", || submit_reset().is_ok())
+    })
+}
+
 /// Returns a random owner host, and its owners in random order.
-fn choose_host<'a>(injector: &mut Injector<'a>) -> Result<(&'a str, Vec<OwnerId>)> {
+pub(super) fn choose_host<'a>(injector: &mut Injector<'a>) -> Result<(&'a str, Vec<OwnerId>)> {
     let host = injector.shuffle_processes(ProcessKind::is_owner_host)[0];
     let mut owners: Vec<_> = injector.directory.find_process(host)?.owners().map(OwnerId).collect();
     owners.shuffle(&mut injector.rng);
@@ -180,7 +183,7 @@ fn expect_exclusion(injector: &mut Injector, owners: &[OwnerId]) -> Result<()> {
 
 /// Waits until the probe session sees, for each of `owners`, an append that began after this call.
 /// That takes two appends, since the first may have been in progress.
-fn wait_for_appends(injector: &Injector, owners: &[OwnerId]) -> Result<()> {
+pub(super) fn wait_for_appends(injector: &Injector, owners: &[OwnerId]) -> Result<()> {
     let read_row_counts = || -> Option<Vec<u64>> {
         let state = injector.runtime.block_on(injector.probe.session.sync()).ok()?;
         owners.iter().map(|&owner| state.get_owner(owner).map(OwnerRecord::row_count)).collect()

@@ -16,10 +16,27 @@ use crate::chaos::relay::RelayMode;
 use crate::cluster::{MARK_EXTENSION, ProcessKind};
 
 const HOUR_MS: i64 = 3_600_000;
+/// The times after a round's checkpoint: about when its roots are computed, submitted and logged.
+const ROUND_KILL_DELAYS_MS: [u64; 3] = [0, 5, 20];
 
 pub fn kill_minority(injector: &mut Injector) -> Result<Impact> {
     let nodes = list_nodes(injector)?;
     injector.restart_processes(split_minority(&nodes).0, Injector::hold_fault)?;
+    Ok(Impact::Tolerated)
+}
+
+pub fn kill_leader_within_rounds(injector: &mut Injector) -> Result<Impact> {
+    let session = injector.connect_session(&injector.directory.get_auditor_config())?;
+    for delay in ROUND_KILL_DELAYS_MS.map(Duration::from_millis) {
+        let leader = list_nodes(injector)?[0];
+        let wait_for_round = async || {
+            session.sync().await?;
+            session.get_round(None).await
+        };
+        injector.wait_for("a round", || injector.runtime.block_on(wait_for_round()).ok())?;
+        injector.sleep(delay)?;
+        injector.restart_processes(&[leader], Injector::hold_fault)?;
+    }
     Ok(Impact::Tolerated)
 }
 

@@ -1,0 +1,93 @@
+//! The schedules of the queries that a recorder sends.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use vfq_client::QueryOptions;
+
+use super::history::QueryRequest;
+use super::recorder::RecorderConfig;
+use crate::data::Dataset;
+use crate::workload::{QueryClass, ScheduledQuery, StatementGenerator};
+
+const COVERAGE_THRESHOLDS: [f64; 3] = [0.5, 0.95, 1.0];
+/// The share of generated queries that run as `vfq query` processes.
+const COMMAND_LINE_PROBABILITY: f64 = 0.2;
+/// The rate of ad hoc statements among those for standing views.
+const AD_HOC_QUERIES_PER_SECOND: f64 = 0.1;
+/// The first letters of the codes that the session with a proof cache counts.
+const DASHBOARD_CHAPTERS: [char; 5] = ['E', 'E', 'F', 'I', 'J'];
+
+/// Queries by ascending `offset`.
+pub(super) type Schedule = Box<dyn Iterator<Item = Arrival> + Send>;
+
+pub(super) struct Arrival {
+    /// The time from the start of the recording.
+    pub offset: Duration,
+    /// The long-lived session that sends the query, or `None` for a `vfq query` process.
+    pub session_index: Option<usize>,
+    pub request: QueryRequest,
+}
+
+/// Returns a schedule for standing views, one for rounds, and that of the workload file.
+pub(super) fn build_schedules(dataset: &Dataset, config: &RecorderConfig) -> [Schedule; 3] {
+    let ad_hoc_probability = (AD_HOC_QUERIES_PER_SECOND / config.query_rate).min(1.0);
+    let (session_count, default_coverage) =
+        (config.session_count, QueryOptions::default().min_coverage);
+    let convert_query = move |query: ScheduledQuery| Arrival {
+        offset: Duration::from_secs_f64(query.at_ms / 1e3),
+        session_index: Some(query.analyst % session_count),
+        request: QueryRequest {
+            sql: query.sql,
+            min_coverage: query.min_coverage.unwrap_or(default_coverage),
+            is_standing_only: false,
+        },
+    };
+    [
+        generate_schedule(dataset, config, config.seed, ad_hoc_probability),
+        generate_schedule(dataset, config, !config.seed, 1.0),
+        Box::new(config.workload.clone().into_iter().map(convert_query)),
+    ]
+}
+
+/// Counts the diagnoses of one chapter after another, in an endless cycle. So each query takes whole
+/// proofs or their prefixes from its session's cache.
+pub(super) fn list_dashboard_requests() -> impl Iterator<Item = QueryRequest> {
+    let build_request = |(chapter, min_coverage)| {
+        let sql = format!(
+            "SELECT DATE_TRUNC('month', service_date), COUNT(*) FROM records \
+             WHERE diagnosis_code LIKE '{chapter}1%' GROUP BY DATE_TRUNC('month', service_date)"
+        );
+        QueryRequest { sql, min_coverage, is_standing_only: true }
+    };
+    let chapters = DASHBOARD_CHAPTERS.into_iter().cycle();
+    chapters.zip(COVERAGE_THRESHOLDS.into_iter().cycle()).map(build_request)
+}
+
+/// Returns an endless Poisson process.
+fn generate_schedule(
+    dataset: &Dataset,
+    &RecorderConfig { query_rate, session_count, .. }: &RecorderConfig,
+    seed: u64,
+    ad_hoc_probability: f64,
+) -> Schedule {
+    let mut statements = StatementGenerator::new(dataset.clone(), seed);
+    let (mut rng, mut offset) = (ChaCha8Rng::seed_from_u64(seed), Duration::ZERO);
+    Box::new(std::iter::from_fn(move || {
+        let delay = Duration::try_from_secs_f64(rng.sample::<f64, _>(Exp1) / query_rate).ok()?;
+        offset = offset.checked_add(delay)?;
+        let session_index = (!rng.random_bool(COMMAND_LINE_PROBABILITY))
+            .then(|| rng.random_range(0..session_count.get()));
+        let is_standing_only = !rng.random_bool(ad_hoc_probability);
+        let class = if is_standing_only { QueryClass::Standard } else { QueryClass::AdHoc };
+        let request = QueryRequest {
+            sql: statements.generate_statement(class).sql,
+            min_coverage: *COVERAGE_THRESHOLDS.choose(&mut rng)?,
+            is_standing_only,
+        };
+        Some(Arrival { offset, session_index, request })
+    }))
+}
