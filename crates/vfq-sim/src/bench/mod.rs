@@ -6,6 +6,7 @@
 
 mod health;
 mod record;
+mod record_file;
 mod report;
 mod runner;
 mod search;

@@ -17,9 +17,9 @@ pub const RECORD_FORMAT: FileFormat = FileFormat { magic: b"vfq-bench", version:
 
 /// Everything that a run measured.
 #[derive(Default, Serialize, Deserialize)]
-pub struct RunRecord {
+pub struct RunRecord<Costs = AnswerCosts> {
     pub(super) seconds: f64,
-    pub(super) samples: Vec<Sample>,
+    pub(super) samples: Vec<Sample<Costs>>,
     pub(super) sync_bytes: u64,
     pub(super) sync_cpu_ms: f64,
     /// The answers to compare with a row scan.
@@ -30,7 +30,7 @@ pub struct RunRecord {
 
 /// The outcome of one query.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Sample {
+pub(super) struct Sample<Costs = AnswerCosts> {
     /// The scheduled time, from the end of the warm-up.
     pub at_ms: f64,
     pub class: Option<String>,
@@ -39,20 +39,20 @@ pub(super) struct Sample {
     pub latency_ms: f64,
     /// From the scheduled time to the answer or the error.
     pub response_ms: f64,
-    pub outcome: Outcome,
+    pub outcome: Outcome<Costs>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(super) enum Outcome {
-    Verified(AnswerCosts),
+pub(super) enum Outcome<Costs = AnswerCosts> {
+    Verified(Costs),
     Refused,
     Failed(String),
     Overloaded(String),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct AnswerCosts {
+pub struct AnswerCosts {
     pub proof_bytes: u64,
     pub verify_cpu_ms: f64,
     pub cached_bytes: u64,

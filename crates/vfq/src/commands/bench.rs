@@ -113,7 +113,7 @@ impl BenchCommand {
         }
         let mut record = RunRecord::default();
         for path in &self.generators.merge {
-            record.merge(RECORD_FORMAT.read(path).map_err(Failure::usage)?);
+            record.merge(RunRecord::read(path).map_err(Failure::usage)?);
         }
         if self.generators.merge.is_empty() {
             record = block_on(self.measure_cluster(&cluster))?;
