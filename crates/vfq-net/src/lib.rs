@@ -10,6 +10,7 @@ pub mod hedge;
 pub mod limits;
 mod link;
 mod listener;
+mod log_proof_compression;
 pub mod mac;
 pub mod proofs;
 pub mod protocol;

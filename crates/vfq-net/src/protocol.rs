@@ -204,6 +204,8 @@ pub enum Response {
     InvalidOwners(OwnerSet),
     /// The leaves of some owners in an entry's tree, and then their siblings.
     Multiproof(Vec<Hash>),
+    /// The result of [`Self::compress_log_proof`].
+    CompressedLogProof(Bytes),
 }
 
 /// A server's reason for not completing a request. It carries no proof, so a caller that must not

@@ -279,8 +279,12 @@ impl Fetch<'_> {
         }
     }
 
-    fn handle_reply(&mut self, (request, result): Reply) {
+    fn handle_reply(&mut self, (request, mut result): Reply) {
         let (now, share) = (self.start.elapsed(), self.scatter.get_request(request));
+        if let Source::Lane(lane) = &self.sources[share.scan_index] {
+            let checkpoint = lane.verifier.round_checkpoint();
+            result = result.map(|(response, size)| (response.expand_log_proof(checkpoint), size));
+        }
         match (&mut self.sources[share.scan_index], result) {
             (Source::View(_), Ok((Response::Proofs(chunk), _))) => {
                 self.handle_chunk(request, &chunk)

@@ -145,7 +145,8 @@ async fn fetch_share(
     let (mut openings, mut results) = (BTreeMap::new(), Vec::new());
     let reception = async {
         loop {
-            match responses.receive_response().await {
+            let response = responses.receive_response().await;
+            match response.map(|response| response.expand_log_proof(verifier.round_checkpoint())) {
                 Ok(Response::Results(chunks)) => {
                     for chunk in &chunks {
                         for item in chunk.outcomes.iter() {

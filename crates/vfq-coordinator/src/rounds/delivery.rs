@@ -91,10 +91,16 @@ impl Delivery {
     /// Returns once every owner has a log proof or a final reason.
     pub async fn send_results(mut self, backend: &Backend, run: &LaneRun, responder: &Responder) {
         run.ask_owners(std::mem::take(&mut self.owners));
-        let send_response = |response: Option<Response>| {
-            response
-                .into_iter()
-                .for_each(|response| responder.send(backend.apply_fault_hook(response)));
+        let sealed = self.round.sealed.clone();
+        let send_response = |response: Option<Response>| match (
+            response.map(|response| backend.apply_fault_hook(response)),
+            &sealed,
+        ) {
+            (Some(response), Some(sealed)) => {
+                responder.send(response.compress_log_proof(&sealed.checkpoint))
+            }
+            (Some(response), None) => responder.send(response),
+            (None, _) => {}
         };
         let (mut events, mut event_count) = (run.events.clone(), 0);
         while self.stage_counts[..Stage::Finished as usize] != [0; 2] {

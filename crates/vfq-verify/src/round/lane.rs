@@ -16,6 +16,7 @@ use vfq_core::round::{
     ResultRoot,
 };
 use vfq_core::row_scan::RowScan;
+use vfq_core::sync::SealedCheckpoint;
 
 use super::{RoundError, SignatureCheck, VerifiedRound, verify_entry};
 use crate::VerifiedCheckpoint;
@@ -101,6 +102,11 @@ impl LaneVerifier {
             Self { selection, entries: Vec::new() }
         });
         Ok(verifiers.collect())
+    }
+
+    /// Returns the checkpoint that closes the round.
+    pub fn round_checkpoint(&self) -> &SealedCheckpoint {
+        &self.selection.round.state.sealed().checkpoint
     }
 
     /// Returns the round and the lane.
