@@ -119,8 +119,17 @@ impl TryFrom<EncodedSet> for OwnerSet {
                 Ok(Self { boundaries: boundaries.collect() })
             }
             EncodedSet::Bitmap(bitmap) if bitmap.len() <= ID_COUNT as usize / 8 => {
-                let owners = (0..8 * bitmap.len() as u32).map(OwnerId);
-                Ok(owners.filter(|id| bitmap[id.index() / 8] >> (id.0 % 8) & 1 == 1).collect())
+                // A boundary is a bit that differs from the one before it.
+                let (mut boundaries, mut previous_bit) = (Vec::new(), 0);
+                for (index, byte) in (0..).zip(bitmap.into_iter().chain([0])) {
+                    let mut changes = byte ^ (byte << 1 | previous_bit);
+                    while changes != 0 {
+                        boundaries.push(8 * index + changes.trailing_zeros());
+                        changes &= changes - 1;
+                    }
+                    previous_bit = byte >> 7;
+                }
+                Ok(Self { boundaries: boundaries.into() })
             }
             _ => Err("the owner set has an empty run or an identifier that is out of range"),
         }

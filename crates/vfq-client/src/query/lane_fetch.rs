@@ -3,10 +3,9 @@
 //! Log proofs queue behind the results on the analyst's link. So signatures are checked and cells
 //! are added up before those proofs arrive, and little work remains after the last byte.
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 use vfq_core::ids::OwnerId;
 use vfq_core::round::LogProof;
 use vfq_net::proofs::{MissingReason, Outcome};
@@ -26,12 +25,20 @@ pub(super) struct LaneFetch {
     pub verifier: LaneVerifier,
     /// The indexes into [`AnswerVerifier::round_scans`] of the scans in this lane.
     scan_indexes: Vec<usize>,
-    /// The results whose signatures have not been checked, and where each comes from.
-    unchecked: Vec<((RequestId, OwnerId), ReceivedResult)>,
-    /// Every source so far, with its result while that waits only for a log proof.
-    received: HashMap<(RequestId, OwnerId), Option<SignedResult>>,
-    /// The number of owners that are asked.
-    owner_count: usize,
+    /// The results whose signatures have not been checked, each with its location in `slots`.
+    unchecked: Vec<((RequestId, usize), ReceivedResult)>,
+    /// For each request, a slot for each of its owners.
+    slots: HashMap<RequestId, Vec<Slot>>,
+    /// The number of owners that are asked, less the number of results so far.
+    remaining_count: usize,
+}
+
+enum Slot {
+    Awaited,
+    /// The result waits only for its log proof.
+    Signed(SignedResult),
+    /// The result is unchecked, invalid or verified. The request may deliver no other.
+    Closed,
 }
 
 impl LaneFetch {
@@ -46,9 +53,9 @@ impl LaneFetch {
             let is_in_lane = |&index: &usize| verifier.scans().contains(&digests[index]);
             let scan_indexes = Vec::from_iter((0..digests.len()).filter(is_in_lane));
             let count_targets = |&index: &usize| answer.round_scans()[index].bound().targets.len();
-            let owner_count = scan_indexes.iter().map(count_targets).max().unwrap_or(0);
-            let received = HashMap::with_capacity(owner_count);
-            Self { verifier, scan_indexes, unchecked: Vec::new(), received, owner_count }
+            let remaining_count = scan_indexes.iter().map(count_targets).max().unwrap_or(0);
+            let (unchecked, slots) = Default::default();
+            Self { verifier, scan_indexes, unchecked, slots, remaining_count }
         });
         Ok(lanes.collect())
     }
@@ -81,6 +88,9 @@ impl LaneFetch {
         chunk: &ResultChunk,
         now: Duration,
     ) {
+        let create_slots =
+            || scatter.get_request(request).owners.iter().map(|_| Slot::Awaited).collect();
+        let slots = self.slots.entry(request).or_insert_with(create_slots);
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
@@ -89,22 +99,22 @@ impl LaneFetch {
                 }
                 // A log proof needs all of its owners, even those that another request has delivered.
                 Outcome::Proof(opening) => {
-                    if scatter.get_request(request).owners.binary_search(&owner).is_ok()
-                        && let Entry::Vacant(entry) = self.received.entry((request, owner))
+                    if let Ok(index) = scatter.get_request(request).owners.binary_search(&owner)
+                        && let Slot::Awaited = slots[index]
                     {
-                        entry.insert(None);
+                        slots[index] = Slot::Closed;
+                        self.remaining_count = self.remaining_count.saturating_sub(1);
                         scatter.record_unlogged(request, owner, now);
                         let opening = chunk.outcomes.0.slice_ref(opening);
                         let result =
                             ReceivedResult { owner, assignment: chunk.assignment, opening };
-                        self.unchecked.push(((request, owner), result));
+                        self.unchecked.push(((request, index), result));
                     }
                 }
             }
         }
         // Batches shrink towards the end, so that the last one is short.
-        let remaining_count = self.owner_count.saturating_sub(self.received.len());
-        if self.unchecked.len() >= remaining_count.clamp(1, SIGNATURE_BATCH_SIZE) {
+        if self.unchecked.len() >= self.remaining_count.clamp(1, SIGNATURE_BATCH_SIZE) {
             self.check_signatures(scatter, answer);
         }
     }
@@ -120,13 +130,18 @@ impl LaneFetch {
         if self.unchecked.iter().any(|((other, _), _)| *other == request) {
             self.check_signatures(scatter, answer);
         }
-        self.verifier
-            .verify_log_proof(proof, |owner| self.received.get_mut(&(request, owner))?.take())
+        let (owners, slots) = (&scatter.get_request(request).owners, self.slots.get_mut(&request));
+        let slots = slots.ok_or(RoundError::WrongEntry)?;
+        self.verifier.verify_log_proof(proof, |owner| {
+            let slot = &mut slots[owners.binary_search(&owner).ok()?];
+            let Slot::Signed(result) = std::mem::replace(slot, Slot::Closed) else { return None };
+            Some(result)
+        })
     }
 
     fn check_signatures(&mut self, scatter: &mut Scatter, answer: &mut AnswerVerifier) {
         let (sources, results): (Vec<_>, _) = self.unchecked.drain(..).unzip();
-        for ((request, owner), result) in
+        for ((request, slot_index), result) in
             sources.into_iter().zip(self.verifier.verify_signatures(results))
         {
             match result {
@@ -134,9 +149,13 @@ impl LaneFetch {
                     self.scan_indexes
                         .iter()
                         .for_each(|&index| answer.prepare_result(index, &result));
-                    self.received.insert((request, owner), Some(result));
+                    let slots = self.slots.get_mut(&request).expect("add_chunk has created them");
+                    slots[slot_index] = Slot::Signed(result);
                 }
-                Err(_) => scatter.record_failure(request, owner, ReportedReason::InvalidProof),
+                Err(_) => {
+                    let owner = scatter.get_request(request).owners[slot_index];
+                    scatter.record_failure(request, owner, ReportedReason::InvalidProof);
+                }
             }
         }
     }

@@ -59,6 +59,15 @@ impl SignatureBatch {
         Self::default()
     }
 
+    /// Creates an empty batch with memory for `signature_count` signatures by distinct keys.
+    pub fn with_capacity(signature_count: usize) -> Self {
+        Self {
+            checks: Vec::with_capacity(signature_count),
+            key_points: Vec::with_capacity(signature_count),
+            key_indexes: BTreeMap::new(),
+        }
+    }
+
     /// Adds the check that [`Signed::verify`] makes.
     pub fn add<T: Signable>(&mut self, signed: &Signed<T>, network: NetworkId, key: &PublicKey) {
         self.add_bytes(&signed.body.compute_digest(network).0, &signed.signature, key);

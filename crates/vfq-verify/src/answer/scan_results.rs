@@ -67,8 +67,7 @@ pub struct ScanResults {
     bound: BoundRowScan,
     digest: Hash,
     state: VerifiedState,
-    /// Indexed by owner id.
-    results: Vec<Option<VerifiedResult>>,
+    results: Vec<VerifiedResult>,
     codec: CellCodec,
     /// The sum of the cells in `slots` and in `unlogged_cells`.
     accumulator: CellAccumulator,
@@ -95,7 +94,7 @@ impl ScanResults {
             max_cell_bytes: usize::MAX,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),
-            results: vec![None; state.owners().len()],
+            results: Vec::with_capacity(bound.targets.len()),
             bound,
             codec,
         })
@@ -120,7 +119,7 @@ impl ScanResults {
     pub(super) fn add_result(&mut self, result: &VerifiedResult) -> Result<(), ContributionError> {
         let cells = result.get_cells(&self.digest).map_err(ContributionError::Refused)?;
         self.add_cells(result.owner(), cells)?;
-        self.results[result.owner().index()] = Some(result.clone());
+        self.results.push(result.clone());
         Ok(())
     }
 
@@ -172,12 +171,12 @@ impl ScanResults {
 
     pub(super) fn finish(mut self) -> (ScanSummary, RoundContributions) {
         self.discard_unlogged_cells();
-        let results = self.results.into_iter().flatten();
-        let results = results.filter(|result| self.slots.is_filled(result.owner())).collect();
+        self.results.sort_by_cached_key(VerifiedResult::owner);
+        self.results.retain(|result| self.slots.is_filled(result.owner()));
         let groups = self.accumulator.list_groups().collect();
         let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
-        (summary, RoundContributions { scan, cells, results })
+        (summary, RoundContributions { scan, cells, results: self.results })
     }
 
     fn accumulate_cells(

@@ -72,9 +72,12 @@ impl KeyTable {
     }
 
     fn is_batch_valid(&self, checks: &[SignatureCheck]) -> bool {
-        let mut batch = SignatureBatch::new();
-        for SignatureCheck { owner, digest, signature } in checks {
-            let Some(key) = self.get_key(*owner) else { return false };
+        // A loop of its own overlaps the cache misses.
+        let keys: Option<Vec<_>> =
+            checks.iter().map(|check| self.get_key(check.owner).copied()).collect();
+        let Some(keys) = keys else { return false };
+        let mut batch = SignatureBatch::with_capacity(checks.len());
+        for (SignatureCheck { digest, signature, .. }, key) in checks.iter().zip(&keys) {
             batch.add_digest(digest, signature, key);
         }
         batch.verify().is_ok()
