@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use indexmap::IndexMap;
@@ -31,6 +31,7 @@ use vfq_core::round::{
 use vfq_core::row_scan::RowScan;
 use vfq_core::sync::SyncScope;
 use vfq_index::{RowIndex, Scratch};
+use vfq_net::protocol::Response;
 use vfq_replica::testing::{TestRegistry, build_genesis, derive_key};
 use vfq_rows::RowSource;
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -216,6 +217,7 @@ fn run_round(
     round.lanes[Lane::Fast.index()] = scans.iter().map(ask).collect();
     let (id, round) = registry.open_round(&round);
     let update = encode(&registry.build_update(SyncScope::Full, known_size));
+    let checkpoint = registry.sealed().checkpoint.clone();
     let (lane, digests) = (LaneId { round: id, lane: Lane::Fast }, &round.manifest.lanes[0]);
 
     let trees = (0..state.owners().len() as u32).into_par_iter().map(OwnerId).map(|owner| {
@@ -242,7 +244,9 @@ fn run_round(
             let Some((_, layout)) = leaf_indexes.build_layout(&owners) else { continue };
             let siblings = entry_tree.prove(&layout)?.split_off(owners.len());
             sorted_owners.extend(owners.iter());
-            log_proofs.push(encode(&LogProof { entry: entry.clone(), owners, siblings }));
+            let proof =
+                Response::LogProof(LogProof { entry: entry.clone(), owners, siblings }, Vec::new());
+            log_proofs.push(encode(&proof.compress_log_proof(&checkpoint)));
         }
         let (_, position) = round.manifest.find_scan(digest)?;
         let layout = MultiproofLayout::new(digests.len() as u32, &[position])?;
@@ -316,8 +320,11 @@ impl Session {
         // In the worst case, the remaining two steps follow the last byte.
         figures.measure_time("logged", || {
             for proof in &log_proofs {
-                let results =
-                    lane.verify_log_proof(decode(proof)?, |owner| signed[owner.index()].take())?;
+                let response = decode::<Response>(proof)?.expand_log_proof(lane.round_checkpoint());
+                let Response::LogProof(proof, _) = response else {
+                    bail!("the log proof is malformed")
+                };
+                let results = lane.verify_log_proof(proof, |owner| signed[owner.index()].take())?;
                 results.into_iter().try_for_each(|result| answer.add_result(0, &result))?;
             }
             Ok(())
