@@ -220,7 +220,9 @@ fn add_row_proofs(
     let verify_batch = |batch: &[RowProofInput]| {
         let mut cpu_time = Duration::ZERO;
         (
-            measure_cpu_time(&mut cpu_time, || verify_row_proofs(answer.state(), batch.to_vec())),
+            measure_cpu_time(&mut cpu_time, || {
+                verify_row_proofs(answer.state(), batch.to_vec(), 1)
+            }),
             cpu_time,
         )
     };

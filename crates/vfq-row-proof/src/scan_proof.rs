@@ -10,7 +10,7 @@ use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::Attribute;
 
 use crate::argument::circuit::Circuit;
-use crate::argument::equation::{Equation, decode_point, verify_equations};
+use crate::argument::equation::{Equation, decode_point, map_slices, verify_equations};
 use crate::argument::inner_product::Relation;
 use crate::argument::lookup::Column;
 use crate::argument::session::Session;
@@ -78,21 +78,28 @@ pub(crate) struct Statement {
 
 /// Verifies one claim. `schema` must have every attribute up to the last that the scans read.
 pub fn verify_scans(schema: &[Attribute], claim: &ScanClaim) -> Result<(), VerifyError> {
-    read_proof(schema, claim)?.verify()
+    read_proof(schema, claim, 1)?.verify()
 }
 
 /// Returns what [`verify_scans`] returns for each of `claims`, but shares its fixed cost.
+///
+/// With a `task_count` above 1, it runs about that many tasks at once on the current `rayon` pool.
 pub fn verify_scan_batch(
     schema: &[Attribute],
     claims: &[ScanClaim],
+    task_count: usize,
 ) -> Vec<Result<(), VerifyError>> {
     let verify_batch = |claims: &[ScanClaim]| {
-        verify_equations(&claims.iter().map(|claim| read_proof(schema, claim)).collect::<Vec<_>>())
+        let equations = map_slices(claims, task_count, 1, |slice| {
+            let task_count = task_count.div_ceil(claims.len());
+            Vec::from_iter(slice.iter().map(|claim| read_proof(schema, claim, task_count)))
+        });
+        verify_equations(&Vec::from_iter(equations.into_iter().flatten()), task_count)
     };
     claims.chunks(MAX_BATCH_SIZE).flat_map(verify_batch).collect()
 }
 
-fn read_proof(schema: &[Attribute], claim: &ScanClaim) -> Result<Equation> {
+fn read_proof(schema: &[Attribute], claim: &ScanClaim, task_count: usize) -> Result<Equation> {
     let plan = ScanPlan::new(schema, claim.scans)?;
     let ScanProof { trees, arguments, .. } = decode(claim.proof)?;
     let (layout, headers) = open_trees(&plan, &trees)?;
@@ -114,7 +121,7 @@ fn read_proof(schema: &[Attribute], claim: &ScanClaim) -> Result<Equation> {
         let relation = statement.run_part(index, Some(argument), None)?;
         unverified_count += relation.coefficients.len() + piece_count;
         total += decode_point(relation.messages[0].commitment)?;
-        equation = equation.add_equation(&relation.read_argument()?);
+        equation = equation.add_equation(&relation.read_argument(task_count)?);
     }
     let expected_total = sum_multiples([(statement.total, &GENERATORS[0])]);
     if total == expected_total { Ok(equation) } else { Err(VerifyError::InvalidArgument) }

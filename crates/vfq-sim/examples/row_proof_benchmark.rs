@@ -274,10 +274,12 @@ impl Version {
             let ((proved, prove_ms), cpu_ms) = measure_cpu_ms(|| measure_latency_ms(prove));
             let ProvedCells { cells, proof } = &proved?;
             let claim = ScanClaim { context, scans, cells, proof };
-            let (result, verify_ms) = measure_latency_ms(|| verify_scans(&schema, &claim));
+            let (result, verify_ms) = measure_latency_ms(|| {
+                verify_scan_batch(&schema, &[claim], rayon::current_num_threads())
+            });
             let (results, batch_ms) =
-                measure_cpu_ms(|| verify_scan_batch(&schema, &vec![claim; batch_size]));
-            results.into_iter().chain([result]).collect::<Result<(), _>>()?;
+                measure_cpu_ms(|| verify_scan_batch(&schema, &vec![claim; batch_size], 1));
+            results.into_iter().chain(result).collect::<Result<(), _>>()?;
             let size_kb = proof.len() as f64 / 1e3;
             samples.push([prove_ms, cpu_ms, size_kb, verify_ms, batch_ms / batch_size as f64]);
         }

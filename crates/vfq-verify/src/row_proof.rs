@@ -69,9 +69,11 @@ pub enum RowProofError {
 }
 
 /// Verifies each of `inputs` against its owner's root in `state`. A batch shares most of the cost.
+/// [`verify_scan_batch`] describes `task_count`.
 pub fn verify_row_proofs(
     state: &VerifiedState,
     inputs: Vec<RowProofInput>,
+    task_count: usize,
 ) -> Vec<Result<VerifiedRowProof, RowProofError>> {
     let decoded = Vec::from_iter(inputs.into_iter().map(|input| decode_input(state, input)));
     let claims = decoded.iter().flatten().map(|(proof, cells)| ScanClaim {
@@ -80,7 +82,8 @@ pub fn verify_row_proofs(
         cells,
         proof: &proof.input.proof.argument,
     });
-    let results = verify_scan_batch(state.catalog().attributes(), &Vec::from_iter(claims));
+    let results =
+        verify_scan_batch(state.catalog().attributes(), &Vec::from_iter(claims), task_count);
     let mut results = results.into_iter();
     let accept_proof = |decoded: Result<_, RowProofError>| {
         let (proof, _) = decoded?;

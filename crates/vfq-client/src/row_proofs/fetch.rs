@@ -22,7 +22,7 @@ use vfq_verify::row_proof::{
 
 use super::ROW_PROOF_BATCH_SIZE;
 use crate::blocking::run_blocking;
-use crate::clock::measure_cpu_time;
+use crate::clock::measure_in_pool;
 use crate::coordinators::{Preference, Route, RoutingTable};
 use crate::{AnswerStats, Session};
 
@@ -42,6 +42,8 @@ const HEDGE_DIVISOR: u32 = 4;
 /// probably in the owner's queue, and the timeout is this many times as long.
 const QUEUE_TOLERANCE: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The least size of proofs that repays another verifying thread. It takes about 4 ms.
+const MIN_THREAD_PROOF_BYTES: usize = 12_000;
 
 /// The index of a list of scans, and an owner that must prove it.
 type TaskKey = (usize, OwnerId);
@@ -151,7 +153,8 @@ impl<'a> ProofFetch<'a> {
             while verifications.len() < thread_count
                 && self.unverified.len() > verifications.len().min(1) * ROW_PROOF_BATCH_SIZE / 8
             {
-                verifications.push(self.start_verification());
+                let max_thread_count = if verifications.is_empty() { thread_count } else { 1 };
+                verifications.push(self.start_verification(max_thread_count));
             }
             tokio::select! {
                 biased;
@@ -258,17 +261,21 @@ impl<'a> ProofFetch<'a> {
         };
     }
 
-    /// Verifies a batch of the received proofs on another thread, and measures its CPU time.
+    /// Verifies a batch of the received proofs on other threads, and measures its CPU time.
     fn start_verification(
         &mut self,
+        max_thread_count: usize,
     ) -> impl Future<Output = (Vec<Verification>, Duration)> + use<> {
         let batch =
             self.unverified.split_off(self.unverified.len().saturating_sub(ROW_PROOF_BATCH_SIZE));
         let (attempts, inputs): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let size_bytes: usize = inputs.iter().map(|input| input.proof.size_bytes()).sum();
+        let thread_count = max_thread_count.min(size_bytes / MIN_THREAD_PROOF_BYTES);
         let state = self.state.clone();
         run_blocking(move || {
-            let mut cpu_time = Duration::ZERO;
-            let results = measure_cpu_time(&mut cpu_time, || verify_row_proofs(&state, inputs));
+            let (results, cpu_time) = measure_in_pool(thread_count, |task_count| {
+                verify_row_proofs(&state, inputs.clone(), task_count)
+            });
             (attempts.into_iter().zip(results).collect(), cpu_time)
         })
     }

@@ -264,5 +264,7 @@ fn batch_identifies_invalid_proofs_whose_errors_cancel() {
     expected[1] = Err(VerifyError::InvalidArgument);
     expected[2] = Err(VerifyError::InvalidCells);
     expected[5] = Err(VerifyError::InvalidArgument);
-    assert_eq!(verify_scan_batch(&owner.schema, &claims), expected);
+    for task_count in [1, 3, 64] {
+        assert_eq!(verify_scan_batch(&owner.schema, &claims, task_count), expected);
+    }
 }

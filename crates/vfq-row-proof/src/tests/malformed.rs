@@ -69,7 +69,7 @@ fn rejects_a_change_to_any_element() {
         truncated.proof.truncate(index);
     }
     let claims: Vec<_> = proofs.iter().map(|proved| owner.create_claim(&scans, proved)).collect();
-    assert_eq!(verify_scan_batch(&owner.schema, &claims).iter().position(Result::is_ok), None);
+    assert_eq!(verify_scan_batch(&owner.schema, &claims, 4).iter().position(Result::is_ok), None);
 }
 
 #[test]
