@@ -38,6 +38,9 @@ pub struct ResultsRequest {
     pub positions: Vec<u32>,
     /// The owners.
     pub owners: OwnerSet,
+    /// Those of them that are requested from their other coordinator too. A failure of any other
+    /// owner is reported ahead of the results, so that its retry overlaps their transfer.
+    pub retried_owners: OwnerSet,
     /// The size above which the coordinator drops an opening, so that one owner cannot saturate
     /// the analyst's link.
     pub max_opening_bytes: u32,

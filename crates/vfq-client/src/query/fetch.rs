@@ -328,7 +328,7 @@ impl Fetch<'_> {
             let link = &self.table.peers[usize::from(request.coordinator)].link;
             let responses = link.send_request(match &self.sources[request.scan_index] {
                 Source::Lane(lane) => {
-                    Request::GetResults(lane.build_request(&request.owners, max_proof_bytes))
+                    Request::GetResults(lane.build_request(&self.scatter, id, max_proof_bytes))
                 }
                 Source::View(scan) => Request::Prove(ProveRequest {
                     scan: scan.clone(),

@@ -70,11 +70,17 @@ impl LaneFetch {
         owners
     }
 
-    pub fn build_request(&self, owners: &[OwnerId], max_opening_bytes: usize) -> ResultsRequest {
+    pub fn build_request(
+        &self,
+        scatter: &Scatter,
+        id: RequestId,
+        max_opening_bytes: usize,
+    ) -> ResultsRequest {
         ResultsRequest {
             lane: self.verifier.lane(),
             positions: self.verifier.positions().to_vec(),
-            owners: owners.iter().copied().collect(),
+            owners: scatter.get_request(id).owners.iter().copied().collect(),
+            retried_owners: scatter.list_retried_owners(id).collect(),
             max_opening_bytes: max_opening_bytes as u32,
         }
     }

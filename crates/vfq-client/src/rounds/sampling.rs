@@ -140,6 +140,7 @@ async fn fetch_share(
         lane: verifier.lane(),
         positions: verifier.positions().to_vec(),
         owners: owners.clone(),
+        retried_owners: OwnerSet::all(),
         max_opening_bytes: MAX_PROOF_BYTES as u32,
     }));
     let (mut openings, mut results) = (BTreeMap::new(), Vec::new());

@@ -88,6 +88,13 @@ impl<J: Job> Collector<J> {
         }
     }
 
+    /// Sends the outcomes that are known when the requests leave, which the analyst must retry.
+    pub fn send_initial_chunk(&mut self) {
+        if !self.chunk.items.is_empty() {
+            self.send_chunk();
+        }
+    }
+
     /// Sends the chunk if it is old, is nearly complete, or reports a late owner, which the analyst
     /// must retry. Otherwise it keeps growing, since analysts verify each chunk as one batch.
     pub fn send_due_chunk(&mut self, now: Duration) {

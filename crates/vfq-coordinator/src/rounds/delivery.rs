@@ -39,6 +39,7 @@ pub struct Delivery {
     /// For each leaf of `layout`, the owners that know the analyst as a reader of it.
     readable_owners: Vec<OwnerSet>,
     max_opening_bytes: usize,
+    retried_owners: OwnerSet,
     /// Indexed by owner id.
     stages: Vec<Stage>,
     /// How many of the requested owners are in each stage.
@@ -75,6 +76,7 @@ impl Delivery {
             layout,
             readable_owners: asked_owners.collect::<Option<_>>().unwrap_or_default(),
             max_opening_bytes: request.max_opening_bytes as usize,
+            retried_owners: request.retried_owners.clone(),
             stages,
             stage_counts: [owners.len(), 0, 0],
             owners,
@@ -112,7 +114,18 @@ impl Delivery {
             for event in new_events {
                 match &*event {
                     Event::Outcomes(outcomes) => {
-                        for (owner, outcome) in outcomes {
+                        let (results, notices): (Vec<_>, Vec<_>) = (outcomes.iter())
+                            .partition(|(_, outcome)| matches!(outcome, OwnerOutcome::Result(_)));
+                        let mut needs_retry = false;
+                        for (owner, notice) in notices {
+                            needs_retry |= self.stages[owner.index()] != Stage::Finished
+                                && !self.retried_owners.contains(*owner);
+                            self.add_outcome(*owner, notice);
+                        }
+                        if needs_retry {
+                            send_response(self.take_results());
+                        }
+                        for (owner, outcome) in results {
                             if self.add_outcome(*owner, outcome) >= RESPONSE_BYTES {
                                 send_response(self.take_results());
                                 while responder.unsent_bytes() > QUERY_WINDOW_BYTES {

@@ -38,6 +38,7 @@ async fn forbids_requests_outside_the_role() {
         lane: LaneId { round: RoundId(0), lane: Lane::Fast },
         positions: vec![0],
         owners: OwnerSet::all(),
+        retried_owners: OwnerSet::all(),
         max_opening_bytes: 1_000,
     });
     for (role, request) in [

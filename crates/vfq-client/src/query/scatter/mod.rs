@@ -152,6 +152,13 @@ impl<'a> Scatter<'a> {
         &self.requests[id.index()].share
     }
 
+    /// Returns the owners of request `id` that have an attempt at both of their coordinators.
+    pub fn list_retried_owners(&self, id: RequestId) -> impl Iterator<Item = OwnerId> {
+        let Share { scan_index, owners, .. } = self.get_request(id);
+        let targets = &self.targets[*scan_index];
+        owners.iter().copied().filter(|owner| targets[owner.index()].attempts[1] != Attempt::Unused)
+    }
+
     /// Returns the number of contributions that wait for [`Self::pop_slice`].
     pub fn count_planned(&self) -> usize {
         self.phase_counts[Phase::PlannedQuery as usize]

@@ -245,6 +245,7 @@ fn asks_both_coordinators_at_once_about_an_owner_that_was_unavailable() {
     let mut scatter = Scatter::new(&routes, [(0..4).map(OwnerId)], &unavailable, GRACE_PERIOD);
     let [even, odd] = [(); 2].map(|()| scatter.pop_slice(usize::MAX, ms(0)).unwrap());
     assert_eq!(scatter.get_request(odd).owners, [0, 1, 3].map(OwnerId));
+    assert!(scatter.list_retried_owners(odd).eq(unavailable));
     deliver_except(&mut scatter, even, &[0, 1], ms(40));
     scatter.close_request(even, Offline, ms(40));
     assert_eq!(scatter.pop_retry(ms(40)), None);

@@ -215,7 +215,7 @@ impl<J: Job> Router<J> {
             }
         }
         if let Some(collector) = self.collectors.0.get_mut(collector_index) {
-            collector.send_due_chunk(now);
+            collector.send_initial_chunk();
         }
     }
 
