@@ -4,7 +4,7 @@
 //! Followers send their signatures to the leader, which returns the complete checkpoint. Nothing
 //! is resent: the next seal replaces one whose messages were lost.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use vfq_core::checkpoint::NodeSignature;
 use vfq_core::hash::Hash;
@@ -18,7 +18,12 @@ const MAX_UNSIGNED_SEAL_COUNT: usize = 64;
 
 /// The applied seals after the latest checkpoint, by ascending size.
 #[derive(Default)]
-pub(super) struct UnsignedSeals(VecDeque<SealedLog>);
+pub(super) struct UnsignedSeals {
+    seals: VecDeque<SealedLog>,
+    /// The root and the signatures of checkpoints that arrived before their seals were applied, by
+    /// size. Coordinators need every one of them, since a round has exactly one checkpoint.
+    early_checkpoints: BTreeMap<u64, (Hash, Vec<NodeSignature>)>,
+}
 
 impl UnsignedSeals {
     /// Adds a seal, and returns this node's signature if the seal's key set has its key.
@@ -30,17 +35,17 @@ impl UnsignedSeals {
             signature: checkpoint.body.sign(&settings.secret_key),
         });
         checkpoint.signatures.extend(signature);
-        if self.0.len() == MAX_UNSIGNED_SEAL_COUNT {
-            self.0.pop_front();
+        if self.seals.len() == MAX_UNSIGNED_SEAL_COUNT {
+            self.seals.pop_front();
         }
-        self.0.push_back(log);
+        self.seals.push_back(log);
         signature.map(|own| own.signature)
     }
 
     /// Adds the signature of node `peer` to the seal that ends at `size`, if it is valid.
     pub fn add_signature(&mut self, peer: usize, size: u64, signature: Signature) {
         let Some(position) = self.find_position(size) else { return };
-        let checkpoint = &mut self.0[position].sealed.checkpoint.signed;
+        let checkpoint = &mut self.seals[position].sealed.checkpoint.signed;
         let key = checkpoint.key_set.body.keys[peer].public_key;
         let key_index = peer as u8;
         if key.verify_bytes(checkpoint.body.to_text().as_bytes(), &signature).is_err() {
@@ -54,10 +59,10 @@ impl UnsignedSeals {
     /// Removes and returns the latest seal with `min_signature_count` signatures.
     pub fn take_signed(&mut self, min_signature_count: usize) -> Option<SealedLog> {
         let position = self
-            .0
+            .seals
             .iter()
             .rposition(|log| log.get_checkpoint().signatures.len() >= min_signature_count)?;
-        self.0.drain(..=position).next_back()
+        self.seals.drain(..=position).next_back()
     }
 
     /// Removes and returns the seal that ends at `size`, with the signatures that the leader has
@@ -68,16 +73,68 @@ impl UnsignedSeals {
         root: Hash,
         signatures: Vec<NodeSignature>,
     ) -> Result<Option<SealedLog>, HaltReason> {
-        let Some(position) = self.find_position(size) else { return Ok(None) };
-        let checkpoint = &mut self.0[position].sealed.checkpoint.signed;
+        let Some(position) = self.find_position(size) else {
+            self.early_checkpoints.insert(size, (root, signatures));
+            if self.early_checkpoints.len() > MAX_UNSIGNED_SEAL_COUNT {
+                self.early_checkpoints.pop_last();
+            }
+            return Ok(None);
+        };
+        let checkpoint = &mut self.seals[position].sealed.checkpoint.signed;
         if checkpoint.body.root != root {
             return Err(HaltReason::Diverged);
         }
         checkpoint.signatures = signatures;
-        Ok(self.0.drain(..=position).next_back())
+        Ok(self.seals.drain(..=position).next_back())
+    }
+
+    /// Removes and returns the latest seal, if its checkpoint has already arrived.
+    pub fn take_early_checkpoint(&mut self) -> Option<SealedLog> {
+        let body = &self.seals.back()?.get_checkpoint().body;
+        let (size, checkpoint) = (body.size, self.early_checkpoints.remove(&body.size));
+        self.early_checkpoints = self.early_checkpoints.split_off(&size);
+        let (root, signatures) = checkpoint?;
+        self.take_with_signatures(size, root, signatures).ok()?
     }
 
     fn find_position(&self, size: u64) -> Option<usize> {
-        self.0.binary_search_by_key(&size, SealedLog::get_size).ok()
+        self.seals.binary_search_by_key(&size, SealedLog::get_size).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vfq_replica::testing::{build_genesis, derive_key};
+
+    use super::*;
+    use crate::archive::blocks::BlockStore;
+    use crate::state_machine::{Batch, StateMachine};
+    use crate::storage::memory_disk::MemoryDisk;
+    use crate::storage::raft_log::{LogId, RaftEntry};
+
+    #[test]
+    fn keeps_a_checkpoint_that_precedes_its_seal_if_their_roots_match() {
+        let genesis = build_genesis(0).sign(&derive_key("steward", 0));
+        let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default()).to_directory()));
+        let mut machine = StateMachine::from_genesis(&genesis, blocks).unwrap();
+        let mut unsigned = UnsignedSeals::default();
+        let logs = [1, 2, 3].map(|index| {
+            let data = Batch::default().encode().into();
+            let applied = machine.apply_entry(&RaftEntry { id: LogId { term: 1, index }, data });
+            let log = applied.unwrap().unwrap().sealed_log;
+            let root = if index == 2 { Hash::ZERO } else { log.get_checkpoint().body.root };
+            assert!(matches!(
+                unsigned.take_with_signatures(log.get_size(), root, vec![]),
+                Ok(None)
+            ));
+            log
+        });
+        let is_published = logs.map(|log| {
+            unsigned.seals.push_back(log);
+            unsigned.take_early_checkpoint().is_some()
+        });
+        assert_eq!(is_published, [true, false, true]);
     }
 }
