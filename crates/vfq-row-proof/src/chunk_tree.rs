@@ -1,4 +1,4 @@
-//! The Merkle trees over a segment's chunks, whose code bounds let a proof omit subtrees.
+//! The Merkle trees over a segment's chunks, whose bounds let a proof omit subtrees.
 //!
 //! Each column group has its own tree, so a proof has nothing but the root of a group that it does
 //! not read. All trees of a segment have the same shape and bounds.
@@ -8,23 +8,25 @@ use std::ops::{Deref, Range};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
-use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE};
+use vfq_core::base_schema::{DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE};
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::AttributeId;
+use vfq_core::value::{MAX_DATE, MIN_DATE};
 
 use crate::error::{Result, VerifyError, require};
 use crate::generators::{CHUNK_ROW_COUNT, EncodedPoint};
 use crate::layout::{MIN_SORTED_ROW_COUNT, SegmentSummary, count_chunks, validate_segment};
 
 /// The attributes that have bounds. The identifier of each is also its slot in column group 0.
-pub const BOUNDED_ATTRIBUTES: [AttributeId; 2] = [DIAGNOSIS_CODE, DRUG_CODE];
-/// The low key bits that a bound omits. It keeps 3 characters of a diagnosis and 5 of a drug.
-pub const SUFFIX_BITS: [u32; 2] = [35, 21];
-const MAX_CODE_KEY: u64 = (1 << 56) - 1;
+pub const BOUNDED_ATTRIBUTES: [AttributeId; 3] = [DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE];
+/// The low key bits that a bound omits. It keeps 3 characters of a diagnosis, 5 of a drug, and a
+/// date's period of 256 days.
+pub const SUFFIX_BITS: [u32; 3] = [35, 21, 8];
+const MAX_KEYS: [u64; 3] = [(1 << 56) - 1, (1 << 56) - 1, (MAX_DATE - MIN_DATE + 1) as u64];
 
 /// The least and the greatest key prefix of each of [`BOUNDED_ATTRIBUTES`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct Bounds(pub [[u64; 2]; 2]);
+pub struct Bounds(pub [[u64; 2]; 3]);
 
 /// A chunk's commitment for each of some column groups.
 pub type Commitments = SmallVec<[EncodedPoint; 1]>;
@@ -54,7 +56,7 @@ pub struct PrunedTree {
 pub struct TreeItem {
     /// For each pair of bounds that differs from the previous item's: the least prefix minus the
     /// previous greatest, and the greatest minus the least.
-    pub bounds_changes: [Option<(i64, u64)>; 2],
+    pub bounds_changes: [Option<(i64, u64)>; 3],
     pub content: ItemContent,
 }
 
@@ -78,25 +80,28 @@ pub struct ChunkHeader {
 }
 
 impl Bounds {
-    pub const ALL: Self =
-        Self([[0, MAX_CODE_KEY >> SUFFIX_BITS[0]], [0, MAX_CODE_KEY >> SUFFIX_BITS[1]]]);
+    pub const ALL: Self = Self([
+        [0, MAX_KEYS[0] >> SUFFIX_BITS[0]],
+        [0, MAX_KEYS[1] >> SUFFIX_BITS[1]],
+        [0, MAX_KEYS[2] >> SUFFIX_BITS[2]],
+    ]);
 
     /// Returns the least and the greatest key of `attribute`, if it has bounds.
     pub fn get_key_range(&self, attribute: AttributeId) -> Option<[u64; 2]> {
         let index = BOUNDED_ATTRIBUTES.iter().position(|&bounded| bounded == attribute)?;
         let ([first, last], shift) = (self.0[index], SUFFIX_BITS[index]);
-        Some([first << shift, ((last + 1) << shift) - 1])
+        Some([first << shift, MAX_KEYS[index].min(((last + 1) << shift) - 1)])
     }
 
     /// Returns the narrowest bounds that contain both operands.
     pub fn join(self, other: Self) -> Self {
-        let pairs = [0, 1].map(|index| (self.0[index], other.0[index]));
+        let pairs = [0, 1, 2].map(|index| (self.0[index], other.0[index]));
         Self(pairs.map(|(left, right)| [left[0].min(right[0]), left[1].max(right[1])]))
     }
 
     /// Returns the [`TreeItem::bounds_changes`] that lead from `previous` to these bounds.
-    pub fn list_changes(self, previous: Self) -> [Option<(i64, u64)>; 2] {
-        [0, 1].map(|index| {
+    pub fn list_changes(self, previous: Self) -> [Option<(i64, u64)>; 3] {
+        [0, 1, 2].map(|index| {
             let ([first, last], previous) = (self.0[index], previous.0[index]);
             ([first, last] != previous)
                 .then(|| (first.wrapping_sub(previous[1]) as i64, last.wrapping_sub(first)))
@@ -104,7 +109,7 @@ impl Bounds {
     }
 
     /// Returns `None` if the result is not within [`Self::ALL`]. It cannot be empty.
-    fn apply_changes(mut self, changes: [Option<(i64, u64)>; 2]) -> Option<Self> {
+    fn apply_changes(mut self, changes: [Option<(i64, u64)>; 3]) -> Option<Self> {
         for ((pair, change), [_, max]) in self.0.iter_mut().zip(changes).zip(Self::ALL.0) {
             if let Some((offset, width)) = change {
                 let first = pair[1].checked_add_signed(offset)?;
@@ -167,7 +172,7 @@ impl PrunedTree {
             (Vec::new(), Bounds::ALL, row_count as usize);
         for item in items {
             bounds = (bounds.apply_changes(item.bounds_changes))
-                .ok_or(VerifyError::Malformed("a bound is not a code prefix"))?;
+                .ok_or(VerifyError::Malformed("a bound is out of range"))?;
             require(
                 row_count >= MIN_SORTED_ROW_COUNT || bounds == Bounds::ALL,
                 "a segment below MIN_SORTED_ROW_COUNT has bounds",

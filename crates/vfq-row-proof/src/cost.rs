@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, CARE_SETTING, PAYER, SEX};
+use vfq_core::base_schema::{
+    AGE, BASE_ATTRIBUTE_COUNT, CARE_SETTING, DIAGNOSIS_CODE, DRUG_CODE, PAYER, SERVICE_DATE, SEX,
+};
 use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
@@ -13,18 +15,18 @@ use vfq_core::schema::Attribute;
 use crate::argument::circuit::{Circuit, MAX_FACTOR_COUNT};
 use crate::argument::fractions::MAX_TREE_CHUNK_COUNT;
 use crate::argument::transcript::Transcript;
-use crate::chunk_tree::BOUNDED_ATTRIBUTES;
 use crate::column::list_formats;
 use crate::error::VerifyError;
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SIZE, PAGE_SLOT_COUNT};
 use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT, count_chunks};
+use crate::prover::DATE_OVERLAP_COUNT;
 use crate::scan_plan::{ScanPlan, count_nodes};
 use crate::scan_proof::{MAX_EXCESS_INTERVAL_COUNT, find_part_size};
 
 /// The bytes of a point, a scalar or a digest.
 const ELEMENT_BYTES: usize = 32;
 /// The most bytes of a tree item, apart from its elements.
-const ITEM_BYTES: usize = 24;
+const ITEM_BYTES: usize = 29;
 /// The most bytes for one tree of fractions, one layer of the circuit, and the end of an argument.
 const FRACTION_TREE_BYTES: usize = 10_000;
 const LAYER_BYTES: usize = 800;
@@ -95,8 +97,9 @@ pub fn bound_proof_bytes(
         let groupings = groupings.filter(|grouping| grouping.attribute == column.format.attribute);
         column.piece_starts.len() + 2 * groupings.count() * max_cell_count as usize
     }));
+    // Dates have too few intervals to halve a part.
     let bounded_piece_counts = (circuit.columns.iter().zip(&piece_counts))
-        .filter(|(column, _)| BOUNDED_ATTRIBUTES.contains(&column.format.attribute))
+        .filter(|(column, _)| [DIAGNOSIS_CODE, DRUG_CODE].contains(&column.format.attribute))
         .map(|(_, &piece_count)| piece_count);
 
     // Two halves are at least as large as their part, so each level halves as many parts as it can.
@@ -145,8 +148,12 @@ fn bound_part_bytes(
             variable_count += key_count;
             continue;
         };
-        let table_size = key_count.div_ceil(CHUNK_ROW_COUNT).next_power_of_two().min(part_size);
-        variable_count += 2 * piece_count.min(key_count) + 2 + table_size * CHUNK_ROW_COUNT;
+        let tag_count =
+            if column.format.attribute == SERVICE_DATE { DATE_OVERLAP_COUNT } else { 1 };
+        let table_size =
+            (tag_count * key_count).div_ceil(CHUNK_ROW_COUNT).next_power_of_two().min(part_size);
+        variable_count +=
+            2 * tag_count * piece_count.min(key_count) + 2 + table_size * CHUNK_ROW_COUNT;
         series_chunk_count += table_size * format.slot_count();
         element_count +=
             table_size * format.slot_count().div_ceil(PAGE_SLOT_COUNT) + 3 * format.slot_count();

@@ -11,7 +11,7 @@ use crate::generators::CHUNK_ROW_COUNT;
 
 /// The most rows in a segment.
 pub const MAX_SEGMENT_ROW_COUNT: u64 = 1 << 22;
-/// A segment with fewer rows has no code bounds, because they would describe single rows.
+/// A segment with fewer rows has no bounds, because they would describe single rows.
 pub const MIN_SORTED_ROW_COUNT: u64 = 1 << 14;
 /// The most chunks that a merge replaces, multiplied by its column groups.
 const MAX_MERGED_PAGE_COUNT: usize = 2_048;

@@ -8,6 +8,7 @@ use super::GROUP_SLOTS;
 use super::commitment::Bounds;
 use crate::cells::{convert_boundaries, find_least_number, list_radixes};
 
+pub const DATE: AttributeId = AttributeId(0);
 pub const DIAGNOSIS: AttributeId = AttributeId(1);
 pub const DRUG: AttributeId = AttributeId(2);
 
@@ -65,13 +66,14 @@ impl Column {
     }
 
     /// Returns the first and the last key of a chunk with `bounds`.
-    pub fn find_key_range(&self, [diagnosis, drug]: Bounds) -> (Key, Key) {
+    pub fn find_key_range(&self, [diagnosis, drug, date]: Bounds) -> (Key, Key) {
         let ([least, greatest], shift) = match self.attribute {
             DIAGNOSIS => (diagnosis, 35),
             DRUG => (drug, 21),
+            DATE => (date, 8),
             _ => return (vec![0; self.word_count], vec![self.max_word; self.word_count]),
         };
-        (vec![least << shift], vec![((greatest + 1) << shift) - 1])
+        (vec![least << shift], vec![self.max_word.min(((greatest + 1) << shift) - 1)])
     }
 
     /// Returns the key before `key`. The key before 0 is the greatest one.

@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 use vfq_sql::model::{RowScan, Value, ValueSet};
 
 use super::argument::decode_point;
-use super::columns::{Column, Columns, DIAGNOSIS, DRUG, list_groups};
+use super::columns::{Column, Columns, DATE, DIAGNOSIS, DRUG, list_groups};
 use super::{CHUNK_ROWS, hash_named};
 use crate::hashing::Hash;
 
 const MAX_SEGMENT_ROWS: usize = 1 << 22;
 const MIN_SORTED_ROWS: usize = 16_384;
-const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1]];
+const FULL_BOUNDS: Bounds = [[0, (1 << 21) - 1], [0, (1 << 35) - 1], [0, 285]];
 
-/// The least and the greatest prefix of the diagnosis, and of the drug.
-pub type Bounds = [[u64; 2]; 2];
+/// The least and the greatest prefix of the diagnosis, of the drug and of the date.
+pub type Bounds = [[u64; 2]; 3];
 
 pub struct Chunk {
     pub row_count: usize,
@@ -34,8 +34,8 @@ pub struct PrunedTree {
     items: Vec<(BoundsChanges, ItemContent)>,
 }
 
-/// An offset and a width for each code whose bounds differ from the previous item's.
-type BoundsChanges = [Option<(i64, u64)>; 2];
+/// An offset and a width for each attribute whose bounds differ from the previous item's.
+type BoundsChanges = [Option<(i64, u64)>; 3];
 
 #[derive(Serialize, Deserialize)]
 enum ItemContent {
@@ -94,7 +94,7 @@ impl PrunedTree {
 
     /// Returns whether a row of this segment within `bounds` can have a value in `set`.
     fn can_match(&self, column: &Column, set: &ValueSet, bounds: Bounds) -> bool {
-        if ![DIAGNOSIS, DRUG].contains(&column.attribute) {
+        if ![DIAGNOSIS, DRUG, DATE].contains(&column.attribute) {
             let is_listed = self.column_groups.contains(&(column.group as u32));
             return is_listed || set.contains(&Value::Null);
         }
@@ -126,7 +126,7 @@ fn join_items(items: &mut VecDeque<Subtree>, chunk_count: usize) -> Result<Subtr
     let right = join_items(items, chunk_count - left.chunk_count)?;
     let pairs = left.digests.iter().zip(&right.digests);
     let digests = pairs.map(|pair| hash_named("node", (pair, left.bounds, right.bounds))).collect();
-    let bounds = [0, 1].map(|index| {
+    let bounds = [0, 1, 2].map(|index| {
         let (left, right) = (left.bounds[index], right.bounds[index]);
         [left[0].min(right[0]), left[1].max(right[1])]
     });

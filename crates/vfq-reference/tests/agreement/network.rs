@@ -347,6 +347,8 @@ fn generate_rows(schema: &[Attribute], owner: OwnerId, seed: u64) -> RowBatch {
                         .trim_end_matches(".0")
                         .into()
                 }
+                // Most rows of the large owner are in one period, so that its chunks have date bounds.
+                ("service_date", _) if index > 3_000 => random.random_range(19_750..20_000).into(),
                 ("service_date", _) => random.random_range(19_700..20_500).into(),
                 ("dispense_amount", _) => {
                     (random.random_range(-50..900) << random.random_range(0..12)).into()

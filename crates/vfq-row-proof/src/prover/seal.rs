@@ -1,4 +1,4 @@
-//! Seals a range of the row log: encodes its rows, orders them by code, and commits to them.
+//! Seals a range of the row log: encodes its rows, orders them, and commits to them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,21 +10,17 @@ use vfq_core::schema::{Attribute, Domain};
 use vfq_rows::{Column, NULL_INTEGER, RowBatch, RowSource};
 
 use super::commit::{Page, commit_pages};
+use super::order::order_rows;
 use super::segment::{SealedSegment, SegmentWriter};
 use super::vector::LANE_COUNT;
-use crate::chunk_tree::{BOUNDED_ATTRIBUTES, Bounds, SUFFIX_BITS};
 use crate::column::{ColumnFormat, list_formats};
 use crate::error::ProveError;
 use crate::field::{Scalar, truncate_to_scalar};
 use crate::generators::{CHUNK_ROW_COUNT, PAGE_SLOT_COUNT};
-use crate::layout::{MAX_SEGMENT_ROW_COUNT, MIN_SORTED_ROW_COUNT};
-
-/// The flags in [`SortKey::code`] that order the rows with one code after those with both.
-const DIAGNOSIS_ONLY: u64 = 1 << 62;
-const DRUG_ONLY: u64 = 1 << 63;
+use crate::layout::MAX_SEGMENT_ROW_COUNT;
 
 /// The words of one row in one column group.
-type Row = [u64; PAGE_SLOT_COUNT];
+pub type Row = [u64; PAGE_SLOT_COUNT];
 
 /// The secret from which an owner's chunks get their blinding factors.
 #[derive(Clone)]
@@ -37,13 +33,6 @@ struct EncodedRows<'a> {
     groups: BTreeMap<u32, Vec<Row>>,
     row_count: usize,
     capacity: usize,
-}
-
-/// All that a row's order and bounds depend on. Reading the row again would miss the cache.
-struct SortKey {
-    code: u64,
-    index: u32,
-    diagnosis_prefix: u32,
 }
 
 impl BlindingKey {
@@ -185,59 +174,4 @@ fn encode_column(format: &ColumnFormat, column: &Column) -> Option<Vec<u64>> {
         }
     }
     (words.iter().max() <= Some(&format.max_word())).then_some(words)
-}
-
-/// Returns the row indexes in committed order, and the bounds of each chunk.
-///
-/// Rows without a diagnosis are sorted by drug, and rows without a drug by diagnosis. Rows with
-/// both are tiled: divided into stripes by diagnosis, and sorted by drug within each stripe.
-fn order_rows(rows: &[Row]) -> (Vec<u32>, Vec<Bounds>) {
-    let chunk_count = rows.len().div_ceil(CHUNK_ROW_COUNT);
-    if (rows.len() as u64) < MIN_SORTED_ROW_COUNT {
-        return ((0..rows.len() as u32).collect(), vec![Bounds::ALL; chunk_count]);
-    }
-    let [diagnosis_slot, drug_slot] = BOUNDED_ATTRIBUTES.map(|id| id.index());
-    let create_key = |(index, row): (usize, &Row)| SortKey {
-        code: match [row[diagnosis_slot], row[drug_slot]] {
-            [0, drug] => DRUG_ONLY | drug,
-            [diagnosis, 0] => DIAGNOSIS_ONLY | diagnosis,
-            [diagnosis, _] => diagnosis,
-        },
-        index: index as u32,
-        diagnosis_prefix: (row[diagnosis_slot] >> SUFFIX_BITS[0]) as u32,
-    };
-    let sort_keys = |keys: &mut [SortKey]| {
-        keys.par_sort_unstable_by_key(|key| u128::from(key.code) << 64 | u128::from(key.index));
-    };
-    let mut keys: Vec<_> = rows.par_iter().enumerate().map(create_key).collect();
-    sort_keys(&mut keys);
-    let pair_count = keys.partition_point(|key| key.code < DIAGNOSIS_ONLY);
-    let tile_count = pair_count / CHUNK_ROW_COUNT;
-    // Each stripe is a subtree. A drug costs a Merkle path in each, so they are few and long.
-    let stripe_length = (2 * tile_count).isqrt().next_power_of_two();
-    for stripe in keys[..tile_count * CHUNK_ROW_COUNT].chunks_mut(stripe_length * CHUNK_ROW_COUNT) {
-        stripe.iter_mut().for_each(|key| key.code = rows[key.index as usize][drug_slot]);
-        sort_keys(stripe);
-    }
-    for key in &mut keys[tile_count * CHUNK_ROW_COUNT..] {
-        key.code = key.code.saturating_sub(DRUG_ONLY);
-    }
-    // Each code is now the drug, except in rows with both codes that fill no tile.
-    let get_bounds =
-        |key: &SortKey| Bounds([[key.diagnosis_prefix.into(); 2], [key.code >> SUFFIX_BITS[1]; 2]]);
-    let mut bounds: Vec<_> = keys
-        .chunks(CHUNK_ROW_COUNT)
-        .filter_map(|keys| keys.iter().map(get_bounds).reduce(Bounds::join))
-        .collect();
-    // A stripe shares its diagnosis bounds, so that no bound relates a diagnosis to a drug.
-    for stripe in bounds[..tile_count].chunks_mut(stripe_length) {
-        let Bounds([diagnoses, _]) = stripe.iter().fold(stripe[0], |left, &right| left.join(right));
-        stripe.iter_mut().for_each(|bounds| bounds.0[0] = diagnoses);
-    }
-    // The next chunk can have a single row with both codes, whose pair its bounds would disclose.
-    if pair_count % CHUNK_ROW_COUNT != 0 {
-        bounds[tile_count].0[1] = Bounds::ALL.0[1];
-    }
-    expose_to_tests!(Bounds(&mut bounds));
-    (keys.iter().map(|key| key.index).collect(), bounds)
 }

@@ -3,7 +3,7 @@
 //! | Section | Content |
 //! | --- | --- |
 //! | Version | One byte |
-//! | Tree | Each node in symmetric order: a digest for each column group, and four bounds in 5 bytes each |
+//! | Tree | Each node in symmetric order: a digest for each column group, and six bounds in 5 bytes each |
 //! | Offsets | The start of each chunk and the end of the last, in 8 bytes each |
 //! | Chunks | For each: a checksum, the encoded [`StoredPage`]s and the packed slots |
 
@@ -110,7 +110,7 @@ impl SegmentSummary {
     }
 
     fn count_node_bytes(&self) -> usize {
-        32 * self.column_groups.len() + 4 * BOUND_BYTES
+        32 * self.column_groups.len() + 6 * BOUND_BYTES
     }
 
     fn compute_checksum(&self, chunk: usize, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -326,7 +326,7 @@ impl SegmentReader<'_> {
         };
         Ok(TreeNode {
             digests: digests.iter().copied().map(Hash).collect(),
-            bounds: Bounds([[0, 1], [2, 3]].map(|pair| pair.map(get_bound))),
+            bounds: Bounds([[0, 1], [2, 3], [4, 5]].map(|pair| pair.map(get_bound))),
         })
     }
 

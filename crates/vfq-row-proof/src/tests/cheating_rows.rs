@@ -6,7 +6,7 @@ use vfq_core::row_scan::RowScan;
 use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
-use super::owner::{build_rows, build_sorted_rows, count_value, load_base_rows};
+use super::owner::{build_dated_rows, build_rows, build_sorted_rows, count_value, load_base_rows};
 use super::{Secret, run_cheating};
 
 #[test]
@@ -76,6 +76,17 @@ fn rejects_scans_that_open_a_chunk_with_false_bounds() {
         (count_value(DIAGNOSIS_CODE, "A00"), count_value(DIAGNOSIS_CODE, "A01"));
     owner.assert_proves(&Default::default(), std::slice::from_ref(&hidden));
     owner.assert_rejected(&[hidden, next], |_| {});
+}
+
+#[test]
+fn rejects_scans_that_read_a_date_outside_its_bounds() {
+    let move_first_chunk = |secret: Secret| {
+        if let Secret::Bounds(bounds) = secret {
+            bounds[0] = bounds[64];
+        }
+    };
+    let owner = run_cheating(move_first_chunk, || load_base_rows(&build_dated_rows()));
+    owner.assert_rejected(&count_value(SERVICE_DATE, 1_024), |_| {});
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Honest owners prove the cells that `RowScan::add_rows` defines, and every transition.
 
 use rand::Rng;
-use vfq_core::base_schema::{DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, build_base_schema};
+use vfq_core::base_schema::{
+    DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, SERVICE_DATE, build_base_schema,
+};
 use vfq_core::encoding::decode;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
@@ -11,7 +13,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_rows::{Column, RowBatch};
 
-use super::owner::{Owner, build_rows, count_value, load_base_rows};
+use super::owner::{Owner, build_dated_rows, build_rows, count_value, load_base_rows};
 use super::random::{Sampler, build_wide_schema};
 use crate::*;
 
@@ -30,12 +32,12 @@ fn proves_random_scans_of_every_type() {
 }
 
 #[test]
-fn proves_code_filters_on_sorted_segments() {
+fn proves_code_and_date_filters_on_sorted_segments() {
     for seed in 0..4 {
         let mut sampler = Sampler::new(seed, build_base_schema());
         let rows = sampler.sample_rows(30_000);
         let owner = Owner::load(&sampler.schema, &rows);
-        for attribute in [DIAGNOSIS_CODE, DRUG_CODE].repeat(3) {
+        for attribute in [DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE].repeat(3) {
             let scan = sampler.sample_scan();
             let filter = Predicate::In(attribute, sampler.sample_set(attribute));
             owner.assert_proves(&rows, &[RowScan { filter, ..scan }]);
@@ -152,16 +154,19 @@ fn divides_a_part_whose_bounds_multiply_the_intervals() {
 }
 
 #[test]
-fn omits_chunks_by_either_code() {
+fn omits_chunks_by_either_code_and_by_date() {
     let build_codes = |attribute, modulus| {
         let get_code = move |index| Value::from(format!("{:03}", index % modulus).as_str());
         build_rows(attribute, (0..128 * 256).map(get_code))
     };
     let mut rows = build_codes(DIAGNOSIS_CODE, 999);
     rows.columns.extend(build_codes(DRUG_CODE, 503).columns);
-    let owner = load_base_rows(&rows);
-    for (attribute, max_opened_count) in [(DIAGNOSIS_CODE, 16), (DRUG_CODE, 10)] {
-        let proved = owner.assert_proves(&rows, &count_value(attribute, "300"));
+    for (rows, scans, max_opened_count) in [
+        (&rows, count_value(DIAGNOSIS_CODE, "300"), 16),
+        (&rows, count_value(DRUG_CODE, "300"), 10),
+        (&build_dated_rows(), count_value(SERVICE_DATE, 300), 21),
+    ] {
+        let proved = load_base_rows(rows).assert_proves(rows, &scans);
         let items = decode::<scan_proof::ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
         let opened =
             items.iter().filter(|item| matches!(item.content, chunk_tree::ItemContent::Chunk(_)));

@@ -132,7 +132,7 @@ fn rejects_altered_trees() {
     assert_error(narrow_interior_bounds, CommitmentMismatch);
     assert_error(
         |tree| tree.items[6].bounds_changes[0] = Some((0, 1 << 21)),
-        Malformed("a bound is not a code prefix"),
+        Malformed("a bound is out of range"),
     );
     assert_error(
         |tree| tree.row_count -= 1,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
+use vfq_core::base_schema::{DIAGNOSIS_CODE, SERVICE_DATE, build_base_schema};
 use vfq_core::hash::Hash;
 use vfq_core::ids::{AttributeId, NetworkId, OwnerId};
 use vfq_core::predicate::Predicate;
@@ -168,6 +168,11 @@ pub fn build_sorted_rows() -> RowBatch {
         DIAGNOSIS_CODE,
         codes.iter().map(String::as_str).cycle().take(MIN_SORTED_ROW_COUNT as usize),
     )
+}
+
+/// Returns rows without codes: 16 on each of the 2,048 days from day 0.
+pub fn build_dated_rows() -> RowBatch {
+    build_rows(SERVICE_DATE, (0..16 * 2_048).map(|index| index % 2_048))
 }
 
 pub fn load_base_rows(rows: &RowBatch) -> Owner {

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, build_base_schema};
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE, build_base_schema};
 use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::{NetworkId, OwnerId};
@@ -10,6 +10,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
 use vfq_core::value::Value;
+use vfq_rows::RowBatch;
 
 use super::owner::{BatchedRows, Owner, build_rows, count_value, load_base_rows};
 use super::random::{CHARACTERS, Sampler, build_wide_schema};
@@ -55,6 +56,12 @@ fn no_two_different_chunks_share_a_blinding_factor() {
     assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 8);
 }
 
+fn list_bounds_changes(rows: &RowBatch) -> Vec<[Option<(i64, u64)>; 3]> {
+    let proved = load_base_rows(rows).assert_proves(rows, &count_value(AGE, Value::Null));
+    let items = decode::<ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
+    items.iter().map(|item| item.bounds_changes).collect()
+}
+
 /// The row with the greatest diagnosis is alone in the last chunk.
 #[test]
 fn bounds_do_not_relate_the_diagnosis_of_one_row_to_its_drug() {
@@ -65,11 +72,19 @@ fn bounds_do_not_relate_the_diagnosis_of_one_row_to_its_drug() {
         };
         let mut rows = build_column(DIAGNOSIS_CODE, "E11", "Z21");
         rows.columns.extend(build_column(DRUG_CODE, "A10BA02", drug).columns);
-        let proved = load_base_rows(&rows).assert_proves(&rows, &count_value(AGE, Value::Null));
-        let items = decode::<ScanProof>(&proved.proof).unwrap().trees.remove(0).items;
-        Vec::from_iter(items.iter().map(|item| item.bounds_changes))
+        list_bounds_changes(&rows)
     };
     assert!(list_bounds("J05AR03") == list_bounds("N02BE01"));
+}
+
+#[test]
+fn bounds_show_a_period_only_if_it_has_many_rows() {
+    let list_bounds = |last_date, row_count| {
+        let dates = std::iter::repeat_n(last_date, row_count).chain([0; 20_000]);
+        list_bounds_changes(&build_rows(SERVICE_DATE, dates))
+    };
+    assert!(list_bounds(300, 1_023) == list_bounds(600, 1_023));
+    assert!(list_bounds(300, 1_024) != list_bounds(600, 1_024));
 }
 
 #[test]

@@ -148,10 +148,10 @@ fn rejects_a_merge_with_false_bounds_on_either_side() {
     let rows = build_sorted_rows();
     let honest = load_base_rows(&rows);
     assert_eq!(verify_merge(&load_halves(&rows), honest.segments[0].clone(), |_| {}), Ok(()));
-    for code in 0..2 {
+    for index in 0..3 {
         let hide_first_chunk = move |secret: Secret| {
             if let Secret::Bounds(bounds) = secret {
-                bounds[0].0[code] = [1, 1];
+                bounds[0].0[index] = [1, 1];
             }
         };
         let dishonest = run_cheating(hide_first_chunk, || load_base_rows(&rows));

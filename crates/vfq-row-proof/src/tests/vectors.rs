@@ -80,20 +80,21 @@ fn row_proof_fixture_verifies() {
 /// An owner rebuilds its segments from the rows, so their order is part of the format.
 #[test]
 fn sorted_segment_matches_the_test_vector() {
-    use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE};
+    use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DRUG_CODE, SERVICE_DATE};
     use vfq_core::value::Value;
 
     let mut rows = build_rows(AGE, (0..20_000).map(|index| index % 111));
+    rows.columns.extend(build_rows(SERVICE_DATE, (0..20_000).map(|index| index % 300)).columns);
     for (attribute, modulus) in [(DIAGNOSIS_CODE, 997), (DRUG_CODE, 503)] {
         let get_code = |index| match index % modulus {
-            ..100 => Value::Null,
+            ..250 => Value::Null,
             code => format!("{code}.{}", index % 3).as_str().into(),
         };
         rows.columns.extend(build_rows(attribute, (0..20_000).map(get_code)).columns);
     }
     assert_eq!(
         load_base_rows(&rows).get_context().commitment.to_string(),
-        "d4e32a7fe8335a9a086ec8f35e22e5a8296b08cb4a399b2abc3b97712059111e"
+        "3d78f94055b48f1b1a6009b5ac25f6b5450ae3e6a07a00e09867c138a220675a"
     );
 }
 

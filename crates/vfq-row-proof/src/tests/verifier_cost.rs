@@ -16,7 +16,8 @@ use crate::*;
 
 /// Returns a tree of identity commitments. Each chunk has its own bounds, of almost every code.
 fn build_overlapping_tree(chunk_count: u64) -> PrunedTree {
-    let get_bounds = |least| Bounds([[least, Bounds::ALL.0[0][1]], Bounds::ALL.0[1]]);
+    let get_bounds =
+        |least| Bounds([[least, Bounds::ALL.0[0][1]], Bounds::ALL.0[1], Bounds::ALL.0[2]]);
     let create_item = |chunk| TreeItem {
         bounds_changes: get_bounds(chunk + 1).list_changes(get_bounds(chunk)),
         content: ItemContent::Chunk([[0; 32]].into()),
