@@ -4,7 +4,6 @@
 //! process, which may run meanwhile. The journal and the snapshots only supply the shapes of the
 //! trees: every cell that the logged root commits to is compared with one computed from the rows.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +26,6 @@ use crate::error::OwnerError;
 use crate::identity::Identity;
 use crate::replay::Replay;
 use crate::row_log::RowLogRange;
-use crate::segments::seal_concurrently;
 use crate::storage::journal::read_journal;
 use crate::storage::stored_rows::StoredRows;
 use crate::workers::{Queue, WorkerPool};
@@ -129,18 +127,14 @@ impl AuditReport {
             self.findings.push(Finding::RowLogMismatch);
         }
         if let Some(commitment) = &root.row_commitment {
-            let seal = |range: &_| {
-                seal_segment(
-                    &identity.blinding_key,
-                    catalog.attributes(),
-                    rows,
-                    Range::clone(range),
-                )
-            };
+            let seal =
+                |range| seal_segment(&identity.blinding_key, catalog.attributes(), rows, range);
             let layout = Layout {
-                segments: seal_concurrently(&commitment.list_ranges(), |range| {
-                    Ok(seal(range)?.summary)
-                })?,
+                segments: commitment
+                    .list_ranges()
+                    .into_iter()
+                    .map(|range| Ok(seal(range)?.summary))
+                    .collect::<Result<_, OwnerError>>()?,
             };
             if layout.compute_commitment() != commitment.hash {
                 self.findings.push(Finding::RowCommitmentMismatch);

@@ -10,7 +10,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use tokio_util::sync::CancellationToken;
 use vfq_core::root::RowCommitment;
 use vfq_core::schema::Attribute;
@@ -24,9 +23,6 @@ use crate::context::Context;
 use crate::error::OwnerError;
 use crate::limits::check_space_for_rows;
 use crate::storage::segment_file::{open_segment_file, remove_segment_files, write_segment_file};
-
-/// The most segments that one job seals at once. The largest takes about 400 MB meanwhile.
-const MAX_CONCURRENT_SEALS: usize = 4;
 
 /// The segments that are too small for a file, by their rows.
 pub type SmallSegments = Mutex<HashMap<Range<u64>, Arc<SealedSegment>>>;
@@ -74,15 +70,10 @@ impl<'a> SegmentStore<'a> {
         });
         let mut segments: Vec<_> = cached.collect();
         loop {
-            let mut missing = Vec::from_iter(
-                segments.iter_mut().zip(&ranges).filter(|(segment, _)| segment.is_none()),
-            );
-            let missing_ranges: Vec<_> = missing.iter().map(|&(_, rows)| rows.clone()).collect();
-            for ((segment, _), sealed) in missing
-                .iter_mut()
-                .zip(seal_concurrently(&missing_ranges, |rows| self.seal_and_store(rows))?)
-            {
-                **segment = Some(sealed);
+            for (segment, rows) in segments.iter_mut().zip(&ranges) {
+                if segment.is_none() {
+                    *segment = Some(self.seal_and_store(rows)?);
+                }
             }
             let layout = Layout {
                 segments: segments
@@ -118,9 +109,9 @@ impl<'a> SegmentStore<'a> {
         }
     }
 
-    /// Seals and stores the segments of `ranges`.
+    /// Seals and stores the segments of `ranges`, one at a time: each takes up to 400 MB.
     pub fn add_segments(self, ranges: &[Range<u64>]) -> Result<Vec<SegmentSummary>, OwnerError> {
-        seal_concurrently(ranges, |rows| Ok(self.seal_and_store(rows)?.summary))
+        ranges.iter().map(|rows| Ok(self.seal_and_store(rows)?.summary)).collect()
     }
 
     /// Seals `rows` without storing the result.
@@ -197,18 +188,6 @@ pub fn remove_other_segments(
     context.small_segments.lock().retain(|rows, _| ranges.contains(rows));
     remove_segment_files(&*context.options.disk, directory, &ranges)
         .map_err(FileError::with_path(directory))
-}
-
-/// Calls `seal` on each of `ranges`, [`MAX_CONCURRENT_SEALS`] at a time.
-pub fn seal_concurrently<T: Send>(
-    ranges: &[Range<u64>],
-    seal: impl Fn(&Range<u64>) -> Result<T, OwnerError> + Sync,
-) -> Result<Vec<T>, OwnerError> {
-    let mut results = Vec::with_capacity(ranges.len());
-    for batch in ranges.chunks(MAX_CONCURRENT_SEALS) {
-        results.append(&mut batch.par_iter().map(&seal).collect::<Result<_, _>>()?);
-    }
-    Ok(results)
 }
 
 impl From<ProveError> for OwnerError {

@@ -63,9 +63,11 @@ impl WorkerPool {
         let foreground = JobQueue::new("owner-work", thread_count, || {});
         let thread_count = foreground.threads.current_num_threads();
         let enter_background = || lower_thread_priority(BACKGROUND_NICENESS);
+        let background = JobQueue::new("owner-backfill", thread_count, enter_background);
+        background.threads.spawn(vfq_row_proof::prepare_prover);
         Arc::new(Self {
             foreground,
-            background: JobQueue::new("owner-backfill", thread_count, enter_background),
+            background,
             urgent_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
