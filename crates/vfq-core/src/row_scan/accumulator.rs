@@ -91,6 +91,16 @@ impl CellAccumulator {
         Ok(total_count)
     }
 
+    /// Iterates over the cells of the last owner that was added: each group's index and its count.
+    pub fn list_last_counts(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.group_indexes.iter().copied().zip(self.cells.counts.iter().copied())
+    }
+
+    /// Returns the key of each group, by index.
+    pub fn group_keys(&self) -> &[GroupKey] {
+        &self.keys
+    }
+
     /// Returns the number of groups that have a row.
     pub fn group_count(&self) -> usize {
         self.keys.len()

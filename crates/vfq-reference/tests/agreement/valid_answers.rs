@@ -87,14 +87,19 @@ fn rule_for_row_proofs_names_the_same_owners() {
         (0.9, "COUNT(*)", "AND age = 7"),
     ] {
         let sql = format!("SELECT {outputs} FROM records WHERE owner_id > 0 {clauses}");
-        let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(&sql)]);
-        saved.max_unproved_share = share;
-        while let Err([fast, reference]) = compare_verifiers(&saved, &sql) {
-            assert!(fast.ends_with(&reference), "{sql}: {fast:?} differs from {reference:?}");
-            let owner = reference.split(' ').find_map(|word| word.parse().ok()).unwrap();
-            NETWORK.add_row_proof(&mut saved, 0, OwnerId(owner));
-        }
-        proved_counts.push(saved.row_proofs[0].len());
+        let statements = [NETWORK.plan_statement(&sql), Statement::new(&sql, Plan::OnDemand)];
+        let [planned_count, round_count] = statements.map(|statement| {
+            let mut saved = NETWORK.collect_answer(vec![statement]);
+            saved.max_unproved_share = share;
+            while let Err([fast, reference]) = compare_verifiers(&saved, &sql) {
+                assert!(fast.ends_with(&reference), "{sql}: {fast:?} differs from {reference:?}");
+                let owner = reference.split(' ').find_map(|word| word.parse().ok()).unwrap();
+                NETWORK.add_row_proof(&mut saved, 0, OwnerId(owner));
+            }
+            saved.row_proofs[0].len()
+        });
+        assert_eq!(planned_count, round_count, "{sql}");
+        proved_counts.push(planned_count);
     }
     assert_eq!(proved_counts, [4, 1, 2, 2, 2, 3, 5, 0]);
 }

@@ -19,6 +19,8 @@ use crate::fraud::{Claim, ClaimOpening, LoggedRoot};
 use crate::proof::{ProofInput, ScanVerifier};
 use crate::row_proof::{AppendedRows, VerifiedRowProof};
 
+const ACCEPTED: &str = "the same scan and contributions were accepted before";
+
 /// A statement with what owners have committed to it, and proved.
 #[derive(Debug, Clone)]
 pub struct AcceptedStatement {
@@ -160,7 +162,7 @@ impl AcceptedStatement {
                 });
                 if rule.may_require_proof(summary) {
                     let others = included.iter().copied().filter(|owner| !required.contains(owner));
-                    let others = Vec::from_iter(others);
+                    let others = self.list_candidates(index, rule, summary, others);
                     self.find_large_contributions(index, rule, &others, &mut required);
                 }
             }
@@ -183,6 +185,32 @@ impl AcceptedStatement {
         Some(ScanSummary::from_cells(partition, &appended.cells[position]))
     }
 
+    /// Drops most of `owners` that `rule` does not name, in one pass over their results. Bisecting
+    /// all owners would build hundreds of summaries, each with every group.
+    fn list_candidates(
+        &self,
+        scan_index: usize,
+        rule: &ProofRule,
+        summary: &ScanSummary,
+        owners: impl Iterator<Item = OwnerId>,
+    ) -> Vec<OwnerId> {
+        if self.round_scans.is_empty() {
+            return owners.collect();
+        }
+        let (mut accumulator, mut thresholds) = (self.create_accumulator(scan_index), Vec::new());
+        let thresholds_by_key = rule.list_count_thresholds(summary);
+        let is_candidate = |&owner: &OwnerId| {
+            let Some(input) = self.find_input(scan_index, owner) else { return false };
+            let total_count =
+                accumulator.add_cells(input.partition, input.proof, input.root.row_count);
+            let new_keys = accumulator.group_keys()[thresholds.len()..].iter();
+            thresholds.extend(new_keys.map(|key| *thresholds_by_key.get(key).unwrap_or(&u64::MAX)));
+            rule.is_large_total(total_count.expect(ACCEPTED))
+                || accumulator.list_last_counts().any(|(group, count)| count >= thresholds[group])
+        };
+        owners.filter(is_candidate).collect()
+    }
+
     /// Adds those of `owners` to `required` that `rule` names. A summary does not tell which owner
     /// is the largest, so this bisects.
     fn find_large_contributions(
@@ -203,26 +231,14 @@ impl AcceptedStatement {
 
     /// Reads the contributions of `owners` to one scan again.
     fn summarize_scan(&self, scan_index: usize, owners: &[OwnerId]) -> ScanSummary {
-        const ACCEPTED: &str = "the same scan and contributions were accepted before";
-        let inputs = owners.iter().filter_map(|&owner| {
-            let (partition, proof) = self.find_contribution(scan_index, owner)?;
-            Some(ProofInput {
-                root: self.state.get_owner(owner)?.current_root()?,
-                partition,
-                proof,
-            })
-        });
+        let inputs = owners.iter().filter_map(|&owner| self.find_input(scan_index, owner));
         if let Some(bound) = self.plan.view_scans.get(scan_index) {
             let mut verifier = ScanVerifier::new(&bound.view, &bound.scan).expect(ACCEPTED);
             let results = verifier.verify_batch(&Vec::from_iter(inputs));
             results.into_iter().for_each(|result| result.expect(ACCEPTED));
             return ScanSummary::from(verifier).select_measures(&self.plan, scan_index);
         }
-        let codec = CellCodec::new(
-            &self.plan.row_scans[scan_index].scan,
-            self.state.catalog().attributes(),
-        );
-        let mut accumulator = CellAccumulator::new(codec.expect(ACCEPTED));
+        let mut accumulator = self.create_accumulator(scan_index);
         let counts = inputs.map(|ProofInput { root, partition, proof }| {
             accumulator.add_cells(partition, proof, root.row_count).expect(ACCEPTED)
         });
@@ -230,6 +246,17 @@ impl AcceptedStatement {
             max_owner_count: counts.max().unwrap_or(0),
             groups: accumulator.list_groups().collect(),
         }
+    }
+
+    fn create_accumulator(&self, scan_index: usize) -> CellAccumulator {
+        let (scan, schema) =
+            (&self.plan.row_scans[scan_index].scan, self.state.catalog().attributes());
+        CellAccumulator::new(CellCodec::new(scan, schema).expect(ACCEPTED))
+    }
+
+    fn find_input(&self, scan_index: usize, owner: OwnerId) -> Option<ProofInput<'_>> {
+        let (partition, proof) = self.find_contribution(scan_index, owner)?;
+        Some(ProofInput { root: self.state.get_owner(owner)?.current_root()?, partition, proof })
     }
 
     /// Returns the partition of `owner`, and its tree proof or its encoded cells.

@@ -83,6 +83,35 @@ impl<'a> ProofRule<'a> {
     /// Returns false only if none of the included owners in `summary` needs a proof. For a single
     /// owner, returns whether it does.
     pub fn may_require_proof(&self, summary: &ScanSummary) -> bool {
+        self.is_large_total(summary.max_owner_count) || !self.list_large_cells(summary).is_empty()
+    }
+
+    /// Returns whether an owner needs a proof because its cells have `total_count` records.
+    pub fn is_large_total(&self, total_count: u64) -> bool {
+        self.is_large(total_count as f64, self.total_count as f64, 1.0)
+    }
+
+    /// Returns some groups, each with a count. An owner in `summary` that reaches none of those
+    /// counts needs no proof for any cell.
+    pub fn list_count_thresholds(&self, summary: &ScanSummary) -> BTreeMap<&GroupKey, u64> {
+        let cells = self.list_large_cells(summary).into_iter().map(|index| (index, Vec::new()));
+        let mut keys_by_cell = BTreeMap::from_iter(cells);
+        for (&key, index) in &self.cell_indexes {
+            keys_by_cell.entry(*index).and_modify(|keys| keys.push(key));
+        }
+        let share_of_total = self.max_unproved_share / (1.0 + self.max_unproved_share);
+        let thresholds = keys_by_cell.into_iter().flat_map(|(index, keys)| {
+            let Magnitudes { count, measures } = &self.cells[&index];
+            let max_count = self.max_unproved_records.max((count * share_of_total) as u64);
+            // One record can make a sum large.
+            let threshold = if measures.is_empty() { max_count / keys.len() as u64 } else { 1 };
+            keys.into_iter().map(move |key| (key, threshold))
+        });
+        thresholds.collect()
+    }
+
+    /// Returns the indexes of the cells for which an owner in `summary` may need a proof.
+    fn list_large_cells(&self, summary: &ScanSummary) -> Vec<usize> {
         let mut maxima = BTreeMap::<_, Magnitudes>::new();
         for (key, group) in &summary.groups {
             if let Some(&index) = self.cell_indexes.get(key) {
@@ -96,7 +125,7 @@ impl<'a> ProofRule<'a> {
         };
         let scan_means =
             Vec::from_iter(self.returned_total.measures.iter().enumerate().map(compute_mean));
-        let is_large_in_cell = |(index, own): (&usize, &Magnitudes)| {
+        let is_large_in_cell = |&(index, own): &(&usize, &Magnitudes)| {
             let cell = &self.cells[index];
             let mut measures = own.measures.iter().zip(&cell.measures).zip(&scan_means);
             self.is_large(own.count, cell.count, 1.0)
@@ -105,8 +134,7 @@ impl<'a> ProofRule<'a> {
                     self.is_large(own_count, value_count, 1.0) || self.is_large(own_sum, sum, mean)
                 })
         };
-        self.is_large(summary.max_owner_count as f64, self.total_count as f64, 1.0)
-            || maxima.iter().any(is_large_in_cell)
+        maxima.iter().filter(is_large_in_cell).map(|(&index, _)| index).collect()
     }
 
     fn is_large(&self, own: f64, total: f64, record_value: f64) -> bool {
