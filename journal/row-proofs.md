@@ -89,7 +89,7 @@ Per-generator comb tables for the 200 small messages gained nothing (26.4 to 26.
 take as long as the library's method. Keeping freed memory in the allocator gained nothing measurable. A joint lookup of all
 small columns should save about a fifth on scans that read two of them, and was not tried.
 
-## Results
+## Results of the first version
 
 `row_proof_benchmark --seed 2`, a seed that was not used for tuning. Each scan has a date window. The three figures are for a
 count, a count by age and sex, and a sum by month.
@@ -109,6 +109,69 @@ On the same machine, the prototype took 98 ms at 10,000 rows and 2,152 ms withou
 - An append of 250 rows costs, with its share of merges, 5.1 ms at the owner, 0.4 ms at the registry and 780 bytes of log.
 - At 50M rows, sealing takes 42 s and the sum by month without a code filter 32 s and 9.8 MB. The process peaks at 841 MB, with all segments in memory.
 - The worst cases: 25 scattered diagnoses take 157 ms and 74 kB. A million rows by exact date, codes and amount take 10.7 s. An `OR` of 2,500 pairs of conditions takes 9 s and 860 kB for 10,000 rows.
+
+## Threads, AVX2 and integer leaves
+
+At full scale, row proofs decided the p99. The default rule mostly asks specialists, whose proofs open 400,000 rows or a whole table,
+and some hosts lack AVX-512. No change in this section alters the protocol or a commitment.
+
+Each line adds to the one above. The builds of a column ran at the same time on one core, once, at a load average of 120 to 235. That
+empties the caches, so it exaggerates memory costs, and differences below about 15% are noise. Figures are median CPU ms on one thread.
+"Large" is 9 workload statements widened to two chapters of diagnoses, at 1M rows (58 kB). "Small" is 31 statements at 5,000 rows in 13 segments.
+
+| Change | Large, IFMA | Small, IFMA | Large, AVX2 | Seal 1M rows, IFMA | Seal, AVX2 |
+| --- | --- | --- | --- | --- | --- |
+| First version, which used scalar code without IFMA | 289 | 56 | 2,038 | 1,212 | 7,243 |
+| Shards for threads; limb products by FMA | 389 | 56 | 1,083 | 1,250 | 2,400 |
+| Convert a lane to a scalar without a multiplication | 367 | 56 | 1,047 | 1,285 | 2,423 |
+| Fix the order of the FMA products with assembly | | | 962 | | 1,943 |
+| Tables of shifted generators | 332 | 43 | 924 | 1,100 | 1,673 |
+| Integer leaves | 236 | 43 | 622 | 1,121 | 1,630 |
+| Prefetch nodes; fold and sum the circuit in one pass | 214 | 43 | 617 | 1,114 | 1,700 |
+| Inner product in lanes; filters narrowed to each chunk | 205 | 41 | 532 | 1,086 | 1,617 |
+| Bounds from the sort keys | 207 | 40 | 537 | 982 | 1,371 |
+| Remove the digits' bias once for each limb | | | 544 | | 1,421 |
+| Look up leaves in the circuit's first two rounds | 204 | 39 | 542 | 975 | 1,379 |
+
+The rise to 389 ms did not repeat: the slowest statement of that run fell from 765 to 539 ms, and another pair of runs had 109 and 107 ms.
+With three builds on a core and a specialist's statements, the last two changes gave 153, 151 and 144 ms with IFMA, and 273, 272 and 269 ms with AVX2.
+The last one also cuts the circuit's memory to a quarter.
+
+**Threads.** A sumcheck's table is divided into at most 64 aligned shards, which are joined once each has one value left. A commitment is
+divided by the magnitude of its digits. Parts stay sequential, so that memory does not grow with the threads: a sum by month of
+50M rows on 8 threads peaks at 837 MB. Eight threads took 14% more CPU than one for that scan of 3M rows.
+The machine was never idle enough to measure latency. By profile, about 12% of a proof runs on one thread, which limits 4 cores to a factor of 2.9 and 8 to 4.3.
+Half of that is the 230 small messages of each tree of fractions, each of which needs the previous challenge.
+
+**AVX2.** Five instructions on doubles give both digits of a 52-bit product in 4 lanes, so all backends share their limbs and kernels. The usual
+form needs rounding toward zero, which Rust does not allow. A signed low digit works with the default rounding. By count, a product of
+two scalars in 4 lanes takes 125 such instructions, against 162 with 29-bit integer limbs and 192 with `mulx`; neither was built.
+The compiler at first spilled more values than it multiplied. One shared copy of the Montgomery reduction, meant for the instruction cache, gained nothing.
+
+**Shifted generators.** With each generator times every power of 2^12, a scalar takes 21 additions instead of 32, and all windows share
+one set of buckets. The tables have 9 MB and take 50 to 270 ms to build, or 550 ms without AVX2.
+
+**Integer leaves.** Half of a tree of fractions is its leaves, whose denominators are linear in a small key. The four rounds within a chunk need only
+81 products of sums of keys in each lane, so the leaves are never stored.
+
+| Kernel | IFMA instructions for 8 lanes | Roofline | From profiles |
+| --- | --- | --- | --- |
+| Commitment to a scalar: 21 additions | 7,350 | 0.31 µs | 0.7 µs |
+| One leaf of a sum of fractions, with a key below 2^28 | About 630 | 27 ns | Not separated |
+| Any of them with AVX2 | 5 times as many, at 4 a cycle instead of 1 | 1.25 times as long | 1.5 to 1.9 times, for whole proofs |
+
+Before prefetching, two thirds of a sumcheck's samples were on loads. The processor's own prefetcher had been assumed to follow such sequential passes.
+
+**The verifier** spends half of its time decoding points in the curve library, so its CPU time is unchanged. But a client verified up to eight proofs
+of one answer on one thread. It now uses a thread for every 12 kB, and counts the CPU time of all.
+
+Estimated and not built:
+
+| Option | Estimated gain |
+| --- | --- |
+| Small messages from the shifted tables | 17 µs instead of 28, but only with a second, scalar encoder of points |
+| Integer sums for the second layer of fractions | None: 12 products of polynomials cost as much as the stored layer |
+| Two parts at once | 15% of the latency at 3M rows, for twice the memory |
 
 ## Tests
 

@@ -34,7 +34,7 @@ const ENDING_BYTES: usize = 3_400;
 
 /// Estimates the time to prove `scans` on one core with AVX-512, if no chunk can be omitted.
 ///
-/// The result is the same on every machine. Without AVX-512, proving takes 2 to 4 times as long.
+/// The result is the same on every machine. With only AVX2, proving takes about twice as long.
 /// A column of long texts that are all distinct takes about 10 times as long.
 pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
     const FIXED_COST_NS: u128 = 30_000_000;
