@@ -25,6 +25,7 @@ use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::proof_cache::ProofCache;
 use crate::rounds::ResultWindow;
+use crate::row_proofs::ProofWindow;
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::{ClientConfig, QueryError};
 
@@ -86,6 +87,7 @@ struct Shared {
     background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
+    proof_window: ProofWindow,
     refetch_permits: Semaphore,
     result_window: ResultWindow,
     _background_sync: Option<AbortOnDropHandle<()>>,
@@ -128,6 +130,7 @@ impl Session {
             background_checks: BackgroundChecks::new(options.check_interval),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
+            proof_window: ProofWindow::default(),
             refetch_permits: Semaphore::new(MAX_CONCURRENT_REFETCHES),
             result_window: ResultWindow::default(),
             _background_sync: background_sync,
@@ -213,6 +216,10 @@ impl Session {
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
         &self.0.row_proof_times
+    }
+
+    pub(crate) fn proof_window(&self) -> &ProofWindow {
+        &self.0.proof_window
     }
 
     pub(crate) fn background_checks(&self) -> &BackgroundChecks {

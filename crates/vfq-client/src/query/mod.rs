@@ -39,6 +39,10 @@ pub const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 /// The delays before missing contributions are requested again, if coverage depends on them.
 const REFETCH_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
 
+/// A query that has waited longer to ask for row proofs first moves to a new checkpoint, which
+/// costs owners far less than proofs that outlast the old one.
+const MAX_WINDOW_DELAY: Duration = Duration::from_secs(2);
+
 /// A query fails once this many of its rounds have expired. Results cannot be carried over.
 const MAX_EXPIRED_ROUNDS: usize = 2;
 
@@ -79,6 +83,9 @@ impl Session {
             stats.committed_after = start.elapsed();
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
+            if row_proofs.wait_for_window(&mut committed, &mut stats).await > MAX_WINDOW_DELAY {
+                continue;
+            }
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await;
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));

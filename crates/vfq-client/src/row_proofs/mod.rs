@@ -1,8 +1,10 @@
 //! Obtains the row proofs that an answer needs, and excludes the owners that give none.
 
 mod fetch;
+mod window;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -12,6 +14,8 @@ use vfq_verify::answer::{AnswerError, CommittedAnswer, PROVE_ALL, ReportedReason
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::fetch::ProofFetch;
+pub(crate) use self::window::ProofWindow;
+use self::window::Reservation;
 use crate::checks::PendingProofs;
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
@@ -37,6 +41,8 @@ pub(crate) struct RowProofs<'a> {
     slowest_owners: Vec<OwnerId>,
     /// The owner of the last proof of the current attempt.
     last_owner: Option<OwnerId>,
+    /// Lasts through all attempts.
+    reservation: Option<Reservation>,
 }
 
 impl<'a> RowProofs<'a> {
@@ -54,12 +60,33 @@ impl<'a> RowProofs<'a> {
             missing_owners: BTreeSet::new(),
             slowest_owners: Vec::new(),
             last_owner: None,
+            reservation: None,
         }
     }
 
     /// Records that the last attempt's checkpoint was no longer fresh after its proofs.
     pub fn record_expired_attempt(&mut self) {
         self.slowest_owners.extend(self.last_owner.take());
+    }
+
+    /// Waits until the session may ask for the proofs that `answer` needs by the default rule, and
+    /// returns how long that took. A query waits only once.
+    pub async fn wait_for_window(
+        &mut self,
+        answer: &mut CommittedAnswer,
+        stats: &mut AnswerStats,
+    ) -> Duration {
+        if self.reservation.is_some() || self.options.max_unproved_share == PROVE_ALL {
+            return Duration::ZERO;
+        }
+        let missing = measure_cpu_time(&mut stats.verify_cpu_time, || answer.list_missing_proofs());
+        let owners = missing.into_iter().flatten().flat_map(|missing| missing.owners);
+        let (owners, start) = (BTreeSet::from_iter(owners), Instant::now());
+        if owners.is_empty() {
+            return Duration::ZERO;
+        }
+        self.reservation = Some(self.session.proof_window().reserve_owners(owners).await);
+        start.elapsed()
     }
 
     /// Adds row proofs to `answer`, and excludes owners, until none is missing.

@@ -1,0 +1,96 @@
+//! Bounds the queries of a session that wait for row proofs from each owner.
+//!
+//! An owner proves for one analyst in order. With an unbounded backlog, every proof would arrive
+//! after its checkpoint has expired, and the repeated queries would sustain that backlog.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use vfq_core::ids::OwnerId;
+
+/// Half of what a coordinator accepts from one analyst.
+const MAX_QUERIES_PER_OWNER: usize = 16;
+
+/// Admits a query for all of its owners at once, so one that waits delays no other. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct ProofWindow(Arc<Mutex<WindowState>>);
+
+/// The permission to ask some owners for row proofs, until it is dropped.
+pub(super) struct Reservation {
+    window: ProofWindow,
+    owners: BTreeSet<OwnerId>,
+}
+
+#[derive(Default)]
+struct WindowState {
+    query_counts: HashMap<OwnerId, usize>,
+    /// Oldest first.
+    waiters: VecDeque<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)>,
+}
+
+impl ProofWindow {
+    /// Waits until each of `owners` has capacity. Cancel safe.
+    pub(super) async fn reserve_owners(&self, owners: BTreeSet<OwnerId>) -> Reservation {
+        let (sender, receiver) = oneshot::channel();
+        self.0.lock().waiters.push_back((owners, sender));
+        self.admit_waiters();
+        receiver.await.expect("the window keeps the sender of each open channel")
+    }
+
+    fn admit_waiters(&self) {
+        // The lock is released first, because a failed send drops the reservation.
+        let select_waiter = || self.0.lock().select_waiter();
+        while let Some((owners, sender)) = select_waiter() {
+            sender.send(Reservation { window: self.clone(), owners }).ok();
+        }
+    }
+}
+
+impl WindowState {
+    fn select_waiter(&mut self) -> Option<(BTreeSet<OwnerId>, oneshot::Sender<Reservation>)> {
+        self.waiters.retain(|(_, sender)| !sender.is_closed());
+        let is_full = |owner| self.query_counts.get(owner) == Some(&MAX_QUERIES_PER_OWNER);
+        let index = self.waiters.iter().position(|(owners, _)| !owners.iter().any(is_full))?;
+        let waiter = self.waiters.remove(index)?;
+        waiter.0.iter().for_each(|&owner| *self.query_counts.entry(owner).or_default() += 1);
+        Some(waiter)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let mut state = self.window.0.lock();
+        self.owners.iter().for_each(|&owner| *state.query_counts.entry(owner).or_default() -= 1);
+        drop(state);
+        self.window.admit_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn full_owner_delays_only_its_own_queries_and_admits_them_in_order() {
+        let window = ProofWindow::default();
+        let reserve = |ids: &[u32]| {
+            Box::pin(window.reserve_owners(ids.iter().copied().map(OwnerId).collect()))
+        };
+        let mut admitted = Vec::from_iter(std::iter::from_fn(|| reserve(&[0]).now_or_never()));
+        assert_eq!(admitted.len(), MAX_QUERIES_PER_OWNER);
+
+        let mut waiters = Vec::from_iter((0..MAX_QUERIES_PER_OWNER).map(|_| reserve(&[0, 1])));
+        assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        assert!(reserve(&[1]).now_or_never().is_some());
+
+        admitted.pop();
+        assert!((&mut waiters[1]).now_or_never().is_none());
+        // The first waiter is cancelled after its admission.
+        drop(waiters.remove(0));
+        assert!((&mut waiters[0]).now_or_never().is_some());
+    }
+}
