@@ -13,7 +13,7 @@ use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
     SyncRequest,
 };
-use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask};
+use vfq_net::rounds::{AssignedScan, LaneRequest, LaneTask, compress_scan, expand_scan};
 use vfq_owner::fuzzing::{build_control_requests, check_control_request};
 use vfq_registry::fuzzing::{check_peer_message, record_cluster};
 use vfq_replica::Rejection;
@@ -119,7 +119,15 @@ fn check_server_message(input: &[u8]) -> Option<()> {
             decode_items::<ProofRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
         }
         ServerMessage::LaneRequests(_, batch) => {
-            decode_items::<LaneRequest<'_>>(&batch).try_for_each(|item| item.ok().map(drop))
+            let mut bytes = Vec::new();
+            for request in decode_items::<LaneRequest<'_>>(&batch) {
+                for AssignedScan { scan, .. } in request.ok()?.task.scans {
+                    expand_scan(scan, &mut bytes);
+                    expand_scan(&compress_scan(scan), &mut bytes);
+                    assert_eq!(bytes, scan);
+                }
+            }
+            Some(())
         }
         // A coordinator hashes a snapshot before it has verified it.
         ServerMessage::Partial(_, Response::Snapshot { state, .. }) => {

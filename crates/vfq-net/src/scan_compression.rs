@@ -6,8 +6,8 @@
 //! | Token | Followed by | Stands for |
 //! | --- | --- | --- |
 //! | `0nnnnnnn` | `n` bytes | Those bytes |
-//! | `10kkknnn` | `n` bytes | The encoded `Value::Text` of the previous text's first `k` bytes and those |
-//! | `11kkknnn` | `n` bytes | The same, and then that of the same text with a zero byte |
+//! | `10kkknnn` | `n + 1` bytes | The encoded `Value::Text` of the previous text's first `k` bytes and those |
+//! | `11kkknnn` | `n + 1` bytes | The same, and then that of the same text with a zero byte |
 
 use vfq_core::round::MAX_REQUEST_BYTES;
 
@@ -15,8 +15,10 @@ use vfq_core::round::MAX_REQUEST_BYTES;
 const TEXT_TAG: u8 = 2;
 const TEXT_FLAG: u8 = 0x80;
 const SUCCESSOR_FLAG: u8 = 0x40;
-/// The most bytes that a text keeps of the previous one, and the most that it adds.
-const MAX_PART_BYTES: usize = 7;
+/// The most bytes that a text keeps of the previous one.
+const MAX_KEPT_BYTES: usize = 7;
+/// The most bytes that it adds. The longest diagnosis codes have this many.
+const MAX_ADDED_BYTES: usize = 8;
 
 /// Compresses any `bytes`.
 pub fn compress_scan(mut bytes: &[u8]) -> Vec<u8> {
@@ -24,14 +26,14 @@ pub fn compress_scan(mut bytes: &[u8]) -> Vec<u8> {
     let mut literal_token_index: Option<usize> = None;
     while let [byte, remainder @ ..] = bytes {
         if let Some((text, remainder)) = split_text(bytes)
-            && let pairs = text.iter().zip(previous_text).take(MAX_PART_BYTES)
+            && let pairs = text.iter().zip(previous_text).take(MAX_KEPT_BYTES)
             && let kept_length = pairs.take_while(|(left, right)| left == right).count()
-            && let added_length @ ..=MAX_PART_BYTES = text.len() - kept_length
+            && let added_length @ 1..=MAX_ADDED_BYTES = text.len() - kept_length
         {
             let successor =
                 split_text(remainder).filter(|(next, _)| next.strip_suffix(&[0]) == Some(text));
             let flags = TEXT_FLAG | successor.map_or(0, |_| SUCCESSOR_FLAG);
-            output.push(flags | (kept_length << 3 | added_length) as u8);
+            output.push(flags | (kept_length << 3 | (added_length - 1)) as u8);
             output.extend_from_slice(&text[kept_length..]);
             bytes = successor.map_or(remainder, |(_, remainder)| remainder);
             (previous_text, literal_token_index) = (text, None);
@@ -65,9 +67,9 @@ fn expand_tokens(mut tokens: &[u8], output: &mut Vec<u8>) -> Option<()> {
         if token < TEXT_FLAG {
             output.extend_from_slice(tokens.split_off(..token.into())?);
         } else {
-            let mut length = usize::from(token >> 3) & MAX_PART_BYTES;
+            let mut length = usize::from(token >> 3) & MAX_KEPT_BYTES;
             text &= (1 << (8 * length)) - 1;
-            for &byte in tokens.split_off(..usize::from(token) & MAX_PART_BYTES)? {
+            for &byte in tokens.split_off(..=usize::from(token) % MAX_ADDED_BYTES)? {
                 text |= u128::from(byte) << (8 * length);
                 length += 1;
             }
@@ -85,8 +87,8 @@ fn expand_tokens(mut tokens: &[u8], output: &mut Vec<u8>) -> Option<()> {
 #[inline(always)]
 fn append_text(output: &mut Vec<u8>, text: u128, length: usize) {
     let end = output.len() + 2 + length;
-    let encoding = text << 16 | (length as u128) << 8 | u128::from(TEXT_TAG);
-    output.extend_from_slice(&encoding.to_le_bytes());
+    output.extend_from_slice(&[TEXT_TAG, length as u8]);
+    output.extend_from_slice(&text.to_le_bytes());
     output.truncate(end);
 }
 
@@ -113,11 +115,21 @@ mod tests {
 
     #[test]
     fn a_code_list_takes_under_three_bytes_a_code() {
-        let codes = (0..500).map(|index| format!("E{:02}.{}", index / 10, index % 10));
+        let codes = (0..500).map(|index| format!("S72.{:03}{}", index / 10, index % 10));
         let bytes = encode(&ValueSet::from_iter(codes.map(|code| code.as_str().into())));
         let compressed = compress_scan(&bytes);
         assert!(compressed.len() < 3 * 500, "{}", compressed.len());
         assert_eq!(expand_to_vec(&compressed), bytes);
+    }
+
+    #[test]
+    fn restores_texts_of_each_length_and_common_prefix() {
+        for (kept_length, added_length) in (0..20 * 20).map(|index| (index / 20, index % 20)) {
+            let texts = ["B", "C"].map(|end| "A".repeat(kept_length) + &end.repeat(added_length));
+            let texts = texts.into_iter().chain(["A".repeat(kept_length)]);
+            let bytes = encode(&ValueSet::from_iter(texts.map(|text| text.as_str().into())));
+            assert_eq!(expand_to_vec(&compress_scan(&bytes)), bytes);
+        }
     }
 
     #[test]
@@ -127,13 +139,15 @@ mod tests {
             let length = rng.random_range(0..400);
             let bytes = Vec::from_iter((0..length).map(|_| rng.random_range(0..=max_byte)));
             assert_eq!(expand_to_vec(&compress_scan(&bytes)), bytes);
-            assert!(expand_to_vec(&bytes).len() <= 19 * length);
+            assert!(expand_to_vec(&bytes).len() <= 18 * length);
         }
     }
 
     #[test]
     fn rejects_truncated_tokens_and_oversized_scans() {
-        for compressed in [&[3, 1, 2][..], &[0x82, b'A'], &vec![0xf8; MAX_REQUEST_BYTES / 18]] {
+        for compressed in
+            [&[3, 1, 2][..], &[0x82, b'A'], &[0xf8, b'A'].repeat(MAX_REQUEST_BYTES / 20)]
+        {
             assert!(expand_to_vec(compressed).is_empty());
         }
     }

@@ -22,6 +22,7 @@ use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::schema::Attribute;
 use vfq_core::state::RegistryState;
 use vfq_index::{RowIndex, Scratch, Simd};
+use vfq_net::rounds::compress_scan;
 use vfq_replica::testing::TestRegistry;
 use vfq_rows::{RowBatch, RowSource};
 use vfq_sim::data::{Dataset, DatasetConfig, OwnerData};
@@ -118,6 +119,10 @@ fn main() -> Result<()> {
     }
     let sizes = indexes.iter().map(|index| index.size_bytes() as f64 / index.row_count() as f64);
     println!("Triples are the mean, the median and p99.");
+    let scans = statements.iter().map(|statement| encode(&statement.scan));
+    let (plain, compressed) =
+        scans.map(|bytes| (bytes.len() as f64, compress_scan(&bytes).len() as f64)).unzip();
+    println!("scan bytes {:.0?}, compressed {:.0?}", summarize(plain), summarize(compressed));
     println!("bytes a row {:.1?}", summarize(sizes.collect()));
     println!("build, s {:.2?}", summarize(build_times_s));
     println!("append, µs {:.0?}", summarize(append_times_us));
