@@ -83,6 +83,8 @@ with restarts of 6.8 to 8.8 s.
 
 ## Encoding of cells
 
+This was the first encoding. [The encoding of cells](cell-encoding.md) describes its replacement.
+
 The prototype computed 90 bytes on average and 16 at the median for bit-packed blocks, with a shared dictionary of codes. An adaptive
 exponential Golomb code gives 96 and 16, and carries the codes itself. It has no header or parameter, so equal cells are equal
 bytes, and keys cannot repeat or descend. Its decoder is serial. One load for each integer, and a copy of the loop for keys of one word,

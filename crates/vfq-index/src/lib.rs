@@ -28,8 +28,8 @@ const MAX_TAIL_ROWS: u64 = 4_096;
 const MAX_SMALL_SEGMENT_ROWS: u64 = 131_072;
 /// The most cells of a result. It bounds the memory of an evaluation, and no analyst accepts more.
 pub const MAX_RESULT_CELLS: usize = 1 << 20;
-/// A cell takes at least two bits.
-const MAX_CELLS_PER_BYTE: usize = 4;
+/// A cell takes at least one bit.
+const MAX_CELLS_PER_BYTE: usize = 8;
 
 /// An immutable index of an owner's first [`Self::row_count`] rows. Clones and extensions share
 /// their memory.

@@ -10,15 +10,17 @@
 use multiversion::multiversion;
 use smallvec::SmallVec;
 
-use super::bits::{BitReader, BitWriter, FieldModel};
+use super::bits::{BitReader, BitWriter, FieldModel, Prediction, count_bits};
+use super::grid::Grid;
+use super::key_list::{read_keys, write_keys};
 use super::keys::KeyLayout;
 use super::{Cells, RowScan, RowScanError};
 use crate::aggregate::{Aggregate, MeasureTotal};
 use crate::schema::{Attribute, Domain};
 
-/// The values from which the count, a number of NULL values and a sum of the first cell are coded.
-const FIRST_COUNT: u64 = 0x1f;
-const FIRST_MEASURE: [u64; 2] = [0, 0xffff];
+/// The models of the first count, and of the first number of NULL values and the first sum.
+pub(super) const COUNT_MODEL: FieldModel = FieldModel::new(5);
+const MEASURE_MODELS: [FieldModel; 2] = [FieldModel::new(0), FieldModel::new(15)];
 
 /// The reason that bytes are not the cells of an owner.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -43,7 +45,6 @@ pub struct CellCodec {
     /// The least and the greatest value of each measure.
     pub(super) measure_bounds: SmallVec<[[i64; 2]; 2]>,
     max_cell_count: usize,
-    initial_state: StreamState,
 }
 
 /// The decoded cells of one owner.
@@ -54,6 +55,8 @@ pub(super) struct Columns {
     pub counts: Vec<u64>,
     /// For each cell and measure, the number of non-NULL values and their sum.
     pub measures: Vec<(u64, i64)>,
+    /// A buffer.
+    grid: Grid,
 }
 
 impl CellCodec {
@@ -65,12 +68,10 @@ impl CellCodec {
             _ => unreachable!("RowScan::validate accepts only numeric measures"),
         });
         let key_layout = KeyLayout::new(&scan.groups, schema);
-        let measure_bounds: SmallVec<_> = bounds.collect();
-        let initial_state = StreamState::new(&key_layout.word_limits, &measure_bounds);
-        Ok(Self { key_layout, measure_bounds, max_cell_count: usize::MAX, initial_state })
+        Ok(Self { key_layout, measure_bounds: bounds.collect(), max_cell_count: usize::MAX })
     }
 
-    /// Makes decoding fail beyond `max_cell_count` cells. A cell can take only two bits.
+    /// Makes decoding fail beyond `max_cell_count` cells. A cell can take only one bit.
     pub fn with_max_cell_count(self, max_cell_count: usize) -> Self {
         Self { max_cell_count, ..self }
     }
@@ -103,7 +104,8 @@ impl CellCodec {
         bytes
     }
 
-    /// Appends the encoding of `records`, whose keys must be strictly ascending, to `output`.
+    /// Appends the encoding of `records`, whose keys must be within the limits and strictly
+    /// ascending, to `output`.
     pub fn encode_records(&self, records: &[u64], output: &mut Vec<u8>) {
         encode_records(self, records, output);
     }
@@ -122,86 +124,80 @@ impl CellCodec {
         });
         cells.collect()
     }
-
-    /// Returns the key, the count and the measures of `record`.
-    #[inline(always)]
-    fn split_record<'a>(&self, record: &'a [u64]) -> (&'a [u64], u64, &'a [[u64; 2]]) {
-        let (words, totals) = record.split_at(self.key_layout.word_count());
-        (words, totals[0], totals[1..].as_chunks().0)
-    }
 }
 
-/// What the encoder and the decoder remember of one word of the key.
-#[derive(Debug, Clone, Copy)]
-struct WordState {
+/// Predicts a cell's total of one field from the mean per row of the earlier cells.
+struct TotalPredictor {
     model: FieldModel,
-    /// The least value of the word if the words before it are those of the previous key.
-    min_value: u64,
-    /// 1 for the last word, which cannot also repeat. Otherwise 0.
-    min_step: u64,
-    limit: u64,
+    total: i64,
+    row_count: i64,
 }
 
-/// What the encoder and the decoder remember of one measure.
-#[derive(Debug, Clone, Copy)]
-struct MeasureState {
-    null_model: FieldModel,
-    sum_model: FieldModel,
-    bounds: [i64; 2],
-}
-
-/// What the encoder and the decoder remember of the previous cells.
-#[derive(Debug, Clone)]
-struct StreamState {
-    words: SmallVec<[WordState; 2]>,
-    count: FieldModel,
-    measures: SmallVec<[MeasureState; 2]>,
-}
-
-impl StreamState {
-    fn new(limits: &[u64], measure_bounds: &[[i64; 2]]) -> Self {
-        let words = limits.iter().enumerate().map(|(index, &limit)| {
-            let min_step = u64::from(index + 1 == limits.len());
-            WordState { model: FieldModel::new(limit - 1), min_value: 0, min_step, limit }
-        });
-        let [null_model, sum_model] = FIRST_MEASURE.map(FieldModel::new);
-        let measures =
-            measure_bounds.iter().map(|&bounds| MeasureState { null_model, sum_model, bounds });
-        let count = FieldModel::new(FIRST_COUNT);
-        Self { words: words.collect(), count, measures: measures.collect() }
+impl TotalPredictor {
+    #[inline]
+    fn new(model: FieldModel) -> Self {
+        Self { model, total: 0, row_count: 0 }
     }
-}
 
-impl WordState {
-    /// The first key is no difference, so it does not predict the later ones.
-    #[inline(always)]
-    fn advance_to(&mut self, word: u64, is_first_cell: bool) {
-        self.min_value = word.wrapping_add(self.min_step);
-        if is_first_cell {
-            self.model = FieldModel::new(0);
+    #[inline]
+    fn predict_sum(&self, row_count: u64) -> Prediction {
+        let value = self.total.wrapping_mul(row_count as i64).checked_div(self.row_count);
+        Prediction { value: value.unwrap_or(0) as u64, scale: row_count }
+    }
+
+    #[inline]
+    fn predict_null_count(&self, row_count: u64) -> Prediction {
+        let value = self.predict_sum(row_count).value;
+        Prediction { value, scale: value.min(row_count.wrapping_sub(value)) }
+    }
+
+    /// `row_count` must not be 0.
+    #[inline]
+    fn add_total(&mut self, total: u64, row_count: u64) {
+        if self.row_count == 0 {
+            // The first total is no difference. The rows are expected to vary by their mean.
+            self.model = FieldModel::new(count_bits((total as i64).unsigned_abs() / row_count));
         }
+        self.total = self.total.wrapping_add_unsigned(total);
+        self.row_count = self.row_count.wrapping_add_unsigned(row_count);
     }
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 fn encode_records(codec: &CellCodec, records: &[u64], output: &mut Vec<u8>) {
-    let (mut writer, mut state) = (BitWriter::new(output), codec.initial_state.clone());
-    let (word_states, measure_states) = (&mut state.words[..], &mut state.measures[..]);
-    for (index, record) in records.chunks_exact(codec.record_length()).enumerate() {
-        let (words, count, measures) = codec.split_record(record);
-        let mut has_same_prefix = true;
-        for (state, &word) in word_states.iter_mut().zip(words) {
-            let gap = word.wrapping_sub(if has_same_prefix { state.min_value } else { 0 });
-            writer.write_integer(&mut state.model, gap);
-            has_same_prefix &= gap == 0;
-            state.advance_to(word, index == 0);
+    if records.is_empty() {
+        return;
+    }
+    let (mut writer, layout) = (BitWriter::new(output), &codec.key_layout);
+    let (records, count_index) = (records.chunks_exact(codec.record_length()), layout.word_count());
+    let line_weight = layout.get_line_weight();
+    let first_words = records.clone().map(|record| record[0]);
+    let grid = line_weight.and_then(|weight| Grid::from_keys(first_words, weight));
+    if line_weight > Some(1) {
+        writer.write_bits(grid.is_some().into(), 1);
+    }
+    if let Some(grid) = grid {
+        let cells = records.clone().map(|record| (record[0], record[1]));
+        grid.write_cells(&mut writer, &layout.digits, cells);
+    } else {
+        write_keys(&mut writer, &layout.digits, records.clone());
+        let mut model = COUNT_MODEL;
+        for record in records.clone() {
+            writer.write_integer(&mut model, record[count_index].wrapping_sub(1));
         }
-        writer.write_integer(&mut state.count, count.wrapping_sub(1));
-        for (MeasureState { null_model, sum_model, .. }, &[null_count, sum]) in
-            measure_states.iter_mut().zip(measures)
-        {
-            writer.write_integer(null_model, null_count);
-            writer.write_integer(sum_model, sum << 1 ^ (sum >> 63).wrapping_neg());
+    }
+    for index in (count_index + 1..codec.record_length()).step_by(2) {
+        let [mut nulls, mut sums] = MEASURE_MODELS.map(TotalPredictor::new);
+        for record in records.clone() {
+            let (count, null_count, sum) = (record[count_index], record[index], record[index + 1]);
+            let prediction = nulls.predict_null_count(count);
+            writer.write_predicted(&mut nulls.model, prediction, null_count);
+            nulls.add_total(null_count, count.max(1));
+            if null_count < count {
+                let prediction = sums.predict_sum(count - null_count);
+                writer.write_predicted(&mut sums.model, prediction, sum);
+                sums.add_total(sum, count - null_count);
+            }
         }
     }
     writer.finish();
@@ -216,65 +212,77 @@ pub(super) fn decode_columns(
     row_count: u64,
     columns: &mut Columns,
 ) -> Result<u64, CellError> {
-    let StreamState { words, measures, .. } = &codec.initial_state;
-    // The usual shapes get copies of the loop that keep their state in registers.
-    match (&words[..], &measures[..]) {
-        (&[word], []) => read_cells(codec, bytes, row_count, [word], [], columns),
-        (&[word], &[measure]) => read_cells(codec, bytes, row_count, [word], [measure], columns),
-        (&[first, last], []) => read_cells(codec, bytes, row_count, [first, last], [], columns),
-        _ => read_cells(codec, bytes, row_count, words.clone(), measures.clone(), columns),
+    columns.keys.clear();
+    columns.counts.clear();
+    let mut reader = BitReader::new(bytes);
+    if !bytes.is_empty() {
+        // A run of keys can be long, but each count takes a bit.
+        let max_cell_count = codec.max_cell_count.min(8 * bytes.len());
+        read_counts(&mut reader, &codec.key_layout, max_cell_count, columns)?;
     }
+    let Columns { counts, measures, .. } = columns;
+    let total_count: u128 = counts.iter().copied().map(u128::from).sum();
+    if total_count > row_count.into() {
+        return Err(CellError::InvalidCount(row_count));
+    }
+    let measure_count = codec.measure_bounds.len();
+    measures.resize(counts.len() * measure_count, (0, 0));
+    for (index, &bounds) in codec.measure_bounds.iter().enumerate() {
+        let mut predictors = MEASURE_MODELS.map(TotalPredictor::new);
+        for (&count, totals) in counts.iter().zip(measures.chunks_exact_mut(measure_count)) {
+            totals[index] = read_measure(&mut reader, &mut predictors, count, bounds)?;
+        }
+    }
+    reader.is_finished().then_some(total_count as u64).ok_or(CellError::Malformed)
 }
 
+/// Reads the keys and their counts, none of which is 0.
 #[inline(always)]
-fn read_cells(
-    codec: &CellCodec,
-    bytes: &[u8],
-    row_count: u64,
-    mut word_states: impl AsMut<[WordState]>,
-    mut measure_states: impl AsMut<[MeasureState]>,
-    Columns { keys, counts, measures }: &mut Columns,
-) -> Result<u64, CellError> {
-    let (word_states, measure_states) = (word_states.as_mut(), measure_states.as_mut());
-    let (mut reader, mut count_model) = (BitReader::new(bytes), codec.initial_state.count);
-    let mut remaining_count = row_count;
-    keys.clear();
-    counts.clear();
-    measures.clear();
-    while !reader.is_finished() {
-        if counts.len() >= codec.max_cell_count {
-            return Err(CellError::TooManyCells);
-        }
-        reader.fill_window();
-        let mut has_same_prefix = true;
-        for state in word_states.iter_mut() {
-            let gap = reader.read_integer(&mut state.model).ok_or(CellError::Malformed)?;
-            let word = gap.saturating_add(if has_same_prefix { state.min_value } else { 0 });
-            if word >= state.limit {
-                return Err(CellError::InvalidKey);
-            }
-            has_same_prefix &= gap == 0;
-            state.advance_to(word, counts.is_empty());
-            keys.push(word);
-        }
-        let count = match reader.read_integer(&mut count_model).ok_or(CellError::Malformed)? {
-            excess if excess < remaining_count => excess + 1,
-            _ => return Err(CellError::InvalidCount(row_count)),
-        };
-        remaining_count -= count;
-        counts.push(count);
-        for MeasureState { null_model, sum_model, bounds } in measure_states.iter_mut() {
-            reader.fill_window();
-            let null_count = reader.read_integer(null_model).ok_or(CellError::Malformed)?;
-            let zigzag = reader.read_integer(sum_model).ok_or(CellError::Malformed)?;
-            let sum = (zigzag >> 1 ^ (zigzag & 1).wrapping_neg()).cast_signed();
-            let non_null_count = count.checked_sub(null_count).ok_or(CellError::InvalidMeasure)?;
-            let scale = |bound: i64| i128::from(bound) * i128::from(non_null_count);
-            if !(scale(bounds[0])..=scale(bounds[1])).contains(&sum.into()) {
-                return Err(CellError::InvalidMeasure);
-            }
-            measures.push((non_null_count, sum));
-        }
+fn read_counts(
+    reader: &mut BitReader,
+    layout: &KeyLayout,
+    max_cell_count: usize,
+    Columns { keys, counts, grid, .. }: &mut Columns,
+) -> Result<(), CellError> {
+    let line_weight = layout.get_line_weight();
+    if line_weight.is_some_and(|weight| weight == 1 || reader.read_bits(1) == 1) {
+        return grid.read_cells(reader, &layout.digits, max_cell_count, keys, counts);
     }
-    Ok(row_count - remaining_count)
+    read_keys(reader, &layout.digits, max_cell_count, keys)?;
+    if line_weight.is_some_and(|weight| Grid::from_keys(keys.iter().copied(), weight).is_some()) {
+        return Err(CellError::Malformed);
+    }
+    let mut model = COUNT_MODEL;
+    counts.resize(keys.len() / layout.word_count(), 0);
+    for count in counts {
+        let excess = reader.read_integer(&mut model);
+        *count = excess.and_then(|excess| excess.checked_add(1)).ok_or(CellError::Malformed)?;
+    }
+    Ok(())
+}
+
+/// Reads the number of non-NULL values among `count` rows, and their sum.
+#[inline(always)]
+fn read_measure(
+    reader: &mut BitReader,
+    [nulls, sums]: &mut [TotalPredictor; 2],
+    count: u64,
+    bounds: [i64; 2],
+) -> Result<(u64, i64), CellError> {
+    let prediction = nulls.predict_null_count(count);
+    let null_count =
+        reader.read_predicted(&mut nulls.model, prediction).ok_or(CellError::Malformed)?;
+    nulls.add_total(null_count, count);
+    let non_null_count = count.checked_sub(null_count).ok_or(CellError::InvalidMeasure)?;
+    if non_null_count == 0 {
+        return Ok((0, 0));
+    }
+    let prediction = sums.predict_sum(non_null_count);
+    let sum = reader.read_predicted(&mut sums.model, prediction).ok_or(CellError::Malformed)?;
+    sums.add_total(sum, non_null_count);
+    let scale = |bound: i64| i128::from(bound) * i128::from(non_null_count);
+    if !(scale(bounds[0])..=scale(bounds[1])).contains(&sum.cast_signed().into()) {
+        return Err(CellError::InvalidMeasure);
+    }
+    Ok((non_null_count, sum.cast_signed()))
 }

@@ -13,12 +13,16 @@ use crate::value::Value;
 
 /// A word has at most this many bits, unless it is a single digit and not the first word.
 pub(super) const WORD_BITS: u32 = 40;
+/// With fewer possible keys, a grid saves nothing.
+const MIN_GRID_KEYS: u64 = 17;
+/// Bounds the table in which the columns of a grid are found.
+const MAX_GRID_COLUMNS: u64 = 1 << 16;
 
 /// Converts between the group keys of one scan and their words.
 #[derive(Debug, Clone)]
 pub struct KeyLayout {
     groups: Vec<GroupLayout>,
-    digits: Vec<Digit>,
+    pub(super) digits: Vec<Digit>,
     /// Each word is below its limit. There is at least one.
     pub(super) word_limits: SmallVec<[u64; 2]>,
 }
@@ -31,10 +35,17 @@ struct GroupLayout {
 }
 
 #[derive(Debug, Clone)]
-struct Digit {
-    word_index: usize,
-    weight: u64,
-    radix: u64,
+pub(super) struct Digit {
+    pub word_index: usize,
+    pub weight: u64,
+    pub radix: u64,
+}
+
+impl Digit {
+    #[inline]
+    pub fn extract_value(&self, words: &[u64]) -> u64 {
+        words[self.word_index] / self.weight % self.radix
+    }
 }
 
 impl KeyLayout {
@@ -62,6 +73,16 @@ impl KeyLayout {
     #[inline]
     pub fn word_count(&self) -> usize {
         self.word_limits.len()
+    }
+
+    /// Returns the weight of the first digit, if cells with such keys can be a grid.
+    #[inline]
+    pub(super) fn get_line_weight(&self) -> Option<u64> {
+        let weight = self.digits.first()?.weight;
+        let allows_grid = matches!(self.word_limits[..], [limit] if limit >= MIN_GRID_KEYS)
+            && weight <= MAX_GRID_COLUMNS
+            && !matches!(self.groups[0].domain, Domain::Texts { .. });
+        allows_grid.then_some(weight)
     }
 
     /// Returns the digit of `value`, a key of the group `group_index`, unless it is open-ended text.
@@ -107,8 +128,8 @@ impl KeyLayout {
     /// Returns the key of `words`, which are below their limits, if it is within the domains.
     pub(super) fn parse_key(&self, words: &[u64]) -> Option<Vec<Value>> {
         let parse_value = |(index, group): (usize, &GroupLayout)| {
-            let mut digits = (self.get_digits(index).iter())
-                .map(|digit| words[digit.word_index] / digit.weight % digit.radix);
+            let mut digits =
+                (self.get_digits(index).iter()).map(|digit| digit.extract_value(words));
             if digits.clone().all(|digit| digit == 0) {
                 return group.is_nullable.then_some(Value::Null);
             }

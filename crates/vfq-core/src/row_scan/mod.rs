@@ -6,6 +6,8 @@
 mod accumulator;
 mod bits;
 mod cells;
+mod grid;
+mod key_list;
 mod keys;
 mod partition;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::bits::{BitReader, BitWriter, FieldModel};
+use super::bits::{BitReader, BitWriter, FieldModel, count_bits};
 use super::*;
 use crate::aggregate::MeasureTotal;
 use crate::base_schema::*;
@@ -37,7 +37,7 @@ fn list_vectors() -> [(CellCodec, Cells, &'static str); 6] {
     let month = |index: i64| Value::from(2024 * 12 + index);
     [
         (create_codec(&[], &[]), Cells::new(), ""),
-        (create_codec(&[], &[]), [create_cell(&[], 324, &[])].into(), "c121"),
+        (create_codec(&[], &[]), [create_cell(&[], 324, &[])].into(), "7008"),
         (
             create_codec(&[(SERVICE_DATE, Partition::Level(Level::Month)), (SEX, EXACT)], &[]),
             Cells::from([
@@ -45,7 +45,7 @@ fn list_vectors() -> [(CellCodec, Cells, &'static str); 6] {
                 create_cell(&[month(0), "M".into()], 37, &[]),
                 create_cell(&[month(1), "F".into()], 45, &[]),
             ]),
-            "8b2e4f09c900",
+            "a36b4db49c1002",
         ),
         (
             create_codec(&[(DIAGNOSIS_CODE, EXACT)], &[]),
@@ -54,7 +54,7 @@ fn list_vectors() -> [(CellCodec, Cells, &'static str); 6] {
                 create_cell(&["E11.6".into()], 1, &[]),
                 create_cell(&["E11.65".into()], 9, &[]),
             ]),
-            "01000000000100000300000000d0c62526a61801000000ffff2901",
+            "0000000000000000010212c0088c4007b44f203dc01004",
         ),
         (
             create_codec(&[(AGE, classes)], &[DISPENSE_AMOUNT]),
@@ -62,12 +62,12 @@ fn list_vectors() -> [(CellCodec, Cells, &'static str); 6] {
                 create_cell(&[0.into()], 3, &[(2, 12_550)]),
                 create_cell(&[1.into()], 1, &[(1, -999)]),
             ]),
-            "173388879b0f",
+            "ad8817c44a8d01",
         ),
         (
             create_codec(&[], &[WIDE_INTEGER]),
             [create_cell(&[], MAX_ROW_COUNT, &[(MAX_ROW_COUNT, -9 * 10_i128.pow(18))])].into(),
-            "010000f88f4e5a030000000000f8ff7f501c8acd9c07",
+            "000000fea393d600000000040040280ec566ce03",
         ),
     ]
 }
@@ -90,11 +90,13 @@ fn reads_back_integers_of_every_length_at_every_order() {
         values.iter().flat_map(|first| values.iter().map(move |second| (first, second)))
     {
         let mut bytes = Vec::new();
-        let (mut writer, mut model) = (BitWriter::new(&mut bytes), FieldModel::new(expected));
+        let (mut writer, mut model) =
+            (BitWriter::new(&mut bytes), FieldModel::new(count_bits(expected)));
         let sequence = [value, value, expected];
         sequence.into_iter().for_each(|value| writer.write_integer(&mut model, value));
         writer.finish();
-        let (mut reader, mut model) = (BitReader::new(&bytes), FieldModel::new(expected));
+        let (mut reader, mut model) =
+            (BitReader::new(&bytes), FieldModel::new(count_bits(expected)));
         assert_eq!(sequence.map(|_| reader.read_integer(&mut model)), sequence.map(Some));
         assert!(reader.is_finished() && reader.read_integer(&mut model).is_none());
     }
@@ -113,11 +115,8 @@ fn rejects_records_outside_the_bounds() {
     for (record, expected) in [
         ([3, 6, 1, 550], None),
         ([3, 6, 6, 0], None),
-        ([4, 6, 1, 550], Some(CellError::InvalidKey)),
-        ([1, 6, 1, 550], Some(CellError::InvalidKey)),
-        ([0, 6, 1, 550], Some(CellError::InvalidKey)),
         ([3, 7, 1, 550], Some(CellError::InvalidCount(10))),
-        ([3, 0, 0, 0], Some(CellError::InvalidCount(10))),
+        ([3, 0, 0, 0], Some(CellError::Malformed)),
         ([3, 6, 7, 0], Some(CellError::InvalidMeasure)),
         ([3, 6, 1, 551], Some(CellError::InvalidMeasure)),
         ([3, 6, 1, u64::MAX], Some(CellError::InvalidMeasure)),
@@ -131,6 +130,70 @@ fn rejects_records_outside_the_bounds() {
     }
     let null_class = [0, 1, 1, 0];
     assert_eq!(decode(&list_vectors()[4].0, &null_class), Some(CellError::InvalidKey));
+}
+
+#[test]
+fn rejects_digits_beyond_their_radix() {
+    let create_class_codec = |class_count: u32| {
+        let boundaries = (1..class_count).map(|age| i64::from(age).into()).collect();
+        let classes =
+            Partition::Classes(Classes { boundaries, classes: (0..class_count).collect() });
+        create_codec(&[(DAYS_SUPPLY, classes.clone()), (AGE, classes)], &[])
+    };
+    // The digits of both have two bits, but only `wide` has the class 2.
+    let [narrow, wide] = [2, 3].map(create_class_codec);
+    let decode = |keys: &[[i64; 2]]| {
+        let cells = keys.iter().map(|key| create_cell(&key.map(Value::from), 1, &[]));
+        narrow.decode_cells(&wide.encode_cells(&cells.collect()), 10).err()
+    };
+    assert_eq!(decode(&[[0, 0], [0, 1], [1, 1]]), None);
+    for keys in
+        [&[[2, 0]][..], &[[0, 1], [0, 2]], &[[0, 0], [0, 2]], &[[0, 0], [2, 0]], &[[0, 1], [1, 0]]]
+    {
+        assert_eq!(decode(keys), Some(CellError::InvalidKey), "{keys:?}");
+    }
+}
+
+#[test]
+fn rejects_a_run_of_more_keys_than_the_bytes_have_bits() {
+    let (codec, mut bytes) = (create_codec(&[(WIDE_INTEGER, EXACT)], &[]), Vec::new());
+    let mut writer = BitWriter::new(&mut bytes);
+    writer.write_bits(1, count_bits(codec.key_layout().digits[0].radix - 1));
+    writer.write_integer(&mut FieldModel::new(1), 1 << 33);
+    writer.finish();
+    assert_eq!(codec.decode_cells(&bytes, MAX_ROW_COUNT), Err(CellError::TooManyCells));
+}
+
+#[test]
+fn accepts_only_the_form_that_the_cells_require() {
+    let codec = create_codec(&[(DAYS_SUPPLY, EXACT), (AGE, EXACT)], &[]);
+    let digits = &codec.key_layout().digits;
+    let get_key = |line: u64, column: u64| line * digits[0].weight + column;
+    // Encodes a diagonal as a list, or in a grid of the given numbers of lines and columns.
+    let decode = |cell_count: u64, grid_size: Option<[u64; 2]>| {
+        let keys = Vec::from_iter((0..cell_count).map(|index| get_key(index, index)));
+        let mut bytes = Vec::new();
+        let (mut writer, mut model) = (BitWriter::new(&mut bytes), cells::COUNT_MODEL);
+        writer.write_bits(grid_size.is_some().into(), 1);
+        if let Some([height, width]) = grid_size {
+            let positions = Vec::from_iter(
+                (0..height * width).map(|index| get_key(index / width, index % width)),
+            );
+            let grid = grid::Grid::from_keys(positions.into_iter(), digits[0].weight).unwrap();
+            grid.write_cells(&mut writer, digits, keys.iter().map(|&key| (key, 1)));
+        } else {
+            key_list::write_keys(&mut writer, digits, keys.chunks(1));
+            keys.iter().for_each(|_| writer.write_integer(&mut model, 0));
+        }
+        writer.finish();
+        codec.decode_cells(&bytes, 10).map(|cells| cells.len())
+    };
+    assert_eq!([decode(4, Some([4, 4])), decode(5, None)], [Ok(4), Ok(5)]);
+    for (cell_count, grid_size) in
+        [(4, None), (5, Some([5, 5])), (2, Some([3, 2])), (2, Some([2, 3]))]
+    {
+        assert_eq!(decode(cell_count, grid_size), Err(CellError::Malformed), "{grid_size:?}");
+    }
 }
 
 #[test]
