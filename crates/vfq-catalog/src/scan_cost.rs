@@ -98,7 +98,9 @@ pub fn estimate_scan_cost(scan: &RowScan, schema: &[Attribute], row_count: u64) 
         + estimate_row_ns(scan) * row_count as f64
         + HASHED_ROW_NS * selected_row_count * f64::from(key_count > MAX_DENSE_KEYS as f64)
         + CELL_NS * cell_count;
-    let result_bytes = 4.0 + cell_count * (1.4 + 3.5 * scan.measures.len() as f64);
+    // The keys of dense cells take almost no bits.
+    let cell_bytes = 2.0 - 0.8 * cell_count / key_count;
+    let result_bytes = 4.0 + cell_count * (cell_bytes + 3.5 * scan.measures.len() as f64);
     let [evaluation_us, result_bytes] = [evaluation_ns / 1e3, result_bytes].map(|cost| cost as u32);
     ScanCost { evaluation_us: evaluation_us.into(), result_bytes: result_bytes.into() }
 }
