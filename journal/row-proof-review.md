@@ -56,6 +56,11 @@ words that is counted on the wrong side of a threshold; and a group renamed to a
 | Admission | The state compares the transition's base with the logged root. A check is skipped only for a version that a sealed state already has |
 | Saved answers | The signature covers every input, and the unsigned format is refused for an upgraded network |
 
+## Removing each check
+
+A later run disabled, one at a time, each of the 30 constraints and explicit checks in the verifier of `vfq-row-proof`. At least one of
+the crate's tests failed every time. The run did not cover the decoding of points, scalars and bounds, or what the transcript absorbs.
+
 ## Limits that remain
 
 - A lie could remove a row under `HAVING` or `LIMIT`. [The rule now covers such rows](proof-rule.md#dropped-rows).

@@ -190,3 +190,14 @@ fn only_a_recovery_skips_key_sets_and_no_key_set_lowers_the_epoch() {
         assert_eq!(result.is_ok(), expected, "key set {sequence} of {epoch:?}");
     }
 }
+
+#[test]
+fn only_an_upgraded_network_enrolls_an_auditor() {
+    use vfq_core::format_version::FormatVersion::{V1, V2};
+    for (version, expected) in [(V1, Some(Rejection::RoundsUnsupported)), (V2, None)] {
+        let mut registry = TestRegistry::with_format_version(1, version);
+        let write = registry.sign_member_change(0, |body| body.role = Role::Auditor);
+        assert_eq!(registry.submit(&write).err(), expected);
+        assert_eq!(registry.state().is_auditor(MemberId(0)), expected.is_none());
+    }
+}
