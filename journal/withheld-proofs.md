@@ -30,3 +30,6 @@ only as far as two have seen it. After a refusal the budget is empty, so the nex
 A unit test simulates ten analysts for an hour. For delays of 1 to 1,000 s, they wait under two minutes beyond deadlines in all.
 
 No rule can tell a dishonest owner that meets every deadline from a slow honest one.
+
+At first, the proofs of saved answers had the same deadline. They run at a low scheduling priority, and on a machine with eight times
+as many runnable threads as cores, a test's honest owner missed it. Their deadline is now the client's timeout.

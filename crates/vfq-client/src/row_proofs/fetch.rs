@@ -73,6 +73,7 @@ pub(crate) struct ProofFetch<'a> {
     /// Owners that share a machine or a link finish one after the other, so each proof that
     /// arrives restarts the timeouts.
     last_proof_time: Instant,
+    last_poll_time: Instant,
     output: FetchedProofs,
 }
 
@@ -135,6 +136,7 @@ impl<'a> ProofFetch<'a> {
             replies,
             unverified,
             last_proof_time: now,
+            last_poll_time: now,
             output,
         }
     }
@@ -181,6 +183,10 @@ impl<'a> ProofFetch<'a> {
     /// Ends the tasks that cannot succeed, and sends the requests that are due.
     fn poll_tasks(&mut self) {
         let (now, mut due) = (Instant::now(), BTreeMap::<_, Vec<_>>::new());
+        let poll_delay = now - std::mem::replace(&mut self.last_poll_time, now);
+        if poll_delay > HEARTBEAT_INTERVAL {
+            self.postpone_timeouts(poll_delay);
+        }
         let proof_times = self.session.row_proof_times().lock();
         self.tasks.retain(|&(scan_index, owner), task| {
             // The owner may be working through the other statements of this session.
@@ -201,6 +207,16 @@ impl<'a> ProofFetch<'a> {
         drop(proof_times);
         for ((scan_index, coordinator), owners) in due {
             self.send_request(scan_index, coordinator, &owners);
+        }
+    }
+
+    /// The client has read no reply for `delay`, which must not count against owners.
+    fn postpone_timeouts(&mut self, delay: Duration) {
+        self.last_proof_time += delay;
+        for attempt in self.tasks.values_mut().flat_map(|task| &mut task.attempts) {
+            if let Attempt::Sent { last_reply_time, .. } = attempt {
+                *last_reply_time += delay;
+            }
         }
     }
 

@@ -267,6 +267,19 @@ async fn one_coordinator_cannot_withhold_or_alter_row_proofs() {
 }
 
 #[tokio::test]
+async fn pause_of_the_client_excludes_no_owner() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    // The mock shares the client's thread.
+    network.lock().before_next_row_proof =
+        Some(Box::new(|_| std::thread::sleep(Duration::from_secs(16))));
+    let sql = format!("{COUNT_DIABETES} AND owner_id = 0");
+    assert!(
+        session.query(&sql, &require_share(PROVE_ALL)).await.is_ok_and(|answer| answer.is_proved())
+    );
+}
+
+#[tokio::test]
 async fn restart_of_both_coordinators_excludes_no_owner() {
     let network = MockNetwork::start();
     let session = network.connect().await;

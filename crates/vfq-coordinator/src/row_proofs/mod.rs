@@ -35,7 +35,7 @@ use vfq_row_proof::estimate_proving_cost_us;
 
 use self::deadlines::OwnerAccount;
 use self::subscription::Subscriptions;
-use self::task_timer::{RequestProgress, TaskTimer};
+use self::task_timer::{RequestProgress, TaskTimer, compute_proving_time};
 
 /// The rate at which one analyst's scans may reach any one owner.
 const SCAN_BYTES_PER_OWNER_SECOND: f64 = (256 << 10) as f64;
@@ -143,10 +143,13 @@ impl RowProofRelay {
         let Some(timer) = TaskTimer::new(account, task.analyst) else {
             return Ok(RowProofOutcome::Busy);
         };
-        let refusal = timer.wait_for_refusal(owner, estimated_cost, &delivery.progress);
+        let Some(proving_time) = compute_proving_time(task.priority, estimated_cost) else {
+            return self.run_task(owner, &task, delivery).await;
+        };
+        let refusal = timer.wait_for_refusal(owner, proving_time, &delivery.progress);
         tokio::select! {
             biased;
-            () = refusal, if task.priority != Priority::Background => Err(MissingReason::Stalled),
+            () = refusal => Err(MissingReason::Stalled),
             result = self.run_task(owner, &task, delivery) => {
                 result.inspect(|_| delivery.progress.record_proof())
             }

@@ -7,13 +7,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use vfq_core::ids::{MemberId, OwnerId};
+use vfq_net::row_proofs::Priority;
 
 use super::deadlines::OwnerAccount;
 
-/// A task is due after this time, and [`COST_TOLERANCE`] times its estimated cost.
-const BASE_PROVING_TIME: Duration = Duration::from_secs(2);
-/// Allows for a processor without AVX-512, and for the upload.
-const COST_TOLERANCE: u32 = 6;
 /// Time is counted in ticks, so that a pause of the coordinator counts against no owner.
 const TICK: Duration = Duration::from_millis(250);
 
@@ -34,6 +31,17 @@ pub struct TaskTimer {
     task_number: u64,
 }
 
+/// Returns the time after which a task is due, or `None` if no query waits for it.
+pub fn compute_proving_time(priority: Priority, estimated_cost: Duration) -> Option<Duration> {
+    match priority {
+        // The factor allows for a processor without AVX-512, and for the upload.
+        Priority::DefaultRule => Some(Duration::from_secs(2) + estimated_cost * 6),
+        // These proofs also yield to any other work on the owner's machine.
+        Priority::Save => Some(Duration::from_secs(15) + estimated_cost * 10),
+        Priority::Background => None,
+    }
+}
+
 impl RequestProgress {
     pub fn record_proof(&self) {
         self.proof_count.fetch_add(1, Relaxed);
@@ -51,10 +59,9 @@ impl TaskTimer {
     pub async fn wait_for_refusal(
         &self,
         owner: OwnerId,
-        estimated_cost: Duration,
+        proving_time: Duration,
         progress: &RequestProgress,
     ) {
-        let proving_time = BASE_PROVING_TIME + estimated_cost * COST_TOLERANCE;
         let read_progress =
             || (progress.proof_count.load(Relaxed), progress.timely_tick_count.load(Relaxed));
         let mut elapsed = Duration::ZERO;

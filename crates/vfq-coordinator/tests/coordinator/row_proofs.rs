@@ -41,7 +41,7 @@ impl MockOwner {
 
 fn request_proofs(link: &Link, owners: &[u32]) -> ResponseStream {
     let targets = owners.iter().map(|&owner| (OwnerId(owner), 7)).collect();
-    link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, Priority::Save)))
+    link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, Priority::DefaultRule)))
 }
 
 async fn receive_outcome(outcomes: &mut ResponseStream) -> (u32, RowProofOutcome) {
@@ -58,7 +58,10 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
         (MockOwner::connect(&host, 0).await, MockOwner::connect(&host, 1).await);
     let mut outcomes = request_proofs(&host.connect("analyst", 1), &[0, 1, 2]);
     let (id, TaskCommand::Start(task)) = owner.receive_command().await else { panic!("no task") };
-    assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 7, Priority::Save));
+    assert_eq!(
+        (task.analyst, task.version, task.priority),
+        (MemberId(1), 7, Priority::DefaultRule)
+    );
     silent_owner.send_report(id, TaskReport::Missing(MissingReason::Declined)).await;
 
     let expected =
