@@ -49,6 +49,9 @@ Some guesses were right, and are now written down: both ends of a key set's rang
 The fast verifier differed from the text in two ways, neither of which changed a value. It accepted a sealed state with a second row
 of settings, and skipped the checkpoint of a batch whose entry an earlier batch had proved. Both are fixed.
 
+Two later changes of format, the bounds on dates and the present encoding of cells, were made in both verifiers by their authors.
+Those parts were read against the specifications, but not written from them alone.
+
 ## Decisions
 
 | Question | Choice | Why |
@@ -68,9 +71,9 @@ The goal was missed, and this attempt is longer than the first: it also has the 
 | Checkpoint and state | 404 | 339 |
 | Binding, exclusions, coverage and the rule for row proofs | 542 | 449 |
 | Tree proofs | 593 | 507 |
-| Rounds and cells | 355 | 303 |
-| Row proofs | 1,366 | 1,105 |
-| All | 3,626 | 2,990 |
+| Rounds and cells | 442 | 385 |
+| Row proofs | 1,368 | 1,107 |
+| All | 3,715 | 3,074 |
 
 Restructuring the row proofs around one `Part` saved 100 lines. The rest follows from the formats: 1,500 lines would need one kind
 of contribution instead of two, plain integer codes, and a simpler proof system.
@@ -82,16 +85,16 @@ of contribution instead of two, plain integer codes, and a simpler proof system.
 | Mutated | Cases | Accepted by both |
 | --- | --- | --- |
 | Tree proofs, committed again | 500,000 | 235,039 |
-| Encoded cells | 500,000 | 105,343 |
+| Encoded cells | 575,000 | 120,958 |
 | Catalogs, sealed again if the fast verifier can compute their root | 25,000 | 4,771 |
 | Records, likewise | 12,500 | 133 |
-| Bytes of an answer, signed again | 20,000 | 187 |
+| Bytes of an answer, signed again | 20,000 | 188 |
 | Lists and settings of an answer | 10,000 | 2,197 |
-| Row proofs | 3,750 | 95 |
+| Row proofs | 3,750 | 102 |
 
 Three answers from a running cluster, of three owners with about a million rows each and one of them dishonest, gave the same tables
 and exclusions. The reference took 0.7, 1.2 and 19 s of CPU, and `vfq verify` 0.04, 0.04 and 0.19 s. Those are single runs in the
-development profile.
+development profile, from before those two changes.
 
 ## Known differences
 
