@@ -38,6 +38,7 @@ No run violated P1 to P5 or the proof rule, or returned a wrong value. Each faul
 | --- | --- | --- | --- |
 | 1 to 4 | 12, 10 | Those of the tests | Pass at a load average of 90 to 170 |
 | 1 to 4 | 12, 10 | The same, with the limit | **Fail** at 155 to 435: queries took up to 21 s |
+| 1 to 4 | 12, 10 | The same build, repeated once | Pass at a load average of 40 |
 | 5 | 12, 10 | Withheld row proofs | Pass, once the fault restarted the owner, whose hook had made it discard challenges |
 | 7 | 24, 20 | Four, one at a time | Pass |
 | 61202, 61203 | 12, 10 | Ten others | Pass |
