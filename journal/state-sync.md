@@ -116,3 +116,21 @@ intervals between seals, each clamped to 2 s.
 Evidence is verified before consensus, on a slightly older state. A view retired in between would have
 left a logged fraud report that a monitor cannot verify, and would blame on the registry. A report now
 names its views and key set, and the deterministic rules check those again.
+
+## Measurements with row commitments
+
+At 4,000 owners, on one core of a shared AMD EPYC VM, as the median of three runs
+(`cargo run --release -p vfq-verify --example state_sync [ATTRIBUTE_COUNT]`). Each root there has one segment, and each further
+segment adds 2 or 3 bytes:
+
+| Update | Bytes | Verification | With 50,000 attributes |
+| --- | --- | --- | --- |
+| The whole state | 4.0 MB | 107 ms | 5.4 MB, 142 ms |
+| The same, from the session's own file | | 18 ms | 71 ms |
+| 2 s at peak: 140 appends | 116 KB | 2.4 ms | 117 KB, 2.3 ms |
+| Nothing changed | 1.4 KB | 0.12 ms | 1.5 KB, 0.13 ms |
+| A new attribute | 2.3 KB | 0.14 ms | 2.4 KB, 29 ms |
+| For an owner | 3.4 KB | 0.13 ms | 3.4 KB, 0.13 ms |
+
+A new attribute copies the schema. This example uses the system's allocator; with that of `vfq`, the copy takes 1.5 ms.
+Applying 200 root updates and sealing takes 2.8 ms, without their signatures.

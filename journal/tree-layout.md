@@ -131,3 +131,11 @@ to verify, such as reusing the verified contributions of owners that have not ch
   separately.
 - Interleaved splits and a denser layout in memory were [measured later](tree-memory.md).
 - Optimal alphabetic trees would save an estimated 6 to 9 bytes over median splits.
+
+## The resulting builder
+
+- A split halves the number of rows, not counting NULL keys, so frequent keys have short paths.
+- Leaves of frequent keys are small, and leaves of rare keys are larger. Views in the shared slot, which serve few
+  queries each, have larger leaves throughout.
+- An append copies the paths that it changes. A subtree is rebuilt each time its row count doubles, and a leaf four times
+  as often or when it overflows.

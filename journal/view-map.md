@@ -38,3 +38,15 @@ Attribute views and on-demand views have slots of their own, so adding any numbe
 
 A slot's tree is balanced by count, with the older views on the shallower side. The 22 views of the shared slot therefore
 have paths of 4 or 5 levels. That is small beside their proofs, except for a total over all rows, which is mostly path.
+
+## The resulting assignment
+
+Slots 17 to 20 are used only in format version 1.
+
+| Slots | Views |
+| --- | --- |
+| 0 to 14 | The 19 most used standing views |
+| 15, the *shared slot* | The other standing views |
+| 16 | The views that announcements add |
+| 17 | On-demand views, except those of code sets |
+| 18 to 20 | The views of code sets |

@@ -2,7 +2,7 @@
 //!
 //! A [`Link`] is the dialing side of the protocol and [`serve_connection`] the accepting side.
 //! This crate authenticates peers but verifies no payload: callers check every checkpoint, receipt
-//! and proof that it delivers. `docs/protocol.md` specifies the protocol.
+//! and proof that it delivers. [`protocol`] defines the messages.
 
 mod connection;
 pub mod frame;

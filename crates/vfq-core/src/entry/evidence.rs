@@ -1,4 +1,4 @@
-//! The content of challenges, their answers and fraud reports. `docs/audit.md` specifies them.
+//! The content of challenges, their answers and fraud reports. `docs/audit.md` describes them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! Fraud proofs and challenges. `docs/audit.md` specifies them.
+//! Fraud proofs and challenges. `docs/audit.md` describes them.
 //!
 //! A logged root fixes an owner's rows, and so the cells of every scan. A [`Claim`] is the owner's
 //! own commitment to such cells. A fraud proof shows that the owner has proved or claimed other
