@@ -90,24 +90,24 @@ exponential Golomb code gives 96 and 16, and carries the codes itself. It has no
 bytes, and keys cannot repeat or descend. Its decoder is serial. One load for each integer, and a copy of the loop for keys of one word,
 together reduced the analyst's time for a mean result from 2.55 to 1.93 µs. Results by code are the slowest, at 15 µs, because each text key is looked up twice.
 
-## Measurements of the first version
+## Measurements
 
 One core of a shared 32-core AMD EPYC (Zen 4) VM, on the realistic workload. A time includes decoding the scan and encoding its
-cells. Rounds of 12 statements visit the owners in turn, so the rows are not in the cache. Runs on this VM differ by up to 30%.
+cells. Rounds of 12 statements visit the owners in turn, so the rows are not in the cache. The ranges are from runs with 2 to 12 owners while other
+processes used every core.
 
 ```text
 cargo run --release -p vfq-sim --example index_benchmark -- --seed 2 --rows 3000000 --owners 60 \
   --workload workload.jsonl --diagnosis-codes diagnosis_codes.csv --drug-codes drug_codes.csv
 ```
 
-| Rows | Mean, median and p99, µs | Target for the mean | Bytes a row | Mean and median result, bytes |
+| Rows | Mean, µs | Median, µs | Target for the mean | Bytes a row |
 | --- | --- | --- | --- | --- |
-| 10,000 | 14, 7, 76 | | 19.7 | 21, 4 |
-| 1 million | 26, 14, 207 | | 15.5 | 77, 13 |
-| 3 million | 34, 17, 319 | 15 (missed) | 14.3 | 96, 16 |
-| 50 million | 281, 93, 3,221 | 150 (missed) | 13.3 | 135, 21 |
+| 1 million | 22 to 23 | 13 to 15 | | 15.2 |
+| 3 million | 25 to 40 | 13 to 21 | 15 (missed) | 14.3 |
+| 50 million | 325 | 105 | 150 (missed) | 15.0 |
 
-AVX2 takes 1.2 times as long, and the portable code 2.8 times. An append of 250 rows takes about 0.5 ms, and one that merges into a
+AVX2 takes 1.2 times as long, and the portable code 2.5 times. An append of 250 rows takes about 0.5 ms, and one that merges into a
 large segment up to about a second. The analyst adds a mean result in 1.7 µs. An announced attribute adds about 2.5 times its
 bits to each row, unless few rows have it.
 
@@ -115,10 +115,13 @@ Without `--workload`, the command times rarer shapes. At 3 million rows:
 
 | Shape | Mean, ms |
 | --- | --- |
-| `AND` or `OR` of both kinds of code; `OR` of age and payer; an announced attribute with a code list; classes of age | 0.04 to 0.1 |
-| Groups by week or day; an announced attribute over one year | 0.1 to 0.2 |
-| An attribute that 0.1% of rows have | 0.4 |
-| 5,000 literals; `NOT IN` over one year | 0.8 to 0.9 |
-| Thousands of class boundaries; `OR` of a code list and age; 50 pairs of code and age; a group for every code | 1.6 to 2.8 |
-| Groups by an announced attribute, or a sum by month, over all rows | 3.6, 8.2 |
-| A group for every pair of codes (620 kB) | 54 |
+| `AND` or `OR` of both kinds of code; `OR` of age and payer, or of age and a code list; an announced attribute with a code list; classes of age | 0.03 to 0.09 |
+| Groups by week or day; `NOT IN` or an announced attribute over one year | 0.1 |
+| An attribute that 0.1% of rows have | 0.3 |
+| 5,000 literals; thousands of class boundaries | 0.6 to 0.8 |
+| A group for every code; 50 pairs of code and age | 1.6 to 2.3 |
+| Groups by an announced attribute, or a sum by month, over all rows | 2.8 |
+| A group for every pair of codes | 32 |
+
+The generated `heavy` and `wide` statements of `vfq bench` take 0.2 and 0.7 ms on average. The leader's
+estimate of a scan's time is within a factor of two for 87% of realistic statements, and for 75% of those two classes.
