@@ -90,8 +90,8 @@ impl Coordinators {
         self.table.lock().clone()
     }
 
-    /// Forgets the configured coordinators whose keys `fresh_state` does not list.
-    pub fn forget_removed(&self, fresh_state: &RegistryState) {
+    /// Removes the configured coordinators whose keys `fresh_state` does not list.
+    pub fn prune_bootstrap_endpoints(&self, fresh_state: &RegistryState) {
         let enrolled = fresh_state.catalog().coordinators();
         let is_enrolled = |endpoint: &Endpoint| {
             enrolled.clone().any(|member| member.public_key == endpoint.public_key)

@@ -44,7 +44,7 @@ pub struct SessionOptions {
     pub sync_interval: Option<Duration>,
     /// The timeout of a sync and of a write.
     pub request_timeout: Duration,
-    /// The clock on which freshness is judged.
+    /// The clock on which freshness is checked.
     pub clock: Arc<dyn Clock>,
     /// A simulated delay and rate limit for all of the session's connections.
     #[cfg(feature = "simulation")]

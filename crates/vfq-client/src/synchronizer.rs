@@ -157,7 +157,7 @@ impl Synchronizer {
                     unlinked = Some(latest.state.checkpoint().clone());
                 }
                 _ => {
-                    self.coordinators.forget_removed(&snapshot.state);
+                    self.coordinators.prune_bootstrap_endpoints(&snapshot.state);
                     self.coordinators.update_table(&snapshot.state);
                     let earlier = latest.as_ref().map_or(Duration::ZERO, |old| old.sealed_after);
                     let sealed_after = earlier.max(snapshot.sealed_after);

@@ -184,7 +184,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn numbers_tuples_in_order_and_forgets_truncated_ones() {
+    fn numbers_tuples_in_order_and_removes_truncated_ones() {
         let mut interner = TupleInterner::new(2);
         for index in (0..100).chain(0..100) {
             assert_eq!(interner.intern(&[index / 10, index % 10]), index as usize);

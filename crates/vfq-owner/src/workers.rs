@@ -35,7 +35,7 @@ pub struct WorkerPool {
     background: JobQueue,
     disk: BlockingThreads,
     slow_lane: BlockingThreads,
-    urgent_proof: ProofQueue,
+    interactive_proof: ProofQueue,
     bulk_proof: ProofQueue,
     challenge_proof: ProofQueue,
 }
@@ -50,7 +50,7 @@ pub(crate) enum Queue {
     /// Writes and `fsync` calls.
     Disk,
     /// Row proofs for the default rule.
-    UrgentProof,
+    InteractiveProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
     /// The row proofs that answer challenges. No request of an analyst occupies these threads.
@@ -68,7 +68,7 @@ impl WorkerPool {
         Arc::new(Self {
             foreground,
             background,
-            urgent_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
@@ -101,7 +101,7 @@ impl WorkerPool {
                 let result = self.disk.get_handle().spawn_blocking(job).await;
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
-            Queue::UrgentProof => self.urgent_proof.acquire_threads().await,
+            Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };

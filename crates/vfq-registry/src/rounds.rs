@@ -105,8 +105,8 @@ impl RootChecks {
         let Self { mut roots, mut invalid_owners, checks } = self;
         let RecentRound { keys, shared_keys, state, .. } = &*roots.round;
         let get_keys = || keys.get_or_init(|| shared_keys.lock().update(state));
-        let verdicts = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
-        for (is_valid, check) in verdicts.into_iter().flatten().zip(checks) {
+        let validity_flags = (!checks.is_empty()).then(|| get_keys().verify_signatures(&checks));
+        for (is_valid, check) in validity_flags.into_iter().flatten().zip(checks) {
             if is_valid {
                 roots.digests.push((check.owner, check.digest));
             } else {

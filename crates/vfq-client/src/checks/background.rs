@@ -66,7 +66,7 @@ impl<'a> PendingProofs<'a> {
     }
 
     /// Challenges those of `owners` that this analyst has not just challenged, unless several others
-    /// await an answer. A single one could be in league with the owner.
+    /// await an answer. A single one could collude with the owner.
     pub async fn challenge_owners(mut self, owners: &[OwnerId]) {
         let (session, state) = (self.session, self.session.state());
         let is_unchallenged = |&owner: &OwnerId| {

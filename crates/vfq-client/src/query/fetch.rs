@@ -87,7 +87,7 @@ pub(super) async fn fetch_contributions(
         limits,
         start: Instant::now(),
         replies: SelectAll::new(),
-        unverified: Unverified::default(),
+        unverified: VerificationBatch::default(),
         stats,
     };
     fetch.run_to_completion().await;
@@ -114,19 +114,19 @@ enum Source {
 
 /// What has arrived and waits to be verified as one batch. The scatter still awaits it.
 #[derive(Default)]
-struct Unverified {
+struct VerificationBatch {
     /// In order of arrival.
-    items: Vec<(RequestId, Received)>,
+    items: Vec<(RequestId, BatchItem)>,
     first_arrival_time: Option<Duration>,
     /// The number of contributions that `items` can complete.
     contribution_count: usize,
     proof_bytes: usize,
 }
 
-enum Received {
+enum BatchItem {
     TreeProof(TreeProof),
     LogProof(LogProof),
-    /// The request has ended, which takes effect after its earlier items are judged.
+    /// The request has ended, which takes effect after its earlier items are verified.
     End(ReportedReason),
 }
 
@@ -137,15 +137,15 @@ struct TreeProof {
     wire_bytes: usize,
 }
 
-impl Unverified {
+impl VerificationBatch {
     fn push(
         &mut self,
         request: RequestId,
-        item: Received,
+        item: BatchItem,
         contribution_count: usize,
         now: Duration,
     ) {
-        if let Received::TreeProof(TreeProof { proof, .. }) = &item {
+        if let BatchItem::TreeProof(TreeProof { proof, .. }) = &item {
             self.proof_bytes += proof.len();
         }
         self.first_arrival_time.get_or_insert(now);
@@ -172,7 +172,7 @@ struct Fetch<'a> {
     pacer: Pacer<'a>,
     /// Dropping the streams cancels the open requests.
     replies: SelectAll<BoxStream<'static, Reply>>,
-    unverified: Unverified,
+    unverified: VerificationBatch,
     stats: &'a mut AnswerStats,
 }
 
@@ -180,7 +180,7 @@ impl Fetch<'_> {
     async fn run_to_completion(&mut self) {
         let (mut wake_time, mut slice_start) = (Duration::ZERO, self.stats.verify_cpu_time);
         loop {
-            // No timeout is judged while a proof that has arrived is unverified. Batches shrink
+            // No timeout is checked while a proof that has arrived is unverified. Batches shrink
             // towards the end, so that the last proof is verified at once.
             let now = self.start.elapsed();
             let unverified_count = self.unverified.contribution_count;
@@ -301,11 +301,11 @@ impl Fetch<'_> {
                 self.links.add_links(&links);
                 self.stats.answer_bytes += size_bytes as u64;
                 let owner_count = proof.owners.len().clamp(1, share.owners.len());
-                self.unverified.push(request, Received::LogProof(proof), owner_count, now);
+                self.unverified.push(request, BatchItem::LogProof(proof), owner_count, now);
             }
             (_, Ok(_)) => {}
             (_, Err(reason)) if self.unverified.items.iter().any(|item| item.0 == request) => {
-                self.unverified.push(request, Received::End(reason), 0, now);
+                self.unverified.push(request, BatchItem::End(reason), 0, now);
             }
             (_, Err(reason)) => self.scatter.close_request(request, reason, now),
         }
@@ -382,7 +382,7 @@ impl Fetch<'_> {
                     let remainder = chunk.0.slice_ref(proof);
                     let proof = self.known.complete_proof(scan_index, owner, remainder, self.stats);
                     let item =
-                        Received::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
+                        BatchItem::TreeProof(TreeProof { scan_index, owner, proof, wire_bytes });
                     self.unverified.push(request, item, 1, arrival_time);
                 }
                 Outcome::Late => self.scatter.record_late(request, owner, arrival_time),
@@ -426,16 +426,16 @@ impl Fetch<'_> {
         let mut cpu_time = Duration::ZERO;
         for (request, item) in std::mem::take(&mut self.unverified).items {
             match item {
-                Received::TreeProof(proof) => tree_proofs.push((request, proof)),
-                Received::LogProof(proof) => {
+                BatchItem::TreeProof(proof) => tree_proofs.push((request, proof)),
+                BatchItem::LogProof(proof) => {
                     measure_cpu_time(&mut cpu_time, || self.verify_log_proof(request, proof));
                 }
-                Received::End(reason) => ended_requests.push((request, reason)),
+                BatchItem::End(reason) => ended_requests.push((request, reason)),
             }
         }
         self.stats.verify_cpu_time += cpu_time;
         while let Some(&(_, TreeProof { scan_index, .. })) = tree_proofs.first() {
-            // Two coordinators can deliver different proofs for one owner. Each is judged by
+            // Two coordinators can deliver different proofs for one owner. Each is checked by
             // itself, so the second waits for the next batch.
             let mut owners = HashSet::with_capacity(tree_proofs.len());
             let batch = tree_proofs.extract_if(.., |(_, other)| {

@@ -28,7 +28,7 @@ use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
 use self::round_request::{estimate_result_bytes, list_scans};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
-use crate::rounds::JoinedRound;
+use crate::rounds::RoundContext;
 use crate::row_proofs::RowProofs;
 use crate::synchronizer::Snapshot;
 use crate::{Answer, AnswerStats, ExclusionReason, QueryError, Session};
@@ -138,22 +138,24 @@ impl Session {
                 |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
             let mut verifier =
                 build_verifier(&snapshot.state).map_err(QueryError::InvalidRequest)?;
-            let (mut joined, mut reservation) = (None, None);
+            let (mut round_context, mut reservation) = (None, None);
             if !verifier.round_scans().is_empty() {
                 let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
                 estimated_bytes += result_bytes;
                 let join_start = Instant::now();
                 reservation = Some(self.reserve_results(result_bytes).await);
                 let round = self.join_round(list_scans(&verifier, &snapshot.state)).await?;
-                snapshot = joined.insert(round).snapshot.clone();
+                snapshot = round_context.insert(round).snapshot.clone();
                 stats.round_count += 1;
                 stats.join_time += join_start.elapsed();
             }
             let adoption = async {
-                let Some(JoinedRound { snapshot, known, .. }) = &joined else { return Ok(()) };
+                let Some(RoundContext { snapshot, known, .. }) = &round_context else {
+                    return Ok(());
+                };
                 synchronizer.adopt_snapshot(snapshot, Some(known)).await
             };
-            if joined.is_some() {
+            if round_context.is_some() {
                 let Ok(round_verifier) = build_verifier(&snapshot.state) else {
                     // A view of the plan has been retired since.
                     adoption.await?;
@@ -173,7 +175,7 @@ impl Session {
             if refetch_delays.len() < REFETCH_DELAYS.len() {
                 limits.max_proof_bytes = MAX_PROOF_BYTES;
             }
-            let round = joined.as_ref().map(|joined| &joined.round);
+            let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
             let (has_lost_results, ()) = tokio::try_join!(fetch, adoption)?;
             drop(reservation);
@@ -195,7 +197,7 @@ impl Session {
                 carried_proofs.store_proofs(verifier.scans());
                 if let Some(&delay) = refetch_delay {
                     sleep(delay).await;
-                } else if joined.is_some() {
+                } else if round_context.is_some() {
                     expired_round_count += 1;
                     if expired_round_count == MAX_EXPIRED_ROUNDS {
                         return Err(QueryError::Unavailable(format!(

@@ -23,7 +23,7 @@ pub struct QueryOptions {
     /// Whether to fail unless standing views serve the query.
     pub standing_only: bool,
     /// The share of a value above which a contribution needs a row proof. At
-    /// [`PROVE_ALL`](crate::PROVE_ALL), freshness is judged before the proofs are fetched.
+    /// [`PROVE_ALL`](crate::PROVE_ALL), freshness is checked before the proofs are fetched.
     pub max_unproved_share: f64,
     /// The timeout of the whole query, including its row proofs.
     pub timeout: Duration,

@@ -35,7 +35,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 const REFUSAL_DIVISOR: usize = 8;
 
 /// A round that lists a request of the session.
-pub(crate) struct JoinedRound {
+pub(crate) struct RoundContext {
     pub round: VerifiedRound,
     pub snapshot: Snapshot,
     /// The state that `snapshot` is known to extend.
@@ -49,7 +49,7 @@ impl Session {
     pub(crate) async fn join_round(
         &self,
         scans: Vec<(Bytes, OwnerSet)>,
-    ) -> Result<JoinedRound, QueryError> {
+    ) -> Result<RoundContext, QueryError> {
         let (synchronizer, known) = (self.synchronizer(), self.state());
         require_rounds(&known).map_err(QueryError::Rejected)?;
         let Some(Principal::Analyst(analyst)) = known.find_principal(&self.key().public_key())
@@ -100,7 +100,7 @@ impl Session {
             is_exhaustive: false,
         };
         let (snapshot, round) = ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
-        Ok(JoinedRound { round, snapshot, known })
+        Ok(RoundContext { round, snapshot, known })
     }
 
     /// Verifies a [`Response::Round`] that continues from `known`. Its scans are not verified.

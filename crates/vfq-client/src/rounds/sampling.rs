@@ -53,9 +53,11 @@ impl Session {
             scans.iter().map(|scan| (encode(scan).into(), owners.iter().copied().collect()));
         let scans = scans.collect();
         self.get_recent_snapshot().await?;
-        let joined = self.join_round(scans).await?;
-        self.synchronizer().adopt_snapshot(&joined.snapshot, Some(&joined.known)).await?;
-        Ok(joined.round)
+        let round_context = self.join_round(scans).await?;
+        self.synchronizer()
+            .adopt_snapshot(&round_context.snapshot, Some(&round_context.known))
+            .await?;
+        Ok(round_context.round)
     }
 
     /// Returns the first open round from `first` on, or with `None` the first that the session's

@@ -5,7 +5,7 @@ use vfq_client::ErrorKind;
 use crate::network::*;
 
 #[tokio::test]
-async fn one_faulty_coordinator_neither_censors_nor_frames_an_owner() {
+async fn one_faulty_coordinator_causes_no_false_exclusion() {
     use Behavior::*;
     let network = MockNetwork::start();
     (0..OWNER_COUNT).for_each(|owner| network.lock().set_rows(owner, get_row_count(owner) + 1));

@@ -84,7 +84,7 @@ async fn sweep_yields_the_proofs_of_a_session_without_a_cache() {
 }
 
 #[tokio::test]
-async fn coordinator_that_misuses_a_prefix_neither_censors_nor_frames_an_owner() {
+async fn coordinator_that_misuses_a_prefix_causes_no_false_exclusion() {
     use Behavior::*;
     let (network, _) = start_session(0).await;
     for behavior in

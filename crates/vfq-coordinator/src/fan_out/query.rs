@@ -58,7 +58,7 @@ pub struct Query {
     proof_count: AtomicUsize,
     proof_bytes: AtomicUsize,
     /// The bytes that were charged to the analyst and have not arrived.
-    prepaid_bytes: AtomicUsize,
+    reserved_bytes: AtomicUsize,
     completion: Notify,
 }
 
@@ -81,11 +81,11 @@ impl Job for Query {
         self.max_proof_bytes
     }
 
-    /// What was not prepaid becomes the analyst's excess.
+    /// What was not reserved becomes the analyst's excess.
     fn record_cost(&self, size_bytes: usize) {
-        let prepaid_bytes =
-            self.prepaid_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(size_bytes));
-        let excess_bytes = size_bytes.saturating_sub(prepaid_bytes);
+        let reserved_bytes =
+            self.reserved_bytes.update(Relaxed, Relaxed, |bytes| bytes.saturating_sub(size_bytes));
+        let excess_bytes = size_bytes.saturating_sub(reserved_bytes);
         self.reservation.account.excess_bytes.fetch_add(excess_bytes, Relaxed);
     }
 
@@ -118,13 +118,13 @@ impl Query {
             reservation,
             proof_count: ESTIMATE_WEIGHT.into(),
             proof_bytes: (ESTIMATE_WEIGHT * request.expected_proof_bytes as usize).into(),
-            prepaid_bytes: 0.into(),
+            reserved_bytes: 0.into(),
             completion: Notify::new(),
         }
     }
 
-    pub fn add_prepaid_bytes(&self, size_bytes: usize) {
-        self.prepaid_bytes.fetch_add(size_bytes, Relaxed);
+    pub fn add_reserved_bytes(&self, size_bytes: usize) {
+        self.reserved_bytes.fetch_add(size_bytes, Relaxed);
     }
 
     /// Returns and clears the excess of all of the analyst's queries.

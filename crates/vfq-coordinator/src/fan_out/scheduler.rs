@@ -140,7 +140,7 @@ impl Scheduler {
             *charged_until =
                 now + (deficit + convert_to_time(count * target_bytes)).min(MAX_ANALYST_DEFICIT);
         }
-        query.add_prepaid_bytes(count * target_bytes);
+        query.add_reserved_bytes(count * target_bytes);
         (count > 0)
             .then(|| Assignment { query: query.clone(), targets: targets.drain(..count).collect() })
     }

@@ -21,7 +21,7 @@ pub struct RequestProgress {
     /// the timers.
     proof_count: AtomicU64,
     /// The number of ticks of tasks that were not yet due.
-    timely_tick_count: AtomicU64,
+    within_deadline_tick_count: AtomicU64,
 }
 
 /// A task in its owner's account. Dropping it removes the task.
@@ -62,8 +62,9 @@ impl TaskTimer {
         proving_time: Duration,
         progress: &RequestProgress,
     ) {
-        let read_progress =
-            || (progress.proof_count.load(Relaxed), progress.timely_tick_count.load(Relaxed));
+        let read_progress = || {
+            (progress.proof_count.load(Relaxed), progress.within_deadline_tick_count.load(Relaxed))
+        };
         let mut elapsed = Duration::ZERO;
         while !self.account.lock().is_refused(self.analyst, Instant::now()) {
             let before = read_progress();
@@ -73,7 +74,7 @@ impl TaskTimer {
                 elapsed = Duration::ZERO;
             } else if elapsed < proving_time {
                 elapsed += TICK;
-                progress.timely_tick_count.fetch_add(1, Relaxed);
+                progress.within_deadline_tick_count.fetch_add(1, Relaxed);
             } else if after == before
                 && !account.is_refused(self.analyst, now)
                 && account.charge_delay(self.analyst, TICK, now)

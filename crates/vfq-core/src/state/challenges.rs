@@ -7,7 +7,7 @@ use crate::hash::Hash;
 use crate::keys::PublicKey;
 use crate::scan::Scan;
 
-/// An owner answers this many challenges at once, oldest first. With only one, an analyst in league
+/// An owner answers this many challenges at once, oldest first. With only one, an analyst colluding
 /// with it could postpone every deadline by a costly challenge of its own.
 pub const CONCURRENT_CHALLENGE_COUNT: usize = 2;
 

@@ -24,7 +24,7 @@ use crate::storage::journal::VersionRecord;
 use crate::workers::Queue;
 
 /// The most versions that pass an unfinished merge. It bounds the number of segments.
-const MAX_OVERTAKING_VERSIONS: u32 = 32;
+const MAX_VERSIONS_DURING_MERGE: u32 = 32;
 
 /// A merge that any later layout with the same `replaced` segments can apply.
 pub struct PreparedMerge {
@@ -43,7 +43,7 @@ pub struct MergeSchedule {
     examined_commitment: Option<Hash>,
     /// The versions that may still pass `job`. It starts at 0, because a process that publishes
     /// only one version would otherwise never merge.
-    overtaking_allowance: u32,
+    remaining_version_count: u32,
 }
 
 impl MergeSchedule {
@@ -63,12 +63,13 @@ impl MergeSchedule {
 
     /// Returns the merge for the next version, if one is ready or the version must wait for it.
     pub async fn take_merge(&mut self) -> Result<Option<PreparedMerge>, OwnerError> {
-        if self.overtaking_allowance > 0 && self.job.as_ref().is_some_and(|job| !job.is_finished())
+        if self.remaining_version_count > 0
+            && self.job.as_ref().is_some_and(|job| !job.is_finished())
         {
-            self.overtaking_allowance -= 1;
+            self.remaining_version_count -= 1;
             return Ok(None);
         }
-        self.overtaking_allowance = MAX_OVERTAKING_VERSIONS;
+        self.remaining_version_count = MAX_VERSIONS_DURING_MERGE;
         match self.job.take() {
             Some(job) => job.await.unwrap_or(Err(OwnerError::Stopped)),
             None => Ok(None),

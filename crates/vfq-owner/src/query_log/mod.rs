@@ -284,7 +284,7 @@ impl LogWriter {
                 self.dropped_count = 0;
                 continue;
             };
-            self.forget_definitions();
+            self.clear_definitions();
             match (error, decode_entries(entries).count()) {
                 // The definitions of the entries' views do not fit one file together.
                 (FileError::Invalid { .. }, 2..) => {
@@ -310,7 +310,7 @@ impl LogWriter {
         let (mut length, mut record) =
             (read_file_length(&path)?, self.encode_record(context, entries));
         if !fits_after(length, &record) {
-            self.forget_definitions();
+            self.clear_definitions();
             (length, record) = (0, self.encode_record(context, entries));
             if !fits_after(0, &record) {
                 let reason =
@@ -326,7 +326,7 @@ impl LogWriter {
         Ok(())
     }
 
-    fn forget_definitions(&mut self) {
+    fn clear_definitions(&mut self) {
         self.defined_views.clear();
         self.defined_attributes.clear();
     }

@@ -116,7 +116,7 @@ impl RowProofService {
         };
         if let Some(slot) = slot {
             let queue = if task.priority == Priority::DefaultRule {
-                Queue::UrgentProof
+                Queue::InteractiveProof
             } else {
                 Queue::BulkProof
             };

@@ -94,7 +94,7 @@ impl RowStore {
         Ok(store)
     }
 
-    /// Verifies every checksum again, and forgets the loads that have been damaged.
+    /// Verifies every checksum again, and drops the damaged loads from memory.
     pub fn rescan(&mut self) -> Result<(), FileError> {
         self.abort_load();
         let index = LoadIndex::read(&self.path)?;

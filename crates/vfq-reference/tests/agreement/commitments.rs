@@ -29,7 +29,7 @@ use crate::valid_answers::plan_statements;
 const OWNERS: [OwnerId; 2] = [OwnerId(3), OwnerId(5)];
 
 #[test]
-fn mutated_trees_get_equal_verdicts_and_cells() {
+fn mutated_trees_get_equal_outcomes_and_cells() {
     let plans = plan_statements().map(|statement| NETWORK.bind_statement(&statement));
     let scans = plans.flat_map(|plan| plan.view_scans.into_iter().zip(plan.row_scans));
     let (scans, schema) = (Vec::from_iter(scans), NETWORK.schema());
@@ -83,7 +83,7 @@ fn each_view_serves_the_same_subqueries() {
 }
 
 #[test]
-fn mutated_cells_get_equal_verdicts_and_values() {
+fn mutated_cells_get_equal_outcomes_and_values() {
     let scans = plan_statements().flat_map(|other| NETWORK.bind_statement(&other).row_scans);
     let inputs = scans.map(|bound| (NETWORK.encode_cells(OWNERS[1], &bound.scan), bound.scan));
     let inputs = Vec::from_iter(inputs);

@@ -34,7 +34,7 @@ fn compare_verifiers(saved: &SavedAnswer, case: &str) -> Result<Answer, Errors> 
     compare_on_file(&sign_file(&encode(saved), &derive_key("analyst", 0)), &build_trust(), case)
 }
 
-/// Returns the verdict on `file`, and panics with the name `case` if the verifiers disagree.
+/// Returns the outcome for `file`, and panics with the name `case` if the verifiers disagree.
 fn compare_on_file(file: &[u8], trust: &Trust, case: &str) -> Result<Answer, Errors> {
     let fast =
         verify_answer_file(file.to_vec().into(), trust).map(|answer| convert_answer(&answer));

@@ -20,7 +20,7 @@ use vfq_verify::answer::ReportedReason;
 use crate::network::{LARGE_OWNER, NETWORK, OWNER_COUNT};
 use crate::{build_trust, compare_on_file, compare_verifiers, mutate_byte, sign_file};
 
-/// Runs `check_case` with each seed, and requires that it returns both verdicts.
+/// Runs `check_case` with each seed, and requires that it returns both outcomes.
 pub fn run_seeded_cases(case_count: u64, check_case: impl Fn(&mut ChaCha8Rng, &str) -> bool) {
     let scale = std::env::var("VFQ_TEST_SCALE").map_or(1, |scale| scale.parse().unwrap());
     let seeds = 0..case_count * scale;
@@ -32,7 +32,7 @@ pub fn run_seeded_cases(case_count: u64, check_case: impl Fn(&mut ChaCha8Rng, &s
 }
 
 #[test]
-fn mutated_bytes_get_equal_verdicts() {
+fn mutated_bytes_get_equal_outcomes() {
     let saved = NETWORK.collect_mixed_answer();
     let (body, state_size) = (encode(&saved), encode(&saved.state).len());
     let regions = [0..1_200, 0..state_size, state_size..state_size + 400, state_size..body.len()];
@@ -44,7 +44,7 @@ fn mutated_bytes_get_equal_verdicts() {
 }
 
 #[test]
-fn mutated_structures_get_equal_verdicts() {
+fn mutated_structures_get_equal_outcomes() {
     let unproved = NETWORK.collect_mixed_answer();
     let mut proved = unproved.clone();
     [3, 5, 12].into_iter().for_each(|owner| NETWORK.add_row_proof(&mut proved, 0, OwnerId(owner)));
@@ -56,7 +56,7 @@ fn mutated_structures_get_equal_verdicts() {
 }
 
 #[test]
-fn mutated_row_proofs_get_equal_verdicts() {
+fn mutated_row_proofs_get_equal_outcomes() {
     let mut saved = NETWORK.collect_mixed_answer();
     NETWORK.add_row_proof(&mut saved, 1, LARGE_OWNER);
     run_seeded_cases(150, |random, case| {
@@ -73,7 +73,7 @@ fn mutated_row_proofs_get_equal_verdicts() {
 }
 
 #[test]
-fn mutated_records_that_a_quorum_seals_get_equal_verdicts() {
+fn mutated_records_that_a_quorum_seals_get_equal_outcomes() {
     let saved =
         NETWORK.collect_answer(vec![NETWORK.plan_statement("SELECT COUNT(*) FROM records")]);
     run_seeded_cases(500, |random, case| {
@@ -87,7 +87,7 @@ fn mutated_records_that_a_quorum_seals_get_equal_verdicts() {
 }
 
 #[test]
-fn mutated_catalogs_that_a_quorum_seals_get_equal_verdicts() {
+fn mutated_catalogs_that_a_quorum_seals_get_equal_outcomes() {
     let sql = "SELECT sex, SUM(days_supply) FROM records WHERE owner_id = 3 GROUP BY 1";
     let saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
     run_seeded_cases(1_000, |random, case| {
@@ -142,8 +142,8 @@ fn both_accept_only_an_analyst_as_author() {
     for role in ["analyst", "coordinator", "owner", "registry", "unknown"] {
         let key = derive_key(role, 1);
         saved.author = key.public_key();
-        let verdict = compare_on_file(&sign_file(&encode(&saved), &key), &build_trust(), role);
-        assert_eq!(verdict.ok().map(|answer| answer.author), (role == "analyst").then_some(1));
+        let outcome = compare_on_file(&sign_file(&encode(&saved), &key), &build_trust(), role);
+        assert_eq!(outcome.ok().map(|answer| answer.author), (role == "analyst").then_some(1));
         assert!(compare_verifiers(&saved, role).is_err());
     }
 }

@@ -18,7 +18,7 @@ use vfq_rows::{Column, RowBatch};
 
 use super::owner::{Owner, build_rows, count_value, load_base_rows};
 use super::random::Sampler;
-use super::{Secret, run_cheating};
+use super::{Secret, run_malicious_prover};
 use crate::VerifyError::*;
 use crate::chunk_tree::{Bounds, ItemContent, TreeNode};
 use crate::scan_proof::ScanProof;
@@ -56,7 +56,7 @@ fn invalid_key_fails_exactly_the_scans_that_read_its_column() {
     let mut sampler = Sampler::new(11, build_base_schema());
     let (rows, mut result_counts) = (sampler.sample_rows(40), [0; 2]);
     for attribute in [DIAGNOSIS_CODE, AGE, SEX, DISPENSE_AMOUNT] {
-        let owner = run_cheating(invalidate_first_row(attribute), || load_base_rows(&rows));
+        let owner = run_malicious_prover(invalidate_first_row(attribute), || load_base_rows(&rows));
         for _ in 0..6 {
             let column = [attribute, SERVICE_DATE][sampler.rng.random_range(0..2)];
             let condition = Predicate::In(column, sampler.sample_set(column));
@@ -78,7 +78,7 @@ fn invalid_key_fails_exactly_the_scans_that_read_its_column() {
 fn merge_can_neither_repair_nor_invalidate_a_key() {
     let rows = build_rows(AGE, [Value::Null, 2.into()]);
     let valid = load_base_rows(&rows);
-    let invalid = run_cheating(invalidate_first_row(AGE), || load_base_rows(&rows));
+    let invalid = run_malicious_prover(invalidate_first_row(AGE), || load_base_rows(&rows));
     for [old, new] in [[&valid, &invalid], [&invalid, &valid]] {
         assert_eq!(replace_segment(old, new.segments[0].clone()).err(), Some(InvalidArgument));
     }
@@ -97,7 +97,7 @@ fn rejects_a_merge_that_fills_a_slot_of_no_attribute() {
             page_count += 1;
         }
     };
-    let merged = run_cheating(fill_slot, || owner.seal_range(&rows, 0..1));
+    let merged = run_malicious_prover(fill_slot, || owner.seal_range(&rows, 0..1));
     assert_eq!(replace_segment(&owner, merged).err(), Some(InvalidArgument));
 }
 
@@ -146,7 +146,7 @@ fn words_outside_their_range_stand_only_for_their_weighted_sum() {
             page.get_slot_mut(1)[0] += 1 << 56;
         }
     };
-    let owner = run_cheating(borrow_from_first_word, || Owner::load(&schema, &rows));
+    let owner = run_malicious_prover(borrow_from_first_word, || Owner::load(&schema, &rows));
     let count_range = |start: &str, end: &str| RowScan {
         filter: Predicate::In(ANNOUNCED, ValueSet::range(start.into(), Some(end.into()))),
         groups: Vec::new(),

@@ -1,8 +1,8 @@
-//! Tests of whole proofs, and the means by which they turn the prover into a cheating one.
+//! Tests of whole proofs, and the means by which they turn the prover into a malicious one.
 
-mod cheating_arguments;
-mod cheating_rows;
 mod consistency;
+mod forged_arguments;
+mod forged_rows;
 mod honest;
 mod malformed;
 mod owner;
@@ -64,7 +64,10 @@ pub fn tamper_with(secret: Secret) {
 }
 
 /// Runs `function` while `strategy` can change each secret.
-fn run_cheating<T>(strategy: impl FnMut(Secret) + 'static, function: impl FnOnce() -> T) -> T {
+fn run_malicious_prover<T>(
+    strategy: impl FnMut(Secret) + 'static,
+    function: impl FnOnce() -> T,
+) -> T {
     // Makes this thread a pool of its own, unless it is one, so that `strategy` sees every task.
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build().map(forget).ok();
     assert_eq!(rayon::current_num_threads(), 1);

@@ -14,7 +14,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 use vfq_rows::{Column, RowBatch, RowSource};
 
-use super::{Secret, run_cheating};
+use super::{Secret, run_malicious_prover};
 use crate::*;
 
 /// Rows that are read in batches of the given size.
@@ -129,7 +129,7 @@ impl Owner {
     /// Asserts that the owner, following `strategy`, creates a well-formed but invalid proof.
     #[track_caller]
     pub fn assert_rejected(&self, scans: &[RowScan], strategy: impl FnMut(Secret) + 'static) {
-        let proved = run_cheating(strategy, || self.prove_scans(scans)).unwrap();
+        let proved = run_malicious_prover(strategy, || self.prove_scans(scans)).unwrap();
         assert_eq!(self.verify_scans(scans, &proved), Err(VerifyError::InvalidArgument));
     }
 

@@ -14,7 +14,7 @@ use vfq_rows::RowBatch;
 
 use super::owner::{BatchedRows, Owner, build_rows, count_value, load_base_rows};
 use super::random::{CHARACTERS, Sampler, build_wide_schema};
-use super::{Secret, run_cheating};
+use super::{Secret, run_malicious_prover};
 use crate::column::list_formats;
 use crate::scan_proof::ScanProof;
 use crate::*;
@@ -51,7 +51,7 @@ fn no_two_different_chunks_share_a_blinding_factor() {
             }
         };
         let owner = Owner { schema, segments: vec![segment] };
-        run_cheating(record_blinding, || owner.prove_scans(&count_value(AGE, 1))).unwrap();
+        run_malicious_prover(record_blinding, || owner.prove_scans(&count_value(AGE, 1))).unwrap();
     }
     assert_eq!(blindings.try_iter().collect::<std::collections::BTreeSet<_>>().len(), 8);
 }

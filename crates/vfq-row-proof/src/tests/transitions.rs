@@ -8,7 +8,7 @@ use vfq_core::value::Value;
 use vfq_rows::RowBatch;
 
 use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
-use super::{Secret, run_cheating};
+use super::{Secret, run_malicious_prover};
 use crate::VerifyError::*;
 use crate::field::Scalar;
 use crate::transition::{Merge, TransitionProof};
@@ -28,7 +28,7 @@ fn verify_merge(
     strategy: impl FnMut(Secret) + 'static,
 ) -> Result<(), VerifyError> {
     let (next, merge) =
-        run_cheating(strategy, || owner.merge_segments(0..owner.segments.len(), merged));
+        run_malicious_prover(strategy, || owner.merge_segments(0..owner.segments.len(), merged));
     owner.verify_transition(
         &next.get_context(),
         &encode_transition(&owner.get_layout(), Some(&merge), &[]),
@@ -103,7 +103,7 @@ fn rejects_a_merge_that_changes_any_slot_or_moves_a_row_into_padding() {
                 group += 1;
             }
         };
-        let merged = run_cheating(change_page, || owner.seal_range(&rows, 0..8));
+        let merged = run_malicious_prover(change_page, || owner.seal_range(&rows, 0..8));
         assert_eq!(verify_merge(&owner, merged, |_| {}), Err(InvalidArgument), "slot {slot}");
     }
 }
@@ -154,7 +154,7 @@ fn rejects_a_merge_with_false_bounds_on_either_side() {
                 bounds[0].0[index] = [1, 1];
             }
         };
-        let dishonest = run_cheating(hide_first_chunk, || load_base_rows(&rows));
+        let dishonest = run_malicious_prover(hide_first_chunk, || load_base_rows(&rows));
         for [old, new] in [[&honest, &dishonest], [&dishonest, &honest]] {
             assert_eq!(verify_merge(old, new.segments[0].clone(), |_| {}), Err(InvalidArgument));
         }

@@ -86,8 +86,8 @@ pub fn select_owners<'a>(
             }
             _ => None,
         };
-        let mut verdicts = conjuncts.iter().filter_map(|conjunct| conjunct.evaluate(&resolve));
-        verdicts.all(|verdict| verdict == Datum::Boolean(true))
+        let mut truth_values = conjuncts.iter().filter_map(|conjunct| conjunct.evaluate(&resolve));
+        truth_values.all(|truth_value| truth_value == Datum::Boolean(true))
     };
     Ok(state.owners().filter(is_selected).collect())
 }

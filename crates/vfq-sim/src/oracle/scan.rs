@@ -131,13 +131,13 @@ impl<'a> GroupScan<'a> {
     pub fn add_rows(&mut self, owner: &OwnerRows, batch: &RowBatch) -> anyhow::Result<()> {
         let mut row_indexes: Vec<_> = (0..batch.row_count).collect();
         for conjunct in &mut self.conjuncts {
-            let verdicts =
+            let truth_values =
                 conjunct.evaluate(Selection { owner, batch, row_indexes: &row_indexes })?;
             // Unlike `Vec::retain`, this loop has no branch that depends on the data.
             let mut retained_count = 0;
-            for (position, verdict) in verdicts.into_iter().enumerate() {
+            for (position, truth_value) in truth_values.into_iter().enumerate() {
                 row_indexes[retained_count] = row_indexes[position];
-                retained_count += usize::from(verdict == TRUE);
+                retained_count += usize::from(truth_value == TRUE);
             }
             row_indexes.truncate(retained_count);
         }
@@ -207,17 +207,18 @@ impl<'a> Condition<'a> {
             Self::Connective(operator, operands) => (*operator, operands),
         };
         let identity = if operator == Operator::And { TRUE } else { FALSE };
-        let mut verdicts = vec![identity; selection.row_indexes.len()];
+        let mut truth_values = vec![identity; selection.row_indexes.len()];
         for operand in operands {
-            for (verdict, operand) in verdicts.iter_mut().zip(operand.evaluate(selection)?) {
-                *verdict = match operator {
-                    Operator::And => operand.min(*verdict),
-                    Operator::Or => operand.max(*verdict),
+            for (truth_value, operand) in truth_values.iter_mut().zip(operand.evaluate(selection)?)
+            {
+                *truth_value = match operator {
+                    Operator::And => operand.min(*truth_value),
+                    Operator::Or => operand.max(*truth_value),
                     _ => TRUE.saturating_sub(operand),
                 };
             }
         }
-        Ok(verdicts)
+        Ok(truth_values)
     }
 }
 

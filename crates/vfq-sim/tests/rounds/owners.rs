@@ -18,7 +18,7 @@ use vfq_verify::proof::MAX_SCAN_GROUPS;
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
 /// A network of one simulated owner and one that the test configures.
-struct Site {
+struct OwnerFixture {
     network: Network,
     config: OwnerConfig,
     options: OwnerOptions,
@@ -27,22 +27,22 @@ struct Site {
 
 const SITE: OwnerId = OwnerId(1);
 
-impl Site {
+impl OwnerFixture {
     async fn start(edit: impl FnOnce(&mut OwnerConfig, &mut OwnerOptions)) -> Self {
         let mut network = Network::start(ClusterSettings::for_tests(1)).await;
         let directory = &mut network.cluster.directory;
-        directory.add_owner("site", "clinic", "west").await.unwrap();
-        let mut config = OwnerConfig::read(&directory.get_config_file("site")).unwrap();
+        directory.add_owner("fixture", "clinic", "west").await.unwrap();
+        let mut config = OwnerConfig::read(&directory.get_config_file("fixture")).unwrap();
         let history = Arc::new(directory.dataset().owner(SITE));
         let mut options =
             OwnerOptions { history: Some(history), control_socket: false, ..Default::default() };
         edit(&mut config, &mut options);
         let handle = start_owner(config.clone(), options.clone()).await.unwrap();
-        let site = Self { network, config, options, handle };
-        site.handle.wait_until_ready().await.unwrap();
-        site.wait_for_serving_owners(2).await;
-        site.network.session.sync().await.unwrap();
-        site
+        let fixture = Self { network, config, options, handle };
+        fixture.handle.wait_until_ready().await.unwrap();
+        fixture.wait_for_serving_owners(2).await;
+        fixture.network.session.sync().await.unwrap();
+        fixture
     }
 
     async fn restart(&mut self) {
@@ -112,10 +112,10 @@ async fn an_owner_that_is_asked_for_a_lane_again_does_not_evaluate_it_again() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both_readers() {
-    let mut site = Site::start(|_, _| ()).await;
-    let auditor = site.network.connect_auditor().await;
-    let answer = site.query_as(0, SQL).await;
-    site.restart().await;
+    let mut fixture = OwnerFixture::start(|_, _| ()).await;
+    let auditor = fixture.network.connect_auditor().await;
+    let answer = fixture.query_as(0, SQL).await;
+    fixture.restart().await;
 
     let contributions = &answer.statements()[0].round_scans()[0];
     let audited = auditor.get_round(Some(contributions.results()[0].round().id())).await.unwrap();
@@ -125,9 +125,9 @@ async fn an_owner_that_restarts_gives_an_auditor_the_logged_result_and_logs_both
     assert_eq!(results[0].to_evidence(scan).unwrap(), evidence);
 
     let later =
-        site.query_as(0, SQL).await.statements()[0].round_scans()[0].get_evidence(SITE).unwrap();
+        fixture.query_as(0, SQL).await.statements()[0].round_scans()[0].get_evidence(SITE).unwrap();
     assert!(later.cells == evidence.cells && later.salt != evidence.salt);
-    let queries = site.read_query_log().await;
+    let queries = fixture.read_query_log().await;
     assert_eq!(BTreeSet::from_iter(queries.iter().map(|query| query.analyst)).len(), 2);
     assert!(queries.iter().all(|query| query.build_definition().is_some()));
 }
@@ -151,21 +151,24 @@ async fn only_an_auditor_lists_the_scans_of_another_analyst_or_reads_their_resul
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_applies_its_disclosure_limits_to_each_statement() {
-    let site = Site::start(|config, _| config.disclosure.allow_single_age = false).await;
+    let fixture = OwnerFixture::start(|config, _| config.disclosure.allow_single_age = false).await;
     let narrow_sql = format!("{SQL} AND age = 40");
-    let (narrow, wide) = tokio::join!(site.query_as(0, &narrow_sql), site.query_as(0, SQL));
+    let (narrow, wide) = tokio::join!(fixture.query_as(0, &narrow_sql), fixture.query_as(0, SQL));
     assert_eq!([&narrow, &wide].map(list_exclusions), [vec!["1 declined"], vec![]]);
-    let queries = site.read_query_log().await;
+    let queries = fixture.read_query_log().await;
     assert!(queries.iter().any(|query| query.refusal == Some(MissingReason::Declined)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares() {
     // The limit allows for rounds that get no checkpoint, which the client repeats.
-    let site = Site::start(|config, _| config.limits.analyst_scans_per_minute = Some(5)).await;
+    let fixture =
+        OwnerFixture::start(|config, _| config.limits.analyst_scans_per_minute = Some(5)).await;
     let options = require_coverage(0.0);
-    let sessions =
-        [site.network.session.clone(), site.network.cluster.connect_analyst(1).await.unwrap()];
+    let sessions = [
+        fixture.network.session.clone(),
+        fixture.network.cluster.connect_analyst(1).await.unwrap(),
+    ];
     // The requests that follow this answer wait for the same round.
     sessions[0].query(&format!("{SQL} AND owner_id = 0"), &options).await.unwrap();
     let others = [30, 40, 50, 60, 70].map(|age| format!("{SQL} AND age < {age}"));
@@ -176,7 +179,7 @@ async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares()
     );
     assert_eq!(list_exclusions(&limited.unwrap()), ["1 rate_limit"]);
     assert_eq!(admitted.unwrap().included().count(), 2);
-    let queries = site.read_query_log().await;
+    let queries = fixture.read_query_log().await;
     let outcomes =
         BTreeSet::from_iter(queries.iter().map(|query| (query.refusal.is_none(), query.analyst)));
     assert!(outcomes.iter().map(|outcome| outcome.0).eq([false, true]), "{outcomes:?}");
@@ -184,8 +187,9 @@ async fn an_analyst_over_the_rate_limit_cannot_read_a_statement_that_it_shares()
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_withholds_cells_above_its_bandwidth_limit() {
-    let site = Site::start(|config, _| config.limits.upload_bytes_per_second = Some(1)).await;
-    assert_eq!(list_exclusions(&site.query_as(0, SQL).await), ["1 bandwidth_limit"]);
+    let fixture =
+        OwnerFixture::start(|config, _| config.limits.upload_bytes_per_second = Some(1)).await;
+    assert_eq!(list_exclusions(&fixture.query_as(0, SQL).await), ["1 bandwidth_limit"]);
 }
 
 struct InflatedCount;
@@ -205,8 +209,9 @@ impl Interceptor for InflatedCount {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_logged_count_above_the_row_count_is_rejected() {
-    let site = Site::start(|_, options| options.interceptor = Some(Arc::new(InflatedCount))).await;
-    assert_eq!(list_exclusions(&site.query_as(0, SQL).await), ["1 invalid_proof"]);
+    let fixture =
+        OwnerFixture::start(|_, options| options.interceptor = Some(Arc::new(InflatedCount))).await;
+    assert_eq!(list_exclusions(&fixture.query_as(0, SQL).await), ["1 invalid_proof"]);
 }
 
 /// Claims one row for each of more amounts than a result may have groups.
@@ -230,13 +235,13 @@ impl Interceptor for ExcessGroups {
 async fn a_result_above_the_group_limit_is_dropped_before_it_is_decoded() {
     let row_count = MAX_SCAN_GROUPS as u64 + 1;
     let config = DatasetConfig { min_rows: row_count, max_rows: row_count, ..Default::default() };
-    let site = Site::start(|_, options| {
+    let fixture = OwnerFixture::start(|_, options| {
         options.history = Some(Arc::new(Dataset::new(config).unwrap().owner(SITE)));
         options.interceptor = Some(Arc::new(ExcessGroups));
     })
     .await;
     let sql = "SELECT dispense_amount, COUNT(*) FROM records WHERE age >= 18 GROUP BY 1";
-    let result = site.network.session.query(sql, &require_coverage(1.0)).await;
+    let result = fixture.network.session.query(sql, &require_coverage(1.0)).await;
     let Err(QueryError::Refused { summary, .. }) = result else { panic!("expected a refusal") };
     assert_eq!(summary.statements[0].owners.excluded[0].reason.to_string(), "too_many_groups");
 }

@@ -33,28 +33,28 @@ use vfq_sim::cluster::ClusterSettings;
 
 use crate::{Network, OWNER_COUNT};
 
-/// Takes the place of the primary coordinator of [`VICTIM`], so nobody else asks that owner first.
-struct RogueCoordinator {
+/// Replaces the primary coordinator of [`TARGET_OWNER`], so nobody else asks that owner first.
+struct ByzantineCoordinator {
     network: Network,
     listener: Listener<()>,
     registry: RegistryClient,
 }
 
-const VICTIM: OwnerId = OwnerId(0);
+const TARGET_OWNER: OwnerId = OwnerId(0);
 
 fn build_scan(age: i64) -> RowScan {
     let filter = Predicate::In(AGE, ValueSet::range(age.into(), None));
     RowScan { filter, groups: Vec::new(), measures: Vec::new() }
 }
 
-impl RogueCoordinator {
+impl ByzantineCoordinator {
     async fn start() -> Self {
         let mut network = Network::start(ClusterSettings::for_tests(OWNER_COUNT)).await;
         network.session = network.connect_auditor().await;
-        network.cluster.owners.append_rows(VICTIM).await.unwrap();
+        network.cluster.owners.append_rows(TARGET_OWNER).await.unwrap();
         let state = network.session.sync().await.unwrap();
         let is_primary = |key: &PublicKey| {
-            LogOrder::default().update(&state).list_assigned_owners(key, 0).contains(&VICTIM)
+            LogOrder::default().update(&state).list_assigned_owners(key, 0).contains(&TARGET_OWNER)
         };
         let index = state.catalog().coordinators().position(|other| is_primary(&other.public_key));
         let file =
@@ -63,9 +63,9 @@ impl RogueCoordinator {
         let config = CoordinatorConfig::load(&file).unwrap();
         let key = read_secret_key(&config.secret_key_file).unwrap();
         let socket = TcpListener::bind(&config.listen_address).unwrap();
-        let victim_key = state.get_owner(VICTIM).unwrap().enrollment.body.public_key;
+        let target_owner_key = state.get_owner(TARGET_OWNER).unwrap().enrollment.body.public_key;
         let admit = move |peer: &PublicKey| {
-            (*peer == victim_key).then_some(()).ok_or(vfq_net::Refusal::NotReady)
+            (*peer == target_owner_key).then_some(()).ok_or(vfq_net::Refusal::NotReady)
         };
         let listener = Listener::new(socket, &key, admit).unwrap();
         Self { network, listener, registry: RegistryClient::new(&config.registry_nodes, &key) }
@@ -109,14 +109,14 @@ impl RogueCoordinator {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_another_request() {
-    let mut rogue = RogueCoordinator::start().await;
-    let (mut reader, mut writer) = rogue.listener.accept().await.0.into_split();
-    let audited = rogue.open_round().await;
+    let mut coordinator = ByzantineCoordinator::start().await;
+    let (mut reader, mut writer) = coordinator.listener.accept().await.0.into_split();
+    let audited = coordinator.open_round().await;
     let (state, lane) =
         (audited.round.state(), LaneId { round: audited.round.id(), lane: Lane::Fast });
-    let root = state.get_owner(VICTIM).unwrap().active_root().unwrap();
-    let current = (root.version, state.get_root_digest(VICTIM).unwrap());
-    let leader_key = rogue.registry.get_leader_key();
+    let root = state.get_owner(TARGET_OWNER).unwrap().active_root().unwrap();
+    let current = (root.version, state.get_root_digest(TARGET_OWNER).unwrap());
+    let leader_key = coordinator.registry.get_leader_key();
     let mut ask_owner = async |(version, owner_root): (u64, Hash), ages: &[i64]| {
         let encoded = Vec::from_iter(ages.iter().map(|&age| encode(&build_scan(age))));
         let compressed = Vec::from_iter(encoded.iter().map(|scan| compress_scan(scan)));
@@ -148,7 +148,7 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
         let hashes =
             hashes.map(|(leaf, scan)| leaf.compute_hash(&hash_encoded_scan(scan), &owner_root));
         let tree_root = PrunedTree::from_leaves(hashes.collect()).unwrap().root();
-        SubmittedRoot { owner: VICTIM, tree_root, signature, tag: MacTag(*tag) }
+        SubmittedRoot { owner: TARGET_OWNER, tree_root, signature, tag: MacTag(*tag) }
     };
     let honest = ask_owner(current, &[10, 20]).await;
     let attempts = [
@@ -159,56 +159,59 @@ async fn a_coordinator_cannot_occupy_an_owners_position_with_the_answer_to_anoth
         ask_owner((root.version - 1, root.previous_root), &[10, 20]).await,
     ];
     for (index, attempt) in attempts.into_iter().enumerate() {
-        assert!(!rogue.submit_root(lane, attempt).await, "attempt {index}");
+        assert!(!coordinator.submit_root(lane, attempt).await, "attempt {index}");
     }
-    // The rogue logs the honest root and tells nobody its path. The tag or the signature suffices.
+    // It logs the honest root and tells nobody its path. The tag or the signature suffices.
     assert!(
-        rogue.submit_root(lane, SubmittedRoot { signature: attempts[1].signature, ..honest }).await
+        coordinator
+            .submit_root(lane, SubmittedRoot { signature: attempts[1].signature, ..honest })
+            .await
     );
-    assert!(rogue.submit_root(lane, SubmittedRoot { tag: attempts[1].tag, ..honest }).await);
-    assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(0..OWNER_COUNT));
+    assert!(coordinator.submit_root(lane, SubmittedRoot { tag: attempts[1].tag, ..honest }).await);
+    assert_eq!(coordinator.list_logged_owners(&audited).await, Vec::from_iter(0..OWNER_COUNT));
 
     // The next round has the same scans and the same root of the owner.
-    rogue.network.session.sync().await.unwrap();
-    let next_lane = LaneId { round: rogue.open_round().await.round.id(), ..lane };
-    assert!(next_lane != lane && !rogue.submit_root(next_lane, honest).await, "replay");
+    coordinator.network.session.sync().await.unwrap();
+    let next_lane = LaneId { round: coordinator.open_round().await.round.id(), ..lane };
+    assert!(next_lane != lane && !coordinator.submit_root(next_lane, honest).await, "replay");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_owner_that_signs_two_roots_for_one_round_excludes_only_itself() {
-    let rogue = RogueCoordinator::start().await;
-    let audited = rogue.open_round().await;
+    let coordinator = ByzantineCoordinator::start().await;
+    let audited = coordinator.open_round().await;
     let (state, lane) =
         (audited.round.state(), LaneId { round: audited.round.id(), lane: Lane::Fast });
     let assignment =
         Assignment { scan_count: 2, scans: (0..).zip(audited.round.list_scans()).collect() };
-    let (owner_root, tree_root) = (state.get_root_digest(VICTIM).unwrap(), Hash([1; 32]));
+    let (owner_root, tree_root) = (state.get_root_digest(TARGET_OWNER).unwrap(), Hash([1; 32]));
     let root = ResultRoot {
-        owner: VICTIM,
+        owner: TARGET_OWNER,
         lane,
         owner_root,
         assignment: assignment.compute_digest(),
         tree_root,
     };
-    let key_file = rogue.network.cluster.directory.get_owner_config(VICTIM).unwrap().key_file;
+    let key_file =
+        coordinator.network.cluster.directory.get_owner_config(TARGET_OWNER).unwrap().key_file;
     let signature =
         Signed::sign(root, state.network(), &read_secret_key(&key_file).unwrap()).signature;
     assert!(
-        rogue
+        coordinator
             .submit_root(
                 lane,
-                SubmittedRoot { owner: VICTIM, tree_root, signature, tag: MacTag::default() }
+                SubmittedRoot { owner: TARGET_OWNER, tree_root, signature, tag: MacTag::default() }
             )
             .await
     );
-    assert_eq!(rogue.list_logged_owners(&audited).await, Vec::from_iter(1..OWNER_COUNT));
+    assert_eq!(coordinator.list_logged_owners(&audited).await, Vec::from_iter(1..OWNER_COUNT));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
-    let rogue = RogueCoordinator::start().await;
-    let mut request = rogue.sign_request();
+    let coordinator = ByzantineCoordinator::start().await;
+    let mut request = coordinator.sign_request();
     request.body.scans.pop();
-    let error = rogue.registry.call(Request::QueueScans(request)).await.unwrap_err();
+    let error = coordinator.registry.call(Request::QueueScans(request)).await.unwrap_err();
     assert_eq!(error, RequestError::Rejected(Rejection::InvalidSignature));
 }

@@ -77,7 +77,7 @@ impl AttributeCondition {
     }
 
     /// Prepares for values that are numbered anew.
-    pub fn forget_codes(&mut self) {
+    pub fn clear_codes(&mut self) {
         self.masks_by_code.clear();
     }
 

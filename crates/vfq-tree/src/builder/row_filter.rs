@@ -99,7 +99,7 @@ impl TermTable {
         for group in &mut self.groups {
             group.bitmaps.iter_mut().for_each(Vec::clear);
             if !keeps_codes {
-                group.conditions.iter_mut().for_each(AttributeCondition::forget_codes);
+                group.conditions.iter_mut().for_each(AttributeCondition::clear_codes);
             }
         }
     }

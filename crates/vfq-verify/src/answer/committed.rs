@@ -176,7 +176,7 @@ impl CommittedAnswer {
         let proved =
             Vec::from_iter(proved.filter(|owner| owners.included.binary_search(owner).is_ok()));
         let rejected =
-            owners.excluded.iter().filter(|exclusion| exclusion.reason.concerns_row_proof());
+            owners.excluded.iter().filter(|exclusion| exclusion.reason.is_row_proof_failure());
         let claimed_counts = rejected.filter_map(|exclusion| {
             let scans = accepted.read_cells(exclusion.owner)?.into_iter();
             let counts = scans.map(|cells| cells.values().map(|cell| cell.count).sum::<u64>());

@@ -84,7 +84,7 @@ impl ExclusionReason {
     }
 
     /// Returns whether the owner has contributed, but has not proved its contribution.
-    pub fn concerns_row_proof(self) -> bool {
+    pub fn is_row_proof_failure(self) -> bool {
         matches!(self, Self::CrossCheckFailed | Self::Reported(ReportedReason::NoRowProof))
     }
 }

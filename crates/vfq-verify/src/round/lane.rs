@@ -146,8 +146,9 @@ impl LaneVerifier {
             Vec::from_iter(roots.into_iter().zip(digests).map(|((body, opening), digest)| {
                 SignatureCheck { owner: body.owner, digest, signature: opening.signature }
             }));
-        let verdicts = selection.round.state.owner_keys.verify_signatures(&checks);
-        let mut checked = indexes.into_iter().zip(checks.into_iter().zip(verdicts)).peekable();
+        let validity_flags = selection.round.state.owner_keys.verify_signatures(&checks);
+        let mut checked =
+            indexes.into_iter().zip(checks.into_iter().zip(validity_flags)).peekable();
         results.into_iter().enumerate().map(move |(index, received)| {
             match checked.next_if(|(other, _)| *other == index) {
                 Some((_, (SignatureCheck { digest, .. }, true))) => {

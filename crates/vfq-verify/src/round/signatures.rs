@@ -47,27 +47,27 @@ impl KeyTable {
 
     /// Returns whether each of `checks` is valid.
     pub fn verify_signatures(&self, checks: &[SignatureCheck]) -> Vec<bool> {
-        let mut verdicts = vec![true; checks.len()];
+        let mut validity_flags = vec![true; checks.len()];
         if !self.is_batch_valid(checks) {
-            self.find_invalid(checks, &mut verdicts);
+            self.find_invalid(checks, &mut validity_flags);
         }
-        verdicts
+        validity_flags
     }
 
     /// Bisects `checks`, of which at least one is invalid. One such check costs at most two batches.
-    fn find_invalid(&self, checks: &[SignatureCheck], verdicts: &mut [bool]) {
-        if let [verdict] = verdicts {
-            *verdict = false;
+    fn find_invalid(&self, checks: &[SignatureCheck], validity_flags: &mut [bool]) {
+        if let [is_valid] = validity_flags {
+            *is_valid = false;
             return;
         }
         let (left, right) = checks.split_at(checks.len() / 2);
-        let (left_verdicts, right_verdicts) = verdicts.split_at_mut(left.len());
+        let (left_flags, right_flags) = validity_flags.split_at_mut(left.len());
         let is_left_valid = self.is_batch_valid(left);
         if !is_left_valid {
-            self.find_invalid(left, left_verdicts);
+            self.find_invalid(left, left_flags);
         }
         if is_left_valid || !self.is_batch_valid(right) {
-            self.find_invalid(right, right_verdicts);
+            self.find_invalid(right, right_flags);
         }
     }
 

@@ -220,7 +220,7 @@ fn rejects_a_saved_batch_whose_entry_only_an_earlier_batch_proves() {
 }
 
 #[test]
-fn judges_each_result_of_a_batch_by_itself() {
+fn verifies_each_result_of_a_batch_by_itself() {
     let fixture = Fixture::new();
     let mut results =
         Vec::from_iter(fixture.sign_honest_trees().iter().map(OwnerTree::to_received));

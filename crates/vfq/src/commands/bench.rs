@@ -180,9 +180,9 @@ impl BenchCommand {
             run_index = run_index.wrapping_add(1);
             let report = Report::new(&record, self.interval);
             let (total, is_sustained) = (&report.total, report.is_sustained(self.max_p99_ms));
-            let verdict = if is_sustained { "sustained" } else { "not sustained" };
+            let status_text = if is_sustained { "sustained" } else { "not sustained" };
             print_diagnostic(format!(
-                "{rate:.0} queries/s {verdict}: {} of {} verified, p99 {:.0} ms",
+                "{rate:.0} queries/s {status_text}: {} of {} verified, p99 {:.0} ms",
                 total.verified, total.sent, total.p99_ms
             ));
             best_record = is_sustained.then_some(record).or(best_record);

@@ -138,8 +138,8 @@ async fn costly_challenge_of_one_analyst_neither_replaces_nor_postpones_that_of_
             format!("(dispense_amount = {value} AND days_supply <> {})", value % 300)
         }));
     let sql = format!("SELECT COUNT(*) FROM records WHERE {}", terms.join(" OR "));
-    let accomplice = network.connect_analyst(1, Network::build_options()).await;
-    accomplice.challenge_claim(network.get_claim(&sql).await).await.unwrap();
+    let colluding_analyst = network.connect_analyst(1, Network::build_options()).await;
+    colluding_analyst.challenge_claim(network.get_claim(&sql).await).await.unwrap();
     network.session.query(CODE_SQL, &QueryOptions::default()).await.unwrap_err();
 
     let record = network.get_record().await;

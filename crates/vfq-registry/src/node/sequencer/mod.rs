@@ -153,7 +153,9 @@ impl Sequencer {
             && round.is_none()
             && self.ticks_since_batch.is_some_and(|ticks| ticks < interval_ticks)
         {
-            if !self.result_roots.is_urgent() || self.early_seal_count == MAX_EARLY_SEALS_PER_TICK {
+            if !self.result_roots.needs_early_seal()
+                || self.early_seal_count == MAX_EARLY_SEALS_PER_TICK
+            {
                 return None;
             }
             self.early_seal_count += 1;

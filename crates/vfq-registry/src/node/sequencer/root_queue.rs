@@ -11,13 +11,13 @@ use vfq_replica::Replica;
 use crate::rounds::{AuthenticatedRoots, RecentRound};
 
 /// Once this percentage of a lane's owners have answered, its roots do not wait for more.
-const URGENT_PERCENT: usize = 96;
+const EARLY_SEAL_PERCENT: usize = 96;
 
 /// The state rejects a whole entry for one repeated owner, so repeats are removed here.
 #[derive(Default)]
 pub(super) struct RootQueue {
     queued: BTreeMap<LaneId, (Arc<RecentRound>, BTreeMap<OwnerId, Hash>)>,
-    is_urgent: bool,
+    needs_early_seal: bool,
     /// The entries that the latest checkpoint lacks, by Raft index.
     proposed: BTreeMap<u64, ProposedEntries>,
 }
@@ -34,8 +34,8 @@ impl RootQueue {
     }
 
     /// Returns whether a queued lane is nearly complete, so that only a seal delays its answers.
-    pub fn is_urgent(&self) -> bool {
-        self.is_urgent
+    pub fn needs_early_seal(&self) -> bool {
+        self.needs_early_seal
     }
 
     /// Queues the first root of each owner, and returns their number. `state` is that of the
@@ -59,14 +59,14 @@ impl RootQueue {
         for (owner, digest) in digests {
             queued.entry(owner).or_insert(digest);
         }
-        self.is_urgent |= 100 * (known_count + queued.len())
-            >= URGENT_PERCENT * round.count_asked_owners(lane.lane);
+        self.needs_early_seal |= 100 * (known_count + queued.len())
+            >= EARLY_SEAL_PERCENT * round.count_asked_owners(lane.lane);
         queued.len() - earlier_count
     }
 
     /// Returns the entries of the batch at `raft_index`.
     pub fn take_entries(&mut self, raft_index: u64) -> Vec<ResultRoots> {
-        self.is_urgent = false;
+        self.needs_early_seal = false;
         let entries = std::mem::take(&mut self.queued).into_iter();
         let entries = Vec::from_iter(entries.filter_map(|(id, (round, digests))| {
             round.build_entry(id.lane, digests.into_iter().collect())

@@ -64,7 +64,7 @@ struct LaneQueue {
     min_lengths: [usize; 2],
     has_refused_in_interval: bool,
     /// The charges that the budgets of past ticks have not covered.
-    debt_us: i64,
+    budget_deficit_us: i64,
     unanswered: Vec<UnansweredLane>,
 }
 
@@ -88,7 +88,7 @@ impl Default for RoundQueue {
             is_overloaded: false,
             min_lengths: [0; 2],
             has_refused_in_interval: false,
-            debt_us: 0,
+            budget_deficit_us: 0,
             unanswered: Vec::new(),
         });
         Self {
@@ -107,7 +107,7 @@ impl RoundQueue {
         self.has_closed_round_this_tick = false;
         let now = self.tick_count;
         for lane in &mut self.lanes {
-            lane.debt_us = (lane.debt_us - TICK_BUDGET_US).max(0);
+            lane.budget_deficit_us = (lane.budget_deficit_us - TICK_BUDGET_US).max(0);
             lane.unanswered.retain(|unanswered| unanswered.start_tick + WINDOW_TIMEOUT_TICKS > now);
             if now.is_multiple_of(OVERLOAD_INTERVAL_TICKS) {
                 // The backlog of a burst or of an election shrinks, and that of excess load grows.
@@ -180,7 +180,7 @@ impl RoundQueue {
                     costs_us[lane] += cost_us;
                     charge_us += cost_us;
                 }
-                self.lanes[queue.index()].debt_us += charge_us.min(MAX_CHARGE_US) as i64;
+                self.lanes[queue.index()].budget_deficit_us += charge_us.min(MAX_CHARGE_US) as i64;
             }
             let LaneQueue { requests, min_lengths, has_backlog, is_overloaded, .. } =
                 &mut self.lanes[queue.index()];
@@ -217,9 +217,10 @@ impl RoundQueue {
     }
 
     fn is_ready(&self, lane: Lane) -> bool {
-        let LaneQueue { requests, debt_us, unanswered, window, .. } = &self.lanes[lane.index()];
+        let LaneQueue { requests, budget_deficit_us, unanswered, window, .. } =
+            &self.lanes[lane.index()];
         !requests.is_empty()
-            && *debt_us < TICK_BUDGET_US
+            && *budget_deficit_us < TICK_BUDGET_US
             && sum_costs(unanswered) < window.size_us
             && unanswered.iter().map(|other| other.owner_share).sum::<f64>() < MAX_UNANSWERED_LANES
     }

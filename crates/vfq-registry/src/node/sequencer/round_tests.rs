@@ -160,7 +160,7 @@ fn latency_is_normal_two_seconds_after_a_tenfold_burst() {
 }
 
 #[test]
-fn roots_are_urgent_once_their_lane_is_nearly_complete() {
+fn roots_need_an_early_seal_once_their_lane_is_nearly_complete() {
     let (mut state, mut queue, mut rounds) =
         (build_state(), RoundQueue::default(), RecentRounds::default());
     queue.add_request(build_request(0, 0, Lane::Fast, COST_US)).unwrap();
@@ -176,6 +176,6 @@ fn roots_are_urgent_once_their_lane_is_nearly_complete() {
             AuthenticatedRoots { round: round.clone(), lane: Lane::Fast, digests },
             &state,
         );
-        assert_eq!(roots.is_urgent(), owner == OWNER_COUNT - 1);
+        assert_eq!(roots.needs_early_seal(), owner == OWNER_COUNT - 1);
     }
 }

@@ -7,7 +7,7 @@ use vfq_core::value::Value;
 use vfq_core::value_set::ValueSet;
 
 use super::owner::{build_dated_rows, build_rows, build_sorted_rows, count_value, load_base_rows};
-use super::{Secret, run_cheating};
+use super::{Secret, run_malicious_prover};
 
 #[test]
 fn rejects_scans_of_a_key_outside_its_domain() {
@@ -25,7 +25,8 @@ fn rejects_scans_of_a_key_outside_its_domain() {
                     page.get_slot_mut(attribute.index())[0] = key;
                 }
             };
-            let owner = run_cheating(commit_key, || load_base_rows(&build_rows(AGE, [1, 2])));
+            let owner =
+                run_malicious_prover(commit_key, || load_base_rows(&build_rows(AGE, [1, 2])));
             let scans = match attribute {
                 AGE | DISPENSE_AMOUNT => [RowScan {
                     filter: Predicate::TRUE,
@@ -48,7 +49,7 @@ fn rejects_a_sum_that_includes_padding() {
             cells.values_mut().for_each(|cell| cell.measures[0].sum += 50);
         }
     };
-    let owner = run_cheating(fill_padding, || load_base_rows(&build_rows(AGE, [1, 2])));
+    let owner = run_malicious_prover(fill_padding, || load_base_rows(&build_rows(AGE, [1, 2])));
     let scan = RowScan { filter: Predicate::TRUE, groups: Vec::new(), measures: vec![AGE] };
     owner.assert_rejected(&[scan], fill_padding);
 }
@@ -71,7 +72,7 @@ fn rejects_scans_that_open_a_chunk_with_false_bounds() {
             bounds[0] = bounds[1];
         }
     };
-    let owner = run_cheating(hide_first_chunk, || load_base_rows(&build_sorted_rows()));
+    let owner = run_malicious_prover(hide_first_chunk, || load_base_rows(&build_sorted_rows()));
     let ([hidden], [next]) =
         (count_value(DIAGNOSIS_CODE, "A00"), count_value(DIAGNOSIS_CODE, "A01"));
     owner.assert_proves(&Default::default(), std::slice::from_ref(&hidden));
@@ -85,7 +86,7 @@ fn rejects_scans_that_read_a_date_outside_its_bounds() {
             bounds[0] = bounds[64];
         }
     };
-    let owner = run_cheating(move_first_chunk, || load_base_rows(&build_dated_rows()));
+    let owner = run_malicious_prover(move_first_chunk, || load_base_rows(&build_dated_rows()));
     owner.assert_rejected(&count_value(SERVICE_DATE, 1_024), |_| {});
 }
 
@@ -97,7 +98,7 @@ fn treats_a_key_of_no_admitted_text_as_the_admitted_text_below_it() {
             page.get_slot_mut(DIAGNOSIS_CODE.index())[0] += 1;
         }
     };
-    let owner = run_cheating(append_control_character, || load_base_rows(&rows));
+    let owner = run_malicious_prover(append_control_character, || load_base_rows(&rows));
     let [equal] = count_value(DIAGNOSIS_CODE, "A01");
     let above = ValueSet::range(Value::from("A01").successor().unwrap(), None);
     let above = RowScan { filter: Predicate::In(DIAGNOSIS_CODE, above), ..equal.clone() };
