@@ -90,3 +90,26 @@ impl Drop for TaskTimer {
         self.account.lock().remove_task(self.analyst, self.task_number);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The times are each priority's deadline for a cost of 1 s, plus the tolerated delay of 8 s.
+    #[tokio::test(start_paused = true)]
+    async fn refuses_one_tick_after_the_deadline_of_the_priority_and_the_tolerated_delay() {
+        let estimated_cost = Duration::from_secs(1);
+        for (priority, expected_s) in [(Priority::DefaultRule, 16), (Priority::Save, 33)] {
+            let timer = TaskTimer::new(Arc::default(), MemberId(0)).unwrap();
+            let proving_time = compute_proving_time(priority, estimated_cost).unwrap();
+            let start_time = Instant::now();
+            timer.wait_for_refusal(OwnerId(0), proving_time, &RequestProgress::default()).await;
+            assert_eq!(
+                start_time.elapsed(),
+                Duration::from_secs(expected_s) + TICK,
+                "{priority:?}"
+            );
+        }
+        assert_eq!(compute_proving_time(Priority::Background, estimated_cost), None);
+    }
+}

@@ -40,8 +40,12 @@ impl MockOwner {
 }
 
 fn request_proofs(link: &Link, owners: &[u32]) -> ResponseStream {
+    request_with_priority(link, owners, Priority::Save)
+}
+
+fn request_with_priority(link: &Link, owners: &[u32], priority: Priority) -> ResponseStream {
     let targets = owners.iter().map(|&owner| (OwnerId(owner), 7)).collect();
-    link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, Priority::DefaultRule)))
+    link.send_request(Request::ProveRows(RowProofRequest::new(&[], targets, priority)))
 }
 
 async fn receive_outcome(outcomes: &mut ResponseStream) -> (u32, RowProofOutcome) {
@@ -58,10 +62,7 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
         (MockOwner::connect(&host, 0).await, MockOwner::connect(&host, 1).await);
     let mut outcomes = request_proofs(&host.connect("analyst", 1), &[0, 1, 2]);
     let (id, TaskCommand::Start(task)) = owner.receive_command().await else { panic!("no task") };
-    assert_eq!(
-        (task.analyst, task.version, task.priority),
-        (MemberId(1), 7, Priority::DefaultRule)
-    );
+    assert_eq!((task.analyst, task.version, task.priority), (MemberId(1), 7, Priority::Save));
     silent_owner.send_report(id, TaskReport::Missing(MissingReason::Declined)).await;
 
     let expected =
@@ -120,12 +121,22 @@ async fn refuses_repeated_targets_and_other_roles() {
 
 #[tokio::test]
 async fn stops_asking_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slowly() {
+    assert_slow_owners_are_refused(Priority::DefaultRule, 8).await;
+}
+
+#[tokio::test]
+async fn stops_asking_a_slow_owner_for_the_proofs_of_saved_answers() {
+    assert_slow_owners_are_refused(Priority::Save, 22).await;
+}
+
+/// Two proofs of `proof_heartbeat_count` heartbeats each must exceed the tolerated delay.
+async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_count: u32) {
     let proof = Bytes::from(encode(&ProvedCells { cells: Vec::new(), proof: Bytes::new() }));
     // Each behavior is a number of heartbeats, followed by a report.
     let behaviors = [
         (0, TaskReport::Busy),
         (1, TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 1 << 20 }),
-        (8, TaskReport::Part { bytes: proof, remaining_bytes: 0 }),
+        (proof_heartbeat_count, TaskReport::Part { bytes: proof, remaining_bytes: 0 }),
     ];
     let (_network, host, _coordinator) = start_network(3).await;
     let check_owner = async |(index, (heartbeat_count, report)): (u32, (u32, TaskReport))| {
@@ -142,7 +153,7 @@ async fn stops_asking_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slow
             }
         };
         let request_proof = async || {
-            let mut outcomes = request_proofs(&analyst, &[index]);
+            let mut outcomes = request_with_priority(&analyst, &[index], priority);
             loop {
                 match outcomes.receive_response().await.unwrap() {
                     Response::RowProof(_, RowProofOutcome::Accepted) => {}

@@ -285,7 +285,7 @@ impl Network {
         let link =
             Link::new(self.endpoints[0].clone(), derive_key("analyst", 1), Default::default());
         let targets = vec![(claim.owner(), claim.root.signed.body.version)];
-        let request = RowProofRequest::new(scans, targets, Priority::Background);
+        let request = RowProofRequest::new(scans, targets, Priority::Save);
         let fetch = async {
             loop {
                 let mut responses = link.send_request(Request::ProveRows(request.clone()));
