@@ -7,9 +7,78 @@ use did: overlapping files were counted twice, and a truncated pipe was stored (
 4f99f0a passed on three networks of nine VMs each: 62,762 answers, all with true values, and no violation. The slowest
 recovery was that of 24 busy owners on 4 cores after a power loss: 8.0 s, against a limit of 10 s (finding 14).
 
-The last commit checked is a00b5ca, which adds a fix to the client and one to the owner's control socket. It passed on
+a00b5ca adds a fix to the client and one to the owner's control socket. It passed on
 two networks of nine VMs each, with every planned fault: 34,031 answers, all with true values, no violation, and a slowest
 recovery of 6.2 s. It also passed on one machine, with 42,727 answers.
+
+The last commit checked is d3b1d93, with rounds and row proofs. It passed one run on 16 VMs with 1,008 owners: 21,856 answers,
+all scanned, and no violation. The next section describes that run, and the later ones the earlier commits.
+
+## Rounds and row proofs: d3b1d93
+
+One run with seed 62001, a release build and default options. Unlike the earlier runs, it relies on the product's own recorder and
+checker, `vfq chaos record` and `vfq chaos check`. A script adds the checks of revocation, latency and saved answers. The authors
+wrote that script and the fault schedule. A model that wrote none of them ran them and read the record.
+
+| | |
+| --- | --- |
+| Machines | 5 registry nodes of 2 cores, 4 coordinators of 3, 6 owner hosts of 8, and the analysts on 8. Processor speeds differ by up to a factor of 2 |
+| Owners | 1,008 of 2,000 to 20,000 rows on the simulated WAN, 1.5% of them offline or stalled. 40 appends a second, and a new attribute every 30 s |
+| Start | Release 0.1.0 created the network and served 56 queries. It was then stopped and upgraded |
+| Queries | 24,573 more in 642 s: 21,819 answered, 2,572 refused for coverage, and 182 unavailable. The answers and refusals list 13,574 row proofs |
+| Writes | 26,283 acknowledged. 41 failed: 23 of suspended owners, 8 of an owner that had lost rows, and 10 at the stop for the upgrade |
+| Registry faults | Three kills and a pause of the leader, an old disk, an empty disk, three partitions of a minority (one of them one-way), a three-way partition, and a power loss on one node |
+| Coordinator faults | Each dishonest behavior for 4 s, a kill, a partition and a revocation |
+| Owner faults | Two kills, a partition and a power loss of a host. An old disk, an empty disk, 900 false rows, doubled results, withheld row proofs, and second roots in 8 evaluations |
+| Other faults | An analyst's revocation, and a power loss on all 15 servers and owner hosts, which drops unsynced writes |
+
+Of the refused queries, 1,679 asked for a coverage of 1, while some owner was always offline. All unavailable ones began during the
+three-way partition or the power loss on all machines, or within 4 s after the latter.
+
+| Promise | Assertions | Violations |
+| --- | --- | --- |
+| P1 durability, also across the upgrade | 25,942 | 0 |
+| P2 one history, and no write without a majority | 64,881 | 0 |
+| P3 logged roots | 24,447 | 0 |
+| P3 values, and P3a row proofs | 21,856 answers each, 37 of them from 0.1.0 | 0 |
+| P4 freshness | 48,894 | 0 |
+| P5 coverage | 24,447 | 0 |
+| P6 revocation | The last answer came 4.6 s after it, and 51 attempts after the limit failed | 0 |
+| Liveness | 73,763 | 0 |
+| Saved answers verify, and agree with the replayed log | 15, one of them from 0.1.0 | 0 |
+
+The planned sample of 5 billion rows held only 371 answers, and so few from the seconds in which an owner lied. The same record was
+therefore split into 28 parts, and every answer was scanned. That took 5 minutes on 56 cores. As documented, the value check
+accepts an unproved owner's injected lie if it is below the proof rule.
+
+| Fault | Recovery |
+| --- | --- |
+| Any fault of a registry minority | No query failed. The slowest took 2.0 s |
+| A coordinator is killed; cut off; silent or withholding log proofs | No query failed. The slowest took 0.7 s; 4.1 s; 5.9 s |
+| An owner host is killed; loses power | Its 168 owners were in answers 1.7 s; 2.1 s after its restart |
+| Three-way partition | The first new query returned 1.4 s after its end, and the backlog within 3.0 s. One query took until 8.9 s, because an owner stalled before its row proof |
+| Power loss on all machines | The first new answer with the usual coverage came 4.0 s after the restart, and the backlog within 5.2 s. In that backlog, 15 queries were refused as overload |
+| An owner has false rows; doubles its results | It was suspended 1.3 s after its first answer; 3.9 s after it began |
+| An owner withholds row proofs | Queries that needed its proof took up to 15.6 s, and 0.2 s once its coordinators stopped waiting |
+
+The end of a partition or a restart is recorded up to 1 s late, so those times can be that much too short.
+
+Honest owners were challenged too, when they went offline between a result and its row proof or had just restarted. Four stayed offline
+beyond the deadline, so answers listed them as `challenge_overdue` instead of `offline` or `stalled`. Each was included again after
+its outage, and none was suspended. So that reason alone does not show dishonesty.
+
+This run did not check:
+
+- Any later commit, a second seed, or faults at 4,000 owners, 300 queries a second or millions of rows for each owner.
+- Full disks, failed writes, flipped bits, clock jumps, a suspended or killed client, a duplicate owner, and `needs_operator`.
+- Owners that falsify trees or their proofs, or change a committed row, and how soon an audit finds a small lie.
+- That two analysts get the same value from an owner that signs two roots. The checker accepts either value below the proof rule,
+  and does not compare answers. `an_owner_that_signs_two_roots_for_one_round_excludes_only_itself` tests that fault.
+- The proof rule for dropped rows, `MIN` and `MAX`, and a missing row proof in a query of 5 s or more.
+- Which owners a saved answer excludes.
+- Key rotation, replaced nodes, new epochs, and the evidence of a fork.
+- Standalone owners and their loads, and the user checks below: DuckDB, groups of statements, Python, the proxy, masking,
+  disclosure limits, the query log and overload.
 
 ## Promises and checks
 
@@ -203,6 +272,13 @@ These used only the command line and CSV files.
 | 25ea4ba | Other file sizes and fewer seeds in the tests of repeated rows | Less strict. Restored in ff1ac3e. The tests now allow 5% of independent files to be refused, and need two repeated rows among 20,000 |
 | a6fc5df, 68ad6ae | Tests repeat a request after an overload refusal or a timeout | Accepted: the results are checked as before |
 | 1dd7f59, da37761, 945aed7, 4f27994, 5a48f2a | Remove races, or follow deliberate changes of the product | Accepted |
+| d3b1d93 | The coordinator's relay tests ask with the priority `DefaultRule` instead of `Save`, which got a longer deadline | Less strict: no test covered that deadline. Restored. The test of slow owners now runs with both, and a unit test checks both deadlines exactly. Both new tests fail if `Save` has no deadline |
+| d3b1d93 | The audit tests fetch row proofs with the untimed priority `Background` instead of `Save` | Slightly less strict: a coordinator that gave up on an honest owner went unnoticed there. Restored |
+| 08baee7 | Every query of `vfq chaos` uses the default proof rule, which replaces the session that always asked for proofs. Five more faults and the check of P3a. The value check accepts an injected lie of an unproved owner | Stricter. Limits, rates and seeds are unchanged, though a seed now yields other queries. The exception applies only to the new faults, and P3a bounds it |
+| acf4dd1 | Removes the test of the retry margin along with the margin, and tests the shared wait for late owners | Accepted: follows a deliberate change of the product |
+| 7124cb0 | A lie that drops its row must be found by default, instead of only in a proved answer | Stricter |
+| 79ae923 | Tests of rounds read other analysts' scans as an auditor | As strict. A new test checks that an analyst cannot |
+| e042772 | Tests of cheating provers use a pool of one thread | As strict: their hook must see every task |
 
 ## Not covered
 
@@ -213,7 +289,7 @@ Every required fault has a test, but these are outside `vfq chaos`, and so not t
 - The loss of unsynced writes, and a wrong clock on a client: simulations, unit tests and the runs above.
 - Revocation, rotation, node replacement and standalone owners: their own tests and the runs above.
 
-This check did not cover:
+The checks up to a00b5ca did not cover:
 
 - Finding 14's seed, 53101, after 4f99f0a, or more than about 11 s of a lossy network on a00b5ca.
 - Faults with more than 30 owners, apart from offline ones among 200. So it says nothing about the targets at 4,000 owners,
