@@ -49,6 +49,16 @@ No run violated P1 to P5 or the proof rule, or returned a wrong value. Each faul
 The builds that passed and failed seeds 1 to 4 need the same CPU time for a proof, 33 and 32 ms when measured side by side.
 A run of the tests uses about 18 cores.
 
+## A false P3 violation
+
+Seed 2 later failed once, because a probe query included a dishonest owner. The verifier was suspected first, wrongly. Concurrent faults share
+the probe session, and an expected exclusion applied to all its queries in a period. The coordinator's fault delayed the owner fault's tree
+probe for 1.9 s, and sent its own probe for a round meanwhile. The owners falsified only trees and tree proofs, so their results in the round
+were correct, had row proofs, and were rightly included. The tree probe excluded all four.
+
+An expected exclusion now lists the statements that its fault affects, and fails if no query tests it. Lost rows still affect every statement.
+A session for each fault was rejected untried: it would no longer check the tree probes of concurrent faults.
+
 ## Open
 
 - Nothing refuses a query because proofs are overloaded, so latency grows up to the query's timeout.

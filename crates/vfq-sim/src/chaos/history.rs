@@ -190,8 +190,9 @@ pub enum Expectation {
     WritesRefused,
     /// A registry node says that it needs an operator.
     OperatorRequested,
-    /// The queries of `session` list `owners` as excluded.
-    OwnersExcluded { session: String, owners: Vec<OwnerId> },
+    /// The queries of `session` list `owners` as excluded. Concurrent faults share a session, so a
+    /// fault that affects only some queries lists their `statements`. `None` selects every query.
+    OwnersExcluded { session: String, owners: Vec<OwnerId>, statements: Option<Vec<String>> },
     /// `session` was suspended for over 10 s, so it uses no earlier checkpoint afterwards.
     CheckpointsExpired { session: String },
 }

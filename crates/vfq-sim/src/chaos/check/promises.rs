@@ -79,15 +79,24 @@ pub(super) fn check_verifiable_answers(evidence: &Evidence, result: &mut CheckRe
         result.assert_ok(query, check_roots(evidence, answer));
     }
     for (period_ms, expectation) in list_expectations(evidence.events) {
-        let Expectation::OwnersExcluded { session, owners } = expectation else { continue };
-        for (query, answer) in list_answers(evidence.events) {
-            if query.session == *session && encloses(period_ms, &query.period_ms) {
-                let accepted =
-                    answer.included.iter().find(|owner| owners.contains(&owner.owner_id));
-                result.assert(accepted.is_none(), || {
-                    format!("{query} must not include {accepted:?}")
-                });
-            }
+        let Expectation::OwnersExcluded { session, owners, statements } = expectation else {
+            continue;
+        };
+        let is_selected = |query: &QueryRecord| {
+            query.session == *session
+                && encloses(period_ms, &query.period_ms)
+                && statements.as_ref().is_none_or(|listed| listed.contains(&query.request.sql))
+        };
+        let mut answers =
+            list_answers(evidence.events).filter(|(query, _)| is_selected(query)).peekable();
+        result.assert(answers.peek().is_some(), || {
+            format!("no query at {period_ms:?} tests {expectation:?}")
+        });
+        for (query, answer) in answers {
+            let accepted = answer.included.iter().find(|owner| owners.contains(&owner.owner_id));
+            result.assert(accepted.is_none(), || {
+                format!("{query} must not include {accepted:?}: {}", query.request.sql)
+            });
         }
     }
 }

@@ -124,6 +124,13 @@ impl HistoryBuilder {
         let period_ms = self.time_ms + 1..self.time_ms + 1 + duration_ms;
         self.events.push(Event::Expectation { period_ms, expectation });
     }
+
+    /// Adds a fault of owner 1, and expects its exclusion from `statements` for the next 1 s.
+    fn expect_exclusion(&mut self, statements: Option<Vec<String>>) {
+        let (session, owners) = ("a".into(), vec![OwnerId(1)]);
+        self.add_fault(Impact::Owners(owners.clone()));
+        self.add_expectation(1_000, Expectation::OwnersExcluded { session, owners, statements });
+    }
 }
 
 fn create_dataset() -> Dataset {
@@ -255,12 +262,37 @@ fn detects_a_root_that_the_checkpoint_does_not_hold() {
 
 #[test]
 fn detects_an_included_dishonest_owner() {
+    for statements in [None, Some(vec![COUNT_SQL.into()])] {
+        assert_failed_checks(&[Check::VerifiableAnswers], |history| {
+            history.expect_exclusion(statements);
+            history.add_answer(exclude_owner);
+            history.add_answer(|_| {});
+        });
+    }
+}
+
+#[test]
+fn checks_a_concurrent_query_for_exclusion_only_if_the_fault_affects_it() {
+    let listed = Some(vec![COUNT_SQL.to_owned()]);
+    for (statements, answered_count, expected) in [
+        (listed.clone(), 200, &[][..]),
+        (listed, 210, &[Check::Values]),
+        (None, 200, &[Check::VerifiableAnswers]),
+    ] {
+        assert_failed_checks(expected, |history| {
+            history.expect_exclusion(statements);
+            history.add_answer(exclude_owner);
+            history.sql = "SELECT COUNT(*) AS row_count FROM records".into();
+            history.add_answer(|answer| answer.rows[0][0] = json!(answered_count));
+        });
+    }
+}
+
+#[test]
+fn detects_an_expected_exclusion_that_no_query_tests() {
     assert_failed_checks(&[Check::VerifiableAnswers], |history| {
-        history.add_expectation(
-            1_000,
-            Expectation::OwnersExcluded { session: "a".into(), owners: vec![OwnerId(1)] },
-        );
-        history.add_answer(|_| {});
+        history.expect_exclusion(Some(vec![format!("{COUNT_SQL} WHERE sex = 'F'")]));
+        history.add_answer(exclude_owner);
     });
 }
 

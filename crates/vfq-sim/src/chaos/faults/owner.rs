@@ -14,6 +14,7 @@ use vfq_registry::WriteFault;
 use vfq_tree::forgery::Forgery;
 
 use super::{Injector, Testbed};
+use crate::chaos::analyst::build_probe_request;
 use crate::chaos::history::{Event, Expectation, Impact, ProcessName};
 use crate::chaos::injection::InjectedFaults;
 use crate::chaos::relay::RelayMode;
@@ -121,7 +122,8 @@ pub fn cycle_dishonest_behaviors(injector: &mut Injector) -> Result<Impact> {
         injector
             .inject_faults(&[host], InjectedFaults { owner_behaviors, ..Default::default() })?;
         wait_for_appends(injector, dishonest_owners)?;
-        expect_exclusion(injector, dishonest_owners)?;
+        // These behaviors alter only trees and their proofs. The results of rounds stay correct.
+        expect_exclusion(injector, dishonest_owners, Some(vec![build_probe_request().sql]))?;
     }
     injector.inject_faults(&[host], InjectedFaults::default())?;
     wait_for_appends(injector, &owners)?;
@@ -168,15 +170,20 @@ fn lose_rows(
     wait_for_report(injector, host, "reports of lost rows", |report| {
         report.row_loss_count == owners.len()
     })?;
-    expect_exclusion(injector, owners)?;
+    expect_exclusion(injector, owners, None)?;
     repair()?;
     directory.set_load(load)
 }
 
-fn expect_exclusion(injector: &mut Injector, owners: &[OwnerId]) -> Result<()> {
+fn expect_exclusion(
+    injector: &mut Injector,
+    owners: &[OwnerId],
+    statements: Option<Vec<String>>,
+) -> Result<()> {
     let expectation = Expectation::OwnersExcluded {
         session: injector.probe.name.clone(),
         owners: owners.to_vec(),
+        statements,
     };
     injector.expect_during(expectation, |injector| injector.wait_for_probe_answer())
 }

@@ -113,8 +113,12 @@ fn lift_suspension(injector: &Injector, owner: OwnerId) -> Result<Impact> {
 }
 
 fn expect_exclusion(injector: &mut Injector, owner: OwnerId, statements: &[String]) -> Result<()> {
-    let (session, owners) = (injector.probe.name.clone(), vec![owner]);
-    injector.expect_during(Expectation::OwnersExcluded { session, owners }, |injector| {
+    let expectation = Expectation::OwnersExcluded {
+        session: injector.probe.name.clone(),
+        owners: vec![owner],
+        statements: Some(statements.to_vec()),
+    };
+    injector.expect_during(expectation, |injector| {
         statements.iter().cloned().try_for_each(|sql| {
             injector.wait_for_answer(&QueryRequest {
                 sql,
