@@ -330,8 +330,10 @@ impl Task {
         for attempt in &mut self.attempts {
             if let Attempt::Sent { last_reply_time, is_accepted, .. } = *attempt {
                 let expected_delay = if is_accepted { HEARTBEAT_INTERVAL } else { Duration::ZERO };
-                needs_second |= now > last_reply_time + expected_delay + HEDGE_DELAY;
-                if now > last_reply_time + SILENCE_TIMEOUT {
+                // While valid proofs arrive, the reply may be queued behind them on the link.
+                let silence = waiting_time.min(now.saturating_duration_since(last_reply_time));
+                needs_second |= silence > expected_delay + HEDGE_DELAY;
+                if silence > SILENCE_TIMEOUT {
                     *attempt = Attempt::Failed;
                 }
             }
@@ -371,4 +373,26 @@ fn read_replies(request_index: usize, responses: ResponseStream) -> BoxStream<'s
         Some(((request_index, reply), open))
     };
     stream::unfold(Some(responses), read_reply).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_counts_only_from_the_last_valid_proof() {
+        let last_reply_time = Instant::now();
+        let sent = Attempt::Sent { request_index: 0, last_reply_time, is_accepted: true };
+        let mut task = Task {
+            route: [0, 1],
+            attempts: [sent, Attempt::Unused],
+            was_disconnected: [false; 2],
+            timeout: BASE_PROOF_TIMEOUT,
+        };
+        let now = last_reply_time + 10 * SILENCE_TIMEOUT;
+        assert!(task.poll(now, POLL_INTERVAL, Priority::Save));
+        assert!(task.attempts == [sent, Attempt::Unused]);
+        assert!(task.poll(now, SILENCE_TIMEOUT + POLL_INTERVAL, Priority::Save));
+        assert!(task.attempts == [Attempt::Failed, Attempt::SendAt(now)]);
+    }
 }
