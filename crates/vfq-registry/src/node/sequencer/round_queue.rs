@@ -19,7 +19,7 @@ use crate::rounds::{AuthenticatedRequest, ClassifiedScan, count_owners};
 
 /// The limits of each lane, in microseconds of an average owner's processor and link.
 const LANE_LIMITS: [LaneLimits; Lane::ALL.len()] = [
-    LaneLimits { window_us: 12_000.0..=120_000.0, burst_capacity_us: 120_000 },
+    LaneLimits { window_us: 16_000.0..=64_000.0, burst_capacity_us: 120_000 },
     // This lane's latency depends on its scans, and so does not indicate a queue.
     LaneLimits { window_us: 300_000.0..=300_000.0, burst_capacity_us: 2_000_000 },
 ];

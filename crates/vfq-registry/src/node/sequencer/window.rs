@@ -3,13 +3,11 @@
 use std::ops::RangeInclusive;
 
 /// A lane that takes this much longer than the fastest recent one has waited in some queue.
-const QUEUEING_TICKS: f64 = 2.5;
-/// One that takes at most this much longer has not. In between, the window keeps its size.
-const JITTER_TICKS: f64 = 1.5;
+const QUEUEING_TICKS: f64 = 1.5;
 /// The shortest latency rises by one tick in this many lanes, so that it follows a slower network.
 const LATENCY_AGING_LANE_COUNT: f64 = 4_000.0;
-const INCREASE_FACTOR: f64 = 1.025;
-const DECREASE_FACTOR: f64 = 0.9;
+const INCREASE_FACTOR: f64 = 1.05;
+const DECREASE_FACTOR: f64 = 0.85;
 
 pub(super) struct Window {
     pub size_us: f64,
@@ -25,7 +23,7 @@ impl Window {
 
     /// A round of the whole window would leave each stage idle while it is in another.
     pub fn get_max_round_cost_us(&self) -> u64 {
-        self.size_us as u64 / 3
+        self.size_us as u64 / 2
     }
 
     /// Records that a lane was answered after `latency_ticks`. The window grows beyond its initial
@@ -36,9 +34,7 @@ impl Window {
             latency_ticks.min(self.min_latency_ticks + LATENCY_AGING_LANE_COUNT.recip());
         if latency_ticks > self.min_latency_ticks + QUEUEING_TICKS {
             self.size_us *= DECREASE_FACTOR;
-        } else if latency_ticks < self.min_latency_ticks + JITTER_TICKS
-            && (is_limiting || self.size_us < compute_initial_size(&self.bounds_us))
-        {
+        } else if is_limiting || self.size_us < compute_initial_size(&self.bounds_us) {
             self.size_us *= INCREASE_FACTOR;
         }
         self.size_us = self.size_us.clamp(*self.bounds_us.start(), *self.bounds_us.end());
