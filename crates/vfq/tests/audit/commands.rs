@@ -13,7 +13,7 @@ use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
 use vfq_files::write_secret_key;
 use vfq_replica::testing::derive_key;
 
-use crate::network::{CATEGORY_VIEW, Network, OWNER, wait_for};
+use crate::network::{Network, OWNER, wait_for};
 use crate::owners::Forger;
 
 pub const QUERY: &str =
@@ -100,7 +100,8 @@ async fn monitor_proves_fork_between_registries_that_share_keys() {
 #[tokio::test(flavor = "multi_thread")]
 async fn continuous_audit_continues_after_coordinators_deny_its_key() {
     let (mut network, key) = (Network::start(1).await, derive_key("new", 0));
-    network.corrupt_owner(Forger::change_sex(Some(CATEGORY_VIEW))).await;
+    // An audit samples two of the five views, so it could miss a forgery in only one.
+    network.corrupt_owner(Forger::change_sex(None)).await;
     write_secret_key(&network.directory.path().join("analyst-0.key"), &key).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_vfq"));
     command.args(["audit", "--config", "analyst.toml"]).current_dir(network.directory.path());
