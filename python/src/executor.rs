@@ -37,15 +37,16 @@ pub fn run_interruptibly<T: Send + 'static, F: Future<Output = T> + Send + 'stat
     let task = get_runtime()?.spawn(async move { drop(sender.send(future.await)) });
     let (_task, receiver) = (AbortOnDropHandle::new(task), Mutex::new(receiver));
     loop {
-        match python.detach(|| receiver.lock().recv_timeout(SIGNAL_POLL_INTERVAL)) {
+        let received = python.detach(|| receiver.lock().recv_timeout(SIGNAL_POLL_INTERVAL));
+        let progress = latest_progress.lock().take();
+        progress.map_or(Ok(()), &on_progress)?;
+        match received {
             Ok(output) => return Ok(output),
             Err(RecvTimeoutError::Timeout) => python.check_signals()?,
             Err(RecvTimeoutError::Disconnected) => {
                 return Err(PyRuntimeError::new_err("a vfq task panicked"));
             }
         }
-        let progress = latest_progress.lock().take();
-        progress.map_or(Ok(()), &on_progress)?;
     }
 }
 
