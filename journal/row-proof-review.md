@@ -68,6 +68,24 @@ the crate's tests failed every time. The run did not cover the decoding of point
 - An honest owner is excluded from an answer if its proofs outlast two checkpoints, and each time its appended rows exceed the rule.
 - `segment_row_counts` is not compared with the layout, so `MAX_SEGMENT_COUNT` does not limit a dishonest owner's segments.
 
+## Date bounds
+
+Chunks got date bounds after that review. Another model, which had not written them, read the verifier's changes since then and
+found no unsoundness. Dates differ from codes in two ways: NULL shares period 0 with 255 dates, and the last period extends beyond
+the greatest key. Omission, the scan's lookup and the merge's lookup all take their range from `Bounds::get_key_range`, which covers both.
+
+| Dishonest prover in `tests/date_bounds.rs` | Result |
+| --- | --- |
+| Omits a leaf or a subtree, for filters at and next to the edges of periods and of the domain, with `NOT`, `AND`, `OR` and `IS NULL` | Rejected exactly if the filter selects a key in the bounds, found by enumeration |
+| Omits a leaf, an interior node or the root under other date bounds than the committed ones | The commitment differs |
+| Commits to interior or root bounds that exclude a child's | The node can be omitted but not opened, so its rows stand for that node's lower bounds |
+| Commits to NULL, or to a date one day outside its chunk's bounds | A scan that omits the chunk agrees with the lower bound. One that reads the date fails, also with another chunk's tag or another row's interval |
+| Merges such a row into or out of its bounds, with the same keys on both sides | Rejected |
+| Merges the key after the greatest from an unsorted segment into the last period | Rejected |
+
+The last three have a control with a valid key, which is accepted. This review did not remove verifier checks, did not read the
+prover's arithmetic kernels, and did not test what date bounds disclose.
+
 ## The encryption of challenges, and the tags of result roots
 
 This is a second model's review, of code that it had not written: `keys/encryption.rs` in `vfq-core`, `fraud/challenge.rs` in

@@ -1,6 +1,7 @@
 //! Tests of whole proofs, and the means by which they turn the prover into a malicious one.
 
 mod consistency;
+mod date_bounds;
 mod forged_arguments;
 mod forged_rows;
 mod honest;

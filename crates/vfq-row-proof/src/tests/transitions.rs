@@ -17,12 +17,12 @@ use crate::*;
 const AGES: [i64; 4] = [1, 2, 3, 4];
 
 /// Returns an owner whose two segments each have half of `rows`.
-fn load_halves(rows: &RowBatch) -> Owner {
+pub fn load_halves(rows: &RowBatch) -> Owner {
     load_base_rows(&rows.slice(0..rows.row_count / 2)).append_rows(rows, rows.row_count as u64).0
 }
 
 /// Verifies the proof, by a prover that follows `strategy`, that `merged` replaces all segments.
-fn verify_merge(
+pub fn verify_merge(
     owner: &Owner,
     merged: SealedSegment,
     strategy: impl FnMut(Secret) + 'static,
