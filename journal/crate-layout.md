@@ -13,7 +13,7 @@ admission rules. A comment said which files a reviewer could skip, and nothing e
 | Default views, estimates, disclosure checks | `vfq-catalog` | They need only the schema, and no verified result depends on them |
 | Row batches | `vfq-rows` | The verifier sees cells, never rows |
 | Admission rules, authentication of writes | `vfq-replica` | See below |
-| Tree encoders, the log's in-memory tree and its proofs | The feature `builders` of `vfq-core` | Another crate would need about 25 private constants and helpers of the decoders |
+| Tree encoders, the log's in-memory tree and its proofs | The feature `builders` of `vfq-core` | Another crate would need about 25 private constants and functions of the decoders |
 | Audit, reports | `vfq-audit`, `vfq-report` | They use a session, and a session uses neither |
 
 The rules were methods of `RegistryState`, which also held the recent requests and the open rounds. A state built from deltas
