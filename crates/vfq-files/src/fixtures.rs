@@ -8,11 +8,6 @@ pub fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures").join(name)
 }
 
-/// Returns whether each fixture test should write its fixture before it opens it.
-pub fn should_regenerate_fixtures() -> bool {
-    std::env::var_os("VFQ_REGENERATE_FIXTURES").is_some()
-}
-
 /// Replaces `target` with a copy of the regular files in `source`.
 pub fn copy_directory(source: &Path, target: &Path) {
     if target.exists() {

@@ -4,10 +4,10 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use vfq_core::encoding::{decode, encode};
+use vfq_core::encoding::decode;
 use vfq_core::entry::{Action, RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_files::fixtures::get_fixture_path;
 use vfq_owner::{LoadId, audit_owner};
 use vfq_replica::authenticate_write;
 use vfq_rows::RowBatch;
@@ -47,22 +47,6 @@ async fn owner_resumes_from_the_fixture() {
 async fn owner_proves_from_the_segment_fixture() {
     let [directory, roots_file] = ["owner-v2", "owner-v2-roots.bin"].map(get_fixture_path);
     let batches = [RowBatch { row_count: 20_000, ..RowBatch::default() }, generate_batch(100)];
-    if should_regenerate_fixtures() {
-        let network = Network::start();
-        let owner = network.start_owner().await;
-        let publications = [
-            owner.wait_until_ready().await,
-            load_batch(&owner, &batches[0]).await,
-            load_batch(&owner, &batches[1]).await,
-        ];
-        owner.shutdown().await;
-        fs::write(
-            &roots_file,
-            encode(&publications.map(|publication| publication.unwrap().update)),
-        )
-        .unwrap();
-        copy_directory(&network.config.data_directory, &directory);
-    }
     let network = Network::start();
     let updates = restore_directory(&network, &directory, &roots_file);
     // Without the journal, only the history holds the older version.

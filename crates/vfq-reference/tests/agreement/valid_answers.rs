@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
@@ -11,12 +10,12 @@ use vfq_core::keys::Signed;
 use vfq_core::plan::Plan;
 use vfq_core::sync::SyncScope;
 use vfq_core::value::Value;
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_files::fixtures::get_fixture_path;
 use vfq_replica::testing::{TestRegistry, derive_key};
 use vfq_verify::answer::{CoverageScope, ReportedReason, Statement};
 
 use crate::network::{DISHONEST_OWNER, LARGE_OWNER, NETWORK, Network};
-use crate::{build_trust, compare_on_file, compare_verifiers, sign_file};
+use crate::{compare_on_file, compare_verifiers};
 
 pub fn plan_statements() -> impl Iterator<Item = Statement> {
     include_str!("statements.sql").lines().map(|sql| NETWORK.plan_statement(sql))
@@ -151,15 +150,6 @@ fn reads_the_trust_file_that_a_cluster_writes() {
 #[test]
 fn version_2_answer_fixture_verifies() {
     let paths = ["answers-v2/trust.toml", "answers-v2/answer.vfq"].map(get_fixture_path);
-    if should_regenerate_fixtures() {
-        let mut saved = NETWORK.collect_mixed_answer();
-        saved.max_unproved_share = 0.0;
-        for (index, owner) in [(0, 0), (0, 3), (0, 5), (1, 0), (1, 1), (1, 2), (1, 3)] {
-            NETWORK.add_row_proof(&mut saved, index, OwnerId(owner));
-        }
-        fs::write(&paths[0], toml::to_string(&build_trust()).unwrap()).unwrap();
-        fs::write(&paths[1], sign_file(&encode(&saved), &derive_key("analyst", 0))).unwrap();
-    }
     let trust = toml::from_slice(&fs::read(&paths[0]).unwrap()).unwrap();
     let answer = compare_on_file(&fs::read(&paths[1]).unwrap(), &trust, "fixture").unwrap();
     let rows = answer.statements.iter().flat_map(|result| &result.table.rows);

@@ -4,23 +4,22 @@ use std::fs;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
-use vfq_core::encoding::{decode, encode};
+use serde::Deserialize;
+use vfq_core::encoding::decode;
 use vfq_core::hash::Hash;
 use vfq_core::row_scan::{Cells, RowScan};
 use vfq_core::schema::Attribute;
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
+use vfq_files::fixtures::get_fixture_path;
 use vfq_rows::RowBatch;
 
-use super::owner::{Owner, build_rows, build_sorted_rows, load_base_rows};
-use super::random::{Sampler, build_wide_schema};
+use super::owner::{Owner, build_rows, load_base_rows};
 use crate::field::{HALF, ONE, Scalar, ZERO, truncate_to_scalar};
 use crate::generators::{GENERATORS, PAGE_SIZE, sum_multiples};
 use crate::prover::{Page, commit_pages, commit_scalars};
 use crate::*;
 
 /// The content of `fixtures/row-proofs-v1.bin`.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct TestVector {
     schema: Vec<Attribute>,
     context: RootContext,
@@ -34,39 +33,9 @@ struct TestVector {
     segment: Vec<u8>,
 }
 
-fn create_test_vector() -> TestVector {
-    let mut sampler = Sampler::new(7, build_wide_schema());
-    let rows = sampler.sample_rows(20);
-    let (owner, scans) =
-        (Owner::load(&sampler.schema, &rows), [(); 4].map(|()| sampler.sample_scan()));
-    let ProvedCells { cells, proof: scan_proof } = owner.assert_proves(&rows, &scans);
-    let sorted_rows = build_sorted_rows();
-    let old = load_base_rows(&sorted_rows.slice(0..300))
-        .append_rows(&sorted_rows, MIN_SORTED_ROW_COUNT)
-        .0;
-    let (new, proof) = old.append_rows(&sorted_rows, MIN_SORTED_ROW_COUNT);
-    TestVector {
-        schema: sampler.schema,
-        context: owner.get_context(),
-        scans: scans.into(),
-        cells,
-        scan_proof,
-        transition: (
-            new.get_context(),
-            Some((old.get_context().commitment, MIN_SORTED_ROW_COUNT)),
-            proof,
-        ),
-        rows,
-        segment: owner.segments[0].bytes.clone(),
-    }
-}
-
 #[test]
 fn row_proof_fixture_verifies() {
     let path = get_fixture_path("row-proofs-v1.bin");
-    if should_regenerate_fixtures() {
-        fs::write(&path, encode(&create_test_vector())).unwrap();
-    }
     let TestVector { schema, context, scans, cells, scan_proof, transition, rows, segment } =
         decode(&fs::read(path).unwrap()).unwrap();
     let claim = ScanClaim { context, scans: &scans, cells: &cells, proof: &scan_proof };

@@ -9,7 +9,6 @@ use vfq_core::entry::{MemberEnrollment, Role, Write};
 use vfq_core::ids::MemberId;
 use vfq_core::keys::Signed;
 use vfq_core::state::OwnerStatus;
-use vfq_files::fixtures::{get_fixture_path, should_regenerate_fixtures};
 use vfq_files::write_secret_key;
 use vfq_replica::testing::derive_key;
 
@@ -69,9 +68,6 @@ async fn audit_suspends_a_dishonest_owner_and_writes_checkable_evidence() {
     .await;
 
     let path = network.directory.path().join("owner-0-version-2.fraud");
-    if should_regenerate_fixtures() {
-        std::fs::copy(&path, get_fixture_path("audit/row-proof.fraud")).unwrap();
-    }
     std::fs::write(&path, &std::fs::read(&path).unwrap()[..1_000]).unwrap();
     run_command(&network, evidence, 4).await;
 }

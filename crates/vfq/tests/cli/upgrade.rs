@@ -1,4 +1,4 @@
-//! Opens and upgrades a whole network that release 0.1.0 wrote, and that was killed under load.
+//! Opens and upgrades whole networks that earlier releases wrote, and that were killed under load.
 
 use std::fs;
 use std::path::PathBuf;
@@ -11,9 +11,9 @@ use vfq_files::read_secret_key;
 use vfq_sim::cluster::PortAllocator;
 use walkdir::WalkDir;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, run_vfq, wait_until};
 
-const FIXTURE_PORTS: std::ops::RangeInclusive<u16> = 13_951..=13_961;
+const FIXTURE_PORT_COUNT: u16 = 11;
 const REGISTRY_PORT_COUNT: usize = 9;
 const CLINIC_SQL: &str = "SELECT diagnosis_code, COUNT(*), SUM(weight) FROM records \
     WHERE owner_id = 2 GROUP BY 1 ORDER BY 1";
@@ -33,11 +33,17 @@ fn replace_ports(mut bytes: Vec<u8>, replacements: &[[u16; 2]]) -> Vec<u8> {
     bytes
 }
 
-/// Starts a copy of the fixture, whose servers the steward first moves to free ports.
-fn start_released_network(ports: &mut PortAllocator) -> TestCluster {
-    let (source, cluster) = (get_fixture_path("network-v1/cluster"), TestCluster::new());
-    let replacements =
-        Vec::from_iter(FIXTURE_PORTS.map(|port| [port, ports.allocate_port().unwrap()]));
+/// Starts a copy of `fixture`, whose servers the steward first moves to free ports.
+fn start_released_network(
+    fixture: &str,
+    first_port: u16,
+    ports: &mut PortAllocator,
+) -> TestCluster {
+    let (source, cluster) = (get_fixture_path(fixture).join("cluster"), TestCluster::new());
+    let replacements = Vec::from_iter(
+        (first_port..first_port + FIXTURE_PORT_COUNT)
+            .map(|port| [port, ports.allocate_port().unwrap()]),
+    );
     for entry in WalkDir::new(&source).min_depth(1).into_iter().map(Result::unwrap) {
         let name = entry.path().strip_prefix(&source).unwrap().to_str().unwrap();
         let target = cluster.get_path(name);
@@ -83,10 +89,22 @@ fn audit_clinic(cluster: &TestCluster) -> Value {
     output.assert_success().parse_json()["root"].take()
 }
 
+/// Replays the log from its start and from the monitor's saved progress, and finds `answers` in it.
+fn assert_one_history(cluster: &TestCluster, answers: &[&str]) {
+    let urls = cluster.get_status().processes.into_iter().filter_map(|process| process.log_url);
+    let answers = answers.iter().map(|name| format!("--answer DIR/{name}.vfq"));
+    let arguments = Vec::from_iter(answers.chain(urls)).join(" ");
+    for state in ["", "--state DIR/monitor.progress"] {
+        cluster
+            .run_command(&format!("monitor --trust DIR/trust.toml {state} {arguments}"))
+            .assert_success();
+    }
+}
+
 #[test]
 fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
     let mut ports = PortAllocator::default();
-    let cluster = start_released_network(&mut ports);
+    let cluster = start_released_network("network-v1", 13_951, &mut ports);
     let count_rows = || cluster.query_rows("SELECT COUNT(*) FROM records")[0][0].as_u64().unwrap();
     let output = cluster
         .run_query(&["--min-coverage", "1", "--no-cross-check"], "SELECT COUNT(*) FROM records");
@@ -123,16 +141,66 @@ fn released_network_opens_whole_and_keeps_one_history_through_the_upgrade() {
             .run_command(&format!("verify --format json --trust DIR/trust.toml DIR/{name}.vfq"));
         assert_eq!(output.assert_success().parse_json()["rows"][0], expected);
     }
-    let urls = Vec::from_iter(
-        cluster.get_status().processes.into_iter().filter_map(|process| process.log_url),
+    assert_one_history(&cluster, &["standing", "on-demand", "new"]);
+}
+
+#[test]
+fn network_of_format_2_opens_whole_and_keeps_one_history() {
+    let mut ports = PortAllocator::default();
+    let cluster = start_released_network("network-v2", 14_001, &mut ports);
+    let output = cluster.run_query(
+        &["--min-coverage", "0.7", "--save", &cluster.get_path("new.vfq")],
+        "SELECT COUNT(*) FROM records",
     );
-    for state in ["", "--state DIR/monitor.progress"] {
-        let answers = "--answer DIR/standing.vfq --answer DIR/on-demand.vfq --answer DIR/new.vfq";
+    let answer = output.assert_success().parse_json();
+    assert!(answer["rows"][0][0].as_u64() >= Some(55_526), "{answer}");
+    assert_eq!(answer["included"].as_array().unwrap().len(), 4, "{answer}");
+    assert_eq!(answer["excluded"][0]["reason"], "suspended");
+
+    // The stored keys and fingerprints still identify the records, so only the last one is new.
+    let overlap = "id,service_date,sex,age,diagnosis_code\n\
+        2,2026-01-06,M,67,I10\n1,2026-01-05,F,41,E11.9\n5,2026-01-07,M,8,I10\n";
+    fs::write(cluster.get_path("overlap.csv"), overlap).unwrap();
+    for arguments in [
+        "--id-column id DIR/first.csv",
+        "--source pharmacy DIR/third.jsonl",
+        "--id-column id DIR/overlap.csv",
+    ] {
         cluster
-            .run_command(&format!(
-                "monitor --trust DIR/trust.toml {state} {answers} {}",
-                urls.join(" ")
-            ))
+            .run_command(&format!("owner ingest --config DIR/clinic.toml {arguments}"))
             .assert_success();
+    }
+    assert_eq!(audit_clinic(&cluster)["row_count"], 6);
+    assert_eq!(
+        cluster.query_rows(&CLINIC_SQL.replace("owner_id = 2", "owner_id = 4")),
+        json!([["E11.9", 1, null], ["I10", 2, null], [null, 3, "133.5"]])
+    );
+    cluster
+        .run_command("evidence --trust DIR/trust.toml DIR/data/auditor/owner-3-version-2.fraud")
+        .assert_success();
+    assert_one_history(&cluster, &["answers/round", "answers/last", "new"]);
+}
+
+#[test]
+fn answers_of_format_2_keep_their_values() {
+    let directory = get_fixture_path("network-v2/cluster");
+    let paths = fs::read_dir(directory.join("answers")).unwrap().map(|entry| entry.unwrap().path());
+    let paths = Vec::from_iter(paths.filter(|path| path.extension().unwrap() == "vfq"));
+    assert_eq!(paths.len(), 11);
+    let select_members = |reports: Value| {
+        let reports = reports.as_array().cloned().unwrap_or_else(|| vec![reports]);
+        let members = ["columns", "rows", "assurance", "coverage", "included", "excluded"];
+        Vec::from_iter(reports.iter().map(|report| members.map(|name| report[name].clone())))
+    };
+    for path in paths {
+        let arguments = ["verify", "--format", "json", "--trust"].map(PathBuf::from).into_iter();
+        let output = run_vfq(arguments.chain([directory.join("trust.toml"), path.clone()]));
+        let expected = serde_json::from_slice(&fs::read(path.with_extension("json")).unwrap());
+        assert_eq!(
+            select_members(output.assert_success().parse_json()),
+            select_members(expected.unwrap()),
+            "{}",
+            path.display()
+        );
     }
 }
