@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use vfq_core::schema::ValueType;
 use vfq_core::schema::spelling::SpellingError;
 
+use crate::field::MAX_FIELD_SIZE_BYTES;
+
 /// The 1-based position of a row in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Position {
@@ -95,10 +97,12 @@ pub enum IngestError {
     )]
     MissingKey { position: Position, id_columns: Vec<String> },
     #[error(
-        "{position}: the key {id_columns:?} is in scientific notation, so it has lost digits; \
-         export it as text"
+        "{position}: the key {id_columns:?} is a float that has lost digits, or has more than \
+         {MAX_FIELD_SIZE_BYTES} bytes in a Parquet column; export it as an integer or a short text"
     )]
     RoundedKey { position: Position, id_columns: Vec<String> },
+    #[error("column {column:?} is a Parquet list or map, so it cannot be an --id-column")]
+    ListKey { column: String },
     #[error(transparent)]
     InvalidValue(Box<FieldError>),
 }

@@ -40,6 +40,8 @@ pub(crate) enum Field<'a> {
     Number(Cow<'a, str>),
     /// A 32-bit float.
     Float(f32),
+    /// A 64-bit float.
+    Double(f64),
     /// The NaN of a float type.
     NotANumber,
     /// A typed date, or the local date of a typed timestamp.
@@ -61,6 +63,15 @@ impl FieldColumn {
 }
 
 impl<'a> Field<'a> {
+    /// Whether the field is a float that several integers round to.
+    pub fn is_rounded_integer(&self) -> bool {
+        match *self {
+            Self::Float(number) => number.abs() >= (1_u32 << f32::MANTISSA_DIGITS) as f32,
+            Self::Double(number) => number.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64,
+            _ => false,
+        }
+    }
+
     /// Decodes UTF-8 text.
     pub fn decode_text(bytes: &'a [u8]) -> Result<Self, ValueError> {
         let text = str::from_utf8(bytes).map_err(|_| ValueError::InvalidUtf8)?;
@@ -74,6 +85,7 @@ impl fmt::Display for Field<'_> {
         match self {
             Self::Text(text) | Self::Number(text) => text.fmt(formatter),
             Self::Float(number) => number.fmt(formatter),
+            Self::Double(number) => number.fmt(formatter),
             Self::NotANumber => f64::NAN.fmt(formatter),
             Self::Date(ParsedDate { date, .. }) | Self::Instant(date) => date.fmt(formatter),
         }

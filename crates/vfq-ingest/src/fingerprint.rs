@@ -15,6 +15,8 @@ use vfq_core::ids::AttributeId;
 use vfq_rows::RowBatch;
 
 use crate::error::Position;
+use crate::field::Field;
+use crate::key_text::{canonicalize_text, canonicalize_time};
 use crate::mapping::normalize_name;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
@@ -22,6 +24,9 @@ use crate::value::is_null_marker;
 
 /// In a fingerprint of release 0.1.0, the bits that depend only on the identifiers and the values.
 pub(crate) const IDENTIFIER_MASK: u64 = (1 << 48) - 1;
+
+/// The number of a key's attributes that can be mapped later without losing the stored keys.
+const MAX_LATE_ATTRIBUTE_COUNT: usize = 2;
 
 /// An owner's secret for fingerprints.
 #[derive(Clone, Copy)]
@@ -41,8 +46,32 @@ pub struct SourceBatch {
     pub field_hashes: Vec<u64>,
     /// The hash of each row's key. Empty unless a key is declared.
     pub key_hashes: Vec<u64>,
+    /// The hashes with which earlier loads may have stored the keys: one entry for each result of
+    /// [`KeyAttributes::list_subsets`], by value and by spelling. See [`Self::get_key_hashes`].
+    pub(crate) earlier_key_hashes: Vec<[Vec<u64>; 2]>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
+}
+
+/// One way to hash a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct KeyEncoding {
+    /// Whether fields are hashed as they are written, which profiles of version 5 did.
+    pub is_by_spelling: bool,
+    /// The index of the mapped attributes in [`KeyAttributes::list_subsets`].
+    pub subset_index: usize,
+}
+
+/// The attributes to which the columns of a key are mapped.
+#[derive(Clone)]
+pub(crate) struct KeyAttributes(pub BTreeSet<AttributeId>);
+
+/// The sum of the parts of a key's fields that the row's values lack.
+#[derive(Clone, Copy, Default)]
+struct KeySum {
+    sum: u64,
+    /// What `sum` would gain if the column of each late attribute were unmapped.
+    late_terms: [u64; MAX_LATE_ATTRIBUTE_COUNT],
 }
 
 /// Sums of unkeyed field hashes, so the order of the columns does not matter. They are never stored.
@@ -50,8 +79,8 @@ pub struct SourceBatch {
 pub(crate) struct FieldSums {
     /// The fields that the row's values do not determine.
     pub unmapped: u64,
-    /// Those among them that belong to the key.
-    key: u64,
+    key_by_value: KeySum,
+    key_by_spelling: KeySum,
     /// All fields of the key, as release 0.1.0 hashed them.
     identifiers: u64,
     /// Whether a field of the key is not NULL.
@@ -61,11 +90,23 @@ pub(crate) struct FieldSums {
 }
 
 /// Hashes the fields of one column.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct FieldHasher {
     name_hash: u64,
     pub column_use: ColumnUse,
+    /// Whether the column is named like one of the key, so that hashes by spelling cover it.
     pub is_key: bool,
+    /// Present if the column belongs to the key.
+    pub key_column: Option<KeyColumn>,
+}
+
+/// How a column of the key is mapped.
+#[derive(Clone)]
+pub(crate) struct KeyColumn {
+    pub column_use: ColumnUse,
+    pub date_format: Option<String>,
+    /// The result of [`KeyAttributes::find_late_index`] for its attribute.
+    pub late_index: Option<usize>,
 }
 
 /// The part of a column's fields that the rows' values lack.
@@ -79,6 +120,54 @@ pub(crate) enum ColumnUse {
     Mapped,
 }
 
+impl SourceBatch {
+    /// Returns the hash of each row's key in `encoding`.
+    pub(crate) fn get_key_hashes(&self, encoding: KeyEncoding) -> &[u64] {
+        if encoding == KeyEncoding::default() {
+            return &self.key_hashes;
+        }
+        &self.earlier_key_hashes[encoding.subset_index][usize::from(encoding.is_by_spelling)]
+    }
+
+    /// Whether any key hashes differently by value and by spelling.
+    pub(crate) fn has_noncanonical_key(&self) -> bool {
+        self.earlier_key_hashes.iter().enumerate().any(|(subset_index, [_, by_spelling])| {
+            self.get_key_hashes(KeyEncoding { is_by_spelling: false, subset_index }) != by_spelling
+        })
+    }
+}
+
+impl KeyAttributes {
+    /// Returns the index of `id` among the newest attributes, which earlier loads may have lacked.
+    pub fn find_late_index(&self, id: AttributeId) -> Option<usize> {
+        self.0.iter().rev().take(MAX_LATE_ATTRIBUTE_COUNT).position(|&other| other == id)
+    }
+
+    /// Lists the attributes without those whose late index is a bit of the subset's index.
+    pub fn list_subsets(&self) -> impl Iterator<Item = BTreeSet<AttributeId>> {
+        (0..1 << self.0.len().min(MAX_LATE_ATTRIBUTE_COUNT)).map(|bits| {
+            let is_included =
+                |&id: &AttributeId| self.find_late_index(id).is_none_or(|bit| bits >> bit & 1 == 0);
+            self.0.iter().copied().filter(is_included).collect()
+        })
+    }
+}
+
+impl KeySum {
+    /// Adds the `term` of a field, which would be `unmapped_term` if its column were unmapped.
+    fn add_term(&mut self, term: u64, unmapped_term: u64, late_index: Option<usize>) {
+        self.sum = self.sum.wrapping_add(term);
+        if let Some(index) = late_index {
+            self.late_terms[index] = unmapped_term.wrapping_sub(term);
+        }
+    }
+
+    fn compute_sum(&self, subset_index: usize) -> u64 {
+        let bits = (0..MAX_LATE_ATTRIBUTE_COUNT).filter(|bit| subset_index >> bit & 1 == 1);
+        bits.map(|bit| self.late_terms[bit]).fold(self.sum, u64::wrapping_add)
+    }
+}
+
 impl FingerprintKey {
     /// Adds the hashes of `sums` to `rows`. The key, if one is declared, includes `key_attributes`.
     pub(crate) fn fingerprint_rows(
@@ -86,7 +175,7 @@ impl FingerprintKey {
         rows: RowBatch,
         positions: Vec<Position>,
         sums: &[FieldSums],
-        key_attributes: Option<&BTreeSet<AttributeId>>,
+        key_attributes: Option<&KeyAttributes>,
     ) -> SourceBatch {
         let (fingerprints, field_hashes) = (vec![0; rows.row_count], vec![0; rows.row_count]);
         let mut batch =
@@ -104,13 +193,20 @@ impl FingerprintKey {
             batch.field_hashes = hash_with_values([SERVICE_DATE].into());
         }
         if let Some(attributes) = key_attributes {
-            (batch.key_hashes, batch.identifier_hashes) =
-                (sums.par_iter().zip(hash_rows(&batch.rows, attributes)))
-                    .map(|(sums, value_hash)| {
-                        let key_hash = self.hash_words([value_hash, sums.key]);
-                        (key_hash, self.hash_words([0, sums.identifiers]))
-                    })
-                    .unzip();
+            for (subset_index, subset) in attributes.list_subsets().enumerate() {
+                let hash_key = |value_hash, key: KeySum| {
+                    self.hash_words([value_hash, key.compute_sum(subset_index)])
+                };
+                let rows = sums.par_iter().zip(hash_rows(&batch.rows, &subset));
+                let hashes = rows.map(|(sums, hash)| {
+                    (hash_key(hash, sums.key_by_value), hash_key(hash, sums.key_by_spelling))
+                });
+                let (by_value, by_spelling) = hashes.unzip();
+                batch.earlier_key_hashes.push([by_value, by_spelling]);
+            }
+            batch.key_hashes = std::mem::take(&mut batch.earlier_key_hashes[0][0]);
+            batch.identifier_hashes =
+                sums.par_iter().map(|sums| self.hash_words([0, sums.identifiers])).collect();
         }
         batch
     }
@@ -129,12 +225,12 @@ impl FingerprintKey {
 
 impl FieldHasher {
     pub fn new(column_name: &str, column_use: ColumnUse, is_key: bool) -> Self {
-        Self { name_hash: hash_names([column_name]), column_use, is_key }
+        Self { name_hash: hash_names([column_name]), column_use, is_key, key_column: None }
     }
 
-    /// Adds `field` to `sums`. An empty field hashes like a missing one.
+    /// Adds `field` to `sums` as it is written. An empty field hashes like a missing one.
     #[inline]
-    pub fn add_field(self, sums: &mut FieldSums, field: &[u8]) {
+    pub fn add_field(&self, sums: &mut FieldSums, field: &[u8]) {
         let is_unmapped = match self.column_use {
             ColumnUse::Unmapped => true,
             ColumnUse::Date => field.contains(&b':'),
@@ -147,19 +243,43 @@ impl FieldHasher {
         sums.unmapped = sums.unmapped.wrapping_add(hash * u64::from(is_unmapped));
         sums.identifiers = sums.identifiers.wrapping_add(hash * u64::from(self.is_key));
         if self.is_key
-            && let key @ [_, ..] = normalize_key(field.trim_ascii())
-            && !is_null_marker(key)
+            && let Some(key) = trim_key(field)
         {
             let hash = if key.len() == field.len() { hash } else { self.hash_field(key) };
-            sums.key = sums.key.wrapping_add(hash * u64::from(is_unmapped));
-            sums.has_key = true;
-            sums.has_rounded_key |= is_scientific_integer(key);
+            let late_index = self.key_column.as_ref().and_then(|column| column.late_index);
+            sums.key_by_spelling.add_term(hash * u64::from(is_unmapped), hash, late_index);
         }
+    }
+
+    /// Adds the value of a field to the key in `sums`, if the column belongs to the key.
+    /// `decode_field` returns the field as text, without the encoding of its file format.
+    #[inline]
+    pub fn add_key_value<T: AsRef<[u8]>>(
+        &self,
+        sums: &mut FieldSums,
+        decode_field: impl FnOnce() -> T,
+    ) {
+        let Some(column) = &self.key_column else { return };
+        let field = decode_field();
+        let Some(key) = trim_key(field.as_ref()) else { return };
+        let text_hash = self.hash_field(&canonicalize_text(key));
+        let term = match column.column_use {
+            ColumnUse::Unmapped => text_hash,
+            ColumnUse::Mapped => 0,
+            ColumnUse::Date => {
+                let time =
+                    canonicalize_time(&String::from_utf8_lossy(key), column.date_format.as_deref());
+                if time.is_empty() { 0 } else { self.hash_field(time.as_bytes()) }
+            }
+        };
+        sums.key_by_value.add_term(term, text_hash, column.late_index);
+        sums.has_key = true;
+        sums.has_rounded_key |= is_scientific_integer(key) || is_rounded_float(field.as_ref());
     }
 
     /// Leading zeros are ignored, since spreadsheets and typed formats remove them.
     #[inline]
-    fn hash_field(self, field: &[u8]) -> u64 {
+    fn hash_field(&self, field: &[u8]) -> u64 {
         let start = field.iter().position(|&byte| byte != b'0').unwrap_or(field.len() - 1);
         SipHasher13::new_with_keys(self.name_hash, 0).hash(&field[start..])
     }
@@ -169,6 +289,17 @@ impl FieldHasher {
 pub(crate) fn hash_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> u64 {
     let names = names.into_iter().map(|name| String::from_iter(normalize_name(name.as_ref())));
     names.map(|name| SipHasher13::new().hash(name.as_bytes())).fold(0, u64::wrapping_add)
+}
+
+/// Returns the text of a key's `field`, unless it is NULL.
+fn trim_key(field: &[u8]) -> Option<&[u8]> {
+    Some(normalize_key(field.trim_ascii())).filter(|key| !key.is_empty() && !is_null_marker(key))
+}
+
+/// Whether `field` is like `202503010000000512.0`: an integer that was too long for its float.
+fn is_rounded_float(field: &[u8]) -> bool {
+    let parse_float = || str::from_utf8(field).ok()?.parse().ok().map(Field::Double);
+    field.ends_with(b".0") && parse_float().is_some_and(|field| field.is_rounded_integer())
 }
 
 /// Removes what spreadsheets and data frames add to a key: `="703"` and `703.0` are `703`.

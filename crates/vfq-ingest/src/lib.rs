@@ -12,6 +12,7 @@ mod field;
 mod fingerprint;
 mod footer;
 mod format;
+mod key_text;
 mod mapping;
 mod notation;
 mod notice;

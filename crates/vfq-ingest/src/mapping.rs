@@ -6,7 +6,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 
 use crate::error::{ColumnError, IngestError};
-use crate::fingerprint::{ColumnUse, FieldHasher};
+use crate::fingerprint::{ColumnUse, FieldHasher, KeyAttributes, KeyColumn};
 use crate::{IngestOptions, Setting};
 
 /// An attribute and the name of the column that supplies it.
@@ -27,6 +27,7 @@ pub(crate) struct Mapping {
     required_attributes: BTreeSet<String>,
     /// The columns of the declared key.
     pub id_columns: Vec<String>,
+    date_format: Option<String>,
 }
 
 impl Mapping {
@@ -66,6 +67,7 @@ impl Mapping {
             is_explicit,
             required_attributes: options.required_attributes.clone(),
             id_columns: options.id_columns.clone(),
+            date_format: options.date_format.clone(),
         })
     }
 
@@ -81,6 +83,7 @@ impl Mapping {
                     .push((index, MappedColumn { name: names[index].clone(), ..column.clone() }));
             }
         }
+        self.check_key_columns(names)?;
         self.check_presence(names)?;
         Ok(selected)
     }
@@ -124,7 +127,29 @@ impl Mapping {
         indexes.map(|index| names[index].as_str()).filter(|name| !name.is_empty()).collect()
     }
 
-    /// Whether the column called `name` belongs to the declared key.
+    /// Checks that no column of the key matches two different `names`.
+    pub fn check_key_columns(&self, names: &[String]) -> Result<(), ColumnError> {
+        let is_ambiguous = |column: &&String| {
+            find_matches(names, column)
+                .array_windows()
+                .any(|&[left, right]| names[left] != names[right])
+        };
+        let column = self.id_columns.iter().find(is_ambiguous).cloned();
+        column.map_or(Ok(()), |column| Err(ColumnError::Duplicate { column }))
+    }
+
+    /// Returns the attributes that the key's columns supply, in a file that has at least `names`.
+    pub fn list_key_attributes(&self, names: &[String]) -> KeyAttributes {
+        let columns = self.columns.iter().filter(|column| {
+            self.id_columns.iter().any(|id_column| {
+                is_similar_name(id_column, &column.name)
+                    && find_matches(names, id_column) == find_matches(names, &column.name)
+            })
+        });
+        KeyAttributes(columns.map(|column| column.attribute_id).collect())
+    }
+
+    /// Whether the column called `name` can belong to the declared key.
     pub fn is_key_column(&self, name: &str) -> bool {
         self.id_columns.iter().any(|id_column| is_similar_name(id_column, name))
     }
@@ -137,14 +162,29 @@ impl Mapping {
             .filter(|column| column.attribute.value_type == ValueType::Date)
             .flat_map(|column| find_matches(names, &column.name));
         let date_indexes = Vec::from_iter(date_indexes);
+        let key_indexes =
+            Vec::from_iter(self.id_columns.iter().flat_map(|name| find_matches(names, name)));
+        let key_attributes = self.list_key_attributes(names);
+        let find_late_index = |index| {
+            let columns = (self.columns.iter())
+                .filter(|column| find_matches(names, &column.name).contains(&index));
+            key_attributes.find_late_index(columns.map(|column| column.attribute_id).min()?)
+        };
         let create_hasher = |(index, name): (usize, &String)| {
-            let is_key = self.is_key_column(name);
+            let is_key =
+                self.id_columns.iter().any(|id| normalize_name(id).eq(normalize_name(name)));
             let column_use = match unmapped_names.contains(&name.as_str()) {
                 true => ColumnUse::Unmapped,
                 false if date_indexes.contains(&index) => ColumnUse::Date,
                 false => is_key.then_some(ColumnUse::Mapped)?,
             };
-            Some((index, FieldHasher::new(name, column_use, is_key)))
+            let mut hasher = FieldHasher::new(name, column_use, is_key);
+            hasher.key_column = key_indexes.contains(&index).then(|| KeyColumn {
+                column_use,
+                date_format: self.date_format.clone(),
+                late_index: find_late_index(index),
+            });
+            Some((index, hasher))
         };
         names.iter().enumerate().filter_map(create_hasher).collect()
     }

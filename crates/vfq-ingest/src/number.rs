@@ -64,10 +64,16 @@ pub(crate) fn interpret_number(text: &str) -> Interpretations<Decimal> {
 
 /// Whether `field` is like `1.23457E+11`, as spreadsheets write a long integer without its last digits.
 pub(crate) fn is_scientific_integer(field: &[u8]) -> bool {
-    let [significand @ .., b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'] = field else {
-        return false;
-    };
-    matches!(significand, [b'1'..=b'9'] | [b'1'..=b'9', b'.' | b',', ..])
+    match field {
+        [b'1'..=b'9', b'E' | b'e', b'+', b'0'..=b'9', b'0'..=b'9'] => true,
+        // Java omits the sign, as in `4.4054006E7`. Without a point, that could be a code.
+        [b'1'..=b'9', b'.' | b',', remainder @ ..] => {
+            let digit_count = remainder.iter().take_while(|byte| byte.is_ascii_digit()).count();
+            matches!(&remainder[digit_count..], [b'E' | b'e', exponent @ ..]
+                if str::from_utf8(exponent).is_ok_and(|text| text.parse::<u8>().is_ok()))
+        }
+        _ => false,
+    }
 }
 
 /// Splits off a leading or trailing sign, or accounting parentheses.

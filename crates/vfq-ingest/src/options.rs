@@ -228,7 +228,8 @@ impl IngestOptions {
         self.time_zone.as_ref().map(find_zone).transpose()
     }
 
-    pub(crate) fn get_source(&self) -> &str {
+    /// Returns the declared source, or an empty text.
+    pub fn get_source(&self) -> &str {
         self.source.as_deref().unwrap_or_default()
     }
 

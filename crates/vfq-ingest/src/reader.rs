@@ -12,7 +12,9 @@ use vfq_rows::RowBatch;
 use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::error::{IngestError, Position};
-use crate::fingerprint::{FieldSums, FingerprintKey, SourceBatch, hash_names};
+use crate::fingerprint::{
+    FieldSums, FingerprintKey, KeyAttributes, KeyEncoding, SourceBatch, hash_names,
+};
 use crate::footer::ShapeChecker;
 use crate::format::{FieldChunk, FieldSource, open_file, open_stream};
 use crate::mapping::{MappedColumn, Mapping, is_similar_name};
@@ -39,7 +41,8 @@ pub struct RowReader<'a> {
     column_readers: Vec<ColumnReader>,
     key: FingerprintKey,
     /// The mapped part of the key, if one is declared.
-    key_attributes: Option<BTreeSet<AttributeId>>,
+    key_attributes: Option<KeyAttributes>,
+    has_noncanonical_key: bool,
     filled_attributes: BTreeSet<AttributeId>,
     /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
     unmapped_sums: (u64, u64, usize),
@@ -54,6 +57,8 @@ pub struct RowReader<'a> {
 pub struct FileColumns {
     /// The attributes that have a column.
     pub(crate) mapped_attributes: BTreeSet<AttributeId>,
+    /// The attributes for which the file states a value or NULL. In JSON, a missing key is NULL.
+    pub(crate) stated_attributes: BTreeSet<AttributeId>,
     /// The attributes whose column has a value, valid or not.
     pub(crate) filled_attributes: BTreeSet<AttributeId>,
     pub(crate) unmapped_names_hash: u64,
@@ -63,12 +68,32 @@ pub struct FileColumns {
 }
 
 /// Hashes of the columns of a declared key.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct KeyColumns {
-    /// Covers their names, and the attributes to which they are mapped.
-    pub names_hash: u64,
+    /// For each of [`KeyAttributes::list_subsets`], a hash of it and of the columns' names.
+    subset_hashes: Vec<u64>,
     /// Covers their names.
     pub legacy_names_hash: u64,
+    /// Whether any key hashes differently by value and by spelling.
+    pub has_noncanonical_key: bool,
+    /// Whether a column is mapped to a date.
+    pub has_date: bool,
+}
+
+impl KeyColumns {
+    /// Returns the `names_hash` of a layout whose keys are stored in `encoding`.
+    pub fn compute_names_hash(&self, encoding: KeyEncoding) -> u64 {
+        let hash = self.subset_hashes[encoding.subset_index];
+        if encoding.is_by_spelling { hash } else { mix_bits(hash) }
+    }
+
+    /// Returns the encoding of the keys of a layout with `names_hash`, if it has these columns.
+    pub fn find_encoding(&self, names_hash: u64) -> Option<KeyEncoding> {
+        let mut encodings = (0..self.subset_hashes.len()).flat_map(|subset_index| {
+            [false, true].map(|is_by_spelling| KeyEncoding { is_by_spelling, subset_index })
+        });
+        encodings.find(|&encoding| self.compute_names_hash(encoding) == names_hash)
+    }
 }
 
 impl<'a> RowReader<'a> {
@@ -98,10 +123,18 @@ impl<'a> RowReader<'a> {
     pub fn describe_columns(&self) -> FileColumns {
         let key = self.key_attributes.as_ref().map(|attributes| {
             let legacy_names_hash = hash_names(&self.mapping.id_columns);
-            let hashes = attributes.iter().map(|id| mix_bits(u64::from(id.0) + 1));
+            let hash_subset = |subset: BTreeSet<AttributeId>| {
+                let hashes = subset.iter().map(|id| mix_bits(u64::from(id.0) + 1));
+                hashes.fold(legacy_names_hash, u64::wrapping_add)
+            };
             KeyColumns {
-                names_hash: hashes.fold(legacy_names_hash, u64::wrapping_add),
+                subset_hashes: attributes.list_subsets().map(hash_subset).collect(),
                 legacy_names_hash,
+                has_noncanonical_key: self.has_noncanonical_key,
+                has_date: self.columns.iter().any(|column| {
+                    column.attribute.value_type == ValueType::Date
+                        && attributes.0.contains(&column.attribute_id)
+                }),
             }
         });
         let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
@@ -111,6 +144,7 @@ impl<'a> RowReader<'a> {
                 .list_present_columns()
                 .map(|column| column.attribute_id)
                 .collect(),
+            stated_attributes: self.columns.iter().map(|column| column.attribute_id).collect(),
             filled_attributes: self.filled_attributes.clone(),
             has_varying_fields: !unmapped_names.is_empty() && (min_sum < max_sum || row_count == 1),
             unmapped_names_hash: hash_names(unmapped_names),
@@ -172,12 +206,12 @@ impl<'a> RowReader<'a> {
         let unmapped_names = (attributes.iter())
             .filter(|(id, _)| columns.iter().all(|column| column.attribute_id != *id))
             .map(|(_, attribute)| attribute.name.clone());
-        let key_columns = columns.iter().filter(|column| mapping.is_key_column(&column.name));
         let mut notices = Notices::default();
         notices.add_rows(Notice::FooterLine, options.footer_lines.unwrap_or(0).into());
         Ok(Self {
             key_attributes: (!options.id_columns.is_empty())
-                .then(|| key_columns.map(|column| column.attribute_id).collect()),
+                .then(|| mapping.list_key_attributes(source.column_names())),
+            has_noncanonical_key: false,
             filled_attributes: BTreeSet::new(),
             unmapped_sums: (u64::MAX, 0, 0),
             shapes: ShapeChecker::new(
@@ -235,7 +269,10 @@ impl<'a> RowReader<'a> {
             (min.min(sums.unmapped), max.max(sums.unmapped), row_count + 1)
         });
         self.check_keys(&sums, &positions)?;
-        Ok(Some(self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref())))
+        let batch =
+            self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
+        self.has_noncanonical_key |= batch.has_noncanonical_key();
+        Ok(Some(batch))
     }
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {

@@ -8,7 +8,7 @@ use jiff::tz::{Offset, TimeZone};
 use crate::date::{ParsedDate, Precision, TIME_FORMATS};
 use crate::error::ValueError;
 
-const UTC_NAMES: [&str; 3] = ["Z", "UTC", "GMT"];
+pub(crate) const UTC_NAMES: [&str; 3] = ["Z", "UTC", "GMT"];
 
 /// Returns the date of `instant` in `zone`.
 pub(crate) fn get_local_date(instant: Timestamp, zone: &TimeZone) -> Option<ParsedDate> {
@@ -25,12 +25,7 @@ pub(crate) fn convert_timestamp(
     format: Option<&str>,
     site_zone: &TimeZone,
 ) -> Result<ParsedDate, ValueError> {
-    let mut fields = Parsed::new();
-    if let Some(format) = format {
-        chrono::format::parse(&mut fields, text, StrftimeItems::new(format)).ok();
-        // This has no effect if the text has a minute.
-        fields.set_minute(0).ok();
-    }
+    let fields = parse_format_fields(text, format);
     let (time, zone_text) = split_time(text).unzip();
     let time = fields.to_naive_time().ok().or(time).unwrap_or_default();
     let second = fields.timestamp().unwrap_or(written.date.and_time(time).and_utc().timestamp());
@@ -66,8 +61,19 @@ pub(crate) fn convert_timestamp(
     date.ok_or(ValueError::InvalidDate)
 }
 
+/// Returns the fields of the timestamp `text`, or none unless it has a strftime `format`.
+pub(crate) fn parse_format_fields(text: &str, format: Option<&str>) -> Parsed {
+    let mut fields = Parsed::new();
+    if let Some(format) = format {
+        chrono::format::parse(&mut fields, text, StrftimeItems::new(format)).ok();
+        // This has no effect if the text has a minute.
+        fields.set_minute(0).ok();
+    }
+    fields
+}
+
 /// Finds the first time of day such as `3:04:05 PM` in `text`, and returns it with what follows it.
-fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
+pub(crate) fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
     let (time, remainder) = text.match_indices(':').find_map(|(index, _)| {
         let start = text[..index].trim_end_matches(char::is_numeric).len();
         let mut formats = TIME_FORMATS.iter();
@@ -88,7 +94,7 @@ fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
 }
 
 /// Parses the start of `text` as `+5`, `+05`, `-0530` or `-05:30`.
-fn parse_offset_seconds(text: &str) -> Option<i32> {
+pub(crate) fn parse_offset_seconds(text: &str) -> Option<i32> {
     let digits = text.trim_start_matches(['+', '-', '\u{2212}']).split([' ', ')', '[']).next()?;
     let (hours, minutes) = match digits.split_once(':') {
         Some(parts) => parts,

@@ -10,6 +10,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::json_path::{PathStep, list_steps};
@@ -126,8 +127,9 @@ impl ObjectParser {
             };
             spans.clear();
             spans.extend(members.iter().map(|(_, value)| locate_value(text, value.get())));
-            chunk.push_row(line, layout, &spans, |span| match get_span(&block.bytes, span) {
-                [b'"', text @ .., b'"'] | text => text,
+            let get_text = |span: &_| remove_quotes(get_span(&block.bytes, span));
+            chunk.push_row(line, layout, &spans, get_text, |span| {
+                decode_key(get_span(&block.bytes, span))
             });
         }
         Ok(())
@@ -216,6 +218,24 @@ fn locate_value(text: &str, value: &str) -> Range<u32> {
     let start = value.as_ptr().addr() - text.as_ptr().addr();
     let size = if value == "null" { 0 } else { value.len() };
     start as u32..(start + size) as u32
+}
+
+fn remove_quotes(value: &[u8]) -> &[u8] {
+    let ([b'"', text @ .., b'"'] | text) = value;
+    text
+}
+
+/// Returns the text of a key's `value`, whatever its escapes, spacing and order of members.
+fn decode_key(value: &[u8]) -> Cow<'_, [u8]> {
+    let is_encoded = value.contains(&b'\\') || matches!(value, [b'[' | b'{', ..]);
+    match is_encoded.then(|| serde_json::from_slice(value)) {
+        Some(Ok(Value::String(text))) => text.into_bytes().into(),
+        Some(Ok(mut composite)) => {
+            composite.sort_all_objects();
+            composite.to_string().into_bytes().into()
+        }
+        _ => remove_quotes(value).into(),
+    }
 }
 
 fn decode_field(value: &[u8]) -> Result<Field<'_>, ValueError> {

@@ -1,6 +1,7 @@
 //! What the text formats share: cutting a stream into blocks of whole rows, which threads parse
 //! independently, and collecting the rows of one block.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::ops::Range;
@@ -199,6 +200,7 @@ impl ChunkBuilder {
 
     /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
     /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
+    /// `decode_key` returns it without escapes.
     #[inline]
     pub fn push_row<'a>(
         &mut self,
@@ -206,6 +208,7 @@ impl ChunkBuilder {
         layout: &RowLayout,
         spans: &[Range<u32>],
         get_text: impl Fn(&Range<u32>) -> &'a [u8],
+        decode_key: impl Fn(&Range<u32>) -> Cow<'a, [u8]>,
     ) {
         if layout.has_unmapped_columns && spans.iter().all(|span| get_text(span).is_empty()) {
             return self.skip_rows(Notice::BlankRow, 1);
@@ -226,8 +229,9 @@ impl ChunkBuilder {
             self.chunk.shapes.push(RowShape::new(column_bits, |index| get_text(&spans[index])));
         }
         let sums = self.chunk.sums.push_mut(FieldSums::default());
-        for &(index, hasher) in &layout.hashers {
+        for &(index, ref hasher) in &layout.hashers {
             hasher.add_field(sums, get_text(&spans[index]));
+            hasher.add_key_value(sums, || decode_key(&spans[index]));
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));

@@ -14,9 +14,9 @@ use super::index::{HistoryIndex, Scope, Tokenizer, get_segment, list_date_tokens
 use super::profile::{Layout, StoredHash};
 use super::stored_rows::{StoredRow, StoredRows, count_lower_hashes, take_first_row};
 use super::{FileLoad, History, LoadError};
-use crate::fingerprint::IDENTIFIER_MASK;
+use crate::fingerprint::{IDENTIFIER_MASK, KeyEncoding};
 use crate::row_hash::{hash_rows, list_dates};
-use crate::{FileColumns, FingerprintKey, SourceBatch};
+use crate::{FileColumns, FingerprintKey, Position, SourceBatch};
 
 /// The most pairs of a key and a stored row of release 0.1.0 that one comparison hashes.
 const MAX_LEGACY_PAIR_COUNT: usize = 1 << 30;
@@ -36,6 +36,8 @@ pub enum MatchKind {
     UnknownFields,
     /// The row has the stored values, and others that the stored row lacks.
     AdditionalValues,
+    /// They have equal values, their keys cannot be compared, and no flag decides about this file.
+    UnknownKey,
     /// They have different values, but the same date and unmapped fields, unlike any other stored row.
     SameFields,
 }
@@ -51,6 +53,10 @@ pub enum Pass {
 pub struct NewFile {
     pub columns: FileColumns,
     pub key: FingerprintKey,
+    /// See [`super::Declarations::is_action_saved`].
+    pub is_action_saved: bool,
+    pub row_count: usize,
+    pub first_position: Option<Position>,
     /// The number of first rows that are known to be stored.
     pub prefix_row_count: usize,
     /// The dates of the other rows.
@@ -69,6 +75,8 @@ pub struct Comparison<'a> {
     /// Whether unequal fingerprints show that rows differ, and not just that columns do.
     has_same_columns: bool,
     legacy_pair_count: usize,
+    /// Whether this only seeks rows that a comparison by key has missed because of their spelling.
+    pub seeks_respelled_keys: bool,
     pub stored_rows: StoredRows,
 }
 
@@ -76,7 +84,7 @@ pub struct Comparison<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Method {
     /// By the declared key. The detail is the mapped values.
-    Keys,
+    Keys(KeyEncoding),
     /// The same, where release 0.1.0 has hashed the key together with the values.
     LegacyKeys,
     /// By the values of the shared attributes. The detail is the whole row.
@@ -95,15 +103,17 @@ impl<'a> Comparison<'a> {
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
         let layouts = index.list_layouts(source);
         let mut comparisons = Vec::from_iter(layouts.iter().map(|layout| Self::new(file, layout)));
+        let respellings = Vec::from_iter(comparisons.iter().flat_map(Self::list_respellings));
+        comparisons.extend(respellings);
         comparisons
             .retain(|entry| entry.method != Method::Values || !entry.shared_attributes.is_empty());
         comparisons.sort_by_key(|entry| (entry.method, usize::MAX - entry.shared_attributes.len()));
-        comparisons.dedup_by(|later, _| later.method == Method::Keys);
+        comparisons.dedup_by(|later, earlier| later.is_by_key() && later.method == earlier.method);
         // If other comparisons have rows, a row of the prefix must find its own by key, or else it
         // could take one of theirs.
         let mut first_row = file.prefix_row_count;
         for comparison in comparisons.iter_mut().rev() {
-            let is_by_key = comparison.method == Method::Keys;
+            let is_by_key = comparison.is_by_key();
             let skipped_row_count = if is_by_key { first_row } else { file.prefix_row_count };
             comparison
                 .fetch_stored_rows(load, index, |row_index| row_index >= skipped_row_count)
@@ -145,19 +155,20 @@ impl<'a> Comparison<'a> {
         if self.method == Method::LegacyKeys {
             self.stored_rows.sort_by_date();
         }
-        self.method != Method::Keys && !self.stored_rows.is_empty()
+        !self.is_by_key() && !self.stored_rows.is_empty()
     }
 
     /// Whether either side has a key, and an unmatched stored row may still be a record of the file.
     pub fn has_unchecked_keys(&self) -> bool {
         let has_key = self.file.columns.key.is_some()
             || matches!(self.layout.stored_hash, StoredHash::Key { .. });
-        has_key && self.method == Method::Values || self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT
+        has_key && self.method == Method::Values && !self.seeks_respelled_keys
+            || self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT
     }
 
     /// Whether only rows of the same date are compared.
     pub fn compares_dates(&self) -> bool {
-        self.method != Method::Keys && self.shared_attributes.contains(&SERVICE_DATE)
+        !self.is_by_key() && self.shared_attributes.contains(&SERVICE_DATE)
     }
 
     /// Matches the rows of `batch` that have `indexes`. Returns the index, the kind and the stored
@@ -170,6 +181,9 @@ impl<'a> Comparison<'a> {
     ) -> Vec<(usize, MatchKind, u32)> {
         if (pass, self.method) == (Pass::Remaining, Method::LegacyKeys) {
             return self.match_changed_legacy_rows(batch, indexes);
+        }
+        if pass == Pass::Exact && self.seeks_respelled_keys {
+            return Vec::new();
         }
         let lookup_hashes = self.compute_lookup_hashes(batch);
         let hashes =
@@ -192,6 +206,9 @@ impl<'a> Comparison<'a> {
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
         let implies_key =
             self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
+        let has_other_key = self.seeks_respelled_keys
+            || self.file.columns.key.is_some()
+                && matches!(self.layout.stored_hash, StoredHash::Key { .. });
         let match_row = |&index: &usize| {
             let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
             let required_detail = requires_detail.then_some(detail_hash);
@@ -199,10 +216,11 @@ impl<'a> Comparison<'a> {
                 self.stored_rows.take_row(start_indexes[index], lookup_hash, required_detail)?;
             self.has_same_columns |= requires_detail;
             let kind = match self.method {
-                Method::Keys | Method::LegacyKeys => compare_record(&row, detail_hash),
+                Method::Keys(_) | Method::LegacyKeys => compare_record(&row, detail_hash),
                 Method::Fields => MatchKind::SameFields,
                 _ if requires_detail && implies_key => MatchKind::SameRecord,
                 _ if requires_detail => MatchKind::Identical,
+                _ if has_other_key && self.file.is_action_saved => MatchKind::UnknownKey,
                 _ if value_hashes[index] != lookup_hash => MatchKind::AdditionalValues,
                 _ if self.has_same_columns => MatchKind::DifferentFields,
                 _ => MatchKind::UnknownFields,
@@ -213,10 +231,12 @@ impl<'a> Comparison<'a> {
     }
 
     fn new(file: &'a NewFile, layout: &'a Layout) -> Self {
-        let FileColumns { key, filled_attributes, unmapped_names_hash, .. } = &file.columns;
+        let FileColumns { key, stated_attributes, unmapped_names_hash, .. } = &file.columns;
         let method = match (layout.stored_hash, key) {
-            (StoredHash::Key { names_hash }, Some(key)) if names_hash == key.names_hash => {
-                Method::Keys
+            (StoredHash::Key { names_hash }, Some(key))
+                if let Some(encoding) = key.find_encoding(names_hash) =>
+            {
+                Method::Keys(encoding)
             }
             (StoredHash::LegacyIdentifiers { names_hash }, Some(key))
                 if names_hash == key.legacy_names_hash =>
@@ -229,12 +249,39 @@ impl<'a> Comparison<'a> {
             file,
             layout,
             method,
-            shared_attributes: filled_attributes & &layout.attributes,
+            shared_attributes: stated_attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
                 && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
             legacy_pair_count: 0,
+            seeks_respelled_keys: false,
             stored_rows: StoredRows::new(Vec::new()),
         }
+    }
+
+    fn is_by_key(&self) -> bool {
+        matches!(self.method, Method::Keys(_))
+    }
+
+    /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: one
+    /// with the canonical spelling, and one of the values of rows that no key has matched.
+    fn list_respellings(&self) -> Vec<Self> {
+        let create_comparison = |method| Self { method, ..Self::new(self.file, self.layout) };
+        let mut comparisons = Vec::new();
+        let Some(key) = &self.file.columns.key else { return comparisons };
+        match self.method {
+            Method::Keys(encoding) if encoding.is_by_spelling => {
+                let method = Method::Keys(KeyEncoding { is_by_spelling: false, ..encoding });
+                comparisons.extend(key.has_noncanonical_key.then(|| create_comparison(method)));
+            }
+            Method::LegacyKeys => {}
+            _ => return comparisons,
+        }
+        let by_values = Self { seeks_respelled_keys: true, ..create_comparison(Method::Values) };
+        // Without dates, new records would equal stored ones forever.
+        if key.has_date || key.has_noncanonical_key && by_values.compares_dates() {
+            comparisons.push(by_values);
+        }
+        comparisons
     }
 
     /// Reads the stored rows that the rows of the file for which `is_selected` holds can match.
@@ -290,7 +337,7 @@ impl<'a> Comparison<'a> {
 
     /// Whether the index has a token for each lookup hash, and only matching rows are needed.
     fn has_row_tokens(&self) -> bool {
-        matches!(self.method, Method::Keys | Method::Fields)
+        matches!(self.method, Method::Keys(_) | Method::Fields)
             || self.file.columns.key.is_none()
                 && self.shared_attributes == self.layout.attributes
                 && !matches!(self.layout.stored_hash, StoredHash::Key { .. })
@@ -361,7 +408,7 @@ impl<'a> Comparison<'a> {
         };
         self.layout.normalize_rows(&mut batch, schema);
         let lookup_hashes = match self.method {
-            Method::Keys | Method::Fields => stored_hashes.into(),
+            Method::Keys(_) | Method::Fields => stored_hashes.into(),
             Method::LegacyKeys => (stored_values_hashes.iter().zip(stored_hashes))
                 .map(|(values_hash, stored_hash)| values_hash ^ stored_hash & IDENTIFIER_MASK)
                 .collect(),
@@ -382,7 +429,7 @@ impl<'a> Comparison<'a> {
 
     fn compute_lookup_hashes(&self, batch: &SourceBatch) -> Vec<u64> {
         match self.method {
-            Method::Keys => batch.key_hashes.clone(),
+            Method::Keys(encoding) => batch.get_key_hashes(encoding).into(),
             Method::Fields => batch.field_hashes.clone(),
             Method::LegacyKeys => (hash_rows(&batch.rows, &self.layout.attributes).into_iter())
                 .zip(&batch.identifier_hashes)
@@ -395,7 +442,7 @@ impl<'a> Comparison<'a> {
     /// `row_hashes` are of the kind that the layout stores.
     fn compute_detail_hashes(&self, rows: &RowBatch, row_hashes: &[u64]) -> Vec<u64> {
         match self.method {
-            Method::Keys | Method::LegacyKeys => {
+            Method::Keys(_) | Method::LegacyKeys => {
                 hash_rows(rows, &self.file.columns.mapped_attributes)
             }
             Method::Fields => hash_rows(rows, &self.shared_attributes),

@@ -1,6 +1,6 @@
 //! Runs the comparisons of one file, and applies the user's declarations to their matches.
 //!
-//! Each stored row matches at most one row of the file, in the attributes that both have values for.
+//! Each stored row matches at most one row of the file, in the attributes that both files have.
 //! A file with a key follows `--repeated-rows` for rows that were stored without that key, except that
 //! identical rows are always skipped. A new row is refused as a possible correction, until `keep`,
 //! `skip-identical` or `skip-equal` is given, in two cases:
@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vfq_core::base_schema::SERVICE_DATE;
 
 use super::comparison::{Comparison, MatchKind, NewFile, Pass};
@@ -46,6 +46,8 @@ struct Matches<'a> {
     match_summaries: BTreeMap<MatchKind, MatchSummary>,
     /// For each date, the number of unmatched rows after the prefix and the first one's position.
     unmatched_dates: FxHashMap<i32, (usize, Position)>,
+    /// The indexes of the matched stored rows, if a comparison seeks respelled keys.
+    matched_stored_rows: FxHashSet<u32>,
 }
 
 /// A summary of rows of the file, each of which is related to a stored row.
@@ -62,7 +64,59 @@ pub async fn select_rows<L: FileLoad>(
     index: &HistoryIndex,
     declarations: &Declarations<'_>,
 ) -> Result<Selection, LoadError<L::Error>> {
-    let mut finder = PrefixFinder::new(index, declarations);
+    let source = declarations.options.get_source();
+    let (file, prefix) = read_new_file(load, index, declarations, source).await?;
+    let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
+    let unchecked_keys = match declarations.keeps_equal_rows() {
+        true => None,
+        false => matches.compare_rows(load, index, source).await?,
+    };
+    let selection = matches.apply_declarations(load, declarations).await?;
+    if let Some(match_summary) = unchecked_keys
+        && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
+    {
+        let (evidence, _) = match_summary.describe(load, &file.columns).await?;
+        return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
+    }
+    Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
+}
+
+/// Refuses the first file of a source if it repeats records that were loaded without a source.
+pub async fn check_new_source<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+) -> Result<(), LoadError<L::Error>> {
+    let has_loads = |source| index.list_layouts(source).iter().any(|layout| !layout.is_legacy());
+    let is_declared_new = declarations.options.repeated_rows == Some(RepeatedRows::Keep)
+        && !declarations.is_action_saved;
+    if is_declared_new || has_loads(declarations.options.get_source()) || !has_loads("") {
+        return Ok(());
+    }
+    let (file, prefix) = read_new_file(load, index, declarations, "").await?;
+    let mut matches = Matches::new(load, &file, prefix.as_ref()).await?;
+    matches.compare_rows(load, index, "").await?;
+    let get_summary = |kind| matches.match_summaries.get(&kind).copied();
+    // The keys of two systems can coincide, but then mostly with other values.
+    let changed_count = get_summary(MatchKind::ChangedRecord).map_or(0, |rows| rows.row_count);
+    let identical = get_summary(MatchKind::Identical).filter(|_| file.columns.has_varying_fields);
+    match get_summary(MatchKind::SameRecord).or(identical) {
+        Some(repeats) if repeats.row_count > changed_count => {
+            let (evidence, _) = repeats.describe(load, &file.columns).await?;
+            Err(LoadError::Refused(Refusal::RepeatsWithoutSource(evidence).into()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Reads the file of `load`, and finds the earlier file of `source` that it extends.
+async fn read_new_file<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    declarations: &Declarations<'_>,
+    source: &str,
+) -> Result<(NewFile, Option<Prefix>), LoadError<L::Error>> {
+    let mut finder = PrefixFinder::new(index, declarations, source);
     let (mut row_count, mut first_position, mut end_by_date) = (0, None, FxHashMap::default());
     let mut last_batches = VecDeque::new();
     let scanning = load.scan_file(|batch| {
@@ -80,46 +134,67 @@ pub async fn select_rows<L: FileLoad>(
     let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
     end_by_date.retain(|_, end| *end > prefix_row_count);
     let dates = end_by_date.into_keys().collect();
-    let file = NewFile { columns, key: declarations.key, prefix_row_count, dates, last_batches };
-
-    let mut matches = Matches {
-        file: &file,
-        kinds: vec![None; row_count],
-        match_summaries: BTreeMap::new(),
-        unmatched_dates: FxHashMap::default(),
+    let Declarations { key, is_action_saved, .. } = *declarations;
+    let file = NewFile {
+        columns,
+        key,
+        is_action_saved,
+        row_count,
+        first_position,
+        prefix_row_count,
+        dates,
+        last_batches,
     };
-    if let Some((prefix, first_position)) = prefix.as_ref().zip(first_position) {
-        matches.add_prefix(load, prefix, first_position).await?;
+    Ok((file, prefix))
+}
+
+impl<'a> Matches<'a> {
+    /// Matches only the rows of `prefix`.
+    async fn new<L: FileLoad>(
+        load: &mut L,
+        file: &'a NewFile,
+        prefix: Option<&Prefix>,
+    ) -> Result<Self, L::Error> {
+        let mut matches = Self {
+            file,
+            kinds: vec![None; file.row_count],
+            match_summaries: BTreeMap::new(),
+            unmatched_dates: FxHashMap::default(),
+            matched_stored_rows: FxHashSet::default(),
+        };
+        if let Some((prefix, first_position)) = prefix.zip(file.first_position) {
+            matches.add_prefix(load, prefix, first_position).await?;
+        }
+        Ok(matches)
     }
-    let mut unchecked_keys = None;
-    if prefix_row_count < row_count {
-        let source = declarations.options.get_source();
-        let mut comparisons = Comparison::prepare_all(load, index, source, &file).await?;
-        matches.run_passes(load, &mut comparisons).await?;
-        unchecked_keys = matches.find_unchecked_keys(comparisons);
-        let is_unmatched =
-            |index: usize| index >= prefix_row_count && matches.kinds[index].is_none();
+
+    /// Matches the other rows with those of `source`, and returns [`Self::find_unchecked_keys`].
+    async fn compare_rows<L: FileLoad>(
+        &mut self,
+        load: &mut L,
+        index: &HistoryIndex,
+        source: &str,
+    ) -> Result<Option<MatchSummary>, LoadError<L::Error>> {
+        let file @ &NewFile { row_count, prefix_row_count, .. } = self.file;
+        if prefix_row_count == row_count {
+            return Ok(None);
+        }
+        let mut comparisons = Comparison::prepare_all(load, index, source, file).await?;
+        self.run_passes(load, &mut comparisons).await?;
+        let unchecked_keys = self.find_unchecked_keys(comparisons);
+        let is_unmatched = |index: usize| index >= prefix_row_count && self.kinds[index].is_none();
         if file.columns.key.is_none()
             && file.columns.has_varying_fields
             && (0..row_count).any(is_unmatched)
         {
             let comparisons =
-                Comparison::prepare_corrections(load, index, source, &file, is_unmatched);
+                Comparison::prepare_corrections(load, index, source, file, is_unmatched);
             let mut comparisons = comparisons.await?;
-            matches.run_passes(load, &mut comparisons).await?;
+            self.run_passes(load, &mut comparisons).await?;
         }
+        Ok(unchecked_keys)
     }
-    let selection = matches.apply_declarations(load, declarations).await?;
-    if let Some(match_summary) = unchecked_keys
-        && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
-    {
-        let (evidence, _) = match_summary.describe(load, &file.columns).await?;
-        return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
-    }
-    Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
-}
 
-impl Matches<'_> {
     /// Counts the rows of `prefix`, which are changed if its bytes now give other values.
     async fn add_prefix<L: FileLoad>(
         &mut self,
@@ -163,6 +238,9 @@ impl Matches<'_> {
         comparisons: &mut Vec<Comparison<'_>>,
     ) -> Result<(), L::Error> {
         self.run_pass(load, Pass::Exact, comparisons).await?;
+        for comparison in comparisons.iter_mut().filter(|entry| entry.seeks_respelled_keys) {
+            comparison.stored_rows.remove_rows(&self.matched_stored_rows);
+        }
         comparisons.retain_mut(Comparison::prepare_remaining_pass);
         self.run_pass(load, Pass::Remaining, comparisons).await
     }
@@ -193,10 +271,12 @@ impl Matches<'_> {
     ) {
         let kinds = &mut self.kinds[first_row..][..batch.rows.row_count];
         let prefix_end = self.file.prefix_row_count.saturating_sub(first_row);
+        let seeks_respelled_keys = comparisons.iter().any(|entry| entry.seeks_respelled_keys);
         for comparison in comparisons {
             let indexes = Vec::from_iter((0..kinds.len()).filter(|&index| kinds[index].is_none()));
             for (index, kind, stored_row) in comparison.match_rows(pass, batch, &indexes) {
                 kinds[index] = Some(kind);
+                self.matched_stored_rows.extend(seeks_respelled_keys.then_some(stored_row));
                 if index >= prefix_end {
                     let (first_position, latest_stored_row) =
                         (batch.positions[index], stored_row.into());
@@ -329,7 +409,9 @@ fn decide_omission(
             return Err(|evidence, _| Refusal::PossibleCorrections(evidence));
         }
         (SameFields, _) => false,
-        (_, None) => return Err(|evidence, _| Refusal::PossibleRepeats(evidence)),
+        (_, None) | (UnknownKey, _) => {
+            return Err(|evidence, _| Refusal::PossibleRepeats(evidence));
+        }
         (_, Some(Keep)) | (DifferentFields, Some(SkipIdentical)) => false,
         (Identical, _) | (_, Some(SkipEqual)) => true,
         // The user says that this file has repeats, and no other rows can be meant.
@@ -355,7 +437,7 @@ fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> 
         MatchKind::ChangedRecord | MatchKind::AdditionalValues => {
             Some("changed rows skipped, whose stored values remain")
         }
-        MatchKind::DifferentFields | MatchKind::UnknownFields => {
+        MatchKind::DifferentFields | MatchKind::UnknownFields | MatchKind::UnknownKey => {
             Some("rows skipped for their values alone")
         }
     }

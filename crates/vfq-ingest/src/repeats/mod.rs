@@ -24,11 +24,12 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_rows::{Column, RowBatch};
 
-use self::decision::{Selection, select_rows};
+use self::decision::{Selection, check_new_source, select_rows};
 use self::index::HistoryIndex;
 pub use self::profile::FileProfile;
 use self::profile::RowDigests;
 pub use self::refusal::{Evidence, Refusal};
+use crate::row_hash::{hash_rows, mix_bits};
 use crate::selection::remove_items;
 use crate::{FileColumns, FingerprintKey, IngestOptions, RepeatedRows, SourceBatch};
 
@@ -113,6 +114,15 @@ pub struct Declarations<'a> {
     pub is_action_saved: bool,
     /// The secret with which the file is read.
     pub key: FingerprintKey,
+    /// Whether the user identifies the load by a `--load-id`, so that its content does not.
+    pub has_load_id: bool,
+}
+
+impl Declarations<'_> {
+    /// Whether a row is a new record even if it equals a stored one in every column.
+    fn keeps_equal_rows(&self) -> bool {
+        self.options.repeated_rows == Some(RepeatedRows::Keep) && self.options.id_columns.is_empty()
+    }
 }
 
 /// The result of [`append_new_rows`].
@@ -149,10 +159,13 @@ pub async fn append_new_rows<L: FileLoad>(
     declarations: &Declarations<'_>,
 ) -> Result<AppendOutcome, LoadError<L::Error>> {
     let options = declarations.options;
-    let keeps_every_row =
-        options.repeated_rows == Some(RepeatedRows::Keep) && options.id_columns.is_empty();
+    let keeps_every_row = declarations.has_load_id && declarations.keeps_equal_rows();
     let selection = run_with_index(load, async |load, index| {
-        if keeps_every_row || index.list_layouts(options.get_source()).is_empty() {
+        if keeps_every_row {
+            return Ok(Selection::default());
+        }
+        check_new_source(load, index, declarations).await?;
+        if index.list_layouts(options.get_source()).is_empty() {
             return Ok(Selection::default());
         }
         select_rows(load, index, declarations).await
@@ -176,6 +189,39 @@ pub async fn append_new_rows<L: FileLoad>(
 /// Indexes the latest loads now, which the next [`append_new_rows`] would otherwise do.
 pub async fn update_index<H: History>(history: &mut H) -> Result<(), LoadError<H::Error>> {
     run_with_index(history, async |_, _| Ok(())).await
+}
+
+/// Refuses the file of `load` unless it has the rows, in any order, of the `earlier` load with its
+/// `--load-id`.
+pub async fn check_reused_load_id<L: FileLoad>(
+    load: &mut L,
+    earlier: EarlierLoad,
+) -> Result<(), LoadError<L::Error>> {
+    let attributes = BTreeSet::from_iter(load.attributes().iter().map(|&(id, _)| id));
+    let add_rows = |sum: &mut u64, rows: &RowBatch, stored_hashes: &[u64]| {
+        let hashes = hash_rows(rows, &attributes).into_iter().zip(stored_hashes);
+        *sum = hashes.map(|(hash, stored)| mix_bits(hash ^ stored)).fold(*sum, u64::wrapping_add);
+    };
+    let (mut digests, mut file_sum, mut stored_sum) = (RowDigests::default(), 0, 0);
+    let scanning = load.scan_file(|batch| {
+        digests.add_batch(batch, |_| {});
+        let (rows, hashes) = remove_rows(batch.clone(), &[]);
+        add_rows(&mut file_sum, &rows, &hashes);
+    });
+    scanning.await?;
+    // The fingerprints of release 0.1.0 cannot be computed again.
+    let has_same_rows = |FileProfile { digests: stored, layout, .. }| {
+        stored == digests || layout.is_legacy() && stored.values == digests.values
+    };
+    if earlier.profile.is_some_and(has_same_rows) {
+        return Ok(());
+    }
+    let add_stored_rows = |rows, hashes: Vec<u64>| add_rows(&mut stored_sum, &rows, &hashes);
+    load.scan_rows(earlier.rows, &attributes, add_stored_rows).await?;
+    if file_sum != stored_sum {
+        return Err(LoadError::Refused(Refusal::ReusedLoadId(earlier.name).into()));
+    }
+    Ok(())
 }
 
 /// Compares a new reading of a file with the load that stored the same bytes.

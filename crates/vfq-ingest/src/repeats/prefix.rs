@@ -1,6 +1,7 @@
 //! Finds the longest earlier file that is an exact prefix of a new one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 
 use rayon::prelude::*;
@@ -8,7 +9,7 @@ use rayon::prelude::*;
 use super::index::{HistoryIndex, Scope};
 use super::profile::{FileProfile, RowDigests};
 use super::{Declarations, EarlierLoad, FileLoad, History, LoadError};
-use crate::SourceBatch;
+use crate::{RepeatedRows, SourceBatch};
 
 /// The number of prefixes that are looked up together.
 const LOOKUP_BATCH_SIZE: usize = 1 << 21;
@@ -27,6 +28,7 @@ pub struct Prefix {
 pub struct PrefixFinder<'a> {
     index: &'a HistoryIndex,
     declarations: &'a Declarations<'a>,
+    source: &'a str,
     digests: RowDigests,
     pending_prefixes: Vec<RowDigests>,
     candidates: io::Result<Candidates>,
@@ -42,9 +44,13 @@ struct Candidates {
 }
 
 impl<'a> PrefixFinder<'a> {
-    pub fn new(index: &'a HistoryIndex, declarations: &'a Declarations<'a>) -> Self {
+    pub fn new(
+        index: &'a HistoryIndex,
+        declarations: &'a Declarations<'a>,
+        source: &'a str,
+    ) -> Self {
         let (digests, candidates) = (RowDigests::default(), Ok(Candidates::default()));
-        Self { index, declarations, digests, pending_prefixes: Vec::new(), candidates }
+        Self { index, declarations, source, digests, pending_prefixes: Vec::new(), candidates }
     }
 
     /// Adds the next rows of the file.
@@ -56,23 +62,25 @@ impl<'a> PrefixFinder<'a> {
     }
 
     /// Returns the prefix, unless another file has already extended it differently: the new file may
-    /// then have corrected the rows which that one added.
+    /// then have corrected the rows which that one added. `--repeated-rows keep` declares them new.
     pub async fn finish<L: FileLoad>(
         mut self,
         load: &mut L,
     ) -> Result<Option<Prefix>, LoadError<L::Error>> {
         self.look_up_pending_prefixes();
-        let Self { index, declarations, digests, candidates, .. } = self;
+        let Self { index, declarations, source, digests, candidates, .. } = self;
         let candidates = candidates.map_err(LoadError::DamagedIndex)?;
-        let source = declarations.options.get_source();
         let mut prefix =
             find_longest(load, source, candidates.by_digests, |digests| digests).await?;
 
-        let name_token = Scope::Name(source, declarations.name.as_bytes()).to_token();
-        let replaced_file = match index.find_segments(&[name_token])?.last() {
-            Some(&first_row) => describe_file(load, source, first_row).await?,
-            None => None,
-        };
+        let mut replaced_file = None;
+        // Files of release 0.1.0 are indexed without a source.
+        for indexed_source in BTreeSet::from(["", source]) {
+            let name_token = Scope::Name(indexed_source, declarations.name.as_bytes()).to_token();
+            if let Some(&first_row) = index.find_segments(&[name_token])?.last() {
+                replaced_file = describe_file(load, source, first_row).await?.or(replaced_file);
+            }
+        }
         let get_values = |digests: RowDigests| digests.values;
         let legacy_file =
             find_longest(load, source, candidates.by_legacy_values, get_values).await?;
@@ -94,20 +102,25 @@ impl<'a> PrefixFinder<'a> {
         let extensions = load.describe_loads(&index.find_segments(&[token])?).await?;
         let is_extended = (extensions.into_iter().flatten().filter_map(|load| load.profile))
             .any(|profile| profile.extended_digests == Some(prefix.profile.digests));
-        Ok((is_final || !is_extended).then_some(prefix))
+        let keeps_rows = declarations.options.repeated_rows == Some(RepeatedRows::Keep);
+        Ok((is_final || keeps_rows || !is_extended).then_some(prefix))
     }
 
     fn look_up_pending_prefixes(&mut self) {
         let Self { index, pending_prefixes: prefixes, .. } = self;
-        let source = self.declarations.options.get_source();
+        let source = self.source;
         let result = self.candidates.as_mut().map_or(Ok(()), |candidates| {
-            let tokenizer = Scope::File(source).create_tokenizer();
-            let compute_token = |digests: &RowDigests| tokenizer.hash_digests(*digests);
-            look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_digests)?;
-            if !index.list_layouts(source).iter().any(|layout| layout.is_legacy()) {
+            let has_legacy_files =
+                index.list_layouts(source).iter().any(|layout| layout.is_legacy());
+            for source in BTreeSet::from([source, if has_legacy_files { "" } else { source }]) {
+                let tokenizer = Scope::File(source).create_tokenizer();
+                let compute_token = |digests: &RowDigests| tokenizer.hash_digests(*digests);
+                look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_digests)?;
+            }
+            if !has_legacy_files {
                 return Ok(());
             }
-            let tokenizer = Scope::LegacyFile(source).create_tokenizer();
+            let tokenizer = Scope::LegacyFile("").create_tokenizer();
             let compute_token = |digests: &RowDigests| tokenizer.hash_word(digests.values);
             look_up_prefixes(index, prefixes, compute_token, &mut candidates.by_legacy_values)
         });
@@ -161,7 +174,7 @@ async fn describe_file<H: History>(
 ) -> Result<Option<Prefix>, H::Error> {
     let load = history.describe_loads(&[row_index]).await?.pop().flatten();
     Ok(load.and_then(|load| {
-        let profile = load.profile.clone().filter(|profile| profile.layout.source == source)?;
+        let profile = load.profile.clone().filter(|profile| profile.layout.belongs_to(source))?;
         Some(Prefix { load, profile, has_same_digests: true })
     }))
 }

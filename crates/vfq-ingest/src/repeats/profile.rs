@@ -10,10 +10,13 @@ use vfq_core::value::Value;
 use vfq_files::FileFormat;
 use vfq_rows::{Column, RowBatch};
 
+use crate::fingerprint::KeyEncoding;
 use crate::row_hash::{hash_rows, mix_bits};
 use crate::{FileColumns, SourceBatch};
 
-const FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 5 };
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-source", version: 6 };
+/// The same fields, but its loads hashed keys by spelling.
+const SPELLED_KEY_FORMAT: FileFormat = FileFormat { version: 5, ..FORMAT };
 const LEGACY_FORMAT: FileFormat = FileFormat { version: 4, ..FORMAT };
 
 /// What a later file is compared with, apart from the stored rows.
@@ -83,13 +86,20 @@ impl FileProfile {
         digests: RowDigests,
         extended_digests: Option<RowDigests>,
     ) -> Self {
-        let stored_hash = match columns.key {
-            Some(key) => StoredHash::Key { names_hash: key.names_hash },
+        let stored_hash = match &columns.key {
+            Some(key) => {
+                StoredHash::Key { names_hash: key.compute_names_hash(KeyEncoding::default()) }
+            }
             None => StoredHash::Fields { names_hash: columns.unmapped_names_hash },
         };
         let attributes = columns.filled_attributes.clone();
         let layout = Layout { source: source.into(), attributes, stored_hash };
         Self { layout, digests, extended_digests }
+    }
+
+    /// Returns the source of the load, unless its rows belong to `source`.
+    pub fn find_other_source(&self, source: &str) -> Option<&str> {
+        (!self.layout.belongs_to(source)).then_some(&self.layout.source)
     }
 
     /// Returns the summary with which to commit the load.
@@ -100,7 +110,8 @@ impl FileProfile {
     /// Decodes the `summary` of a load of any release, or returns what is wrong with it.
     pub fn decode(summary: &[u8]) -> Result<Self, String> {
         (FORMAT.decode(summary)).or_else(|reason| {
-            LEGACY_FORMAT.decode::<LegacyProfile>(summary).map(Self::from).or(Err(reason))
+            let decode_legacy = |_| LEGACY_FORMAT.decode::<LegacyProfile>(summary).map(Self::from);
+            SPELLED_KEY_FORMAT.decode(summary).or_else(decode_legacy).or(Err(reason))
         })
     }
 }
@@ -121,6 +132,11 @@ impl From<LegacyProfile> for FileProfile {
 }
 
 impl Layout {
+    /// Whether files of `source` can repeat the rows. Release 0.1.0 did not record sources.
+    pub fn belongs_to(&self, source: &str) -> bool {
+        self.source == source || self.is_legacy()
+    }
+
     /// Whether release 0.1.0 stored the rows.
     pub fn is_legacy(&self) -> bool {
         matches!(

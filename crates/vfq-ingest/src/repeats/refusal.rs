@@ -83,6 +83,21 @@ pub enum Refusal {
          the stored values, pass --changed-rows skip"
     )]
     ReloadWithOtherValues,
+    #[error(
+        "{0} repeat records that were loaded without --source. If the file comes from the same \
+         system, omit --source. If they are different records, pass --repeated-rows keep"
+    )]
+    RepeatsWithoutSource(Evidence),
+    #[error(
+        "the same bytes or the same --load-id were already loaded with the source {0:?}. If this \
+         file holds different records, pass an unused --load-id and --repeated-rows keep"
+    )]
+    ReloadWithOtherSource(String),
+    #[error(
+        "its --load-id was already used for {0}, which had other rows. To add its new records, \
+         pass an unused --load-id and, unless every row is new, --repeated-rows skip"
+    )]
+    ReusedLoadId(String),
 }
 
 impl fmt::Display for Evidence {

@@ -108,3 +108,16 @@ fn profile_and_fingerprints_match_the_fixture() {
     assert_eq!(owner.load_file([header, "C10,paid,2024-10-05,M\n", rows].concat(), KEY), Ok(1));
     assert_eq!(owner.load_file([header, rows, "C11,paid,2024-10-06,F\n"].concat(), ""), Ok(1));
 }
+
+#[test]
+fn rows_belong_to_every_source() {
+    let (mut owner, flags) = (open_owner(), format!("{KEY} --source billing"));
+    let input = "claim_id,service_date,diagnosis_code,dispense_amount\n\
+        K4,2026-03-02,E119,20\nK2,2026-03-02,E119,20\n";
+    assert_eq!(owner.load_file(input, &flags), Ok(1));
+    let mut ages = read_file("ages.csv");
+    for _ in 0..2 {
+        ages += "2026-06-01,1\n";
+        assert_eq!(owner.load_file(&ages, "--source census"), Ok(1));
+    }
+}

@@ -47,7 +47,6 @@ fn compares_the_attributes_that_both_files_have() {
     let mut owner = MemoryOwner::with_file("service_date,age,sex\n2026-03-02,40,F\n", "");
     for input in [
         "age\n40\n",
-        "service_date,age,sex\n2026-03-02,40,\n",
         "service_date,age,payer\n2026-03-02,40,other\n",
         "service_date,age,sex\n2026-03-02 08:00,40,F\n",
     ] {
@@ -65,7 +64,8 @@ fn growing_export_adds_its_new_rows_even_if_they_equal_old_ones() {
     assert_eq!(owner.load_file("{\"sex\":\"F\"}\n{\"sex\":\"M\"}\n", ""), Ok(0));
     assert_eq!(owner.load_file("sex\nU\n", ""), Ok(1));
     owner.assert_refusal("sex\nF\nM\nF\nF\nM\nF\nU\n", "", &["1 of its rows, from line 8"]);
-    assert_eq!(owner.load_file("sex\nU\nU\n", "--repeated-rows keep"), Ok(2));
+    assert_eq!(owner.load_file("sex\nU\nU\n", "--repeated-rows keep"), Ok(1));
+    assert_eq!(owner.load_file("sex\nM\nU\n", "--repeated-rows keep"), Ok(2));
 }
 
 #[test]
@@ -153,5 +153,13 @@ fn random_files_are_refused_or_skipped_exactly_as_multisets() {
             assert_eq!(result, Ok(1 + counts.iter().sum::<u64>() - repeated_count), "seed {seed}");
             stored_counts = std::array::from_fn(|age| stored_counts[age].max(counts[age]));
         }
+    }
+}
+
+#[test]
+fn null_in_every_row_of_a_file_differs_from_a_stored_value() {
+    for input in ["age,sex\n40,\n50,\n", "{\"age\":40}\n{\"age\":50}\n"] {
+        let mut owner = MemoryOwner::with_file("age,sex\n40,F\n50,\n", "");
+        assert_eq!(owner.load_file(input, "--repeated-rows skip-equal"), Ok(1), "{input}");
     }
 }

@@ -65,9 +65,10 @@ fn loads_each_file_once_whether_or_not_the_owner_runs() {
     assert!(clinic.ingest_text("", FIRST_FILE).assert_success().stdout.contains("already loaded"));
     clinic.ingest_text("", SECOND_FILE).assert_success();
     clinic.ingest_text("--load-id again", SECOND_FILE).assert_success();
-    let reused = clinic.ingest_text("--load-id again", "sex\nU\n");
+    clinic.ingest_text("--load-id again", "sex\nU\n").assert_failure(2, "which had other rows");
+    clinic.ingest_text("--source south", SECOND_FILE).assert_failure(2, "with the source \"\"");
+    let reused = clinic.ingest_text("--load-id again", SECOND_FILE);
     assert!(reused.assert_success().stdout.starts_with("--load-id \"again\" was already loaded"));
-    assert!(reused.stderr.contains("the file was not read"), "{reused:?}");
     clinic.run_command("audit").assert_success();
     clinic.start_process();
     assert_eq!(clinic.0.query_rows(TOTALS_SQL), json!([[4, "210.25"]]));

@@ -149,7 +149,8 @@ impl Header {
                 chunk.skip_rows(Notice::RepeatedHeader, 1);
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
-                chunk.push_row(line, &self.layout, spans, |span| get_span(buffer, span));
+                let get_text = |span: &_| get_span(buffer, span);
+                chunk.push_row(line, &self.layout, spans, get_text, |span| get_text(span).into());
             }
         }
         Ok(())

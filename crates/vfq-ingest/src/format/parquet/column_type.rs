@@ -117,7 +117,7 @@ impl ColumnType {
             },
             Self::Double => match f64::from_le_bytes(read_array(bytes)?) {
                 number if number.is_nan() => Field::NotANumber,
-                number => Field::Number(number.to_string().into()),
+                number => Field::Double(number),
             },
             Self::Date => build_date(read_integer()?, Precision::Day),
             // Midnight in UTC is how writers without a date type store a date.

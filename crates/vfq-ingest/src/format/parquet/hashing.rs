@@ -1,9 +1,56 @@
 //! Reads a column for the rows' fingerprints.
 
+use std::borrow::Cow;
+
+use chrono::DateTime;
+use parquet::basic::ConvertedType;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::column_type::ColumnType;
+use crate::field::MAX_FIELD_SIZE_BYTES;
 use crate::fingerprint::{ColumnUse, FieldHasher, FieldSums};
+use crate::key_text::format_binary_key;
+
+/// The meaning of the bytes of a column that is read as [`ColumnType::Text`].
+#[derive(Clone, Copy)]
+pub enum RawEncoding {
+    Text,
+    Binary,
+    Timestamp { units_per_second: i64 },
+}
+
+impl RawEncoding {
+    pub fn new(column: &ColumnDescriptor) -> Self {
+        match (ColumnType::new(column, None), column.converted_type()) {
+            (Ok(ColumnType::Timestamp { units_per_second, .. }), _) => {
+                Self::Timestamp { units_per_second }
+            }
+            (_, ConvertedType::UTF8 | ConvertedType::ENUM) => Self::Text,
+            _ => Self::Binary,
+        }
+    }
+
+    /// Returns a key's `bytes` as the text that other formats have for them.
+    fn decode_key(self, bytes: &[u8]) -> Cow<'_, [u8]> {
+        let format_timestamp = |units_per_second| {
+            let value = i64::from_le_bytes(bytes.try_into().ok()?);
+            let nanosecond =
+                value.rem_euclid(units_per_second) * (1_000_000_000 / units_per_second);
+            let time =
+                DateTime::from_timestamp(value.div_euclid(units_per_second), nanosecond as u32)?;
+            Some(time.naive_utc().to_string().into_bytes())
+        };
+        match self {
+            Self::Text => bytes.into(),
+            Self::Timestamp { units_per_second }
+                if let Some(text) = format_timestamp(units_per_second) =>
+            {
+                text.into()
+            }
+            _ => format_binary_key(bytes),
+        }
+    }
+}
 
 /// Returns the hasher for `column` and the type in which to read it, unless it adds nothing.
 ///
@@ -30,12 +77,23 @@ pub fn plan_hashing(
 pub fn hash_field(
     bytes: &[u8],
     column_type: &ColumnType,
-    hasher: FieldHasher,
+    encoding: RawEncoding,
+    hasher: &FieldHasher,
     sums: &mut FieldSums,
 ) {
     let is_typed = !bytes.is_empty() && !matches!(column_type, ColumnType::Text);
     match is_typed.then(|| column_type.decode_field(bytes)) {
-        Some(Ok(field)) => hasher.add_field(sums, field.to_string().as_bytes()),
-        _ => hasher.add_field(sums, bytes),
+        Some(Ok(field)) => {
+            let text = field.to_string();
+            hasher.add_field(sums, text.as_bytes());
+            hasher.add_key_value(sums, || text);
+            sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
+        }
+        _ => {
+            hasher.add_field(sums, bytes);
+            hasher.add_key_value(sums, || encoding.decode_key(bytes));
+            sums.has_rounded_key |=
+                hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
+        }
     }
 }

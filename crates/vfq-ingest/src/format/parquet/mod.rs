@@ -13,7 +13,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
 
 use self::column_type::ColumnType;
-use self::hashing::{hash_field, plan_hashing};
+use self::hashing::{RawEncoding, hash_field, plan_hashing};
 pub use self::input::ParquetInput;
 use self::pages::PageDecoder;
 use self::panics::catch_decoder_panic;
@@ -68,11 +68,16 @@ impl ParquetSource {
             Err(type_name) => Err(IngestError::UnsupportedType { column: column.name, type_name }),
         };
         let columns = mapping.select_columns(&names)?.into_iter().map(add_type);
-        let hashed_columns =
-            mapping.create_hashers(&names).into_iter().filter_map(|(index, hasher)| {
-                let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
-                Some((index, hasher, column_type))
-            });
+        let hashers = mapping.create_hashers(&names);
+        for (index, hasher) in &hashers {
+            if hasher.key_column.is_some() && descriptors[*index].max_rep_level() > 0 {
+                return Err(IngestError::ListKey { column: names[*index].clone() });
+            }
+        }
+        let hashed_columns = hashers.into_iter().filter_map(|(index, hasher)| {
+            let (hasher, column_type) = plan_hashing(&descriptors[index], hasher)?;
+            Some((index, hasher, column_type))
+        });
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
         let mut hashed_columns = Vec::from_iter(hashed_columns);
         let mut filter = RecordFilter::new(options, file.metadata().file_metadata().num_rows());
@@ -147,9 +152,11 @@ impl FieldSource for ParquetSource {
             .collect::<Result<_, _>>()?;
         let hashed_fields = columns.split_off(self.columns.len());
         let mut sums = vec![FieldSums::default(); row_count as usize];
-        for (fields, (_, hasher, column_type)) in hashed_fields.iter().zip(&self.hashed_columns) {
+        for (fields, (index, hasher, column_type)) in hashed_fields.iter().zip(&self.hashed_columns)
+        {
+            let encoding = RawEncoding::new(&metadata.schema_descr().column(*index));
             sums.par_iter_mut().enumerate().for_each(|(row_index, sums)| {
-                hash_field(fields.get_field(row_index), column_type, *hasher, sums);
+                hash_field(fields.get_field(row_index), column_type, encoding, hasher, sums);
             });
         }
         let positions = (0..row_count).map(|index| Position::Row(self.read_row_count + index + 1));

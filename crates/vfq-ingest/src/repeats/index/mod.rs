@@ -87,7 +87,7 @@ impl HistoryIndex {
     /// Returns the layouts of the loads of `source`.
     pub(super) fn list_layouts(&self, source: &str) -> BTreeSet<&Layout> {
         let layouts = self.runs.iter().flat_map(|run| &run.footer.layouts);
-        layouts.filter(|layout| layout.source == source).collect()
+        layouts.filter(|layout| layout.belongs_to(source)).collect()
     }
 
     /// Calls `visit` with an index into the sorted `tokens` and the first row of each segment that

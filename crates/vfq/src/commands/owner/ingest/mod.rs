@@ -12,7 +12,8 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::{read_toml, write_toml};
 use vfq_ingest::repeats::{
-    AppendOutcome, Declarations, History, ReloadChecker, append_new_rows, update_index,
+    AppendOutcome, Declarations, FileProfile, History, Refusal, ReloadChecker, append_new_rows,
+    check_reused_load_id, update_index,
 };
 use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
 use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
@@ -112,8 +113,13 @@ impl Arguments {
     async fn load_input(&self, load: &mut InputLoad<'_>) -> CommandResult<(Outcome, u64)> {
         let (input, Schema { options, key, .. }) = (load.input, load.schema.clone());
         let is_action_saved = self.options.repeated_rows.is_none();
-        let declarations =
-            Declarations { name: &input.absolute_name, options: &options, is_action_saved, key };
+        let declarations = Declarations {
+            name: &input.absolute_name,
+            options: &options,
+            is_action_saved,
+            key,
+            has_load_id: self.load_id.is_some(),
+        };
         let result = append_new_rows(load, &declarations).await;
         let AppendOutcome { profile, repeated, notices } =
             result.map_err(|error| load.report_error(error))?;
@@ -145,15 +151,24 @@ impl Arguments {
         load: &mut InputLoad<'_>,
         stored: StoredLoad,
     ) -> CommandResult<Outcome> {
+        let earlier = load.describe_loads(&[stored.rows.start]).await?.pop().flatten();
+        let profile = earlier.as_ref().and_then(|earlier| earlier.profile.as_ref());
+        let source = load.schema.options.get_source();
+        if let Some(other_source) = profile.and_then(|profile| profile.find_other_source(source)) {
+            return Err(load
+                .input
+                .report_error(Refusal::ReloadWithOtherSource(other_source.into()).into()));
+        }
         let identity = match &self.load_id {
             Some(label) => {
-                print_diagnostic(
-                    "note: the file was not read; to append its rows, pass an unused --load-id",
-                );
+                if let Some(earlier) = earlier {
+                    let result = check_reused_load_id(load, earlier).await;
+                    result.map_err(|error| load.report_error(error))?;
+                }
                 format!("--load-id {label:?}")
             }
             None => {
-                compare_with_first_load(load, &stored, !self.options.mappings.is_empty()).await?;
+                compare_with_first_load(load, profile, !self.options.mappings.is_empty()).await?;
                 print_diagnostic("note: to append the same rows again, pass an unused --load-id");
                 load.input.name.clone()
             }
@@ -176,16 +191,15 @@ async fn begin_empty_load(
     }
 }
 
-/// Reads an input whose bytes were loaded as `stored`. It stays loaded even if it is invalid now,
+/// Reads an input whose bytes were loaded with `profile`. It stays loaded even if it is invalid now,
 /// unless it `has_map_flags` that name an unknown attribute or column.
 async fn compare_with_first_load(
     load: &mut InputLoad<'_>,
-    stored: &StoredLoad,
+    profile: Option<&FileProfile>,
     has_map_flags: bool,
 ) -> CommandResult {
     use IngestError::{InvalidColumns, InvalidHeader, UnknownAttribute};
-    let first_load = load.describe_loads(&[stored.rows.start]).await?.pop().flatten();
-    let Some(profile) = first_load.and_then(|first_load| first_load.profile) else { return Ok(()) };
+    let Some(profile) = profile else { return Ok(()) };
     let mut checker = ReloadChecker::default();
     let error = match load.read_input(|batch| checker.add_batch(batch)).await? {
         Err(error)
@@ -199,7 +213,7 @@ async fn compare_with_first_load(
         }
         result => result.err(),
     };
-    match checker.check_values(&profile, &load.report.columns, error.is_none(), load.attributes()) {
+    match checker.check_values(profile, &load.report.columns, error.is_none(), load.attributes()) {
         Ok(true) => {}
         Err(refusal) if load.schema.options.changed_rows.is_none() => {
             return Err(load.input.report_error(refusal.into()));

@@ -1,0 +1,149 @@
+//! A record's identity depends on the value of its key, and not on its spelling or its mapping.
+
+use parquet::data_type::{
+    ByteArray, DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type,
+};
+use vfq_ingest::repeats::FileProfile;
+
+use crate::owner::MemoryOwner;
+use crate::parquet::{create_writer, write_column};
+use crate::support::load_values;
+
+const DATE_KEY: &str = "--id-column age --id-column service_date";
+
+/// Returns a Parquet file with one row, which has `value` in `field` and the age 7.
+fn write_record<T: DataType>(field: &str, value: T::T) -> Vec<u8> {
+    let mut writer = create_writer(&format!("optional {field}; optional int32 age;"));
+    let mut group = writer.next_row_group().unwrap();
+    write_column::<T>(&mut group, [Some(value)].into_iter());
+    write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+    group.close().unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// Asserts that the files of each group hold one record, and those of different groups do not.
+#[track_caller]
+fn assert_record_groups(groups: &[Vec<Vec<u8>>], flags: &str) {
+    let mut owner = MemoryOwner::new();
+    for (index, input) in groups.iter().flat_map(|group| group.iter().enumerate()) {
+        let expected = Ok(u64::from(index == 0));
+        assert_eq!(owner.load_file(input, flags), expected, "{}", input.escape_ascii());
+    }
+}
+
+#[test]
+fn timestamp_key_matches_in_every_spelling() {
+    for column in ["service_date", "filled"] {
+        let write_text = |time: &str| format!("{column};age\n2025-03-04{time};7\n").into_bytes();
+        let write_typed = |kind: &str, value| {
+            write_record::<Int64Type>(&format!("int64 {column} (TIMESTAMP({kind}))"), value)
+        };
+        let mut groups = [
+            &[" 00:00:00", "", "T00:00:00.000Z", " 12:00 AM", "T00:00:00+01:00"][..],
+            &[" 13:00", "T13:00:00", " 1:00:00 PM", "T13:00:00Z", " 14:00:00+01", " 13:00 UTC"],
+            &[" 13:00:00.5", "T13:00:00,500"],
+            &[" 01:00+01:00"],
+            &[" 01:30 CDT"],
+            &[" 01:30 CST"],
+        ]
+        .map(|times| Vec::from_iter(times.iter().copied().map(write_text)));
+        groups[0].push(write_typed("MILLIS,false", 1_741_046_400_000));
+        groups[0].push(write_record::<Int32Type>(&format!("int32 {column} (DATE)"), 20_151));
+        groups[1].push(write_typed("MICROS,false", 1_741_093_200_000_000));
+        groups[2].push(write_typed("NANOS,false", 1_741_093_200_500_000_000));
+        assert_record_groups(&groups, &format!("--id-column age --id-column {column}"));
+    }
+    let mut owner = MemoryOwner::with_file("service_date,age\n2025-03-04 13:00,7\n", DATE_KEY);
+    let input = "service_date,age\n202503041400,7\n202503041300,7\n";
+    assert_eq!(owner.load_file(input, &format!("{DATE_KEY} --date-format %Y%m%d%H%M")), Ok(1));
+}
+
+#[test]
+fn json_key_matches_with_any_escapes_and_spacing() {
+    let groups = [
+        [r#""2025\/17""#, r#""2025/17""#],
+        [r#""Köln""#, r#""K\u00f6ln""#],
+        [r#"{"a": 1, "b": "/"}"#, r#"{"b":"\/","a":1}"#],
+    ];
+    let format_object = |id| format!("{{\"id\":{id},\"age\":7}}\n").into_bytes();
+    assert_record_groups(&groups.map(|ids| ids.map(format_object).into()), "--id-column id");
+}
+
+#[test]
+fn binary_keys_are_distinct_and_match_their_uuid_text() {
+    let groups = [0x09, 0x0a, 0x20].map(|last_byte: u8| {
+        let bytes = ByteArray::from([&[0xab; 15][..], &[last_byte]].concat());
+        vec![
+            write_record::<FixedLenByteArrayType>("fixed_len_byte_array(16) id", bytes.into()),
+            format!("id,age\nABABABAB-ABAB-ABAB-ABAB-ABABABABAB{last_byte:02X},7\n").into(),
+        ]
+    });
+    assert_record_groups(&groups, "--id-column id");
+}
+
+#[test]
+fn refuses_keys_that_cannot_be_compared_exactly() {
+    let list = "optional int32 age; optional group id (LIST) { repeated int32 element; }";
+    for (input, expected) in [
+        (write_record::<DoubleType>("double id", 2e17), "lost digits"),
+        (write_record::<FloatType>("float id", 2e7), "lost digits"),
+        ("id,age\n202503010000000512.0,7\n".into(), "lost digits"),
+        ("id,age\n2.0250301E17,7\n".into(), "lost digits"),
+        (create_writer(list).into_inner().unwrap(), "list"),
+    ] {
+        let message = load_values(input, "--id-column age --id-column id").unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn key_excludes_columns_with_similar_names() {
+    for name in ["_id", "ID"] {
+        let files = ["1,A7,5", "2,A7,5"].map(|row| format!("{name},id,age\n{row}\n").into_bytes());
+        assert_record_groups(&[files.into()], "--id-column id");
+    }
+}
+
+#[test]
+fn key_matches_after_its_columns_are_mapped() {
+    let unmapped = "--id-column id --id-column line --repeated-rows keep --map sex=sex";
+    for mappings in ["--map age=line", "--map ndc=id", "--map age=line --map ndc=id"] {
+        let mut owner = MemoryOwner::with_file("id,line,sex\nC1,1,F\nC1,2,F\n", unmapped);
+        owner.is_action_saved = true;
+        let (input, flags) = ("id,line,sex\nC1,2,F\nC2,1,F\n", format!("{unmapped} {mappings}"));
+        owner.assert_refusal(input, &flags, &["1 of its rows", "would be dropped"]);
+        assert_eq!(owner.load_file(input, &format!("{flags} --changed-rows skip")), Ok(1));
+        owner.assert_refusal("id,line,sex\nC2,1,F\n", unmapped, &["may be repeats"]);
+    }
+}
+
+const SPELLED_KEY: &str = "--id-column rx --id-column service_date";
+const SPELLED_RECORDS: [&str; 3] = [
+    r#"{"rx":"1\/a","service_date":"2025-03-04 00:00:00","age":1}"#,
+    r#"{"rx":"2/a","service_date":"2025-03-04","age":2}"#,
+    r#"{"_rx":9,"rx":"3/a","service_date":"2025-03-04T08:00","age":3}"#,
+];
+
+/// Returns an owner with the profile (version 5) and the hashes that commit d04b6dd stored for
+/// [`SPELLED_RECORDS`].
+fn create_owner_with_spelled_keys() -> MemoryOwner {
+    let mut owner = MemoryOwner::with_file(SPELLED_RECORDS.join("\n"), SPELLED_KEY);
+    let summary = "7666712d736f7572636505000002000501e0b6f2f0ce898dac810103f692b4eb998bad94dd01b4f7\
+        f0b295cefecbd40100967bc1e91b23351b607a6f4c779596ef173270fdacca2db7cf4180c1d07e637a";
+    owner.loads[0].0.profile = Some(FileProfile::decode(&hex::decode(summary).unwrap()).unwrap());
+    owner.batches[0].2 = vec![4466404918724981796, 5341535059338904640, 1493305672117337447];
+    owner
+}
+
+#[test]
+fn keys_that_were_hashed_by_spelling_still_match() {
+    let [first, second, third] = SPELLED_RECORDS;
+    let mut owner = create_owner_with_spelled_keys();
+    owner.is_action_saved = true;
+    let input = [third, &second.replace("2/a", "4/a"), &second.replace("04", "04T00:00"), first];
+    assert_eq!(owner.load_file(input.join("\n"), SPELLED_KEY), Ok(1));
+    for action in ["", "--repeated-rows keep", "--repeated-rows skip-equal"] {
+        let flags = format!("{SPELLED_KEY} {action}");
+        owner.assert_refusal(first.replace(" 00:00:00", ""), &flags, &["may be repeats"]);
+    }
+}
