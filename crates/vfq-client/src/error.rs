@@ -21,6 +21,8 @@ pub enum QueryError {
     Planning(#[from] PlanningError),
     #[error(transparent)]
     InvalidRequest(AnswerError),
+    #[error("the statement is too large for a row proof: {0}")]
+    ProofLimit(String),
     #[error("{}", .summary.describe_refusal())]
     Refused { summary: Box<AnswerSummary>, stats: Box<AnswerStats> },
     #[error("verification failed: {0}")]
@@ -84,9 +86,11 @@ impl QueryError {
     /// Classifies the error.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Sql { .. } | Self::Planning(_) | Self::InvalidRequest(_) | Self::Input(_) => {
-                ErrorKind::Usage
-            }
+            Self::Sql { .. }
+            | Self::Planning(_)
+            | Self::InvalidRequest(_)
+            | Self::ProofLimit(_)
+            | Self::Input(_) => ErrorKind::Usage,
             Self::Refused { .. } => ErrorKind::Refused,
             Self::InvalidAnswer(_)
             | Self::UntrustedNetwork(_)

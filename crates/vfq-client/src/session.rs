@@ -127,7 +127,10 @@ impl Session {
             synchronizer,
             acknowledged_size: AtomicU64::new(0),
             log_order: Mutex::default(),
-            background_checks: BackgroundChecks::new(options.check_interval),
+            background_checks: BackgroundChecks::new(
+                options.check_interval,
+                config.session_file.as_deref(),
+            ),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
             proof_window: ProofWindow::default(),

@@ -21,6 +21,8 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub const PART_BYTES: usize = 128 << 10;
 /// The most scans in one request.
 pub const MAX_PROVED_SCANS: usize = 1_024;
+/// The largest [`RowProofRequest::scans`]. It exceeds that of a round request, and fits a frame.
+pub const MAX_PROVED_SCAN_BYTES: usize = 3 << 20;
 /// The largest encoded [`ProvedCells`].
 pub const MAX_PROVED_CELLS_BYTES: usize = 32 << 20;
 
@@ -57,6 +59,9 @@ pub enum RowProofOutcome {
     Missing(MissingReason),
     /// This analyst has too many unfinished tasks at the owner, and should ask again later. Final.
     Busy,
+    /// Replaces [`Self::Accepted`] while the owner delivers proofs, but too slowly to reach this
+    /// one before its checkpoint expires.
+    Backlogged,
 }
 
 /// An owner's cells for each scan of a request, and their proof.

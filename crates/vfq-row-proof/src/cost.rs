@@ -10,7 +10,7 @@ use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
 use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 
 use crate::argument::circuit::{Circuit, MAX_FACTOR_COUNT};
 use crate::argument::fractions::MAX_TREE_CHUNK_COUNT;
@@ -35,7 +35,6 @@ const ENDING_BYTES: usize = 3_400;
 /// Estimates the time to prove `scans` on one core with AVX-512, if no chunk can be omitted.
 ///
 /// The result is the same on every machine. With only AVX2, proving takes about twice as long.
-/// A column of long texts that are all distinct takes about 10 times as long.
 pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
     const FIXED_COST_NS: u128 = 30_000_000;
     /// For each row, in each base column and in each announced one.
@@ -64,6 +63,23 @@ pub fn estimate_proving_cost_us(scans: &[RowScan], row_count: u64) -> u64 {
     // A node's fixed cost is that of about 1,000 rows.
     cost_ns += (u128::from(row_count) + 1_000) * node_cost_ns + key_count * KEY_COST_NS;
     (cost_ns / 1_000).try_into().unwrap_or(u64::MAX)
+}
+
+/// Like [`estimate_proving_cost_us`], if each row of an announced text column has another value.
+/// Only the owner knows whether that is so, and a timeout must allow for it.
+pub fn bound_proving_cost_us(schema: &[Attribute], scans: &[RowScan], row_count: u64) -> u64 {
+    const DISTINCT_TEXT_COST_US: u64 = 20;
+    let ids = BTreeSet::from_iter(scans.iter().flat_map(RowScan::attributes));
+    let announced = ids.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
+    let text_columns = announced.filter_map(|id| schema.get(id.index())).filter(|attribute| {
+        matches!(
+            attribute.value_type,
+            ValueType::Category { values: None } | ValueType::Code { .. }
+        )
+    });
+    let text_cost_us =
+        row_count.saturating_mul(text_columns.count() as u64 * DISTINCT_TEXT_COST_US);
+    estimate_proving_cost_us(scans, row_count).saturating_add(text_cost_us)
 }
 
 /// Returns an upper bound on the size of an honest owner's proof of `scans`.
@@ -175,4 +191,27 @@ fn count_layers(filter: &Predicate<AttributeId>) -> u32 {
     let (Predicate::And(operands) | Predicate::Or(operands)) = filter else { return 0 };
     let nesting_depth = operands.len().saturating_sub(1).max(1).ilog(MAX_FACTOR_COUNT) + 1;
     nesting_depth + operands.iter().map(count_layers).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::build_base_schema;
+    use vfq_core::value_set::ValueSet;
+
+    use super::*;
+
+    #[test]
+    fn cost_bound_allows_for_distinct_values_only_in_an_open_text_column() {
+        let (mut schema, row_count) = (build_base_schema(), 1_000_000);
+        let closed = schema[SEX.index()].clone();
+        let open = Attribute { value_type: ValueType::Category { values: None }, ..closed.clone() };
+        schema.extend([closed, open]);
+        let [closed_cost_us, open_cost_us] = [0, 1].map(|offset| {
+            let id = AttributeId((BASE_ATTRIBUTE_COUNT + offset).try_into().unwrap());
+            let filter = Predicate::In(id, ValueSet::with_prefix("F"));
+            let scans = [RowScan { filter, groups: Vec::new(), measures: Vec::new() }];
+            bound_proving_cost_us(&schema, &scans, row_count)
+        });
+        assert!(closed_cost_us < 3 * row_count && open_cost_us > 20 * row_count);
+    }
 }

@@ -30,7 +30,7 @@ mod scan_proof;
 mod tests;
 mod transition;
 
-pub use self::cost::{bound_proof_bytes, estimate_proving_cost_us};
+pub use self::cost::{bound_proof_bytes, bound_proving_cost_us, estimate_proving_cost_us};
 pub use self::error::{ProveError, VerifyError};
 pub use self::generators::prepare_generators;
 pub use self::layout::{

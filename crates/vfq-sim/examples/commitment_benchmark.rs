@@ -118,7 +118,9 @@ async fn request_proof(
     )));
     loop {
         match responses.receive_response().await? {
-            Response::RowProof(_, outcome) if outcome != RowProofOutcome::Accepted => {
+            Response::RowProof(_, outcome)
+                if !matches!(outcome, RowProofOutcome::Accepted | RowProofOutcome::Backlogged) =>
+            {
                 return Ok(outcome);
             }
             _ => {}

@@ -1,6 +1,8 @@
 //! Checks owners' claims against row proofs, and takes each failure to the registry.
 
 mod background;
+mod query_reports;
+mod unreported_fraud;
 
 use std::sync::Arc;
 
@@ -15,7 +17,9 @@ use vfq_verify::answer::MissingProofs;
 use vfq_verify::fraud::{ChallengeEvidence, Claim, Contradiction, FraudProof};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-pub(crate) use self::background::{BackgroundChecks, PendingProofs};
+pub(crate) use self::background::BackgroundChecks;
+use self::background::log_finding;
+pub(crate) use self::query_reports::{PendingProofs, QueryReports, list_claims};
 use crate::clock::measure_cpu_time;
 use crate::row_proofs::ProofFetch;
 use crate::{AnswerStats, QueryError, Session};
@@ -89,6 +93,9 @@ impl Session {
         claims: &[Claim],
         stats: &mut AnswerStats,
     ) -> Finding {
+        for proof in self.background_checks().unreported_fraud.take_proofs() {
+            log_finding(proof.claim.owner(), self.record_fraud(state, proof).await);
+        }
         let mut proofs = self.fetch_claim_proofs(state, claims.chunks(claims.len()), stats).await;
         if proofs.is_empty() && claims.len() > 1 {
             // A challenge names one claim, so it must be one that the owner does not prove.
@@ -107,9 +114,15 @@ impl Session {
         Finding::Withheld(self.challenge_claim(claim.clone()).await)
     }
 
-    /// Reports `proof`, which is valid in `state`, and returns it as a finding.
+    /// Reports `proof`, which is valid in `state`, and returns it as a finding. If that fails, the
+    /// session's next query or check reports it again.
     pub async fn record_fraud(&self, state: &VerifiedState, proof: FraudProof) -> Finding {
+        let unreported = &self.background_checks().unreported_fraud;
+        if let Err(error) = unreported.store_proof(&proof) {
+            tracing::warn!(%error, "cannot store a fraud proof");
+        }
         let report = self.report_fraud(&proof).await;
+        unreported.record_submission(&proof, report.as_ref().err());
         Finding::Fraud { proof: Box::new(proof), state: state.clone(), report }
     }
 
@@ -125,7 +138,7 @@ impl Session {
             MissingProofs { scans, owners: vec![claims[0].owner()] }
         });
         let fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
-        fetch.run(stats, drop).await.proofs
+        fetch.run(stats, drop, |_| ()).await.proofs
     }
 
     /// Returns the fraud proof for the first of `claims` that `proof`, of the same root, contradicts.

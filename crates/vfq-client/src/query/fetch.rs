@@ -1,5 +1,6 @@
 //! Connects a [`Scatter`] to the coordinators' links, and verifies contributions as they arrive.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,8 +46,15 @@ const MAX_LAG_COMPENSATION: Duration = Duration::from_millis(500);
 /// A round is not repeated for the lost results of one in this many owners, if coverage is met.
 const TOLERATED_LOSS_DIVISOR: usize = 1_000;
 
+/// What a fetch has learned about the contributions that stay missing.
+pub(super) struct FetchOutcome {
+    /// Whether the round has lost results that another round should recover.
+    pub has_lost_results: bool,
+    /// The owners that a coordinator has reported as overdue.
+    pub late_owners: BTreeSet<OwnerId>,
+}
+
 /// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
-/// Returns whether the round has lost results that another round should recover.
 pub(super) async fn fetch_contributions(
     session: &Session,
     verifier: &mut AnswerVerifier,
@@ -54,7 +62,7 @@ pub(super) async fn fetch_contributions(
     known: &KnownProofs,
     limits: FetchLimits,
     stats: &mut AnswerStats,
-) -> Result<bool, QueryError> {
+) -> Result<FetchOutcome, QueryError> {
     let coordinators = &session.synchronizer().coordinators;
     let transfer = coordinators.downlink.start_transfer()?;
     let table = coordinators.get_table();
@@ -95,6 +103,7 @@ pub(super) async fn fetch_contributions(
     fetch.update_routing_table();
     let synchronizer = session.synchronizer();
     let has_lost_results = fetch.count_lost_results() > routes.len() / TOLERATED_LOSS_DIVISOR;
+    let late_owners = fetch.scatter.list_late_owners().collect();
     if let Some(evidence) = fetch.fork {
         return Err(synchronizer.stop_session(evidence));
     }
@@ -102,7 +111,7 @@ pub(super) async fn fetch_contributions(
     let checkpoints =
         fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
     fetch.links.verify_history(synchronizer, checkpoints).await?;
-    Ok(has_lost_results)
+    Ok(FetchOutcome { has_lost_results, late_owners })
 }
 
 /// What one scan of the scatter stands for.

@@ -11,17 +11,19 @@ mod replies;
 mod round_request;
 mod scatter;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use vfq_core::ids::OwnerId;
 use vfq_core::plan::EvaluationError;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{
     AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
 };
 
-use self::fetch::fetch_contributions;
+use self::fetch::{FetchOutcome, fetch_contributions};
 use self::fetch_limits::FetchLimits;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
@@ -63,17 +65,20 @@ impl Session {
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
         let last_progress = Mutex::default();
-        let row_proofs = RowProofs::new(self, options, &last_progress);
-        options
-            .run_with_timeout(&last_progress, self.run_query(statements, options, row_proofs))
-            .await?
+        let mut row_proofs = RowProofs::new(self, options, &last_progress);
+        let query = self.run_query(statements, options, &mut row_proofs);
+        let result = options.run_with_timeout(&last_progress, query).await.flatten();
+        if result.is_err() {
+            row_proofs.finish_reports().await;
+        }
+        result
     }
 
     async fn run_query(
         &self,
         sqls: &[&str],
         options: &QueryOptions,
-        mut row_proofs: RowProofs<'_>,
+        row_proofs: &mut RowProofs<'_>,
     ) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         let (mut stats, mut refined_plans) = (AnswerStats::default(), RefinedPlans::new());
@@ -86,7 +91,7 @@ impl Session {
             if row_proofs.wait_for_window(&mut committed, &mut stats).await > MAX_WINDOW_DELAY {
                 continue;
             }
-            let result = row_proofs.complete_answer(&mut committed, &mut stats).await;
+            let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));
             if let Err(AnswerError::Evaluation {
@@ -113,7 +118,7 @@ impl Session {
                     Err(error) => Err(QueryError::InvalidRequest(error)),
                 };
             }
-            row_proofs.record_expired_attempt();
+            row_proofs.record_expired_attempt()?;
         }
     }
 
@@ -177,20 +182,22 @@ impl Session {
             }
             let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
-            let (has_lost_results, ()) = tokio::try_join!(fetch, adoption)?;
+            let (FetchOutcome { has_lost_results, late_owners }, ()) =
+                tokio::try_join!(fetch, adoption)?;
             drop(reservation);
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
 
+            let failure = find_coordinator_failure(&verifier, &late_owners);
+            let is_coverage_met = verifier.is_coverage_met(|_| false);
             let mut refetch_delay = None;
-            if !verifier.is_coverage_met(|_| false) {
-                if has_lost_results || verifier.is_coverage_met(is_transient) {
-                    refetch_delay = refetch_delays.split_off_first();
-                }
-                if refetch_delay.is_none() {
-                    check_coordinator_failures(&verifier)?;
-                }
-            } else if has_lost_results {
+            if has_lost_results
+                || !is_coverage_met && verifier.is_coverage_met(is_transient)
+                || is_coverage_met && matches!(failure, Some(QueryError::Unavailable(_)))
+            {
                 refetch_delay = refetch_delays.split_off_first();
+            }
+            if let (None, Some(error)) = (refetch_delay, failure) {
+                return Err(error);
             }
             if refetch_delay.is_some() || !is_fresh() {
                 carried_proofs = ProofCache::new(usize::MAX);
@@ -223,23 +230,28 @@ fn is_transient(reason: ReportedReason) -> bool {
     matches!(reason, ProofTooLarge | Stalled | Unreachable)
 }
 
-/// Fails if coordinators, rather than owners, are the reason that coverage is not met.
-fn check_coordinator_failures(verifier: &AnswerVerifier) -> Result<(), QueryError> {
+/// Returns an error if coordinators or the analyst's link have lost a contribution, unless coverage
+/// would fail anyway. `late_owners` can miss a round by their own delay, and must not be able to
+/// block an answer that has its coverage.
+fn find_coordinator_failure(
+    verifier: &AnswerVerifier,
+    late_owners: &BTreeSet<OwnerId>,
+) -> Option<QueryError> {
     let reasons = verifier.list_slots().flat_map(|slots| slots.list_missing());
     let failures = reasons.filter(|(_, reason)| reason.is_coordinator_failure());
-    match failures.max_by_key(|(_, reason)| *reason) {
-        Some((owner, reason))
-            if verifier.is_coverage_met(ReportedReason::is_coordinator_failure) =>
-        {
-            let message = format!(
-                "too few coordinators served the query (for owner {owner}: {})",
-                ExclusionReason::Reported(reason)
-            );
-            Err(match reason {
-                ReportedReason::Overloaded => QueryError::Overloaded(message),
-                _ => QueryError::Unavailable(message),
-            })
-        }
-        _ => Ok(()),
+    let (owner, reason) =
+        failures.max_by_key(|(owner, reason)| (!late_owners.contains(owner), *reason))?;
+    if !verifier.is_coverage_met(ReportedReason::is_coordinator_failure)
+        || late_owners.contains(&owner) && verifier.is_coverage_met(|_| false)
+    {
+        return None;
     }
+    let message = format!(
+        "too few coordinators served the query (for owner {owner}: {})",
+        ExclusionReason::Reported(reason)
+    );
+    Some(match reason {
+        ReportedReason::Overloaded => QueryError::Overloaded(message),
+        _ => QueryError::Unavailable(message),
+    })
 }

@@ -1,6 +1,6 @@
 //! Fetches and verifies row proofs, from each owner's second coordinator if the first fails.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use tokio::time::{Instant, interval};
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::OwnerRecord;
-use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::proofs::MissingReason;
+use vfq_net::protocol::{Request, Response};
 use vfq_net::row_proofs::{HEARTBEAT_INTERVAL, Priority, RowProofOutcome, RowProofRequest};
 use vfq_net::{LinkError, ResponseStream};
-use vfq_row_proof::estimate_proving_cost_us;
+use vfq_row_proof::bound_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::answer::MissingProofs;
 use vfq_verify::row_proof::{
@@ -21,32 +22,18 @@ use vfq_verify::row_proof::{
 };
 
 use super::ROW_PROOF_BATCH_SIZE;
+use super::task::{Attempt, Task, TaskFailure};
 use crate::blocking::run_blocking;
 use crate::clock::measure_in_pool;
-use crate::coordinators::{Preference, Route, RoutingTable};
-use crate::{AnswerStats, Session};
+use crate::coordinators::{Preference, RoutingTable};
+use crate::{AnswerStats, MAX_CHECKPOINT_AGE, Session};
 
-/// The time without an acceptance after which an owner's other coordinator is asked too.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// The time without any reply after which a coordinator counts as failed.
-const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(8);
-/// The delay before a request is repeated after an overload or an outage.
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// An owner that has accepted a task may take this long, and [`COST_TOLERANCE`] times its cost.
-const BASE_PROOF_TIMEOUT: Duration = Duration::from_secs(15);
-const COST_TOLERANCE: u32 = 10;
-/// The other coordinator is asked after this fraction of the timeout, in case the first only
-/// pretends that the owner is working.
-const HEDGE_DIVISOR: u32 = 4;
-/// Coordinators end an awaited task if its owner makes no progress. So while neither has, the task is
-/// probably in the owner's queue, and the timeout is this many times as long.
-const QUEUE_TOLERANCE: u32 = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least size of proofs that repays another verifying thread. It takes about 4 ms.
 const MIN_THREAD_PROOF_BYTES: usize = 12_000;
 
 /// The index of a list of scans, and an owner that must prove it.
-type TaskKey = (usize, OwnerId);
+pub(super) type TaskKey = (usize, OwnerId);
 /// A reply to the request with this index. An error ends the request.
 type Reply = (usize, Result<(OwnerId, RowProofOutcome), LinkError>);
 
@@ -54,8 +41,8 @@ type Reply = (usize, Result<(OwnerId, RowProofOutcome), LinkError>);
 #[derive(Default)]
 pub(crate) struct FetchedProofs {
     pub proofs: Vec<VerifiedRowProof>,
-    /// The owners that gave no valid proof.
-    pub missing_owners: Vec<OwnerId>,
+    /// The owners of the tasks that have ended without a valid proof.
+    pub(super) failures: BTreeMap<TaskKey, TaskFailure>,
 }
 
 /// The requests for the row proofs that one answer needs.
@@ -74,25 +61,8 @@ pub(crate) struct ProofFetch<'a> {
     /// arrives restarts the timeouts.
     last_proof_time: Instant,
     last_poll_time: Instant,
+    start_time: Instant,
     output: FetchedProofs,
-}
-
-struct Task {
-    route: Route,
-    /// One for each coordinator of `route`.
-    attempts: [Attempt; 2],
-    /// Whether an attempt has found that coordinator disconnected.
-    was_disconnected: [bool; 2],
-    timeout: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Attempt {
-    Unused,
-    SendAt(Instant),
-    Sent { request_index: usize, last_reply_time: Instant, is_accepted: bool },
-    Verifying,
-    Failed,
 }
 
 impl<'a> ProofFetch<'a> {
@@ -110,17 +80,15 @@ impl<'a> ProofFetch<'a> {
         for (index, missing) in missing.into_iter().enumerate() {
             let records = missing.owners.iter().filter_map(|&owner| state.get_owner(owner));
             let max_row_count = records.map(OwnerRecord::row_count).max().unwrap_or(0);
+            let schema = state.catalog().attributes();
             let cost =
-                Duration::from_micros(estimate_proving_cost_us(&missing.scans, max_row_count));
-            let timeout = BASE_PROOF_TIMEOUT + cost * COST_TOLERANCE;
+                Duration::from_micros(bound_proving_cost_us(schema, &missing.scans, max_row_count));
             for owner in missing.owners {
-                let Some(&route) = routes.get(owner.index()) else {
-                    output.missing_owners.push(owner);
-                    continue;
-                };
-                let second = if route[0] == route[1] { Attempt::Failed } else { Attempt::Unused };
-                let (attempts, was_disconnected) = ([Attempt::SendAt(now), second], [false; 2]);
-                tasks.insert((index, owner), Task { route, attempts, was_disconnected, timeout });
+                if let Some(&route) = routes.get(owner.index()) {
+                    tasks.insert((index, owner), Task::new(route, cost, now));
+                } else {
+                    output.failures.insert((index, owner), TaskFailure::Unreachable);
+                }
             }
             scans.push(missing.scans);
         }
@@ -137,15 +105,18 @@ impl<'a> ProofFetch<'a> {
             unverified,
             last_proof_time: now,
             last_poll_time: now,
+            start_time: now,
             output,
         }
     }
 
-    /// Runs until every task has ended. `report_progress` receives the number that have.
+    /// Runs until every task has ended, or one has failed through no fault of its owner.
+    /// `report_progress` receives the number that have ended, and `on_proof` each valid proof.
     pub async fn run(
         mut self,
         stats: &mut AnswerStats,
         report_progress: impl Fn(usize),
+        mut on_proof: impl FnMut(&VerifiedRowProof),
     ) -> FetchedProofs {
         let (task_count, mut verifications) = (self.tasks.len(), FuturesUnordered::new());
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -162,7 +133,7 @@ impl<'a> ProofFetch<'a> {
                 biased;
                 Some((results, cpu_time)) = verifications.next() => {
                     stats.verify_cpu_time += cpu_time;
-                    self.handle_results(results);
+                    self.handle_results(results, &mut on_proof);
                 }
                 Some(reply) = self.replies.next() => {
                     self.handle_reply(reply, stats);
@@ -188,36 +159,38 @@ impl<'a> ProofFetch<'a> {
             self.postpone_timeouts(poll_delay);
         }
         let proof_times = self.session.row_proof_times().lock();
-        self.tasks.retain(|&(scan_index, owner), task| {
+        let admitted = self.tasks.iter().filter(|(_, task)| !task.is_backlogged(now));
+        let admitted_owners = BTreeSet::from_iter(admitted.map(|(&(_, owner), _)| owner));
+        self.tasks.retain(|&key @ (scan_index, owner), task| {
             // The owner may be working through the other statements of this session.
-            let start = proof_times
-                .get(&owner)
-                .map_or(self.last_proof_time, |&time| time.max(self.last_proof_time));
-            let is_pending = task.poll(now, now.saturating_duration_since(start), self.priority);
-            if !is_pending {
-                self.output.missing_owners.push(owner);
+            let proof_time = proof_times.get(&owner).copied();
+            let start =
+                proof_time.map_or(self.last_proof_time, |time| time.max(self.last_proof_time));
+            let is_admitted = admitted_owners.contains(&owner)
+                || proof_time.is_some_and(|time| time + MAX_CHECKPOINT_AGE > self.start_time);
+            let failure = task.poll(now, now.saturating_duration_since(start), self.priority);
+            if let Some(failure) = failure.or((!is_admitted).then_some(TaskFailure::Overloaded)) {
+                self.output.failures.insert(key, failure);
+                return false;
             }
-            for (rank, attempt) in task.attempts.iter().enumerate().filter(|_| is_pending) {
-                if matches!(attempt, Attempt::SendAt(time) if *time <= now) {
-                    due.entry((scan_index, task.route[rank])).or_default().push((owner, rank));
-                }
+            for rank in task.list_due_ranks(now) {
+                due.entry((scan_index, task.route[rank])).or_default().push((owner, rank));
             }
-            is_pending
+            true
         });
         drop(proof_times);
         for ((scan_index, coordinator), owners) in due {
             self.send_request(scan_index, coordinator, &owners);
+        }
+        if self.output.failures.values().any(|failure| !matches!(failure, TaskFailure::Owner(_))) {
+            self.tasks.clear();
         }
     }
 
     /// The client has read no reply for `delay`, which must not count against owners.
     fn postpone_timeouts(&mut self, delay: Duration) {
         self.last_proof_time += delay;
-        for attempt in self.tasks.values_mut().flat_map(|task| &mut task.attempts) {
-            if let Attempt::Sent { last_reply_time, .. } = attempt {
-                *last_reply_time += delay;
-            }
-        }
+        self.tasks.values_mut().for_each(|task| task.postpone_timeouts(delay));
     }
 
     fn send_request(&mut self, scan_index: usize, coordinator: u16, owners: &[(OwnerId, usize)]) {
@@ -225,11 +198,7 @@ impl<'a> ProofFetch<'a> {
         self.requests.push(scan_index);
         for &(owner, rank) in owners {
             let task = self.tasks.get_mut(&(scan_index, owner)).expect("a due task is pending");
-            task.attempts[rank] = Attempt::Sent {
-                request_index,
-                last_reply_time: Instant::now(),
-                is_accepted: false,
-            };
+            task.set_attempt(rank, Attempt::Sent { request_index, is_accepted: false });
             let root = self.state.get_owner(owner).and_then(OwnerRecord::current_root);
             targets.push((owner, root.map_or(0, |root| root.version)));
         }
@@ -244,16 +213,10 @@ impl<'a> ProofFetch<'a> {
         let (owner, outcome) = match reply {
             Ok(reply) => reply,
             Err(error) => {
-                let is_overload = matches!(error, LinkError::Request(RequestError::Overloaded(_)));
                 let is_disconnected = matches!(error, LinkError::Disconnected { .. });
                 for task in self.tasks.values_mut() {
                     if let Some(rank) = task.find_attempt(request_index) {
-                        task.was_disconnected[rank] |= is_disconnected;
-                        task.attempts[rank] = if is_overload {
-                            Attempt::SendAt(now + RETRY_DELAY)
-                        } else {
-                            Attempt::Failed
-                        };
+                        task.record_error(rank, is_disconnected, now);
                     }
                 }
                 return;
@@ -261,12 +224,16 @@ impl<'a> ProofFetch<'a> {
         };
         let Some(task) = self.tasks.get_mut(&(scan_index, owner)) else { return };
         let Some(rank) = task.find_attempt(request_index) else { return };
-        task.attempts[rank] = match outcome {
-            RowProofOutcome::Accepted => {
-                Attempt::Sent { request_index, last_reply_time: now, is_accepted: true }
+        let has_backlog = outcome == RowProofOutcome::Backlogged;
+        let attempt = match outcome {
+            RowProofOutcome::Accepted | RowProofOutcome::Backlogged => {
+                Attempt::Sent { request_index, is_accepted: true }
             }
-            RowProofOutcome::Busy => Attempt::SendAt(now + RETRY_DELAY),
-            RowProofOutcome::Missing(_) => Attempt::Failed,
+            RowProofOutcome::Busy => {
+                task.start_second_attempt(now);
+                Attempt::schedule_retry(now)
+            }
+            RowProofOutcome::Missing(reason) => Attempt::Failed(reason),
             RowProofOutcome::Proof(reply) => {
                 let proof = RowProof { cells: reply.cells, argument: reply.proof };
                 stats.answer_bytes += proof.size_bytes() as u64;
@@ -275,6 +242,7 @@ impl<'a> ProofFetch<'a> {
                 Attempt::Verifying
             }
         };
+        task.record_reply(rank, attempt, has_backlog, now);
     }
 
     /// Verifies a batch of the received proofs on other threads, and measures its CPU time.
@@ -296,19 +264,24 @@ impl<'a> ProofFetch<'a> {
         })
     }
 
-    fn handle_results(&mut self, results: Vec<Verification>) {
+    fn handle_results(
+        &mut self,
+        results: Vec<Verification>,
+        on_proof: &mut impl FnMut(&VerifiedRowProof),
+    ) {
         for ((key @ (_, owner), rank), result) in results {
             let Some(task) = self.tasks.get_mut(&key) else { continue };
             match result {
                 Ok(proof) => {
                     self.tasks.remove(&key);
+                    on_proof(&proof);
                     self.output.proofs.push(proof);
                     self.last_proof_time = Instant::now();
                     self.session.row_proof_times().lock().insert(owner, self.last_proof_time);
                 }
                 Err(error) => {
                     tracing::debug!("rejected a row proof of owner {owner}: {error}");
-                    task.attempts[rank] = Attempt::Failed;
+                    task.set_attempt(rank, Attempt::Failed(MissingReason::InvalidResult));
                 }
             }
         }
@@ -317,49 +290,6 @@ impl<'a> ProofFetch<'a> {
 
 /// A task, the rank of the coordinator that delivered its proof, and the verifier's result.
 type Verification = ((TaskKey, usize), Result<VerifiedRowProof, RowProofError>);
-
-impl Task {
-    fn find_attempt(&self, index: usize) -> Option<usize> {
-        (self.attempts.iter())
-            .position(|attempt| matches!(attempt, Attempt::Sent { request_index, .. } if *request_index == index))
-    }
-
-    /// Applies the timeouts after `waiting_time` without a proof, and returns whether to wait on.
-    fn poll(&mut self, now: Instant, waiting_time: Duration, priority: Priority) -> bool {
-        let mut needs_second = waiting_time > self.timeout / HEDGE_DIVISOR;
-        for attempt in &mut self.attempts {
-            if let Attempt::Sent { last_reply_time, is_accepted, .. } = *attempt {
-                let expected_delay = if is_accepted { HEARTBEAT_INTERVAL } else { Duration::ZERO };
-                // While valid proofs arrive, the reply may be queued behind them on the link.
-                let silence = waiting_time.min(now.saturating_duration_since(last_reply_time));
-                needs_second |= silence > expected_delay + HEDGE_DELAY;
-                if silence > SILENCE_TIMEOUT {
-                    *attempt = Attempt::Failed;
-                }
-            }
-            needs_second |= *attempt == Attempt::Failed;
-        }
-        if needs_second && self.attempts[1] == Attempt::Unused {
-            self.attempts[1] = Attempt::SendAt(now);
-        }
-        // After an outage of all its coordinators, an owner has until the timeout to reconnect.
-        let coordinator_count = if self.route[0] == self.route[1] { 1 } else { 2 };
-        if !self.was_disconnected[..coordinator_count].contains(&false)
-            && waiting_time <= self.timeout
-        {
-            for attempt in &mut self.attempts[..coordinator_count] {
-                if *attempt == Attempt::Failed {
-                    *attempt = Attempt::SendAt(now + RETRY_DELAY);
-                }
-            }
-        }
-        let is_queued =
-            priority != Priority::Background && !self.attempts.contains(&Attempt::Failed);
-        let timeout = self.timeout * if is_queued { QUEUE_TOLERANCE } else { 1 };
-        self.attempts.contains(&Attempt::Verifying)
-            || (self.attempts != [Attempt::Failed; 2] && waiting_time <= timeout)
-    }
-}
 
 /// Yields the outcomes in `responses`, and then one error.
 fn read_replies(request_index: usize, responses: ResponseStream) -> BoxStream<'static, Reply> {
@@ -373,26 +303,4 @@ fn read_replies(request_index: usize, responses: ResponseStream) -> BoxStream<'s
         Some(((request_index, reply), open))
     };
     stream::unfold(Some(responses), read_reply).boxed()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn silence_counts_only_from_the_last_valid_proof() {
-        let last_reply_time = Instant::now();
-        let sent = Attempt::Sent { request_index: 0, last_reply_time, is_accepted: true };
-        let mut task = Task {
-            route: [0, 1],
-            attempts: [sent, Attempt::Unused],
-            was_disconnected: [false; 2],
-            timeout: BASE_PROOF_TIMEOUT,
-        };
-        let now = last_reply_time + 10 * SILENCE_TIMEOUT;
-        assert!(task.poll(now, POLL_INTERVAL, Priority::Save));
-        assert!(task.attempts == [sent, Attempt::Unused]);
-        assert!(task.poll(now, SILENCE_TIMEOUT + POLL_INTERVAL, Priority::Save));
-        assert!(task.attempts == [Attempt::Failed, Attempt::SendAt(now)]);
-    }
 }

@@ -1,30 +1,36 @@
 //! Obtains the row proofs that an answer needs, and excludes the owners that give none.
 
 mod fetch;
+mod limits;
+mod task;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vfq_core::ids::OwnerId;
+use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::Priority;
-use vfq_verify::answer::{AnswerError, CommittedAnswer, PROVE_ALL, ReportedReason};
+use vfq_verify::answer::{AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
 use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::fetch::ProofFetch;
+use self::fetch::TaskKey;
+use self::limits::{check_proof_limits, check_request_size};
+use self::task::TaskFailure;
 pub(crate) use self::window::ProofWindow;
 use self::window::Reservation;
-use crate::checks::PendingProofs;
+use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
 
 /// The most row proofs that one thread verifies together.
 pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
 
-/// An owner whose proofs have outlasted this many attempts of a query is not asked again.
-const MAX_EXPIRED_ATTEMPTS: usize = 2;
+/// A query fails once valid proofs have outlasted the checkpoints of this many attempts.
+const MAX_EXPIRED_ATTEMPTS: usize = 3;
 
 /// What the attempts of one query have learned, so that a later attempt need not wait for it again.
 pub(crate) struct RowProofs<'a> {
@@ -33,14 +39,10 @@ pub(crate) struct RowProofs<'a> {
     /// Holds a value while proofs are being fetched.
     last_progress: &'a Mutex<Option<Progress>>,
     verified: Vec<VerifiedRowProof>,
-    /// The number of those whose contradictions have been reported.
-    reported_count: usize,
+    reports: QueryReports<'a>,
     /// The owners that gave no proof.
     missing_owners: BTreeSet<OwnerId>,
-    /// For each attempt whose checkpoint expired, the owner whose proof arrived last.
-    slowest_owners: Vec<OwnerId>,
-    /// The owner of the last proof of the current attempt.
-    last_owner: Option<OwnerId>,
+    expired_attempt_count: usize,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
 }
@@ -56,17 +58,27 @@ impl<'a> RowProofs<'a> {
             options,
             last_progress,
             verified: Vec::new(),
-            reported_count: 0,
+            reports: QueryReports::new(session),
             missing_owners: BTreeSet::new(),
-            slowest_owners: Vec::new(),
-            last_owner: None,
+            expired_attempt_count: 0,
             reservation: None,
         }
     }
 
     /// Records that the last attempt's checkpoint was no longer fresh after its proofs.
-    pub fn record_expired_attempt(&mut self) {
-        self.slowest_owners.extend(self.last_owner.take());
+    pub fn record_expired_attempt(&mut self) -> Result<(), QueryError> {
+        self.expired_attempt_count += 1;
+        if self.expired_attempt_count < MAX_EXPIRED_ATTEMPTS {
+            return Ok(());
+        }
+        Err(QueryError::Overloaded(format!(
+            "the row proofs of {MAX_EXPIRED_ATTEMPTS} attempts arrived after their checkpoints had expired"
+        )))
+    }
+
+    /// Waits briefly for the reports of a query that has failed, since the program may now exit.
+    pub async fn finish_reports(&self) {
+        self.reports.wait_for_receipts().await;
     }
 
     /// Waits until the session may ask for the proofs that `answer` needs by the default rule, and
@@ -89,61 +101,105 @@ impl<'a> RowProofs<'a> {
         start.elapsed()
     }
 
-    /// Adds row proofs to `answer`, and excludes owners, until none is missing.
+    /// Adds row proofs to `answer`, and excludes owners, until none is missing. The inner error
+    /// concerns only this attempt, and the outer one ends the query.
     pub async fn complete_answer(
         &mut self,
         answer: &mut CommittedAnswer,
         stats: &mut AnswerStats,
-    ) -> Result<(), AnswerError> {
+    ) -> Result<Result<(), AnswerError>, QueryError> {
         let Self { session, options, last_progress, .. } = *self;
         let priority = if options.max_unproved_share == PROVE_ALL {
             Priority::Save
         } else {
             Priority::DefaultRule
         };
-        let (state, mut added_count) = (answer.state().clone(), 0);
+        let state = answer.state().clone();
+        measure_cpu_time(&mut stats.verify_cpu_time, || {
+            self.verified.iter().for_each(|proof| self.reports.add_row_proof(answer, proof));
+        });
         loop {
-            let missing = measure_cpu_time(&mut stats.verify_cpu_time, || {
-                self.verified[added_count..].iter().for_each(|proof| answer.add_row_proof(proof));
-                for &owner in &self.missing_owners {
+            self.reports.wait_for_fraud_reports().await;
+            let missing =
+                measure_cpu_time(&mut stats.verify_cpu_time, || answer.list_missing_proofs());
+            let missing = match missing {
+                Ok(missing) => missing,
+                Err(error) => return Ok(Err(error)),
+            };
+            let owners = missing.iter().flat_map(|missing| &missing.owners);
+            let failed_owners =
+                Vec::from_iter(owners.filter(|owner| self.missing_owners.contains(owner)));
+            if !failed_owners.is_empty() {
+                for &owner in failed_owners {
                     answer.report_exclusion(owner, ReportedReason::NoRowProof);
                 }
-                answer.list_missing_proofs()
-            });
-            session.report_contradictions(answer, &self.verified[self.reported_count..]).await;
-            self.reported_count = self.verified.len();
-            let missing = missing?;
-            added_count = self.verified.len();
-            // Otherwise an owner that appends during each slow proof could repeat the query forever.
-            let owners = missing.iter().flat_map(|missing| &missing.owners);
-            if let Some(owner) = owners.copied().find(|owner| {
-                self.slowest_owners.iter().filter(|&slow| slow == owner).count()
-                    >= MAX_EXPIRED_ATTEMPTS
-            }) {
-                self.missing_owners.insert(owner);
                 continue;
             }
             let proof_count = missing.iter().map(|missing| missing.owners.len()).sum();
             if proof_count == 0 {
                 session.sample_contribution(answer);
-                return Ok(());
+                return Ok(Ok(()));
             }
+            missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
             stats.row_proof_count += proof_count;
             let report_progress = |finished_count| {
                 let progress =
                     *last_progress.lock().insert(Progress { finished_count, proof_count });
                 options.on_progress.iter().for_each(|on_progress| on_progress(progress));
             };
-            let pending = PendingProofs::new(session, answer, &missing);
-            let fetched = ProofFetch::new(session, &state, missing, priority)
-                .run(stats, report_progress)
-                .await;
+            let mut pending = PendingProofs::new(&self.reports, answer, &missing);
+            let mut cpu_time = Duration::ZERO;
+            let add_proof =
+                |proof: &_| measure_cpu_time(&mut cpu_time, || pending.add_row_proof(proof));
+            let fetch = ProofFetch::new(session, &state, missing.clone(), priority);
+            let fetched = fetch.run(stats, report_progress, add_proof).await;
+            pending.finish();
             *last_progress.lock() = None;
-            pending.challenge_owners(&fetched.missing_owners).await;
-            self.last_owner = fetched.proofs.last().map(|proof| proof.input().owner);
+            stats.verify_cpu_time += cpu_time;
             self.verified.extend(fetched.proofs);
-            self.missing_owners.extend(fetched.missing_owners);
+            self.handle_failures(answer, &missing, fetched.failures).await?;
         }
+    }
+
+    /// Records the owners that have failed themselves. Any other failure ends the query.
+    async fn handle_failures(
+        &mut self,
+        answer: &CommittedAnswer,
+        missing: &[MissingProofs],
+        failures: BTreeMap<TaskKey, TaskFailure>,
+    ) -> Result<(), QueryError> {
+        // Overload excuses no claim, or a false one could block queries forever.
+        let unexcused = failures.iter().filter(|(_, failure)| {
+            !matches!(
+                failure,
+                TaskFailure::Unreachable | TaskFailure::Owner(MissingReason::Offline)
+            )
+        });
+        let scans = unexcused.map(|(&(index, owner), _)| (owner, missing[index].scans.clone()));
+        self.reports.challenge_owners(answer, scans.collect());
+        for ((index, owner), failure) in failures {
+            match failure {
+                TaskFailure::Owner(MissingReason::TooLarge | MissingReason::InvalidScan) => {
+                    check_proof_limits(self.session, answer, owner, &missing[index].scans)?;
+                }
+                TaskFailure::Owner(_) => {}
+                TaskFailure::Overloaded => {
+                    return Err(QueryError::Overloaded(format!(
+                        "owner {owner} has a backlog of row proofs"
+                    )));
+                }
+                TaskFailure::Unreachable => {
+                    return Err(QueryError::Unavailable(format!(
+                        "no coordinator relayed the row proof of owner {owner}"
+                    )));
+                }
+            }
+            // The next attempt will not wait for this owner.
+            self.expired_attempt_count = 0;
+            self.missing_owners.insert(owner);
+        }
+        self.reports.wait_for_receipts().await;
+        Ok(())
     }
 }
 
@@ -168,7 +224,9 @@ impl Session {
         let last_progress = Mutex::default();
         let mut row_proofs = RowProofs::new(self, &options, &last_progress);
         let completion = row_proofs.complete_answer(&mut committed, &mut stats);
-        let result = options.run_with_timeout(&last_progress, completion).await?;
+        let result = options.run_with_timeout(&last_progress, completion).await;
+        row_proofs.finish_reports().await;
+        let result = result??;
 
         let included = answer.summary().statements.iter().flat_map(|other| &other.owners.included);
         let failures: BTreeSet<_> =

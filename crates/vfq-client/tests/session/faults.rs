@@ -60,3 +60,11 @@ async fn reports_overload_as_unavailable_rather_than_as_low_coverage() {
     let error = session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
 }
+
+#[tokio::test]
+async fn contribution_that_both_coordinators_lose_excludes_no_owner() {
+    let network = MockNetwork::start();
+    network.lock().owners[3].is_omitted = true;
+    let result = network.connect().await.query(COUNT_ALL, &require_coverage(0.9)).await;
+    assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::Unavailable));
+}

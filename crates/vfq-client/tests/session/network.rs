@@ -91,7 +91,10 @@ impl Clock for ManualClock {
 pub struct MockOwner {
     pub is_offline: bool,
     pub alters_proofs: bool,
-    pub withholds_row_proofs: bool,
+    /// What both coordinators report in place of a row proof.
+    pub row_proof_outcome: Option<RowProofOutcome>,
+    /// Whether both coordinators omit the owner from their replies.
+    pub is_omitted: bool,
     /// The rows from which a dishonest owner builds its views.
     pub false_rows: Option<RowBatch>,
     rows: RowBatch,
@@ -116,6 +119,10 @@ pub struct Backend {
     /// Runs once, when the next request for a state update arrives.
     pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
     pub sync_count: usize,
+    /// Whether both coordinators refuse to submit writes.
+    pub refuses_writes: bool,
+    /// The number of requests that carried a challenge.
+    pub challenge_count: usize,
     first_registry: TestRegistry,
 }
 
@@ -157,6 +164,8 @@ impl MockNetwork {
             before_next_row_proof: None,
             before_next_sync: None,
             sync_count: 0,
+            refuses_writes: false,
+            challenge_count: 0,
         }));
         (0..OWNER_COUNT).for_each(|owner| backend.lock().set_rows(owner, get_row_count(owner)));
         let servers = (0..).zip(sockets).map(|(index, socket)| {
@@ -288,10 +297,9 @@ impl Backend {
         let mock = &self.owners[owner.index() ^ usize::from(behavior == Behavior::SwapsProofs)];
         if behavior == Behavior::ClaimsLate {
             return RowProofOutcome::Accepted;
-        } else if behavior == Behavior::ClaimsOffline
-            || mock.is_offline
-            || mock.withholds_row_proofs
-        {
+        } else if let Some(outcome) = &mock.row_proof_outcome {
+            return outcome.clone();
+        } else if behavior == Behavior::ClaimsOffline || mock.is_offline {
             return RowProofOutcome::Missing(MissingReason::Offline);
         }
         let ((context, segment), schema) = (&mock.segments[&version], build_base_schema());
@@ -342,6 +350,7 @@ impl Backend {
             };
             match behavior {
                 Behavior::DropsProofs => Vec::new(),
+                _ if self.owners[owner.index()].is_omitted => Vec::new(),
                 Behavior::DuplicatesProofs => vec![(owner, outcome); 2],
                 _ => vec![(owner, outcome)],
             }
@@ -404,19 +413,24 @@ fn handle_request(
             if let Some(hook) = backend.before_next_row_proof.take() {
                 hook(backend);
             }
+            let mut is_finished = true;
             for &target in &request.targets {
-                responder.send(Response::RowProof(
-                    target.0,
-                    backend.prove_rows(behavior, &request, target),
-                ));
+                let outcome = backend.prove_rows(behavior, &request, target);
+                is_finished &=
+                    !matches!(outcome, RowProofOutcome::Accepted | RowProofOutcome::Backlogged);
+                responder.send(Response::RowProof(target.0, outcome));
             }
-            (behavior != Behavior::ClaimsLate).then_some(Ok(Response::Done))
+            is_finished.then_some(Ok(Response::Done))
         }
         (_, Request::ProveConsistency { old_size, new_size }) => {
             let proof = PrefixProof::build(backend.registry.log(), old_size, new_size);
             Some(Ok(Response::Consistency(proof.unwrap())))
         }
-        (_, Request::Submit(write)) => {
+        (_, Request::SubmitWithEvidence(..)) => {
+            backend.challenge_count += 1;
+            Some(Err(RequestError::Forbidden))
+        }
+        (_, Request::Submit(write)) if !backend.refuses_writes => {
             let receipt = backend.registry.submit(&write).map_err(RequestError::Rejected);
             Some(receipt.map(|receipt| Response::Receipt(Box::new(receipt))))
         }

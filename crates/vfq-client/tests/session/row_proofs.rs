@@ -11,7 +11,10 @@ use vfq_client::{
 use vfq_core::base_schema::{DAYS_SUPPLY, DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::keys::Signed;
+use vfq_core::state::OwnerStatus;
 use vfq_core::value::Value;
+use vfq_net::proofs::MissingReason;
+use vfq_net::row_proofs::RowProofOutcome;
 use vfq_replica::testing::derive_key;
 use vfq_report::build_reports;
 use vfq_row_proof::{CommittedRows, Layout, prove_scans};
@@ -189,7 +192,8 @@ async fn applies_the_rule_again_after_an_exclusion() {
 #[tokio::test]
 async fn saved_answer_shows_the_claims_of_the_owners_that_it_excludes() {
     let network = start_with_false_value(DIAGNOSIS_CODE, "E11.9".into(), 1);
-    network.lock().owners[3].withholds_row_proofs = true;
+    network.lock().owners[3].row_proof_outcome =
+        Some(RowProofOutcome::Missing(MissingReason::Offline));
     let session = network.connect().await;
     let live = session.query(COUNT_DIABETES, &require_share(PROVE_ALL)).await.unwrap();
     for answer in [verify_answer_file(live.encode_file(), session.trust()).unwrap(), live] {
@@ -389,7 +393,7 @@ async fn slow_proof_does_not_exempt_a_large_later_addition() {
 }
 
 #[tokio::test]
-async fn excludes_an_owner_whose_slow_proofs_are_always_outdated() {
+async fn fails_without_an_exclusion_if_valid_proofs_are_always_outdated() {
     fn delay_next_proof(backend: &mut Backend, row_count: u64) {
         backend.set_rows(7, row_count);
         backend.before_next_row_proof = Some(Box::new(move |backend| {
@@ -401,9 +405,52 @@ async fn excludes_an_owner_whose_slow_proofs_are_always_outdated() {
     network.lock().owners[7].false_rows = None;
     delay_next_proof(&mut network.lock(), 2 * ROW_COUNT);
     let options = QueryOptions { min_coverage: 0.5, ..require_share(SHARE) };
-    let answer = network.connect().await.query(COUNT_DIABETES, &options).await.unwrap();
-    assert_eq!(list_exclusions(&answer), ["7 no_row_proof"]);
-    assert_eq!((get_counts(&answer), answer.stats.row_proof_count), (vec![1_900], 2));
+    let result = network.connect().await.query(COUNT_DIABETES, &options).await;
+    assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::Unavailable));
+    // The owner had three versions, and has added one for each request.
+    assert_eq!(network.lock().owners[7].segments.len(), 6);
+}
+
+#[tokio::test]
+async fn failure_of_both_coordinators_during_row_proofs_excludes_no_owner() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_DIABETES} AND owner_id = 7"));
+    network.lock().before_next_proof =
+        Some(|backend| backend.behaviors = [Behavior::DropsProofs; 2]);
+    let options = QueryOptions { timeout: Duration::from_secs(3), ..require_share(SHARE) };
+    let error = session.query(&sql, &options).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+}
+
+#[tokio::test]
+async fn owner_without_a_row_proof_is_excluded_and_challenged_unless_it_is_offline() {
+    use MissingReason::{InvalidScan, Offline, RateLimit, Stalled, TooLarge};
+    for reason in [Stalled, TooLarge, InvalidScan, RateLimit, Offline] {
+        let network = MockNetwork::start();
+        network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Missing(reason));
+        let (session, sql) =
+            (network.connect().await, format!("{COUNT_DIABETES} AND owner_id < 2"));
+        let options = QueryOptions { min_coverage: 0.1, ..require_share(SHARE) };
+        let answer = session.query(&sql, &options).await.unwrap();
+        assert_eq!(list_exclusions(&answer), ["1 no_row_proof"], "{reason:?}");
+        assert_eq!(network.lock().challenge_count > 0, reason != Offline, "{reason:?}");
+    }
+}
+
+#[tokio::test]
+async fn later_attempt_includes_an_owner_whose_row_proof_is_no_longer_required() {
+    let network = start_with_false_value(DIAGNOSIS_CODE, Value::Null, 0);
+    network.lock().set_rows(3, 2 * ROW_COUNT);
+    network.lock().owners[3].row_proof_outcome =
+        Some(RowProofOutcome::Missing(MissingReason::Offline));
+    network.lock().before_next_row_proof = Some(Box::new(|backend| {
+        backend.clock.advance(2 * MAX_CHECKPOINT_AGE);
+        backend.owners[7].false_rows = None;
+        (0..OWNER_COUNT).for_each(|owner| backend.set_rows(owner, 2 * ROW_COUNT));
+    }));
+    let answer =
+        network.connect().await.query(COUNT_DIABETES, &require_share(SHARE)).await.unwrap();
+    assert_eq!(get_counts(&answer), [4_000]);
 }
 
 #[tokio::test]
@@ -420,4 +467,50 @@ async fn one_statement_of_a_group_is_saved_without_the_others_but_with_their_exc
         (get_counts(&answer), list_exclusions(&answer)),
         (vec![1_900], vec!["7 other_statement".into()])
     );
+}
+
+fn is_suspended(network: &MockNetwork, owner: u32) -> bool {
+    let backend = network.lock();
+    backend.registry.state().get_owner(OwnerId(owner)).unwrap().get_status()
+        == OwnerStatus::Suspended
+}
+
+#[tokio::test]
+async fn reports_a_contradiction_while_another_row_proof_is_pending() {
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
+    network.lock().owners[3].row_proof_outcome = Some(RowProofOutcome::Busy);
+    let (session, sql) =
+        (network.connect().await, format!("{COUNT_CHOLERA} AND owner_id IN (3, 7)"));
+    let options = QueryOptions { timeout: Duration::from_secs(14), ..require_share(SHARE) };
+    let wait_for_suspension = async {
+        while !is_suspended(&network, 7) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = session.query(&sql, &options) => panic!("no report before {:?}", result.err()),
+        () = wait_for_suspension => {}
+    }
+}
+
+#[tokio::test]
+async fn next_session_submits_a_fraud_proof_that_has_no_receipt() {
+    let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40).with_session_file();
+    network.lock().refuses_writes = true;
+    assert!(is_false_value_rejected(&network, COUNT_CHOLERA).await);
+    assert!(!is_suspended(&network, 7));
+    network.lock().refuses_writes = false;
+    network.connect().await.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
+    assert!(is_suspended(&network, 7));
+}
+
+#[tokio::test]
+async fn backlog_refuses_the_query_and_challenges_the_claim() {
+    let network = MockNetwork::start();
+    network.lock().owners[1].row_proof_outcome = Some(RowProofOutcome::Backlogged);
+    let (session, sql) = (network.connect().await, format!("{COUNT_DIABETES} AND owner_id < 2"));
+    let options = QueryOptions { min_coverage: 0.1, ..require_share(SHARE) };
+    let error = session.query(&sql, &options).await.unwrap_err();
+    assert_eq!(error.to_string(), "overloaded: owner 1 has a backlog of row proofs");
+    assert!(network.lock().challenge_count > 0);
 }

@@ -24,14 +24,13 @@ use vfq_core::ids::{MemberId, OwnerId};
 use vfq_core::row_scan::RowScan;
 use vfq_core::state::{MAX_ENROLLMENTS, OwnerRecord, RegistryState};
 use vfq_net::Responder;
-use vfq_net::limits::MAX_SCAN_BYTES;
 use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::{RequestError, Response};
 use vfq_net::row_proofs::{
-    HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, PART_BYTES, Priority, RowProofOutcome,
-    RowProofRequest, RowProofTask, TaskReport,
+    HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, PART_BYTES, Priority,
+    RowProofOutcome, RowProofRequest, RowProofTask, TaskReport,
 };
-use vfq_row_proof::estimate_proving_cost_us;
+use vfq_row_proof::bound_proving_cost_us;
 
 use self::deadlines::OwnerAccount;
 use self::subscription::Subscriptions;
@@ -99,7 +98,11 @@ impl RowProofRelay {
             let task =
                 RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
             let row_count = state.get_owner(owner).map_or(0, OwnerRecord::row_count);
-            let cost = Duration::from_micros(estimate_proving_cost_us(&decoded_scans, row_count));
+            let cost = Duration::from_micros(bound_proving_cost_us(
+                state.catalog().attributes(),
+                &decoded_scans,
+                row_count,
+            ));
             async move {
                 let result = match state.get_owner(owner) {
                     Some(_) => self.run_timed_task(owner, task, cost, delivery).await,
@@ -144,14 +147,18 @@ impl RowProofRelay {
             return Ok(RowProofOutcome::Busy);
         };
         let Some(proving_time) = compute_proving_time(task.priority, estimated_cost) else {
-            return self.run_task(owner, &task, delivery).await;
+            return self.run_task(owner, &task, &timer, delivery).await;
         };
         let refusal = timer.wait_for_refusal(owner, proving_time, &delivery.progress);
         tokio::select! {
             biased;
             () = refusal => Err(MissingReason::Stalled),
-            result = self.run_task(owner, &task, delivery) => {
-                result.inspect(|_| delivery.progress.record_proof())
+            result = self.run_task(owner, &task, &timer, delivery) => {
+                if result.is_ok() {
+                    timer.record_proof();
+                    delivery.progress.record_proof();
+                }
+                result
             }
         }
     }
@@ -160,8 +167,10 @@ impl RowProofRelay {
         &self,
         owner: OwnerId,
         task: &RowProofTask,
+        timer: &TaskTimer,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
+        let is_interactive = task.priority == Priority::DefaultRule;
         let start_task = || self.subscriptions.start_task(owner, task.clone());
         let mut task = start_task()?;
         let (mut reply, mut window_share) = (Vec::new(), None);
@@ -174,6 +183,10 @@ impl RowProofRelay {
                     delivery.send_outcome(owner, RowProofOutcome::Accepted);
                     sleep(RESTART_DELAY).await;
                     (task, reply, window_share) = (start_task()?, Vec::new(), None);
+                    continue;
+                }
+                TaskReport::Accepted if is_interactive && timer.is_backlogged() => {
+                    delivery.send_outcome(owner, RowProofOutcome::Backlogged);
                     continue;
                 }
                 TaskReport::Accepted => {
@@ -225,8 +238,8 @@ impl Delivery<'_> {
 fn check_request(
     RowProofRequest { scans, targets, .. }: &RowProofRequest,
 ) -> Result<(), RequestError> {
-    let reason = if scans.len() > MAX_SCAN_BYTES {
-        format!("the scans have {} bytes, the limit is {MAX_SCAN_BYTES}", scans.len())
+    let reason = if scans.len() > MAX_PROVED_SCAN_BYTES {
+        format!("the scans have {} bytes, the limit is {MAX_PROVED_SCAN_BYTES}", scans.len())
     } else if targets.len() > MAX_ENROLLMENTS as usize {
         format!("target count {} exceeds the limit of {MAX_ENROLLMENTS}", targets.len())
     } else if targets.iter().map(|(owner, _)| owner).collect::<HashSet<_>>().len() < targets.len() {

@@ -29,6 +29,7 @@ pub struct TaskTimer {
     account: Arc<Mutex<OwnerAccount>>,
     analyst: MemberId,
     task_number: u64,
+    start_time: Instant,
 }
 
 /// Returns the time after which a task is due, or `None` if no query waits for it.
@@ -52,10 +53,19 @@ impl TaskTimer {
     /// Returns `None` if `analyst` has too many tasks in `account`.
     pub fn new(account: Arc<Mutex<OwnerAccount>>, analyst: MemberId) -> Option<Self> {
         let task_number = account.lock().add_task(analyst)?;
-        Some(Self { account, analyst, task_number })
+        Some(Self { account, analyst, task_number, start_time: Instant::now() })
     }
 
-    /// Returns once the analyst must no longer wait for `owner`, which can be at once.
+    pub fn record_proof(&self) {
+        self.account.lock().record_proof(Instant::now());
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        self.account.lock().is_backlogged(self.analyst, self.task_number, self.start_time)
+    }
+
+    /// Returns once the analyst must no longer wait for `owner`. Every task gets its `proving_time`,
+    /// so an owner that has recovered is not excluded for its earlier delays.
     pub async fn wait_for_refusal(
         &self,
         owner: OwnerId,
@@ -66,20 +76,21 @@ impl TaskTimer {
             (progress.proof_count.load(Relaxed), progress.within_deadline_tick_count.load(Relaxed))
         };
         let mut elapsed = Duration::ZERO;
-        while !self.account.lock().is_refused(self.analyst, Instant::now()) {
+        loop {
             let before = read_progress();
             sleep(TICK).await;
             let (after, mut account, now) = (read_progress(), self.account.lock(), Instant::now());
-            if after.0 != before.0 || !account.is_timed(self.task_number) {
+            let is_refused = account.is_refused(self.analyst, now);
+            if after.0 != before.0 || !(is_refused || account.is_timed(self.task_number)) {
                 elapsed = Duration::ZERO;
             } else if elapsed < proving_time {
                 elapsed += TICK;
                 progress.within_deadline_tick_count.fetch_add(1, Relaxed);
-            } else if after == before
-                && !account.is_refused(self.analyst, now)
-                && account.charge_delay(self.analyst, TICK, now)
-            {
+            } else if is_refused {
+                return;
+            } else if after == before && account.charge_delay(self.analyst, TICK, now) {
                 tracing::warn!(%owner, analyst = %self.analyst, "the owner withholds row proofs");
+                return;
             }
         }
     }
@@ -109,6 +120,10 @@ mod tests {
                 Duration::from_secs(expected_s) + TICK,
                 "{priority:?}"
             );
+            // During the refusal, a task at any position in the queue gets only its deadline.
+            let next = TaskTimer::new(timer.account.clone(), MemberId(0)).unwrap();
+            next.wait_for_refusal(OwnerId(0), proving_time, &RequestProgress::default()).await;
+            assert_eq!(next.start_time.elapsed(), proving_time + TICK, "{priority:?}");
         }
         assert_eq!(compute_proving_time(Priority::Background, estimated_cost), None);
     }

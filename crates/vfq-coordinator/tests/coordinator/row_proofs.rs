@@ -39,6 +39,11 @@ impl MockOwner {
     }
 }
 
+fn build_last_part() -> TaskReport {
+    let bytes = encode(&ProvedCells { cells: Vec::new(), proof: Bytes::new() }).into();
+    TaskReport::Part { bytes, remaining_bytes: 0 }
+}
+
 fn request_proofs(link: &Link, owners: &[u32]) -> ResponseStream {
     request_with_priority(link, owners, Priority::Save)
 }
@@ -120,23 +125,22 @@ async fn refuses_repeated_targets_and_other_roles() {
 }
 
 #[tokio::test]
-async fn stops_asking_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slowly() {
+async fn stops_waiting_for_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slowly() {
     assert_slow_owners_are_refused(Priority::DefaultRule, 8).await;
 }
 
 #[tokio::test]
-async fn stops_asking_a_slow_owner_for_the_proofs_of_saved_answers() {
+async fn stops_waiting_for_slow_proofs_of_saved_answers() {
     assert_slow_owners_are_refused(Priority::Save, 22).await;
 }
 
 /// Two proofs of `proof_heartbeat_count` heartbeats each must exceed the tolerated delay.
 async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_count: u32) {
-    let proof = Bytes::from(encode(&ProvedCells { cells: Vec::new(), proof: Bytes::new() }));
     // Each behavior is a number of heartbeats, followed by a report.
     let behaviors = [
         (0, TaskReport::Busy),
         (1, TaskReport::Part { bytes: vec![0; PART_BYTES].into(), remaining_bytes: 1 << 20 }),
-        (proof_heartbeat_count, TaskReport::Part { bytes: proof, remaining_bytes: 0 }),
+        (proof_heartbeat_count, build_last_part()),
     ];
     let (_network, host, _coordinator) = start_network(3).await;
     let check_owner = async |(index, (heartbeat_count, report)): (u32, (u32, TaskReport))| {
@@ -170,9 +174,24 @@ async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_coun
                 assert_eq!(request_proof().await, stalled, "owner {index}");
             } => {}
         }
-        // A request that reached the owner would now find it offline.
-        drop(owner);
-        assert_eq!(request_proof().await, stalled, "owner {index}");
+        // The owner has recovered, and its next proof is relayed.
+        let mut recovered = MockOwner::connect(&host, index).await;
+        let send_proof = async {
+            let (id, _) = recovered.receive_command().await;
+            recovered.send_report(id, build_last_part()).await;
+        };
+        let (outcome, ()) = tokio::join!(request_proof(), send_proof);
+        assert!(matches!(outcome, RowProofOutcome::Proof(_)), "owner {index}: {outcome:?}");
     };
     futures::future::join_all((0..).zip(behaviors).map(check_owner)).await;
+}
+
+#[tokio::test]
+async fn relays_the_largest_scans_that_a_round_accepts() {
+    let (_network, host, _coordinator) = start_network(1).await;
+    let (scans, targets) = (vec![0; 2 << 20].into(), vec![(OwnerId(0), 7)]);
+    let request = RowProofRequest { scans, targets, priority: Priority::DefaultRule };
+    let mut outcomes = host.connect("analyst", 0).send_request(Request::ProveRows(request));
+    let offline = RowProofOutcome::Missing(MissingReason::Offline);
+    assert_eq!(receive_outcome(&mut outcomes).await, (0, offline));
 }

@@ -138,7 +138,7 @@ async fn time_proof(
     let mut responses = link.send_request(Request::ProveRows(request));
     loop {
         match responses.receive_response().await? {
-            Response::RowProof(_, RowProofOutcome::Accepted) => {}
+            Response::RowProof(_, RowProofOutcome::Accepted | RowProofOutcome::Backlogged) => {}
             Response::RowProof(_, RowProofOutcome::Proof(proof)) => {
                 let size_kb = count_encoded_bytes(&proof) as u128 / 1_000;
                 return Ok([send_time.elapsed().as_millis(), size_kb]);

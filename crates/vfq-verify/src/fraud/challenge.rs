@@ -135,19 +135,13 @@ impl ChallengeTask {
         schema: &[Attribute],
     ) -> Result<u64, EvidenceError> {
         let (scans, row_count) = (self.as_scans(), self.context.row_count);
-        let bound_bytes = |segments: Vec<u64>| {
-            bound_proof_bytes(schema, scans, &segments, cells.len() as u32)
-                .map_err(RowProofError::from)
-        };
-        let listed = self.commitment.segment_row_counts.iter().copied().map(u64::from).collect();
-        let finest =
-            vec![MIN_MEAN_SEGMENT_ROWS; row_count.div_ceil(MIN_MEAN_SEGMENT_ROWS) as usize];
-        let argument_bytes = bound_bytes(listed)?.min(bound_bytes(finest)?);
-        let cell_bytes = CellCodec::new(&self.scan, schema)
-            .map_err(RowProofError::from)?
-            .encode_cells(cells)
-            .len();
-        let size_bytes = argument_bytes.saturating_add(cell_bytes as u64);
+        let size_bytes = bound_reply_bytes(
+            schema,
+            scans,
+            std::slice::from_ref(cells),
+            row_count,
+            &self.commitment,
+        )?;
         if size_bytes > MAX_ANSWER_BYTES {
             return Err(EvidenceError::AnswerTooLarge(size_bytes));
         }
@@ -158,6 +152,27 @@ impl ChallengeTask {
         let time_us = time_us * CONCURRENT_CHALLENGE_COUNT as u64;
         Ok(ANSWER_TIME_MS + time_us.div_ceil(1_000_000) * 1_000)
     }
+}
+
+/// Returns an upper bound on the size of an honest owner's `cells` of `scans` with their row proof.
+pub fn bound_reply_bytes(
+    schema: &[Attribute],
+    scans: &[RowScan],
+    cells: &[Cells],
+    row_count: u64,
+    commitment: &RowCommitment,
+) -> Result<u64, RowProofError> {
+    let max_cell_count = cells.iter().map(Cells::len).max().unwrap_or(0) as u32;
+    let bound_bytes =
+        |segments: Vec<u64>| bound_proof_bytes(schema, scans, &segments, max_cell_count);
+    let listed = commitment.segment_row_counts.iter().copied().map(u64::from).collect();
+    let finest = vec![MIN_MEAN_SEGMENT_ROWS; row_count.div_ceil(MIN_MEAN_SEGMENT_ROWS) as usize];
+    let mut size_bytes = bound_bytes(listed)?.min(bound_bytes(finest)?);
+    for (scan, cells) in scans.iter().zip(cells) {
+        let cell_bytes = CellCodec::new(scan, schema)?.encode_cells(cells).len();
+        size_bytes = size_bytes.saturating_add(cell_bytes as u64);
+    }
+    Ok(size_bytes)
 }
 
 impl AnswerEvidence {

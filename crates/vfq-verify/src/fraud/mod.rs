@@ -21,7 +21,7 @@ use vfq_core::scan::{Scan, ScanError};
 use vfq_core::state::Catalog;
 use vfq_core::view::{MAX_DIMENSIONS, View};
 
-pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask};
+pub use self::challenge::{AnswerEvidence, ChallengeEvidence, ChallengeTask, bound_reply_bytes};
 pub use self::claim::{Claim, ClaimOpening, VerifiedClaim, derive_view_scan};
 pub use self::logged_root::LoggedRoot;
 use crate::proof::{ProofError, ProofInput, ScanVerifier};

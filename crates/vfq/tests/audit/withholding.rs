@@ -1,17 +1,23 @@
 //! Coordinators stop waiting for an owner that withholds row proofs, and for no honest one.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::join_all;
-use vfq_client::{QueryError, QueryOptions};
+use vfq_client::{Clock, MAX_CHECKPOINT_AGE, QueryError, QueryOptions, SessionOptions};
+use vfq_core::root::OwnerRoot;
+use vfq_core::row_scan::RowScan;
+use vfq_core::schema::Attribute;
 use vfq_core::state::OwnerStatus;
+use vfq_owner::Interceptor;
 
 use crate::commands::{parse_report, run_command};
 use crate::network::{CODE_SQL, Network};
-use crate::owners::TaskCounter;
+use crate::owners::{EmptyResults, TaskCounter};
 
 #[tokio::test(flavor = "multi_thread")]
-async fn owner_that_answers_only_challenges_is_not_waited_for_once_two_analysts_have() {
+async fn owner_that_answers_only_challenges_is_excluded_until_it_gives_row_proofs_again() {
     let (mut network, counter) = (Network::start(1).await, TaskCounter::default());
     network.corrupt_owner(counter.clone()).await;
     network.enroll_analyst(2).await;
@@ -19,18 +25,19 @@ async fn owner_that_answers_only_challenges_is_not_waited_for_once_two_analysts_
     let take_task_count = || counter.0.swap(0, Ordering::SeqCst);
     for index in [1, 2] {
         let session = network.connect_analyst(index, Network::build_options()).await;
-        // One analyst's experience does not count for another, whose first query asks the owner.
-        for is_asked in [true, false] {
-            let result = session.query(CODE_SQL, &QueryOptions::default()).await;
-            assert!(matches!(result, Err(QueryError::Refused { .. })));
-            assert_eq!(take_task_count() > 0, is_asked, "analyst {index}");
-        }
+        let result = session.query(CODE_SQL, &QueryOptions::default()).await;
+        assert!(matches!(result, Err(QueryError::Refused { .. })));
+        assert!(take_task_count() > 0, "analyst {index}");
     }
     let query = format!("query --config analyst.toml --format json -- {CODE_SQL}");
     let report = parse_report(&run_command(&network, &query, 3).await);
     assert_eq!(report["excluded"][0]["reason"], "no_row_proof");
-    assert_eq!(take_task_count(), 0);
+    assert!(take_task_count() > 0);
     assert_eq!(network.get_record().await.get_status(), OwnerStatus::Active);
+
+    network.restart_owner(|_, _| ()).await;
+    network.prove_claim(&network.get_claim(CODE_SQL).await).await;
+    run_command(&network, &query, 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,4 +54,52 @@ async fn burst_of_six_analysts_excludes_no_honest_owner() {
         assert!(answer.unwrap().is_proved());
     };
     join_all((0..300).map(query_count)).await;
+}
+
+/// Evaluates a repeated scan again, so that its result can change at the same root.
+struct UncachedResults(EmptyResults);
+
+impl Interceptor for UncachedResults {
+    fn alter_cells(
+        &self,
+        scan: &RowScan,
+        schema: &[Attribute],
+        root: &OwnerRoot,
+        cells: &mut Vec<u8>,
+    ) {
+        self.0.alter_cells(scan, schema, root, cells);
+    }
+
+    fn repeats_evaluations(&self) -> bool {
+        true
+    }
+}
+
+/// Expires every checkpoint at the moment at which its flag is set.
+#[derive(Debug)]
+struct StepClock(Arc<AtomicBool>);
+
+impl Clock for StepClock {
+    fn now(&self) -> Duration {
+        2 * MAX_CHECKPOINT_AGE * u32::from(self.0.load(Ordering::SeqCst))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn result_that_contradicts_the_row_proof_of_an_earlier_attempt_is_reported() {
+    let (mut network, results) = (Network::start(1).await, EmptyResults::default());
+    network.corrupt_owner(UncachedResults(results.clone())).await;
+    network.get_claim(CODE_SQL).await;
+    let clock = Arc::new(StepClock(results.0.clone()));
+    let session =
+        network.connect_analyst(1, SessionOptions { clock, ..Network::build_options() }).await;
+    let options = QueryOptions {
+        on_progress: Some(Arc::new(move |_| results.0.store(true, Ordering::SeqCst))),
+        ..Default::default()
+    };
+    session
+        .query("SELECT payer, COUNT(*) FROM records GROUP BY payer", &options)
+        .await
+        .unwrap_err();
+    network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
 }

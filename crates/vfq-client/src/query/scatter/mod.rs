@@ -268,6 +268,11 @@ impl<'a> Scatter<'a> {
         failures
     }
 
+    /// Returns the owners that a coordinator has reported as overdue at any time.
+    pub fn list_late_owners(&self) -> impl Iterator<Item = OwnerId> {
+        self.late_reports.iter().map(|&(_, _, owner)| owner)
+    }
+
     /// Returns the coordinators that stayed silent about most of a hedged slice.
     pub fn list_slow_coordinators(&self) -> impl Iterator<Item = u16> {
         let hedged = self.requests.iter().filter(|request| !request.is_retry && request.is_hedged);

@@ -1,0 +1,169 @@
+//! The fraud reports and challenges that follow from one query's row proofs.
+//!
+//! A program can exit right after its query, so the query waits for their receipts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::TaskTracker;
+use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::RowScan;
+use vfq_core::state::{CONCURRENT_CHALLENGE_COUNT, OwnerRecord};
+use vfq_net::row_proofs::HEARTBEAT_INTERVAL;
+use vfq_row_proof::estimate_proving_cost_us;
+use vfq_verify::answer::{CommittedAnswer, MissingProofs};
+use vfq_verify::fraud::{Claim, FraudProof};
+use vfq_verify::row_proof::VerifiedRowProof;
+
+use super::Finding;
+use super::background::{MAX_CHECKED_OWNERS, log_finding};
+use crate::{ExclusionReason, Session};
+
+/// The longest time for which a query waits for its challenges to be logged.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The submissions of one query. They continue if it is dropped.
+pub(crate) struct QueryReports<'a> {
+    session: &'a Session,
+    fraud_reports: TaskTracker,
+    challenges: TaskTracker,
+}
+
+/// The row proofs that a query is waiting for. If the query ends first, as it does at a short
+/// timeout, the overdue ones are challenged, so that an owner gains nothing by a delay.
+pub(crate) struct PendingProofs<'a> {
+    reports: &'a QueryReports<'a>,
+    answer: &'a mut CommittedAnswer,
+    missing: Vec<MissingProofs>,
+    start_time: Instant,
+}
+
+impl<'a> QueryReports<'a> {
+    /// Starts with the fraud proofs that earlier queries could not report.
+    pub fn new(session: &'a Session) -> Self {
+        let reports =
+            Self { session, fraud_reports: TaskTracker::new(), challenges: TaskTracker::new() };
+        // A closed tracker still accepts tasks, and its `wait` returns whenever it has none.
+        reports.fraud_reports.close();
+        reports.challenges.close();
+        for proof in session.background_checks().unreported_fraud.take_proofs() {
+            reports.start_fraud_report(proof);
+        }
+        reports
+    }
+
+    /// Adds `proof` to `answer`, and reports its owner at once if that contradicts a contribution.
+    pub fn add_row_proof(&self, answer: &mut CommittedAnswer, proof: &VerifiedRowProof) {
+        let owner = proof.input().owner;
+        let is_contradicted = |answer: &CommittedAnswer| {
+            answer.get_exclusion(owner) == Some(ExclusionReason::CrossCheckFailed)
+        };
+        let is_reported = is_contradicted(answer);
+        answer.add_row_proof(proof);
+        if !is_reported
+            && is_contradicted(answer)
+            && let Some(fraud) =
+                self.session.find_fraud(answer.state(), &list_claims(answer, owner), proof)
+        {
+            self.start_fraud_report(fraud);
+        }
+    }
+
+    /// Challenges a few of the owners in `unproved_scans`, each for one of its scans. It skips those
+    /// that this analyst has just challenged, and those that owe several others an answer. A single
+    /// other challenger could collude with the owner.
+    pub fn challenge_owners(
+        &self,
+        answer: &CommittedAnswer,
+        unproved_scans: BTreeMap<OwnerId, Arc<[RowScan]>>,
+    ) {
+        let (state, key) = (self.session.state(), self.session.key().public_key());
+        let unchallenged = unproved_scans.into_iter().filter(|&(owner, _)| {
+            state.get_owner(owner).is_some_and(|OwnerRecord { challenges, .. }| {
+                challenges.list_open().count() < CONCURRENT_CHALLENGE_COUNT
+                    && challenges.as_slice().iter().all(|other| other.challenger != key)
+            })
+        });
+        let rng = &mut rand::rng();
+        for (owner, scans) in unchallenged.choose_multiple(rng, MAX_CHECKED_OWNERS) {
+            let claims = list_claims(answer, owner).into_iter();
+            if let Some(claim) = claims.filter(|claim| scans.contains(claim.scan())).choose(rng) {
+                let session = self.session.clone();
+                let challenge =
+                    async move { Finding::Withheld(session.challenge_claim(claim).await) };
+                self.session.spawn_check(owner, self.challenges.track_future(challenge));
+            }
+        }
+    }
+
+    /// Waits until each fraud report has a receipt or has failed.
+    pub async fn wait_for_fraud_reports(&self) {
+        self.fraud_reports.wait().await;
+    }
+
+    /// Waits for all submissions, for at most [`RECEIPT_TIMEOUT`].
+    pub async fn wait_for_receipts(&self) {
+        let submissions = futures::future::join(self.fraud_reports.wait(), self.challenges.wait());
+        if timeout(RECEIPT_TIMEOUT, submissions).await.is_err() {
+            tracing::warn!(
+                "a challenge or a fraud report has no receipt after {RECEIPT_TIMEOUT:?}"
+            );
+        }
+    }
+
+    fn start_fraud_report(&self, proof: FraudProof) {
+        let session = self.session.clone();
+        self.fraud_reports.spawn(async move {
+            log_finding(proof.claim.owner(), session.record_fraud(&session.state(), proof).await);
+        });
+    }
+}
+
+impl<'a> PendingProofs<'a> {
+    pub fn new(
+        reports: &'a QueryReports<'a>,
+        answer: &'a mut CommittedAnswer,
+        missing: &[MissingProofs],
+    ) -> Self {
+        Self { reports, answer, missing: missing.to_vec(), start_time: Instant::now() }
+    }
+
+    /// See [`QueryReports::add_row_proof`].
+    pub fn add_row_proof(&mut self, proof: &VerifiedRowProof) {
+        for missing in
+            self.missing.iter_mut().filter(|missing| missing.scans == proof.input().scans)
+        {
+            missing.owners.retain(|&owner| owner != proof.input().owner);
+        }
+        self.reports.add_row_proof(self.answer, proof);
+    }
+
+    /// Leaves the proofs that have not arrived to the caller.
+    pub fn finish(mut self) {
+        self.missing.clear();
+    }
+}
+
+impl Drop for PendingProofs<'_> {
+    fn drop(&mut self) {
+        let mut overdue = BTreeMap::new();
+        for MissingProofs { scans, owners } in &self.missing {
+            for record in owners.iter().filter_map(|&owner| self.answer.state().get_owner(owner)) {
+                let cost =
+                    Duration::from_micros(estimate_proving_cost_us(scans, record.row_count()));
+                if self.start_time.elapsed() > HEARTBEAT_INTERVAL + cost {
+                    overdue.insert(record.id(), scans.clone());
+                }
+            }
+        }
+        self.reports.challenge_owners(self.answer, overdue);
+    }
+}
+
+/// Returns what `owner` has committed to in all statements of `answer`.
+pub(crate) fn list_claims(answer: &CommittedAnswer, owner: OwnerId) -> Vec<Claim> {
+    answer.statements().iter().flat_map(|statement| statement.list_claims(owner)).collect()
+}

@@ -1,0 +1,71 @@
+//! Keeps each fraud proof until the registry has logged or finally rejected it.
+
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use vfq_files::{FileError, FileFormat, create_private_directory};
+use vfq_replica::Rejection;
+use vfq_verify::fraud::FraudProof;
+
+use crate::QueryError;
+
+const FORMAT: FileFormat = FileFormat { magic: b"vfq-unreported-fraud", version: 1 };
+const EXTENSION: &str = "proof";
+
+/// The fraud proofs without a receipt. With a session file, they outlast the process.
+pub(super) struct UnreportedFraud {
+    directory: Option<PathBuf>,
+    /// Those that are not being submitted.
+    proofs: Mutex<Vec<FraudProof>>,
+}
+
+impl UnreportedFraud {
+    /// Reads the proofs that earlier sessions have left beside `session_file`.
+    pub fn load(session_file: Option<&Path>) -> Self {
+        let directory = session_file.map(|path| path.with_added_extension("unreported"));
+        let entries = directory.iter().flat_map(std::fs::read_dir).flatten().flatten();
+        let paths = entries.map(|entry| entry.path());
+        let proofs = paths.filter(|path| path.extension() == Some(EXTENSION.as_ref()));
+        let proofs = proofs.filter_map(|path| {
+            FORMAT
+                .read(&path)
+                .inspect_err(|error| tracing::warn!(%error, "cannot read a fraud proof"))
+                .ok()
+        });
+        Self { proofs: Mutex::new(proofs.collect()), directory }
+    }
+
+    /// Returns the proofs that the caller must submit again.
+    pub fn take_proofs(&self) -> Vec<FraudProof> {
+        std::mem::take(&mut self.proofs.lock())
+    }
+
+    /// Makes `proof` durable before it is submitted.
+    pub fn store_proof(&self, proof: &FraudProof) -> Result<(), FileError> {
+        let Some(directory) = &self.directory else { return Ok(()) };
+        create_private_directory(directory)?;
+        FORMAT.write(&get_path(directory, proof), proof)
+    }
+
+    /// Keeps `proof` if a later submission may succeed where one has failed with `error`.
+    pub fn record_submission(&self, proof: &FraudProof, error: Option<&QueryError>) {
+        let is_final = error.is_none_or(|error| match error {
+            QueryError::Rejected(
+                Rejection::RequestExpired { .. } | Rejection::RecentChallenge { .. },
+            ) => false,
+            QueryError::Rejected(rejection) => rejection.retry_after_ms().is_none(),
+            _ => false,
+        });
+        if !is_final {
+            self.proofs.lock().push(proof.clone());
+        } else if let Some(directory) = &self.directory {
+            // A file that stays is submitted again, and then rejected.
+            std::fs::remove_file(get_path(directory, proof)).ok();
+        }
+    }
+}
+
+fn get_path(directory: &Path, proof: &FraudProof) -> PathBuf {
+    let root = &proof.claim.root.signed.body;
+    directory.join(format!("owner-{}-version-{}.{EXTENSION}", root.owner, root.version))
+}
