@@ -9,7 +9,6 @@ The [trust model](../docs/trust-model.md#when-a-row-proof-is-required) states th
 | A share is of the *other* owners' total | An owner could otherwise raise its own allowance by lying more |
 | A sum counts by its absolute value | A negative lie is as harmful as a positive one |
 | The rule is applied again after each exclusion | A large liar that is then excluded would otherwise hide a smaller accomplice |
-| Rows that differ only in `owner_id` are one cell | Every owner would otherwise have all of a cell, and need a proof |
 | Only deciding cells and the total count | A top-20 table would otherwise need the proofs of every rare code |
 | A proved answer is fresh when its contributions are complete | Thousands of proofs can take over 10 s, and they concern fixed roots |
 

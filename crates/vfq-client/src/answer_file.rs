@@ -14,8 +14,9 @@ use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
 use vfq_sql::{parse_query, parse_released_query};
 use vfq_verify::answer::{
-    AnswerVerifier, CommittedAnswer, CoveragePolicy, ReportedReason, RoundContributions,
-    SavedRoundScan, ScanContributions, Statement, VerifiedAnswer, validate_request, version1,
+    AnswerVerifier, CommittedAnswer, CoveragePolicy, PROVE_ALL, PROVE_NONE, ReportedReason,
+    RoundContributions, SavedRoundScan, ScanContributions, Statement, VerifiedAnswer,
+    validate_request, version1,
 };
 use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
 use vfq_verify::{Trust, VerifiedState};
@@ -26,7 +27,9 @@ use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
 
 /// The format of a file that holds one signed [`SavedAnswer`].
-pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 2 };
+pub const ANSWER_FORMAT: FileFormat = FileFormat { magic: b"vfq-answer\n", version: 3 };
+/// The format of a file that holds one signed [`SavedAnswerV2`].
+pub const ANSWER_FORMAT_V2: FileFormat = FileFormat { version: 2, ..ANSWER_FORMAT };
 /// The format of a file that holds one [`SavedAnswerV1`].
 pub const ANSWER_FORMAT_V1: FileFormat = FileFormat { version: 1, ..ANSWER_FORMAT };
 
@@ -55,6 +58,10 @@ pub struct SavedAnswer {
     pub row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
 }
 
+/// A [`SavedAnswer`] that was accepted under an earlier rule, which required fewer row proofs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SavedAnswerV2(pub SavedAnswer);
+
 /// The unsigned predecessor of [`SavedAnswer`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are those of SavedAnswer")]
@@ -66,6 +73,10 @@ pub struct SavedAnswerV1 {
 }
 
 impl Signable for SavedAnswer {
+    const DOMAIN: &'static str = "vfq/saved-answer/v3";
+}
+
+impl Signable for SavedAnswerV2 {
     const DOMAIN: &'static str = "vfq/saved-answer/v2";
 }
 
@@ -108,12 +119,26 @@ pub fn verify_answer_file(content: Bytes, trust: &Trust) -> Result<Answer, Query
         if let Ok(saved) = ANSWER_FORMAT_V1.decode::<SavedAnswerV1>(&content) {
             return Ok((saved.verify(trust)?, None));
         }
-        let signed = ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
-        // The signature covers the canonical encoding, and decoding also accepts others.
-        if ANSWER_FORMAT.encode(&signed) != content {
-            return Err(report_invalid("the file has been edited: its encoding is not canonical"));
-        }
-        SavedAnswer::verify(signed, trust, &mut worker_cpu_time)
+        let (saved, format) = match ANSWER_FORMAT_V2.decode::<Signed<SavedAnswerV2>>(&content) {
+            Ok(signed) => {
+                check_signature(
+                    &signed,
+                    &signed.body.0.author,
+                    &ANSWER_FORMAT_V2,
+                    &content,
+                    trust,
+                )?;
+                (signed.body.0, ANSWER_FORMAT_V2)
+            }
+            Err(_) => {
+                let signed: Signed<SavedAnswer> =
+                    ANSWER_FORMAT.decode(&content).map_err(report_invalid)?;
+                check_signature(&signed, &signed.body.author, &ANSWER_FORMAT, &content, trust)?;
+                (signed.body, ANSWER_FORMAT)
+            }
+        };
+        saved
+            .verify(format.version, trust, &mut worker_cpu_time)
             .map(|(verified, author)| (verified, Some(author)))
     })?;
     stats.verify_cpu_time += worker_cpu_time;
@@ -142,13 +167,11 @@ impl SavedAnswer {
     }
 
     fn verify(
-        signed: Signed<Self>,
+        self,
+        format_version: u16,
         trust: &Trust,
         worker_cpu_time: &mut Duration,
     ) -> Result<(VerifiedAnswer, MemberId), QueryError> {
-        signed.verify(trust.network(), &signed.body.author).map_err(|_| {
-            report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
-        })?;
         let Self {
             author,
             state,
@@ -159,7 +182,7 @@ impl SavedAnswer {
             exclusions,
             max_unproved_share,
             row_proofs,
-        } = signed.body;
+        } = self;
         if state.prefix_proof.is_some() || state.nonce_proof.is_some() {
             return Err(report_invalid("the state has a prefix_proof or a nonce_proof"));
         }
@@ -184,6 +207,13 @@ impl SavedAnswer {
         });
         let mut committed = committed.map_err(report_invalid)?;
         *worker_cpu_time += add_row_proofs(&mut committed, row_proofs)?;
+        // Such a file keeps its values, but loses a bound that its row proofs do not establish.
+        if format_version == ANSWER_FORMAT_V2.version
+            && max_unproved_share != PROVE_ALL
+            && !committed.list_missing_proofs().map_err(report_invalid)?.is_empty()
+        {
+            committed = committed.require_proofs(PROVE_NONE).map_err(report_invalid)?;
+        }
         Ok((committed.finish().map_err(report_invalid)?, author))
     }
 }
@@ -200,6 +230,23 @@ impl SavedAnswerV1 {
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         version1::verify_answer(&state, policy, statements, scans).map_err(report_invalid)
     }
+}
+
+/// Checks that `author` has signed `content`, which `format` has decoded as `signed`.
+fn check_signature(
+    signed: &Signed<impl Signable>,
+    author: &PublicKey,
+    format: &FileFormat,
+    content: &[u8],
+    trust: &Trust,
+) -> Result<(), QueryError> {
+    // The signature covers the canonical encoding, and decoding also accepts others.
+    if format.encode(signed) != content {
+        return Err(report_invalid("the file has been edited: its encoding is not canonical"));
+    }
+    signed.verify(trust.network(), author).map_err(|_| {
+        report_invalid("the file has been edited, or belongs to another network: its analyst's signature does not match")
+    })
 }
 
 /// Verifies the `row_proofs` of each statement on all cores, and returns the CPU time that took.

@@ -25,8 +25,8 @@ mod view_claims;
 
 pub use answer::{Answer, AnswerStats};
 pub use answer_file::{
-    ANSWER_FORMAT, ANSWER_FORMAT_V1, SavedAnswer, SavedAnswerV1, verify_answer_file,
-    verify_saved_answer,
+    ANSWER_FORMAT, ANSWER_FORMAT_V1, ANSWER_FORMAT_V2, SavedAnswer, SavedAnswerV1, SavedAnswerV2,
+    verify_answer_file, verify_saved_answer,
 };
 pub use checks::{Finding, FraudReport};
 pub use clock::{BootClock, Clock};

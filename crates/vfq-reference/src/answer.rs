@@ -51,9 +51,9 @@ pub struct StatementResult {
 
 /// Verifies the saved answer `file` for the network that `trust` describes.
 pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
-    let signed = decode_file(file)?;
+    let (signed, version) = decode_file(file)?;
     let saved = &signed.body;
-    signed.verify("vfq/saved-answer/v2", trust.network(), saved.author)?;
+    signed.verify(&format!("vfq/saved-answer/v{version}"), trust.network(), saved.author)?;
     for share in [saved.min_coverage, saved.max_unproved_share] {
         ensure!((0.0..=1.0).contains(&share), "the share {share} is outside 0 to 1");
     }
@@ -80,13 +80,21 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
         }
     }
     verifier.exclude_reported();
+    let compute_results = |share| -> Result<_> {
+        Ok((
+            share,
+            (0..count).map(|index| verifier.compute_result(index, share)).collect::<Result<_>>()?,
+        ))
+    };
+    let (max_unproved_share, statements) = match compute_results(saved.max_unproved_share) {
+        Err(_) if version == 2 && saved.max_unproved_share > 0.0 => compute_results(1.0)?,
+        results => results?,
+    };
     Ok(Answer {
         author,
         checkpoint: (saved.state.checkpoint.size, saved.state.checkpoint.root),
-        max_unproved_share: saved.max_unproved_share,
-        statements: (0..count)
-            .map(|index| verifier.compute_result(index))
-            .collect::<Result<_>>()?,
+        max_unproved_share,
+        statements,
     })
 }
 
@@ -220,7 +228,7 @@ impl Verifier<'_> {
     }
 
     /// Step 8.
-    fn compute_result(&self, index: usize) -> Result<StatementResult> {
+    fn compute_result(&self, index: usize, share: f64) -> Result<StatementResult> {
         let statement @ Statement { sql, plan, .. } = &self.statements[index];
         let (mut included, mut excluded) = (Vec::new(), Vec::new());
         for &owner in &plan.selected_owners {
@@ -238,13 +246,23 @@ impl Verifier<'_> {
         let mut proved = included.clone();
         proved.retain(|&owner| self.proved.contains(&(index, owner)));
         let row_counts = included.iter().map(|&owner| (owner, self.registry.count_rows(owner)));
-        let share = self.saved.max_unproved_share;
-        let required = list_required_owners(share, &row_counts.collect(), &scans, &evaluation);
+        let mut required = list_required_owners(share, &row_counts.collect(), &scans, &evaluation);
+        required.extend(
+            included.iter().filter(|&&owner| share < 1.0 && self.omits_rows(statement, owner)),
+        );
+        let (sql, table) = (sql.to_string(), evaluation.table?);
         if let Some(owner) = required.iter().find(|owner| !proved.contains(owner)) {
             bail!("the contribution of owner {owner} needs a row proof");
         }
-        let (sql, table) = (sql.to_string(), evaluation.table);
         Ok(StatementResult { sql, table, included, proved, excluded, coverage })
+    }
+
+    /// Returns whether `owner` counts fewer than all its rows in a scan without a filter.
+    fn omits_rows(&self, statement: &Statement, owner: OwnerId) -> bool {
+        list_scans(&statement.plan, owner).any(|(index, scan)| {
+            let counts = statement.contributions[index][&owner].values().map(|cell| cell.count);
+            scan.filter.is_true() && counts.sum::<u64>() < self.registry.count_rows(owner)
+        })
     }
 }
 
@@ -301,5 +319,5 @@ fn evaluate_plan(plan: &BoundPlan, scans: &[Groups]) -> Result<Evaluation> {
     let get_absolute_sum = |scan: usize, key: &GroupKey, measure: usize| {
         scans[scan][key].iter().map(|(_, part)| part.measures[measure].sum.unsigned_abs()).sum()
     };
-    Ok(plan.evaluate(&scan_totals, &get_absolute_sum)?)
+    Ok(plan.evaluate(&scan_totals, &get_absolute_sum))
 }

@@ -4,22 +4,23 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use vfq_sql::model::{Attribute, AttributeId, Level, OwnerId, Predicate, Resolution};
 
 use crate::hashing::{Hash, Key, Signature, Signed, encode};
 
-/// Decodes `file`, which must be the only encoding of its content.
-pub fn decode_file(file: &[u8]) -> Result<Signed<SavedAnswer>> {
+/// Decodes `file`, which must be the only encoding of its content. Also returns its version.
+pub fn decode_file(file: &[u8]) -> Result<(Signed<SavedAnswer>, u8)> {
     let (content, checksum) = file.split_last_chunk().context("the file has no checksum")?;
     ensure!(blake3::hash(content).as_bytes() == checksum, "the checksum does not match");
-    let body = content.strip_prefix(b"vfq-answer\n\x02\x00");
-    let body = body.context("the file is not a saved answer of version 2")?;
+    let Some([version @ (2 | 3), 0, body @ ..]) = content.strip_prefix(b"vfq-answer\n") else {
+        bail!("the file is not a saved answer of version 2 or 3");
+    };
     let answer = postcard::from_bytes(body)?;
     ensure!(encode(&answer) == body, "the encoding is not canonical");
-    Ok(answer)
+    Ok((answer, *version))
 }
 
 #[derive(Serialize, Deserialize)]

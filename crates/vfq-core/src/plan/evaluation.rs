@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::result_group::{ResultGroup, TermError, Totals};
 use super::{BoundPlan, BoundRowScan, Plan, Quantity, Source};
 use crate::aggregate::{Aggregate, MeasureTotal};
-use crate::query::{Formula, HavingColumn, OwnerColumn, Query, QueryColumn, SortKey, Term};
+use crate::query::{Formula, HavingColumn, Query, QueryColumn, SortKey, Term};
 use crate::row_scan::RowScan;
 use crate::scan::{GroupKey, GroupTotals};
 use crate::table::{Cell, ResultRow, ResultTable};
@@ -15,11 +15,11 @@ use crate::value::Value;
 /// A result, and the groups of the scans that its rows depend on.
 #[derive(Debug, Clone)]
 pub struct Evaluation {
-    /// The result.
-    pub table: ResultTable,
+    /// The result, or the reason that there is none.
+    pub table: Result<ResultTable, EvaluationError>,
     /// For each scan and each of its groups in key order, the deciding cell that the group adds
     /// to, if any. That is a returned row, or a dropped one that false contributions may have kept
-    /// from being returned or skipped. Rows that differ only in a key on `owner_id` are one cell.
+    /// from being returned or skipped. Without a result, it is a row that causes the error.
     pub cell_indexes: Vec<Vec<Option<usize>>>,
     /// The same, where a cell is the records that have a deciding minimum or maximum. A scan
     /// that is no histogram has no entries.
@@ -40,6 +40,17 @@ pub enum EvaluationError {
     NeedsRefinement(Plan),
 }
 
+/// The groups on which a result depends.
+struct DecidingGroups<'a> {
+    /// Those of which every formula counts.
+    whole: Vec<&'a ResultGroup<'a>>,
+    /// Those that count only through `HAVING` and `ORDER BY`.
+    dropped: Vec<&'a ResultGroup<'a>>,
+}
+
+/// An error, and the groups that cause it.
+type Failure<'a> = (EvaluationError, Vec<&'a ResultGroup<'a>>);
+
 impl BoundPlan {
     /// Returns the query that the plan computes.
     pub fn query(&self) -> &Query {
@@ -53,7 +64,7 @@ impl BoundPlan {
         &self,
         scan_totals: &[GroupTotals],
         get_absolute_sum: &dyn Fn(usize, &GroupKey, usize) -> u128,
-    ) -> Result<Evaluation, EvaluationError> {
+    ) -> Evaluation {
         assert_eq!(scan_totals.len(), self.row_scans.len(), "each scan needs its totals");
         let query = &self.query;
         let list_keys = |(index, totals)| self.list_result_keys(index, totals);
@@ -62,11 +73,65 @@ impl BoundPlan {
         let groups: Vec<_> =
             groups.map(|(keys, totals)| ResultGroup::new(self, keys, totals)).collect();
 
+        let (table, deciding) = match self.select_rows(&groups) {
+            Ok((rows, deciding)) => {
+                (Ok(ResultTable { columns: query.list_columns(&self.schema), rows }), deciding)
+            }
+            Err((error, failing)) => {
+                (Err(error), DecidingGroups { whole: failing, dropped: Vec::new() })
+            }
+        };
+        let selecting_formulas = self.list_selecting_formulas();
+        let deciding = (deciding.whole.into_iter().map(|group| (group, &query.formulas)))
+            .chain(deciding.dropped.into_iter().map(|group| (group, &selecting_formulas)));
+        let mut cells = BTreeMap::new();
+        let mut extremes = BTreeMap::new();
+        for (group, formulas) in deciding {
+            let next_index = cells.len();
+            let index = *cells.entry(group.keys).or_insert(next_index);
+            for (source, key, is_maximum) in
+                formulas.iter().filter_map(|formula| group.find_extreme(formula))
+            {
+                extremes.insert((group.keys, source, key), 2 * index + usize::from(is_maximum));
+            }
+        }
+        let find_cell = |keys: &Vec<Value>| cells.get(&keys[..]).copied();
+        let list_extreme_indexes = |scan_index: usize| {
+            let (scan, sources) = (&self.row_scans[scan_index].scan, &self.sources[scan_index]);
+            let groups = scan_totals[scan_index].keys().zip(&scan_keys[scan_index]);
+            let indexes = groups.map_while(|(key, keys)| {
+                let lookups = sources.iter().filter_map(|&source| {
+                    Some(
+                        extremes
+                            .get(&(keys, source, find_histogram_key(source, scan, key)?))
+                            .copied(),
+                    )
+                });
+                lookups.reduce(Option::or)
+            });
+            indexes.collect()
+        };
+        Evaluation {
+            extreme_indexes: (0..self.row_scans.len()).map(list_extreme_indexes).collect(),
+            table,
+            cell_indexes: scan_keys
+                .iter()
+                .map(|keys| keys.iter().map(find_cell).collect())
+                .collect(),
+        }
+    }
+
+    /// Applies `HAVING`, `ORDER BY`, `OFFSET` and `LIMIT` to `groups`.
+    fn select_rows<'a>(
+        &self,
+        groups: &'a [ResultGroup<'a>],
+    ) -> Result<(Vec<ResultRow>, DecidingGroups<'a>), Failure<'a>> {
+        let query = &self.query;
         let tie_breakers = (0..query.groups.len()).map(Term::Key);
         let tie_breakers =
             tie_breakers.map(|term| SortKey { term, is_descending: false, has_nulls_first: false });
         let sort_keys = Vec::from_iter(query.order.iter().copied().chain(tie_breakers));
-        let kept = self.evaluate_groups(&groups, |group| {
+        let kept = self.evaluate_groups(groups, |group| {
             if !group.evaluate_condition(&query.having)? {
                 return Ok(None);
             }
@@ -94,46 +159,9 @@ impl BoundPlan {
             group.may_satisfy_having()
                 && last_row.is_none_or(|(row, _)| group.may_precede(&sort_keys, row))
         };
-        let selecting_formulas = self.list_selecting_formulas();
-        let candidates = if rows.len() < groups.len() { &groups[..] } else { &[] };
-        let deciding = (returned.map(|group| (group, &query.formulas))).chain(
-            candidates.iter().filter(is_candidate).map(|group| (group, &selecting_formulas)),
-        );
-        let mut cells = BTreeMap::new();
-        let mut extremes = BTreeMap::new();
-        for (group, formulas) in deciding {
-            let next_index = cells.len();
-            let index = *cells.entry(self.omit_owner_id(group.keys)).or_insert(next_index);
-            for (source, key, is_maximum) in
-                formulas.iter().filter_map(|formula| group.find_extreme(formula))
-            {
-                extremes.insert((group.keys, source, key), 2 * index + usize::from(is_maximum));
-            }
-        }
-        let find_cell = |keys: &Vec<Value>| cells.get(&self.omit_owner_id(keys)).copied();
-        let list_extreme_indexes = |scan_index: usize| {
-            let (scan, sources) = (&self.row_scans[scan_index].scan, &self.sources[scan_index]);
-            let groups = scan_totals[scan_index].keys().zip(&scan_keys[scan_index]);
-            let indexes = groups.map_while(|(key, keys)| {
-                let lookups = sources.iter().filter_map(|&source| {
-                    Some(
-                        extremes
-                            .get(&(keys, source, find_histogram_key(source, scan, key)?))
-                            .copied(),
-                    )
-                });
-                lookups.reduce(Option::or)
-            });
-            indexes.collect()
-        };
-        Ok(Evaluation {
-            extreme_indexes: (0..self.row_scans.len()).map(list_extreme_indexes).collect(),
-            table: ResultTable { columns: query.list_columns(&self.schema), rows },
-            cell_indexes: scan_keys
-                .iter()
-                .map(|keys| keys.iter().map(find_cell).collect())
-                .collect(),
-        })
+        let candidates = if rows.len() < groups.len() { groups } else { &[] };
+        let dropped = candidates.iter().filter(is_candidate).collect();
+        Ok((rows, DecidingGroups { whole: returned.collect(), dropped }))
     }
 
     /// Applies `evaluate` to all `groups`, so that one refinement serves every group that needs it.
@@ -141,15 +169,16 @@ impl BoundPlan {
         &self,
         groups: impl IntoIterator<Item = &'a ResultGroup<'a>>,
         evaluate: impl Fn(&'a ResultGroup<'a>) -> Result<T, TermError>,
-    ) -> Result<Vec<T>, EvaluationError> {
+    ) -> Result<Vec<T>, Failure<'a>> {
         let histograms = &self.keys.histograms;
-        let (mut results, mut coarse_ranges) =
-            (Vec::new(), vec![BTreeSet::new(); histograms.len()]);
+        let (mut results, mut coarse_groups, mut coarse_ranges) =
+            (Vec::new(), Vec::new(), vec![BTreeSet::new(); histograms.len()]);
         for group in groups {
             match evaluate(group) {
                 Ok(result) => results.push(result),
-                Err(TermError::Overflow) => return Err(EvaluationError::Overflow),
+                Err(TermError::Overflow) => return Err((EvaluationError::Overflow, vec![group])),
                 Err(TermError::CoarseHistogram) => {
+                    coarse_groups.push(group);
                     for &(index, range) in &group.coarse_ranges {
                         coarse_ranges[index].insert(range);
                     }
@@ -161,7 +190,7 @@ impl BoundPlan {
         }
         let resolutions = (histograms.iter().zip(&coarse_ranges))
             .map(|(histogram, ranges)| histogram.resolution.refine(ranges));
-        Err(EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())))
+        Err((EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())), coarse_groups))
     }
 
     /// Returns the formulas on which `HAVING` or `ORDER BY` depends.
@@ -177,15 +206,6 @@ impl BoundPlan {
             }
         }
         selecting
-    }
-
-    fn omit_owner_id<'a>(&self, keys: &'a [Value]) -> Vec<&'a Value> {
-        let columns =
-            self.query.groups.iter().map(|group| group.as_scalar().map(|scalar| scalar.column));
-        let keys = columns
-            .zip(keys)
-            .filter(|(column, _)| *column != Some(QueryColumn::Owner(OwnerColumn::Id)));
-        keys.map(|(_, key)| key).collect()
     }
 
     /// Returns the values of the `GROUP BY` expressions for each group of the scan with `scan_index`.
@@ -223,11 +243,28 @@ impl BoundPlan {
                 let owner_id = last_key.filter(|_| aggregates_owner_id).and_then(Value::as_integer);
                 let get_absolute_sum = |measure_index| get_absolute_sum(index, key, measure_index);
                 for &source in &self.sources[index] {
-                    add_cell(totals, source, scan, (key, aggregate), owner_id, get_absolute_sum);
+                    if !self.is_null_in_histogram(source, scan, key) {
+                        add_cell(
+                            totals,
+                            source,
+                            scan,
+                            (key, aggregate),
+                            owner_id,
+                            get_absolute_sum,
+                        );
+                    }
                 }
             }
         }
         groups
+    }
+
+    /// Returns whether `source` is a histogram, and `key` is that of NULL in it. Its filter
+    /// excludes NULL, so only a false contribution has that key.
+    fn is_null_in_histogram(&self, source: Source, scan: &RowScan, key: &GroupKey) -> bool {
+        let Quantity::Histogram(attribute) = source.1 else { return false };
+        let grouping = &self.keys.get_groupings(source)[&QueryColumn::Attribute(attribute)];
+        find_histogram_key(source, scan, key).is_some_and(|key| grouping.find_start(key).is_null())
     }
 }
 
@@ -264,8 +301,7 @@ fn add_cell<'a>(
 ) {
     let addend = match source.1 {
         Quantity::Histogram(_) => {
-            // The filter excludes NULL, so only a false contribution has that key.
-            if let Some(key) = find_histogram_key(source, scan, key).filter(|key| !key.is_null()) {
+            if let Some(key) = find_histogram_key(source, scan, key) {
                 *totals.histograms.entry(source).or_default().entry(key).or_default() +=
                     aggregate.count;
             }

@@ -1,6 +1,7 @@
 //! Compares the reference verifier with the one that `vfq verify` runs.
 
 mod commitments;
+mod false_contributions;
 mod mutations;
 mod network;
 mod valid_answers;

@@ -15,6 +15,7 @@ use vfq_core::keys::{SecretKey, Signable, Signed};
 use vfq_core::merkle::{MultiproofLayout, PrunedTree};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::plan::{BoundPlan, EvaluationError, Plan, bind_plan};
+use vfq_core::predicate::Predicate;
 use vfq_core::root::RowCommitment;
 use vfq_core::round::{
     Lane, LaneId, LogOrder, LogProof, Opening, ResultLeaf, ResultRoot, Round, RoundProof, RoundScan,
@@ -30,8 +31,8 @@ use vfq_rows::{Column, RowBatch};
 use vfq_sql::{PlanOptions, parse_query, parse_view, plan_query};
 use vfq_tree::{ViewBuilder, ViewMap};
 use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, CoveragePolicy, CoverageScope, ReportedReason, SavedRoundScan,
-    ScanContributions, Statement,
+    AnswerError, AnswerVerifier, CommittedAnswer, CoveragePolicy, CoverageScope, ReportedReason,
+    SavedRoundScan, ScanContributions, Statement,
 };
 use vfq_verify::round::SavedResults;
 use vfq_verify::row_proof::RowProof;
@@ -69,6 +70,15 @@ pub static NETWORK: LazyLock<Network> = LazyLock::new(Network::new);
 pub struct Network {
     pub registry: TestRegistry,
     pub owners: BTreeMap<OwnerId, Arc<Owner>>,
+    pub false_rows: Option<FalseRows>,
+}
+
+/// What [`DISHONEST_OWNER`] reports in a round, whatever the scan's filter.
+#[derive(Clone)]
+pub struct FalseRows {
+    pub rows: RowBatch,
+    /// A scan that groups by fewer attributes gets no rows, so that the scans disagree.
+    pub min_group_count: usize,
 }
 
 pub struct Owner {
@@ -95,7 +105,7 @@ impl Network {
                 registry.announce_attribute(owner, Attribute::new(name, value_type)).unwrap();
             }
         }
-        let mut network = Self { registry, owners: BTreeMap::new() };
+        let mut network = Self { registry, owners: BTreeMap::new(), false_rows: None };
         network.publish_root(OUTDATED_OWNER);
         for sql in EXTRA_VIEWS {
             let definition = parse_view(sql, network.schema()).unwrap();
@@ -138,7 +148,27 @@ impl Network {
     }
 
     /// Returns the answer to `statements` without row proofs. It refines their plans if necessary.
-    pub fn collect_answer(&self, mut statements: Vec<Statement>) -> SavedAnswer {
+    pub fn collect_answer(&self, statements: Vec<Statement>) -> SavedAnswer {
+        self.collect_committed(statements).0
+    }
+
+    /// Like [`Self::collect_answer`], and also returns the verifier's state.
+    pub fn collect_committed(
+        &self,
+        mut statements: Vec<Statement>,
+    ) -> (SavedAnswer, CommittedAnswer) {
+        let (saved, committed) = self.run_plans(statements.clone());
+        if let Err(AnswerError::Evaluation { sql, error: EvaluationError::NeedsRefinement(plan) }) =
+            committed.clone().finish()
+        {
+            statements.iter_mut().find(|statement| statement.sql == sql).unwrap().plan = plan;
+            return self.collect_committed(statements);
+        }
+        (saved, committed)
+    }
+
+    /// Collects the contributions to the plans of `statements`, without refining them.
+    pub fn run_plans(&self, statements: Vec<Statement>) -> (SavedAnswer, CommittedAnswer) {
         let (mut registry, mut round) = (self.registry.clone(), Round::default());
         let on_demand = statements.iter().filter(|statement| statement.plan.is_on_demand());
         let scans = on_demand.flat_map(|statement| self.bind_statement(statement).row_scans);
@@ -183,13 +213,7 @@ impl Network {
 
         verifier.add_saved_contributions(scans.clone()).unwrap();
         verifier.add_saved_results(&build_trust(), round_scans.clone()).unwrap();
-        if let Err(AnswerError::Evaluation { sql, error: EvaluationError::NeedsRefinement(plan) }) =
-            verifier.finish()
-        {
-            statements.iter_mut().find(|statement| statement.sql == sql).unwrap().plan = plan;
-            return self.collect_answer(statements);
-        }
-        SavedAnswer {
+        let saved = SavedAnswer {
             author: derive_key("analyst", 0).public_key(),
             state: update,
             policy,
@@ -199,7 +223,8 @@ impl Network {
             round_scans,
             exclusions: Vec::new(),
             max_unproved_share: 1.0,
-        }
+        };
+        (saved, verifier.into_committed())
     }
 
     /// Returns the answer to a statement on views and to one in a round, which select few owners.
@@ -233,7 +258,13 @@ impl Network {
 
     pub fn encode_cells(&self, owner: OwnerId, scan: &RowScan) -> Vec<u8> {
         let mut cells = Cells::new();
-        self.owners[&owner].claimed_rows.add_to_cells(scan, &mut cells);
+        match self.false_rows.as_ref().filter(|_| owner == DISHONEST_OWNER) {
+            None => self.owners[&owner].claimed_rows.add_to_cells(scan, &mut cells),
+            Some(FalseRows { rows, min_group_count }) if scan.groups.len() >= *min_group_count => {
+                rows.add_to_cells(&RowScan { filter: Predicate::TRUE, ..scan.clone() }, &mut cells);
+            }
+            Some(_) => {}
+        }
         CellCodec::new(scan, self.schema()).unwrap().encode_cells(&cells)
     }
 

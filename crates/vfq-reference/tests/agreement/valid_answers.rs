@@ -100,7 +100,7 @@ fn rule_for_row_proofs_names_the_same_owners() {
         assert_eq!(planned_count, round_count, "{sql}");
         proved_counts.push(planned_count);
     }
-    assert_eq!(proved_counts, [4, 1, 2, 2, 2, 3, 5, 0]);
+    assert_eq!(proved_counts, [4, 1, 2, 2, 11, 3, 5, 0]);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn upgraded_network_in_a_later_epoch_gives_equal_exclusions() {
     let key_set = Signed::sign(key_set, catalog.network(), &steward);
     registry.submit(&Write::InstallKeySet(key_set)).unwrap();
 
-    let network = Network { registry, owners: Default::default() };
+    let network = Network { registry, owners: Default::default(), false_rows: None };
     let mut saved = network.collect_answer(plan_statements().take(1).collect());
     let excluded = compare_verifiers(&saved, "after").unwrap().statements.remove(0).excluded;
     assert_eq!(excluded[0], (OwnerId(0), "no_row_commitment".into()));

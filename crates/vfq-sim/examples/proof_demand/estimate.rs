@@ -178,7 +178,8 @@ fn list_shares<'a>(
             *totals.entry(key).or_default() += weight * group.total.count as f64;
         }
     }
-    let mut evaluation = plan.evaluate(&[all.get_totals()], &|_, _, _| u64::MAX.into())?;
+    let mut evaluation = plan.evaluate(&[all.get_totals()], &|_, _, _| u64::MAX.into());
+    evaluation.table?;
     let mut cell_indexes = evaluation.cell_indexes.remove(0).into_iter();
     totals.retain(|_, _| cell_indexes.next().flatten().is_some());
     let find_share = |key: &GroupKey, count: u64| {

@@ -40,7 +40,9 @@ impl Owner {
                 .map(|(values, cell)| (GroupKey { partition: 0, values }, cell))
                 .collect()
         };
-        bound.evaluate(&Vec::from_iter(bound.row_scans.iter().map(compute_totals)), &|_, _, _| 0)
+        let evaluation = bound
+            .evaluate(&Vec::from_iter(bound.row_scans.iter().map(compute_totals)), &|_, _, _| 0);
+        evaluation.table.clone().map(|_| evaluation)
     }
 
     /// Refines `plan` until it has a result. Returns that and the number of plans tried.
@@ -60,7 +62,7 @@ impl Owner {
 }
 
 fn format_rows(evaluation: &Evaluation) -> Vec<String> {
-    let rows = evaluation.table.rows.iter();
+    let rows = evaluation.table.as_ref().unwrap().rows.iter();
     rows.map(|row| Vec::from_iter(row.cells.iter().map(ToString::to_string)).join(" ")).collect()
 }
 
@@ -117,7 +119,7 @@ fn a_derived_cell_has_the_least_record_count_of_its_operands() {
         ("COUNT(*) - COUNT(*) FILTER (WHERE age > 50) - COUNT(*) FILTER (WHERE age < 50)", 1),
         ("CASE WHEN COUNT(*) FILTER (WHERE age = 7) = 1 THEN 'one' END", 1),
     ] {
-        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table;
+        let table = owner.evaluate(&format!("SELECT {output} FROM records")).table.unwrap();
         assert_eq!(table.rows[0].record_counts, [expected], "{output}");
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vfq_core::ids::OwnerId;
-use vfq_core::plan::BoundPlan;
+use vfq_core::plan::{BoundPlan, Evaluation, EvaluationError};
 use vfq_core::row_scan::{CellAccumulator, CellCodec, Cells, RowScan};
 use vfq_core::scan::GroupKey;
 use vfq_core::state::OwnerRecord;
@@ -21,6 +21,13 @@ use crate::row_proof::{AppendedRows, VerifiedRowProof};
 
 const ACCEPTED: &str = "the same scan and contributions were accepted before";
 
+/// After this many refinements, the contributions that cause another one need their row proofs.
+/// Otherwise one false record could prolong the search without ever being proved.
+const MAX_UNPROVED_REFINEMENTS: usize = 4;
+
+/// A statement's result or error, and the owners whose row proofs it needs.
+pub(super) type Outcome = (Result<ResultTable, AnswerError>, BTreeSet<OwnerId>);
+
 /// A statement with what owners have committed to it, and proved.
 #[derive(Debug, Clone)]
 pub struct AcceptedStatement {
@@ -34,6 +41,8 @@ pub struct AcceptedStatement {
     pub(super) appended_rows: BTreeMap<OwnerId, AppendedRows>,
     /// The summary of the included owners in each scan, until it is used or they change.
     pub(super) summaries: Option<Vec<ScanSummary>>,
+    /// The number of coarser plans that the client has tried.
+    pub(super) refinement_count: usize,
 }
 
 impl AcceptedStatement {
@@ -106,11 +115,8 @@ impl AcceptedStatement {
     }
 
     /// Returns the result over the `included` owners, and those of them that need a row proof.
-    pub(super) fn evaluate(
-        &mut self,
-        included: &[OwnerId],
-        max_unproved_share: f64,
-    ) -> Result<(ResultTable, BTreeSet<OwnerId>), AnswerError> {
+    /// An error needs row proofs too, because a false contribution can cause it.
+    pub(super) fn evaluate(&mut self, included: &[OwnerId], max_unproved_share: f64) -> Outcome {
         let summaries = self.summaries.take().unwrap_or_else(|| {
             (0..self.plan.row_scans.len())
                 .map(|index| self.summarize_scan(index, included))
@@ -119,15 +125,18 @@ impl AcceptedStatement {
         let get_absolute_sum = |scan_index: usize, key: &GroupKey, measure_index: usize| {
             summaries[scan_index].groups[key].magnitudes[measure_index].total_absolute_sum
         };
-        let evaluation = self
-            .plan
-            .evaluate(
-                &Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)),
-                &get_absolute_sum,
-            )
-            .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error })?;
-        if max_unproved_share == PROVE_NONE {
-            return Ok((evaluation.table, BTreeSet::new()));
+        let Evaluation { table, cell_indexes, extreme_indexes } = self.plan.evaluate(
+            &Vec::from_iter(summaries.iter().map(ScanSummary::to_totals)),
+            &get_absolute_sum,
+        );
+        let needs_refinement = matches!(table, Err(EvaluationError::NeedsRefinement(_)));
+        let has_overflow = matches!(table, Err(EvaluationError::Overflow));
+        let table = table
+            .map_err(|error| AnswerError::Evaluation { sql: self.statement.sql.clone(), error });
+        if max_unproved_share == PROVE_NONE
+            || needs_refinement && self.refinement_count < MAX_UNPROVED_REFINEMENTS
+        {
+            return (table, BTreeSet::new());
         }
 
         let count_rows =
@@ -144,18 +153,18 @@ impl AcceptedStatement {
         // earlier proof exempts it only if the rule does not name the appended rows.
         let mut exempt = Vec::from_iter(&self.appended_rows);
         exempt.retain(|(_, appended)| appended.row_count as f64 <= max_row_count);
-        for (index, (summary, cells)) in summaries.iter().zip(&evaluation.cell_indexes).enumerate()
-        {
+        for (index, (summary, cells)) in summaries.iter().zip(&cell_indexes).enumerate() {
             if required.len() == included.len() && exempt.is_empty() {
                 break;
             }
             let rule = ProofRule::new(summary, cells, max_unproved_share);
-            let extreme_rule = ProofRule::for_extremes(
-                summary,
-                &evaluation.extreme_indexes[index],
-                max_unproved_share,
-            );
-            for rule in [rule].iter().chain(&extreme_rule) {
+            let extreme_rule =
+                ProofRule::for_extremes(summary, &extreme_indexes[index], max_unproved_share);
+            // Like an extreme, an overflow can rest on one false record.
+            let overflow_rule = has_overflow
+                .then(|| ProofRule::for_extremes(summary, cells, max_unproved_share))
+                .flatten();
+            for rule in [rule].iter().chain(&extreme_rule).chain(&overflow_rule) {
                 exempt.retain(|&(&owner, appended)| {
                     self.summarize_appended_rows(index, owner, appended)
                         .is_none_or(|summary| !rule.may_require_proof(&summary))
@@ -170,7 +179,32 @@ impl AcceptedStatement {
         for (owner, _) in exempt {
             required.remove(owner);
         }
-        Ok((evaluation.table, required))
+        for (index, summary) in summaries.iter().enumerate() {
+            required.extend(self.list_incomplete_owners(index, summary, included));
+        }
+        (table, required)
+    }
+
+    /// Returns the `included` owners whose contribution to a scan without a filter omits rows.
+    fn list_incomplete_owners(
+        &self,
+        scan_index: usize,
+        summary: &ScanSummary,
+        included: &[OwnerId],
+    ) -> Vec<OwnerId> {
+        let omits_rows = |summary: &ScanSummary, owners: &[OwnerId]| {
+            let inputs = owners.iter().filter_map(|&owner| self.find_input(scan_index, owner));
+            summary.count_records() < inputs.map(|input| input.root.row_count).sum()
+        };
+        // No contribution exceeds its owner's row count, so a complete total clears every owner.
+        if !self.plan.row_scans[scan_index].scan.filter.is_true() || !omits_rows(summary, included)
+        {
+            return Vec::new();
+        }
+        let owners = included.iter().copied();
+        owners
+            .filter(|&owner| omits_rows(&self.summarize_scan(scan_index, &[owner]), &[owner]))
+            .collect()
     }
 
     /// Returns what the `appended` rows of `owner` add to one scan, if the owner answers that scan.

@@ -1,12 +1,11 @@
 //! The only constructor of [`VerifiedAnswer`]: adds the row proofs that an answer needs.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
-use vfq_core::table::ResultTable;
 
+use super::accepted_statement::Outcome;
 use super::coverage::{Participant, exclude_owner};
 use super::{
     AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, CoverageReport,
@@ -25,7 +24,7 @@ pub struct CommittedAnswer {
     pub(super) statements: Vec<AcceptedStatement>,
     pub(super) max_unproved_share: f64,
     /// For each statement, its result and the owners that the rule names. An exclusion clears it.
-    pub(super) evaluations: Vec<(ResultTable, BTreeSet<OwnerId>)>,
+    pub(super) evaluations: Vec<Outcome>,
 }
 
 impl CommittedAnswer {
@@ -48,6 +47,14 @@ impl CommittedAnswer {
         Ok(Self { max_unproved_share, ..self })
     }
 
+    /// Records how many coarser plans the client has tried for the statements with the text `sql`.
+    pub fn set_refinement_count(&mut self, sql: &str, refinement_count: usize) {
+        self.evaluations.clear();
+        for accepted in self.statements.iter_mut().filter(|other| other.statement.sql == sql) {
+            accepted.refinement_count = refinement_count;
+        }
+    }
+
     /// Keeps only the statement with `index`, over the same owners.
     pub fn select_statement(mut self, index: usize) -> Self {
         self.discard_earlier_proofs();
@@ -66,15 +73,21 @@ impl CommittedAnswer {
     }
 
     /// Returns the row proofs that the answer still needs: lists of scans, each with its owners.
-    /// After an exclusion, other owners can need one.
+    /// After an exclusion, other owners can need one. A statement's error is returned once it
+    /// has its proofs.
     pub fn list_missing_proofs(&mut self) -> Result<Vec<MissingProofs>, AnswerError> {
         self.evaluate_statements()?;
         let mut missing = Vec::new();
-        for (statement, (_, required)) in self.statements.iter().zip(&self.evaluations) {
+        for (statement, (table, required)) in self.statements.iter().zip(&self.evaluations) {
             let owners =
                 required.iter().copied().filter(|owner| !statement.row_proofs.contains_key(owner));
             let groups = statement.group_owners(owners).into_iter();
-            missing.extend(groups.map(|(scans, owners)| MissingProofs { scans, owners }));
+            let proofs = groups.map(|(scans, owners)| MissingProofs { scans, owners });
+            match table {
+                Ok(_) => missing.extend(proofs),
+                Err(error) if proofs.len() == 0 => return Err(error.clone()),
+                Err(_) => return Ok(proofs.collect()),
+            }
         }
         Ok(missing)
     }
@@ -123,7 +136,8 @@ impl CommittedAnswer {
         if let Some(missing) = self.list_missing_proofs()?.first() {
             return Err(AnswerError::MissingRowProof(missing.owners[0]));
         }
-        let tables = self.evaluations.drain(..).map(|(table, _)| table).collect();
+        let tables =
+            self.evaluations.drain(..).map(|(table, _)| table).collect::<Result<_, _>>()?;
         Ok(VerifiedAnswer { summary: self.summarize(), tables, committed: self })
     }
 
@@ -153,7 +167,7 @@ impl CommittedAnswer {
             self.statements.iter_mut().zip(&summary.statements).map(|(statement, summary)| {
                 statement.evaluate(&summary.owners.included, self.max_unproved_share)
             });
-        self.evaluations = evaluations.collect::<Result<_, _>>()?;
+        self.evaluations = evaluations.collect();
         Ok(())
     }
 

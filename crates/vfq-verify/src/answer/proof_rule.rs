@@ -56,14 +56,13 @@ impl<'a> ProofRule<'a> {
             cells.entry(index).or_default().add_totals(group);
         }
         let cell_indexes = returned.map(|(key, _, index)| (key, index)).collect();
-        let total_count = summary.groups.values().map(|group| group.total.count).sum();
         Self {
             max_unproved_share,
             max_unproved_records: MAX_UNPROVED_RECORDS,
             cell_indexes,
             cells,
             returned_total,
-            total_count,
+            total_count: summary.count_records(),
         }
     }
 

@@ -54,6 +54,11 @@ impl ScanSummary {
         self
     }
 
+    /// Returns the total count of all groups.
+    pub fn count_records(&self) -> u64 {
+        self.groups.values().map(|group| group.total.count).sum()
+    }
+
     pub fn to_totals(&self) -> GroupTotals {
         self.groups.iter().map(|(key, group)| (key.clone(), group.total.clone())).collect()
     }

@@ -274,6 +274,7 @@ impl AnswerVerifier {
                 summaries: are_totals_valid.then_some(summaries),
                 row_proofs: Default::default(),
                 appended_rows: Default::default(),
+                refinement_count: 0,
                 statement,
                 plan,
                 view_scans,
@@ -319,7 +320,7 @@ impl AnswerVerifier {
         let evaluation =
             statement.plan.evaluate(&Vec::from_iter(summaries.map(select_totals)), &|_, _, _| 0);
         let sql = statement.statement.sql.clone();
-        Ok(evaluation.map_err(|error| AnswerError::Evaluation { sql, error })?.table)
+        evaluation.table.map_err(|error| AnswerError::Evaluation { sql, error })
     }
 
     fn exclude_missing_owners(
