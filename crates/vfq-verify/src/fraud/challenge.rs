@@ -260,16 +260,26 @@ mod tests {
         }
     }
 
+    fn compute_time_for_cells(cell_count: u32) -> Result<u64, EvidenceError> {
+        let total = Aggregate { count: 1, ..Aggregate::zero(2) };
+        let cells = (0..cell_count)
+            .map(|index| (vec![format!("A{index:06}").as_str().into()], total.clone()));
+        build_task(50_000_000, DIAGNOSIS_CODE)
+            .compute_proving_time_ms(&cells.collect(), &build_base_schema())
+    }
+
     #[test]
     fn refuses_a_task_whose_honest_answer_may_be_too_large() {
-        let total = Aggregate { count: 1, ..Aggregate::zero(2) };
-        let compute_time_ms = |cell_count| {
-            let cells = (0..cell_count)
-                .map(|index| (vec![format!("A{index:06}").as_str().into()], total.clone()));
-            build_task(50_000_000, DIAGNOSIS_CODE)
-                .compute_proving_time_ms(&cells.collect(), &build_base_schema())
-        };
-        assert!(compute_time_ms(100).is_ok());
-        assert!(matches!(compute_time_ms(200_000), Err(EvidenceError::AnswerTooLarge(_))));
+        assert!(compute_time_for_cells(100).is_ok());
+        assert!(matches!(compute_time_for_cells(200_000), Err(EvidenceError::AnswerTooLarge(_))));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a large claim cannot be challenged")]
+    fn known_issue_claim_with_many_cells_cannot_be_challenged() {
+        assert!(
+            compute_time_for_cells(200_000).is_ok(),
+            "known issue: a large claim cannot be challenged"
+        );
     }
 }

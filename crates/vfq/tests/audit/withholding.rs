@@ -13,7 +13,7 @@ use vfq_core::state::OwnerStatus;
 use vfq_owner::Interceptor;
 
 use crate::commands::{parse_report, run_command};
-use crate::network::{CODE_SQL, Network};
+use crate::network::{CODE_SQL, Network, ON_DEMAND_SQL};
 use crate::owners::{EmptyResults, TaskCounter};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -102,4 +102,15 @@ async fn result_that_contradicts_the_row_proof_of_an_earlier_attempt_is_reported
         .await
         .unwrap_err();
     network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a row proof is charged again")]
+async fn known_issue_rate_limit_refuses_the_row_proof_of_an_admitted_result() {
+    let mut network = Network::start(1).await;
+    network.restart_owner(|config, _| config.limits.analyst_scans_per_minute = Some(1)).await;
+    network.get_claim(CODE_SQL).await;
+    let session = network.connect_analyst(1, Network::build_options()).await;
+    let result = session.query(ON_DEMAND_SQL, &QueryOptions::default()).await;
+    assert!(result.is_ok(), "known issue: a row proof is charged again");
 }
