@@ -11,6 +11,7 @@ mod replies;
 mod round_request;
 mod scatter;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -82,12 +83,16 @@ impl Session {
     ) -> Result<Answer, QueryError> {
         let (start, synchronizer) = (Instant::now(), self.synchronizer());
         let (mut stats, mut refined_plans) = (AnswerStats::default(), RefinedPlans::new());
+        let mut refinement_counts = BTreeMap::<String, usize>::new();
         loop {
             let (committed, snapshot) =
                 self.fetch_commitments(sqls, &refined_plans, options, &mut stats).await?;
             stats.committed_after = start.elapsed();
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
+            refinement_counts
+                .iter()
+                .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
             if row_proofs.wait_for_window(&mut committed, &mut stats).await > MAX_WINDOW_DELAY {
                 continue;
             }
@@ -99,6 +104,7 @@ impl Session {
                 error: EvaluationError::NeedsRefinement(plan),
             }) = result
             {
+                *refinement_counts.entry(sql.clone()).or_default() += 1;
                 refined_plans.insert(sql, plan);
                 continue;
             }

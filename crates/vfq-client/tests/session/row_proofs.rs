@@ -91,14 +91,21 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
         ("GROUP BY diagnosis_code ORDER BY 1 DESC LIMIT 3", false),
         ("GROUP BY diagnosis_code HAVING COUNT(*) < 100", true),
         ("WHERE diagnosis_code = 'A00.0' GROUP BY sex", true),
-        ("GROUP BY owner_id", false),
-        ("GROUP BY owner_id, diagnosis_code", true),
     ] {
         // A rejected lie suspends the owner, so each case needs its own network.
         let network = start_with_false_value(DIAGNOSIS_CODE, "A00.0".into(), 40);
         let sql = format!("SELECT COUNT(*) FROM records {clauses}");
         assert_eq!(is_false_value_rejected(&network, &sql).await, expected, "{sql}");
     }
+}
+
+#[tokio::test]
+async fn proves_every_large_cell_of_a_statement_grouped_by_owner() {
+    let network = start_with_false_value(DIAGNOSIS_CODE, "E11.9".into(), 10);
+    let sql = format!("{COUNT_DIABETES} GROUP BY owner_id");
+    let answer = network.connect().await.query(&sql, &require_share(SHARE)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"]);
+    assert!(answer.is_proved());
 }
 
 #[tokio::test]
