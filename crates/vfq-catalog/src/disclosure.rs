@@ -3,19 +3,19 @@
 //! The planner, the registry and each owner apply the same check.
 
 use std::array::from_fn;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use vfq_core::base_schema::AGE;
 use vfq_core::entry::DisclosureLimit;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
-use vfq_core::row_scan::{Classes, Partition, RowGrouping, RowScan};
-use vfq_core::schema::{Attribute, Domain, ValueType};
-use vfq_core::value::Value;
+use vfq_core::row_scan::{Partition, RowGrouping, RowScan};
+use vfq_core::schema::Attribute;
 use vfq_core::value_set::ValueSet;
 use vfq_core::view::ViewDefinition;
+
+pub use crate::narrowing::{SINGLE_AGE, SINGLE_DAY, narrows_to};
+use crate::narrowing::{find_partition, get_flag, list_ranges};
 
 /// A view or a row scan exceeds a [`DisclosureLimit`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -27,36 +27,47 @@ pub enum DisclosureError {
     SingleDayAndAge,
 }
 
-/// Checks the dimension count, and that no alternative of the filter, together with the
-/// dimensions, determines both the day of a date attribute and the year of age.
+/// The log's admission rule for views. Unlike [`check_scan`], it judges each condition alone, and
+/// it cannot change, because logs replay under it. Owners build only views that pass both.
 pub fn check_view(
     limit: DisclosureLimit,
     definition: &ViewDefinition,
     schema: &[Attribute],
 ) -> Result<(), DisclosureError> {
-    check_scan(limit, &to_row_scan(definition), schema)
+    let scan = to_row_scan(definition);
+    let exact = definition.dimensions.iter().filter(|dimension| dimension.level == Level::Exact);
+    let exact_flags =
+        exact.fold(0, |flags, dimension| flags | get_flag(dimension.attribute, schema));
+    let mut alternatives = (0..).zip(list_narrowings(&scan.filter, &scan, schema));
+    let is_too_narrow = alternatives
+        .any(|(flags, exists)| exists && flags | exact_flags == SINGLE_DAY | SINGLE_AGE);
+    apply_limit(limit, &scan, is_too_narrow)
 }
 
-/// Like [`check_view`], for a valid row scan.
+/// Checks the dimension count of a valid `scan`, and that no alternative of its filter, together
+/// with a group, determines both the day of a date attribute and the year of age.
 pub fn check_scan(
     limit: DisclosureLimit,
     scan: &RowScan,
     schema: &[Attribute],
 ) -> Result<(), DisclosureError> {
+    apply_limit(limit, scan, narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE))
+}
+
+fn apply_limit(
+    limit: DisclosureLimit,
+    scan: &RowScan,
+    is_too_narrow: bool,
+) -> Result<(), DisclosureError> {
     let (dimension_count, max_dimensions) = (scan.groups.len(), limit.max_dimensions);
     if dimension_count > max_dimensions {
         return Err(DisclosureError::TooManyDimensions { dimension_count, max_dimensions });
     }
-    if narrows_to(scan, schema, SINGLE_DAY | SINGLE_AGE) {
+    if is_too_narrow {
         return Err(DisclosureError::SingleDayAndAge);
     }
     Ok(())
 }
-
-/// The flag of a narrowing to one day of a date attribute.
-pub const SINGLE_DAY: u8 = 1;
-/// The flag of a narrowing to one year of age.
-pub const SINGLE_AGE: u8 = 2;
 
 /// Whether some alternative of a filter has each combination of flags, which is the index.
 type Narrowings = [bool; 4];
@@ -69,26 +80,6 @@ pub fn to_row_scan(definition: &ViewDefinition) -> RowScan {
     });
     let (filter, measures) = (definition.filter.clone(), definition.measures.clone());
     RowScan { filter, groups: groups.collect(), measures }
-}
-
-/// Returns whether one alternative of the filter, together with the groups, has all of `flags`.
-pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
-    let narrow_groups = scan.groups.iter().filter(|group| match group.partition {
-        Partition::Level(level) => level == Level::Exact,
-        _ => is_narrow(group.attribute, &ValueSet::all(), scan, schema),
-    });
-    let missing_flags =
-        narrow_groups.fold(flags, |flags, group| flags & !get_flag(group.attribute, schema));
-    let mut alternatives = (0..).zip(list_narrowings(&scan.filter, scan, schema));
-    alternatives.any(|(flags, exists)| exists && flags & missing_flags == missing_flags)
-}
-
-fn get_flag(attribute: AttributeId, schema: &[Attribute]) -> u8 {
-    match schema.get(attribute.index()) {
-        Some(Attribute { value_type: ValueType::Date, .. }) => SINGLE_DAY,
-        Some(_) if attribute == AGE => SINGLE_AGE,
-        _ => 0,
-    }
 }
 
 /// Returns the flags of the terms in the disjunctive normal form of `filter`.
@@ -121,50 +112,18 @@ fn is_narrow(attribute: AttributeId, set: &ValueSet, scan: &RowScan, schema: &[A
     if get_flag(attribute, schema) == 0 {
         return false;
     }
-    let Domain::Integers { min, max } = schema[attribute.index()].value_type.domain() else {
-        return false;
-    };
-    // NULL orders before every integer, and a text after.
-    let clamp = |boundary: Option<&Value>| match boundary {
-        Some(Value::Null) => min,
-        Some(&Value::Integer(integer)) => integer.clamp(min, max + 1),
-        _ => max + 1,
-    };
-    let ranges = set.ranges().map(|(start, end)| clamp(Some(start))..clamp(end));
-    let mut ranges = ranges.filter(|range| !range.is_empty()).peekable();
-    let group = scan.groups.iter().find(|group| group.attribute == attribute);
-    match group.map(|group| &group.partition) {
-        // The analyst chooses each class freely, so each counts as an alternative of the filter.
-        Some(Partition::Classes(classes)) => has_class_of_one_value(classes, ranges),
-        partition => {
-            let has_members = ranges.peek().is_some();
-            let keys = ranges.flatten().map(|value| partition.map(|key| key.apply(&value.into())));
-            has_members && keys.is_sorted_by(|left, right| left < right)
-        }
-    }
-}
-
-fn has_class_of_one_value(
-    Classes { boundaries, classes }: &Classes,
-    ranges: impl Iterator<Item = Range<i64>>,
-) -> bool {
-    let mut value_counts = vec![0; classes.len()];
-    for mut range in ranges {
-        while !range.is_empty() {
-            let index = boundaries.partition_point(|boundary| *boundary <= range.start.into());
-            let boundary = boundaries.get(index).and_then(Value::as_integer);
-            let end = boundary.map_or(range.end, |boundary| boundary.min(range.end));
-            value_counts[classes[index] as usize] += end - range.start;
-            range.start = end;
-        }
-    }
-    value_counts.contains(&1)
+    let ranges = list_ranges(set, &schema[attribute.index()].value_type.domain());
+    let find_key = |value: i64| find_partition(attribute, scan).map(|key| key.apply(&value.into()));
+    !ranges.is_empty()
+        && ranges.into_iter().flatten().map(find_key).is_sorted_by(|left, right| left < right)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use vfq_core::base_schema::{SERVICE_DATE, SEX, build_base_schema};
+    use vfq_core::base_schema::{AGE, SERVICE_DATE, SEX, build_base_schema};
+    use vfq_core::row_scan::Classes;
+    use vfq_core::value::Value;
     use vfq_core::view::Dimension;
 
     fn check_view(

@@ -5,4 +5,5 @@
 pub mod cardinality;
 pub mod default_views;
 pub mod disclosure;
+mod narrowing;
 pub mod scan_cost;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, anyhow};
 use serde_json::json;
 use vfq_catalog::default_views::SHARED_SLOT;
+use vfq_catalog::disclosure::{check_scan, to_row_scan};
 use vfq_client::{QueryError, Session};
 use vfq_core::entry::Action;
 use vfq_core::ids::ViewId;
@@ -84,6 +85,8 @@ async fn create_view(CreateArguments { config, slot, sql }: CreateArguments) -> 
     let schema = state.catalog().attributes();
     let definition = parse_view(&sql, schema)
         .map_err(|error| locate_sql_error(QueryError::Sql { sql, error }))?;
+    check_scan(state.catalog().limits().disclosure, &to_row_scan(&definition), schema)
+        .map_err(Failure::usage)?;
     let estimated_cell_count = estimate_view_cells(&definition, schema);
     let view = StandingView { definition: definition.clone(), slot, estimated_cell_count };
     submit_change(&session, Action::DeclareStandingView(view)).await?;
