@@ -2,8 +2,10 @@
 
 use std::borrow::Cow;
 
-use chrono::format::{Parsed, StrftimeItems};
+use chrono::format::{Item, Numeric, Parsed, StrftimeItems, parse_and_remainder};
 use chrono::{Datelike, NaiveDate, NaiveTime};
+use jiff::Timestamp;
+use jiff::tz::Offset;
 
 use crate::error::ValueError;
 use crate::notation::{Interpretations, Notation};
@@ -29,6 +31,8 @@ pub(crate) const TIME_FORMATS: [&str; 2] = ["%H:%M:%S%.f", "%H:%M"];
 
 /// `%Y` also matches one to three digits. Such a year has no known century.
 const MIN_FOUR_DIGIT_YEAR: i32 = 1000;
+/// A two-digit year that is further in the future may belong to the previous century.
+const MAX_FUTURE_YEAR_COUNT: i32 = 5;
 const MIN_DATE_SIZE_BYTES: usize = "1/2/2024".len();
 /// The years of the least dates of databases, spreadsheets and programming languages.
 const SENTINEL_YEARS: [i32; 10] = [1, 1000, 1582, 1601, 1753, 1800, 1840, 1858, 1899, 1900];
@@ -86,8 +90,8 @@ pub(crate) fn parse_date(text: &str, notation: Option<Notation>) -> Result<Parse
 
 /// Parses `text` with the strftime `format`. A format without a day gives the first of the month.
 pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedDate, ValueError> {
-    let parse = || {
-        let mut fields = Parsed::new();
+    let mut fields = Parsed::new();
+    let mut parse = || {
         chrono::format::parse(&mut fields, text, StrftimeItems::new(format))?;
         if let Some(time) = fields.timestamp().and_then(chrono::DateTime::from_timestamp_secs) {
             return Ok(ParsedDate { date: time.date_naive(), precision: Precision::Time });
@@ -102,7 +106,38 @@ pub(crate) fn parse_date_with_format(text: &str, format: &str) -> Result<ParsedD
         };
         Ok(ParsedDate { date: fields.to_naive_date()?, precision })
     };
-    parse().map_err(|cause| ValueError::DateFormatMismatch { format: format.to_owned(), cause })
+    let parsed = parse()
+        .map_err(|cause| ValueError::DateFormatMismatch { format: format.to_owned(), cause })?;
+    if lacks_digits(text, format) {
+        return Err(ValueError::MissingDateDigits { format: format.to_owned() });
+    }
+    let year = parsed.date.year();
+    let has_century =
+        fields.year_mod_100().is_none() || fields.year().or(fields.year_div_100()).is_some();
+    if !has_century
+        && year
+            > i32::from(Offset::UTC.to_datetime(Timestamp::now()).year()) + MAX_FUTURE_YEAR_COUNT
+    {
+        return Err(ValueError::AmbiguousCentury { year });
+    }
+    Ok(parsed)
+}
+
+/// Whether `text` is too short for numbers that `format` does not separate, as `10225` is for `%m%d%y`.
+fn lacks_digits(mut text: &str, format: &str) -> bool {
+    use Numeric::*;
+    let mut follows_number = false;
+    StrftimeItems::new(format).any(|item| {
+        let size = text.len();
+        text = parse_and_remainder(&mut Parsed::new(), text, [&item].into_iter()).unwrap_or(text);
+        let width = match item {
+            Item::Numeric(Year, _) => 4,
+            Item::Numeric(Ordinal, _) => 3,
+            Item::Numeric(YearMod100 | Month | Day | Hour | Hour12 | Minute | Second, _) => 2,
+            _ => 0,
+        };
+        std::mem::replace(&mut follows_number, width > 0) && size - text.len() < width
+    })
 }
 
 /// Whether programs write `date` for a missing one.

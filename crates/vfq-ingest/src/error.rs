@@ -87,8 +87,8 @@ pub enum IngestError {
     )]
     PossibleFooter { position: Position },
     #[error(
-        "{position}: the row may be a header, a trailer or a subtotal, since it has a label where \
-         other rows have digits; remove the row, or pass --totals-rows keep if it is a record"
+        "{position}: the row may be a header, a trailer or a subtotal, since it is unlike the \
+         other rows; remove the row, or pass --totals-rows keep if it is a record"
     )]
     UnlikeRecords { position: Position },
     #[error(
@@ -103,6 +103,31 @@ pub enum IngestError {
     RoundedKey { position: Position, id_columns: Vec<String> },
     #[error("column {column:?} is a Parquet list or map, so it cannot be an --id-column")]
     ListKey { column: String },
+    #[error(
+        "line {line}: the row looks like a record, but is above the header on line {header_line}; \
+         load each part with its own header as a separate file, or remove the row if it is a title"
+    )]
+    RecordAboveHeader { line: u64, header_line: u64 },
+    #[error(
+        "line {line}: the row has one more field than the header; add a delimiter at the start of \
+         the header if the first fields are row names, and otherwise at its end"
+    )]
+    PossibleRowNames { line: u64 },
+    #[error(
+        "{position}, column {column:?}: {label:?} may label a subtotal or a record, and its row \
+         {reason}; remove the totals rows and pass --totals-rows keep"
+    )]
+    AmbiguousSubtotal { position: Position, column: String, label: String, reason: &'static str },
+    #[error(
+        "line {line}: the path {path:?} does not fit the JSON type of {parent:?}; write {parent:?} \
+         with one type on all lines"
+    )]
+    PathMismatch { line: u64, path: String, parent: String },
+    #[error(
+        "column {column:?} has INT96 timestamps, which do not state their zone; pass --int96-zone \
+         utc, as Hive writes them, or --int96-zone local"
+    )]
+    AmbiguousInt96 { column: String },
     #[error(transparent)]
     InvalidValue(Box<FieldError>),
 }
@@ -161,6 +186,8 @@ impl FieldError {
             ValueError::InvalidNumber
             | ValueError::InvalidBoolean
             | ValueError::PossibleNullMarker
+            | ValueError::PossibleSentinelDate
+            | ValueError::AmbiguousCentury { .. }
             | ValueError::OutsideDomain(_) => format!("; {declaration}"),
             _ => String::new(),
         }
@@ -197,13 +224,23 @@ pub enum ValueError {
          --sentinel-dates keep if it is real"
     )]
     SentinelDate,
+    #[error("programs write this date for a missing one, but it can also be real")]
+    PossibleSentinelDate,
+    #[error("a field of --date-format {format} lacks digits; restore the leading zeros")]
+    MissingDateDigits { format: String },
+    #[error("its two-digit year would mean {year}; export years with four digits")]
+    AmbiguousCentury { year: i32 },
+    #[error("it is an ATC code, and not an ICD-10 code")]
+    DrugAsDiagnosis,
     #[error("programs write this text for a missing value")]
     PossibleNullMarker,
     #[error(transparent)]
     InvalidCode(SpellingError),
     #[error("a 32-bit float of this size cannot hold {scale} decimal places; export a decimal")]
     ImpreciseFloat { scale: u8 },
-    #[error("the code was written as a float; export the column as text or as integers")]
+    #[error(
+        "the code was written as a float or a decimal; export the column as text or as integers"
+    )]
     CodeAsFloat,
     #[error("expected one valid string, number or boolean, not an array or an object")]
     NotScalar,

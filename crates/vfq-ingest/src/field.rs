@@ -38,6 +38,8 @@ pub(crate) enum Field<'a> {
     Text(Cow<'a, str>),
     /// A typed number, with a decimal point and without digit groups.
     Number(Cow<'a, str>),
+    /// A typed integer or decimal, without trailing zeros after its point.
+    Decimal(String),
     /// A 32-bit float.
     Float(f32),
     /// A 64-bit float.
@@ -84,6 +86,7 @@ impl fmt::Display for Field<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Text(text) | Self::Number(text) => text.fmt(formatter),
+            Self::Decimal(text) => text.fmt(formatter),
             Self::Float(number) => number.fmt(formatter),
             Self::Double(number) => number.fmt(formatter),
             Self::NotANumber => f64::NAN.fmt(formatter),

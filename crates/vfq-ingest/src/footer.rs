@@ -30,6 +30,7 @@ pub(crate) struct ShapeChecker {
     used_dimensions: Option<u64>,
     record_count: u64,
     first_row: Option<(Position, RowShape)>,
+    last_row: Option<(Position, RowShape)>,
     /// What the records after `first_row` have in common.
     later_pattern: Option<RowShape>,
     /// The first of the latest rows that may be a footer, and what they have in common.
@@ -77,12 +78,14 @@ impl ShapeChecker {
             used_dimensions: Some(0),
             record_count: 0,
             first_row: None,
+            last_row: None,
             later_pattern: None,
             footer: None,
         }
     }
 
     pub fn add_row(&mut self, position: Position, row: RowShape) -> Result<(), IngestError> {
+        self.last_row = Some((position, row));
         let Some((_, first_row)) = self.first_row else {
             self.first_row = Some((position, row));
             self.count_record(row);
@@ -108,6 +111,20 @@ impl ShapeChecker {
         let rows = row.intersect(footer.map(|(_, rows)| rows));
         self.later_pattern = Some(rows.intersect(self.later_pattern));
         Ok(())
+    }
+
+    /// Rejects the latest row, which a repeated header follows, if it may be that header's title.
+    pub fn check_row_before_header(&self) -> Result<(), IngestError> {
+        let Some(((position, row), (_, first_row))) = self.last_row.zip(self.first_row) else {
+            return Ok(());
+        };
+        let has_one_field = row.filled.count_ones() == 1 && first_row.filled.count_ones() > 1;
+        let is_unmapped = row.filled != 0 && row.filled & (FIRST_UNMAPPED_BIT - 1) == 0;
+        if has_one_field || is_unmapped {
+            Err(IngestError::UnlikeRecords { position })
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns the position from which the rows so far may be a footer.

@@ -62,6 +62,12 @@ impl Mapping {
         if !is_explicit {
             columns.extend(attributes.iter().map(|entry| map_column(entry, &entry.1.name)));
         }
+        for name in &options.required_attributes {
+            let entry = find_attribute(name)?;
+            if columns.iter().all(|column| column.attribute_id != entry.0) {
+                columns.push(map_column(entry, &entry.1.name));
+            }
+        }
         Ok(Self {
             columns,
             is_explicit,
@@ -202,13 +208,14 @@ impl MappedColumn {
 }
 
 /// Whether two names differ at most in case and word separators, as `Service Date`, `service-date`
-/// and `ServiceDate` do.
+/// and `ServiceDate` do. A leading underscore marks metadata, as in `_id`, so it is significant.
 pub(crate) fn is_similar_name(left: &str, right: &str) -> bool {
-    normalize_name(left).eq(normalize_name(right))
+    left.starts_with('_') == right.starts_with('_')
+        && normalize_name(left).eq(normalize_name(right))
 }
 
 /// Returns the indexes of the `names` that equal `name`, or else of those that are similar to it.
-fn find_matches(names: &[String], name: &str) -> Vec<usize> {
+pub(crate) fn find_matches(names: &[String], name: &str) -> Vec<usize> {
     let mut indexes: Vec<usize> =
         (0..names.len()).filter(|&index| is_similar_name(&names[index], name)).collect();
     if indexes.iter().any(|&index| names[index] == name) {

@@ -15,6 +15,7 @@ const CURRENCY_SYMBOLS: [char; 3] = ['$', '€', '£'];
 /// A difference below this many further decimal places is the error of a float, as in
 /// `3.3000000000000003`.
 const FLOAT_NOISE_DIGITS: u32 = 7;
+const MAX_SCALE: i64 = Decimal::MAX_SCALE as i64;
 
 /// Parses `text` and returns it multiplied by `10^scale`, saturating outside every range.
 pub(crate) fn parse_number(
@@ -101,12 +102,17 @@ fn parse_magnitude(text: &str, decimal_separator: char, group_separator: char) -
     if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
         return None;
     }
-    let scale = u32::try_from(fraction.len()).ok()?;
-    let number = Decimal::try_from_i128_with_scale(digits.parse().ok()?, scale).ok()?;
-    match exponent {
-        Some(exponent) => Decimal::from_scientific(&format!("{number}e{exponent}")).ok(),
-        None => Some(number),
+    let exponent = exponent.map_or(Ok(0), str::parse::<i16>).ok()?;
+    let scale = fraction.len() as i64 - i64::from(exponent);
+    // Decimal places beyond the precision of `Decimal` are far below the noise of a float.
+    let surplus_count = (scale - MAX_SCALE).max(0);
+    if surplus_count > 0 && !digits.is_empty() {
+        digits.truncate(digits.len().saturating_sub(surplus_count as usize));
+        digits.insert(0, '0');
     }
+    let factor = 10_i128.checked_pow((-scale).max(0) as u32)?;
+    let mantissa = digits.parse::<i128>().ok()?.checked_mul(factor)?;
+    Decimal::try_from_i128_with_scale(mantissa, scale.clamp(0, MAX_SCALE) as u32).ok()
 }
 
 /// Returns `integer` without separators, or `None` if they do not form groups of three digits.

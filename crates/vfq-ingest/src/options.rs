@@ -52,12 +52,19 @@ pub struct IngestOptions {
     /// The zone that decides the date of timestamps that name a zone, such as America/Chicago
     #[arg(long, value_name = "NAME")]
     pub time_zone: Option<String>,
+    /// The zone of Parquet's INT96 timestamps; by default UTC if Spark wrote them
+    #[arg(long, value_name = "ZONE")]
+    pub int96_zone: Option<Int96Zone>,
     /// What to do with dates such as 1900-01-01 and 9999-12-31; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub sentinel_dates: Option<SentinelDates>,
     /// The decimal separator, for numbers in which it is ambiguous
     #[arg(long, value_name = "SEPARATOR")]
     pub decimal_separator: Option<DecimalSeparator>,
+    /// Whether `decimal_separator` comes from a saved mapping, and so is not about this file.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_separator_saved: bool,
     /// Round an attribute's surplus decimal places: half-up, half-even or down
     #[arg(long = "round", value_name = "ATTRIBUTE=MODE")]
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "serialize_settings")]
@@ -162,6 +169,14 @@ define_choices! {
         Keep,
     }
 
+    /// The zone of timestamps that do not state one.
+    pub enum Int96Zone {
+        /// They are converted to --time-zone
+        Utc,
+        /// They are local times already
+        Local,
+    }
+
     /// The character between the integer and the fraction.
     pub enum DecimalSeparator {
         /// 1,234.5
@@ -192,7 +207,10 @@ pub struct OptionError {
 
 impl IngestOptions {
     /// Takes each option, and each attribute's settings, that `self` does not set from `defaults`.
-    pub fn with_defaults(self, defaults: Self) -> Self {
+    pub fn with_defaults(self, mut defaults: Self) -> Self {
+        defaults.values.retain(|Setting { attribute, value }| {
+            select_settings(&self.nulls, attribute).all(|text| text.trim() != value.text.trim())
+        });
         Self {
             mappings: override_settings(defaults.mappings, self.mappings),
             id_columns: if self.id_columns.is_empty() {
@@ -212,8 +230,11 @@ impl IngestOptions {
                 .or(defaults.date_format.filter(|_| self.date_order.is_none())),
             date_order: self.date_order.or(defaults.date_order),
             time_zone: self.time_zone.or(defaults.time_zone),
+            int96_zone: self.int96_zone.or(defaults.int96_zone),
             sentinel_dates: self.sentinel_dates.or(defaults.sentinel_dates),
             decimal_separator: self.decimal_separator.or(defaults.decimal_separator),
+            is_separator_saved: self.decimal_separator.is_none()
+                && defaults.decimal_separator.is_some(),
             rounding: override_settings(defaults.rounding, self.rounding),
             nulls: [defaults.nulls, self.nulls].concat(),
             values: [defaults.values, self.values].concat(),
@@ -276,6 +297,13 @@ impl FromStr for Replacement {
 impl From<(String, String)> for Replacement {
     fn from((text, value): (String, String)) -> Self {
         Self { text, value }
+    }
+}
+
+impl DecimalSeparator {
+    /// Whether files with `delimiter` usually have the other separator.
+    pub(crate) fn is_unusual_with(self, delimiter: Delimiter) -> bool {
+        matches!((self, delimiter.0), (Self::Comma, b',') | (Self::Point, b';'))
     }
 }
 

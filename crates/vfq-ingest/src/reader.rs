@@ -9,7 +9,6 @@ use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_rows::RowBatch;
 
-use crate::IngestOptions;
 use crate::column::ColumnReader;
 use crate::error::{IngestError, Position};
 use crate::fingerprint::{
@@ -23,6 +22,7 @@ use crate::notice::{Notice, Notices};
 use crate::row_hash::mix_bits;
 use crate::totals::{FieldRole, TotalsChecker};
 use crate::value::ValueParser;
+use crate::{Delimiter, IngestOptions};
 
 /// The number of rows that a batch approaches: the size of an owner's storage block.
 const TARGET_BATCH_ROW_COUNT: usize = 1 << 16;
@@ -161,15 +161,18 @@ impl<'a> RowReader<'a> {
                 .filter_map(ValueParser::notation);
             notations.next().filter(|&first| notations.all(|notation| notation == first))
         };
+        let decimal_separator =
+            find_common_notation(|value_type| value_type.numeric_scale().is_some())
+                .map(Notation::to_decimal_separator);
         let detected_columns =
             self.list_present_columns().filter(|_| self.reported_names.is_none());
         IngestOptions {
             date_order: find_common_notation(|value_type| *value_type == ValueType::Date)
                 .map(Notation::to_date_order),
-            decimal_separator: find_common_notation(|value_type| {
-                value_type.numeric_scale().is_some()
-            })
-            .map(Notation::to_decimal_separator),
+            decimal_separator,
+            delimiter: (self.source.get_delimiter().map(Delimiter)).filter(|&delimiter| {
+                decimal_separator.is_some_and(|separator| separator.is_unusual_with(delimiter))
+            }),
             required_attributes: detected_columns
                 .map(|column| column.attribute.name.clone())
                 .collect(),
@@ -197,8 +200,7 @@ impl<'a> RowReader<'a> {
     ) -> Result<Self, IngestError> {
         let zone = options.find_time_zone()?;
         let create_reader = |(column, decoder): (MappedColumn, _)| {
-            let parser =
-                ValueParser::new(&column, options, zone.clone(), source.is_comma_delimited());
+            let parser = ValueParser::new(&column, options, zone.clone(), source.get_delimiter());
             (column.clone(), ColumnReader::new(column, decoder, parser))
         };
         let (columns, column_readers): (Vec<_>, _) =
@@ -219,7 +221,7 @@ impl<'a> RowReader<'a> {
                 options.footer_lines == Some(0),
             ),
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
-            totals: TotalsChecker::new(options.totals_rows, columns.len()),
+            totals: TotalsChecker::new(options.totals_rows, &columns),
             key,
             source,
             next_chunks: None,
@@ -264,7 +266,7 @@ impl<'a> RowReader<'a> {
             self.shapes.check_outer_rows()?;
             return Ok(None);
         }
-        self.totals.add_batch(&self.columns, &batch);
+        self.totals.add_batch(&self.columns, &batch, &positions)?;
         self.unmapped_sums = sums.iter().fold(self.unmapped_sums, |(min, max, row_count), sums| {
             (min.min(sums.unmapped), max.max(sums.unmapped), row_count + 1)
         });
@@ -323,13 +325,21 @@ impl<'a> RowReader<'a> {
                 || self.column_readers.par_iter_mut().enumerate().for_each(push_fields),
             );
             self.next_chunks = Some(next_chunks);
-            step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
+            // The first batch is never short, since it holds the evidence for each column's notation.
+            if self.unmapped_sums.2 > 0 {
+                step_row_count = chunks.iter().map(|chunk| chunk.positions.len()).sum();
+            }
             for chunk in chunks {
                 sums.extend(chunk.sums);
                 self.notices.merge(chunk.notices);
                 self.totals.check_labels(chunk.labeled_rows, chunk.positions.last().copied())?;
-                for (&position, shape) in chunk.positions.iter().zip(chunk.shapes) {
-                    self.shapes.add_row(position, shape)?;
+                for index in 0..=chunk.shapes.len() {
+                    if chunk.header_indexes.binary_search(&index).is_ok() {
+                        self.shapes.check_row_before_header()?;
+                    }
+                    if let Some(&shape) = chunk.shapes.get(index) {
+                        self.shapes.add_row(chunk.positions[index], shape)?;
+                    }
                 }
                 positions.extend(chunk.positions);
                 chunk.error.map_or(Ok(()), Err)?;

@@ -52,9 +52,13 @@ pub(crate) fn convert_timestamp(
         None if is_utc => Some(TimeZone::UTC),
         None if name.is_empty() => return Ok(written),
         // An abbreviation such as `CST` names several zones, so only the site's own is accepted.
-        None => convert_from(site_zone)
-            .filter(|&instant| site_zone.to_offset_info(instant).abbreviation() == name)
-            .map(|_| site_zone.clone()),
+        None => {
+            let instants = site_zone.to_ambiguous_timestamp(Offset::UTC.to_datetime(clock_time));
+            let mut instants = [instants.earlier(), instants.later()].into_iter().flatten();
+            instants
+                .any(|instant| site_zone.to_offset_info(instant).abbreviation() == name)
+                .then(|| site_zone.clone())
+        }
     };
     let zone = zone.ok_or_else(|| ValueError::UnknownZone(zone_text.to_owned()))?;
     let date = convert_from(&zone).and_then(|instant| get_local_date(instant, site_zone));

@@ -8,6 +8,8 @@ use vfq_rows::{Column, NULL_INTEGER, RowBatch};
 use crate::error::{IngestError, Position};
 use crate::mapping::MappedColumn;
 use crate::options::TotalsRows;
+use crate::subtotals::SubtotalChecker;
+use crate::value::is_null_marker;
 
 /// A field that is one of these, apart from case, spaces and punctuation, is a label in any row.
 const TOTALS_LABELS: [&str; 12] = [
@@ -45,21 +47,26 @@ pub(crate) enum FieldRole {
 pub(crate) enum LabelKind {
     /// Its only text is a totals label.
     Totals,
-    /// It has a totals label beside other text, a totals word in its only text, or a phrase such as
-    /// `Total for March` and none of its mapped dates, codes and categories.
+    /// It has a totals label beside other text, or its only text is a word such as `Average`.
     PossibleTotals,
-    /// Any other row with such a phrase, which matters only in a last row that holds a sum.
+    /// It has a totals word in its only text, or a phrase such as `Total for March` and none of its
+    /// mapped dates, codes and categories. `lacks_dimensions` is false if none is mapped.
+    Phrase { lacks_dimensions: bool },
+    /// Any other row with such a phrase, which matters only if it holds a sum.
     PossibleSum,
     /// Its only field is an unmapped phrase, which matters only in the last row.
     PossibleFooter,
 }
 
 /// A row that may not be a record.
+#[derive(Clone)]
 pub(crate) struct LabeledRow {
     pub position: Position,
     pub column: String,
     pub label: String,
     pub kind: LabelKind,
+    /// The fields that are mapped to numbers.
+    pub measures: Vec<String>,
 }
 
 /// Decides about the labeled rows of one file, and about its last row.
@@ -70,6 +77,7 @@ pub(crate) struct TotalsChecker {
     last_record_position: Option<Position>,
     /// One entry for each mapped column.
     sums: Vec<ColumnSum>,
+    subtotals: SubtotalChecker,
 }
 
 /// The values of one column: the last one, and a summary of those before it.
@@ -103,22 +111,28 @@ pub(crate) fn find_label<'a>(
 ) -> Option<(usize, LabelKind)> {
     let mut text_indexes = (0..roles.len()).filter(|&index| match get_field(index) {
         [] => false,
+        field if is_null_marker(field) => false,
         field => roles[index] == FieldRole::Dimension || is_text_or_date(field),
     });
     let index = text_indexes.next()?;
+    let list_indexes = |role| (0..roles.len()).filter(move |&index| roles[index] == role);
+    let lacks_dimensions = || {
+        let fields = list_indexes(FieldRole::Dimension).map(&get_field);
+        fields.map(|field| field.is_empty() || is_null_marker(field)).min() == Some(true)
+    };
     if text_indexes.next().is_some() {
         if let Some(index) = (index..roles.len()).find(|&index| is_totals_label(get_field(index))) {
             return Some((index, LabelKind::PossibleTotals));
         }
-        let list_indexes = |role| (0..roles.len()).filter(move |&index| roles[index] == role);
         let index =
             list_indexes(FieldRole::Unmapped).find(|&index| is_totals_phrase(get_field(index)))?;
-        let has_dimension =
-            list_indexes(FieldRole::Dimension).map(|index| !get_field(index).is_empty()).max();
-        let lacks_dimensions = has_dimension == Some(false);
         return Some((
             index,
-            if lacks_dimensions { LabelKind::PossibleTotals } else { LabelKind::PossibleSum },
+            if lacks_dimensions() {
+                LabelKind::Phrase { lacks_dimensions: true }
+            } else {
+                LabelKind::PossibleSum
+            },
         ));
     }
     let (text, is_mapped) = (get_field(index), roles[index] != FieldRole::Unmapped);
@@ -133,17 +147,27 @@ pub(crate) fn find_label<'a>(
     };
     if is_totals_label(text) {
         Some((index, LabelKind::Totals))
-    } else if contains_any(&TOTALS_LABELS) || !is_mapped && contains_any(&SUMMARY_WORDS) {
+    } else if !is_mapped
+        && SUMMARY_WORDS.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+    {
         Some((index, LabelKind::PossibleTotals))
+    } else if contains_any(&TOTALS_LABELS) || !is_mapped && contains_any(&SUMMARY_WORDS) {
+        Some((index, LabelKind::Phrase { lacks_dimensions: lacks_dimensions() }))
     } else {
         (!is_mapped && is_only_phrase()).then_some((index, LabelKind::PossibleFooter))
     }
 }
 
 impl TotalsChecker {
-    pub fn new(action: Option<TotalsRows>, column_count: usize) -> Self {
-        let sums = vec![ColumnSum::default(); column_count];
-        Self { action, undecided_row: None, last_record_position: None, sums }
+    pub fn new(action: Option<TotalsRows>, columns: &[MappedColumn]) -> Self {
+        let sums = vec![ColumnSum::default(); columns.len()];
+        Self {
+            action,
+            undecided_row: None,
+            last_record_position: None,
+            sums,
+            subtotals: SubtotalChecker::new(columns),
+        }
     }
 
     /// Takes the next `labeled_rows`, and the position of the last record among and after them.
@@ -157,13 +181,16 @@ impl TotalsChecker {
             self.last_record_position.max(labeled_rows.last().map(|row| row.position));
         for row in self.undecided_row.take().into_iter().chain(labeled_rows) {
             let is_last = Some(row.position) >= last_position;
+            self.subtotals.pending_rows.push_back(row.clone());
             match row.kind {
                 LabelKind::Totals | LabelKind::PossibleSum | LabelKind::PossibleFooter
                     if is_last =>
                 {
                     self.undecided_row = Some(row);
                 }
-                LabelKind::Totals | LabelKind::PossibleTotals if self.action.is_none() => {
+                LabelKind::Totals | LabelKind::PossibleTotals | LabelKind::Phrase { .. }
+                    if self.action.is_none() =>
+                {
                     let LabeledRow { position, column, label, .. } = row;
                     return Err(IngestError::AmbiguousTotalsRow { position, column, label });
                 }
@@ -173,8 +200,13 @@ impl TotalsChecker {
         Ok(())
     }
 
-    /// Adds the values of a non-empty `batch`, which holds `columns`.
-    pub fn add_batch(&mut self, columns: &[MappedColumn], batch: &RowBatch) {
+    /// Adds the values of a non-empty `batch`, which holds `columns` of the rows at `positions`.
+    pub fn add_batch(
+        &mut self,
+        columns: &[MappedColumn],
+        batch: &RowBatch,
+        positions: &[Position],
+    ) -> Result<(), IngestError> {
         for (column, sum) in columns.iter().zip(&mut self.sums) {
             let values = &batch.columns[&column.attribute_id];
             sum.is_last_value_null = values.get_value(batch.row_count - 1).is_null();
@@ -184,14 +216,17 @@ impl TotalsChecker {
                 values.iter().for_each(|&value| sum.add_value(value));
             }
         }
+        self.subtotals.add_batch(batch, positions)
     }
 
     /// Rejects a last row that is a footer, or that holds a column's sum under any label.
     pub fn check_last_row(&mut self, columns: &[MappedColumn]) -> Result<(), IngestError> {
+        self.subtotals.check_last_rows()?;
         let has_phrase =
             self.undecided_row.as_ref().is_some_and(|row| row.kind == LabelKind::PossibleSum);
-        if let Some(LabeledRow { position, column, label, kind: LabelKind::PossibleFooter }) =
-            self.undecided_row.take()
+        if let Some(LabeledRow {
+            position, column, label, kind: LabelKind::PossibleFooter, ..
+        }) = self.undecided_row.take()
         {
             let reason = "its only value";
             return Err(IngestError::AmbiguousLastRow { position, column, value: label, reason });

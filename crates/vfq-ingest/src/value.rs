@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use jiff::tz::TimeZone;
+use rust_decimal::Decimal;
 use vfq_core::base_schema::SERVICE_DATE;
 use vfq_core::schema::spelling::{SpellingError, normalize_text};
 use vfq_core::schema::{CodeSystem, ValueType};
@@ -14,11 +15,12 @@ use crate::date::{
 };
 use crate::error::ValueError;
 use crate::field::Field;
+use crate::key_text::canonicalize_time;
 use crate::mapping::MappedColumn;
 use crate::notation::Notation;
 use crate::notice::Conversion;
 use crate::number::{interpret_number, is_scientific_integer, parse_number};
-use crate::options::{IngestOptions, Rounding, SentinelDates, select_settings};
+use crate::options::{Delimiter, IngestOptions, Rounding, SentinelDates, select_settings};
 use crate::time_zone::{convert_timestamp, get_local_date};
 
 /// How databases, spreadsheets, R, SAS, SPSS and Python write NULL. Case is ignored.
@@ -35,6 +37,8 @@ pub(crate) struct ValueParser {
     value_type: ValueType,
     /// The declared value of each text. An empty value is NULL.
     replacements: HashMap<String, String>,
+    /// The same for each text that is a number or a date, by [`Self::interpret_field`].
+    typed_replacements: HashMap<Decimal, String>,
     rounding: Option<Rounding>,
     date_format: Option<String>,
     zone: Option<TimeZone>,
@@ -42,6 +46,8 @@ pub(crate) struct ValueParser {
     is_service_date: bool,
     notation: Option<Notation>,
     is_comma_delimited: bool,
+    /// Whether a saved decimal separator is unusual for the delimiter, and no value has confirmed it.
+    is_notation_doubtful: bool,
 }
 
 impl ValueParser {
@@ -49,16 +55,21 @@ impl ValueParser {
         MappedColumn { attribute, attribute_id, .. }: &MappedColumn,
         options: &IngestOptions,
         zone: Option<TimeZone>,
-        is_comma_delimited: bool,
+        delimiter: Option<u8>,
     ) -> Self {
         let nulls = select_settings(&options.nulls, &attribute.name).map(|text| (text, ""));
         let values = select_settings(&options.values, &attribute.name)
             .map(|replacement| (&replacement.text, replacement.value.as_str()));
-        Self {
+        let replacements = Vec::from_iter(
+            nulls
+                .chain(values)
+                .map(|(text, value)| (text.trim().to_owned(), value.trim().to_owned())),
+        );
+        let detected_delimiter = delimiter.map(Delimiter).filter(|_| options.delimiter.is_none());
+        let mut parser = Self {
             value_type: attribute.value_type.clone(),
-            replacements: (nulls.chain(values))
-                .map(|(text, value)| (text.trim().into(), value.trim().into()))
-                .collect(),
+            replacements: replacements.iter().cloned().collect(),
+            typed_replacements: HashMap::new(),
             rounding: select_settings(&options.rounding, &attribute.name).last().copied(),
             date_format: options.date_format.clone(),
             zone,
@@ -68,8 +79,22 @@ impl ValueParser {
                 ValueType::Date => options.date_order.map(Notation::from),
                 _ => options.decimal_separator.map(Notation::from),
             },
-            is_comma_delimited,
+            is_comma_delimited: delimiter == Some(b','),
+            is_notation_doubtful: options.is_separator_saved
+                && attribute.value_type.numeric_scale().is_some()
+                && options
+                    .decimal_separator
+                    .zip(detected_delimiter)
+                    .is_some_and(|(separator, delimiter)| separator.is_unusual_with(delimiter)),
+        };
+        for (text, value) in replacements {
+            // A declared time of day does not stand for its whole date.
+            if canonicalize_time(&text, parser.date_format.as_deref()).is_empty() {
+                let meaning = parser.interpret_field(&Field::Text(text.into()));
+                parser.typed_replacements.extend(meaning.zip(Some(value)));
+            }
         }
+        parser
     }
 
     pub fn value_type(&self) -> &ValueType {
@@ -106,16 +131,26 @@ impl ValueParser {
             )
         };
         self.notation = self.notation.or_else(infer);
+        self.is_notation_doubtful = self.is_notation_doubtful
+            && texts
+                .clone()
+                .all(|text| interpret_number(text).get_required_notation() != self.notation);
     }
 
     /// Converts `field`. The column's notation and date format apply only to untyped text.
     pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
         if !self.replacements.is_empty()
-            && let Some(text) = self.replacements.get(field.to_string().trim())
+            && let Some(text) = self
+                .replacements
+                .get(field.to_string().trim())
+                .or_else(|| self.find_typed_replacement(field))
         {
             return Ok((self.parse_replacement(text)?, Some(Conversion::Replacement)));
         }
         match (field, self.value_type.numeric_scale()) {
+            (Field::Text(text), _) if self.has_doubtful_group(remove_formula(text.trim())) => {
+                Err(ValueError::AmbiguousNumber)
+            }
             (Field::Text(text), _) => self.parse_text(remove_formula(text.trim()), self.notation),
             (Field::NotANumber, _) => Ok((Value::Null, Some(Conversion::NullMarker))),
             (&Field::Date(parsed), _) if self.value_type == ValueType::Date => {
@@ -128,7 +163,51 @@ impl ValueParser {
             (&Field::Float(number), scale) if !has_precision(number, scale.unwrap_or(0)) => {
                 Err(ValueError::ImpreciseFloat { scale: scale.unwrap_or(0) })
             }
+            // As a number, the code `250.10` equals `250.1`.
+            (Field::Decimal(_) | Field::Double(_) | Field::Float(_), _)
+                if matches!(self.value_type, ValueType::Code { system: CodeSystem::Plain, .. })
+                    && (field.is_rounded_integer() || field.to_string().contains('.')) =>
+            {
+                Err(ValueError::CodeAsFloat)
+            }
+            (_, None) if field.is_rounded_integer() => Err(ValueError::CodeAsFloat),
             _ => self.parse_text(&field.to_string(), Some(Notation::American)),
+        }
+    }
+
+    fn find_typed_replacement(&self, field: &Field<'_>) -> Option<&String> {
+        let replacements = Some(&self.typed_replacements).filter(|entries| !entries.is_empty())?;
+        replacements.get(&self.interpret_field(field)?)
+    }
+
+    /// Returns the number or the encoded date that `field` means, whatever its spelling.
+    fn interpret_field(&self, field: &Field<'_>) -> Option<Decimal> {
+        let text = field.to_string();
+        let text = remove_formula(text.trim());
+        let is_text = matches!(field, Field::Text(_));
+        if self.value_type == ValueType::Date {
+            let parsed = match field {
+                Field::Date(parsed) => *parsed,
+                _ => self
+                    .parse_date_text(text, self.notation)
+                    .or_else(|_| parse_date(text, None))
+                    .ok()?,
+            };
+            return Some(encode_date(parsed.date).into());
+        }
+        let numbers = interpret_number(text);
+        let notation = if is_text { self.notation } else { Some(Notation::American) };
+        let number = numbers
+            .resolve(numbers.get_required_notation().or(notation), ValueError::AmbiguousNumber);
+        number.ok()?.filter(|_| self.value_type.numeric_scale().is_some())
+    }
+
+    /// Whether `text` is like `13.500`, and only a doubtful notation makes that a digit group.
+    fn has_doubtful_group(&self, text: &str) -> bool {
+        let separator = if self.notation == Some(Notation::American) { ',' } else { '.' };
+        self.is_notation_doubtful && text.contains(separator) && {
+            let numbers = interpret_number(text);
+            numbers.american.zip(numbers.european).is_some()
         }
     }
 
@@ -191,6 +270,9 @@ impl ValueParser {
             ValueType::Code { system: CodeSystem::Plain, .. } if is_integer_as_float(text) => {
                 Err(ValueError::CodeAsFloat)
             }
+            ValueType::Code { system: CodeSystem::Icd10, .. } if is_atc_substance(text) => {
+                Err(ValueError::DrugAsDiagnosis)
+            }
             _ if text.contains(char::is_control) => Err(ValueError::ControlCharacter),
             ValueType::Category { values: None } if text.len() > MAX_TEXT_BYTES => {
                 Err(ValueError::TooLong { max_size_bytes: MAX_TEXT_BYTES })
@@ -214,12 +296,15 @@ impl ValueParser {
             None => parse_date(text, notation),
         };
         let Some(zone) = &self.zone else { return parse_written() };
+        let keeps_sentinels = self.sentinel_dates == Some(SentinelDates::Keep);
         if let Some(parsed) = text.parse().ok().and_then(|instant| get_local_date(instant, zone)) {
-            return Ok(parsed);
+            let is_sentinel =
+                |written: &ParsedDate| !keeps_sentinels && is_sentinel_date(written.date, true);
+            return Ok(parse_date(text, None).ok().filter(is_sentinel).unwrap_or(parsed));
         }
         match parse_written()? {
             written if written.precision != Precision::Time => Ok(written),
-            written if is_sentinel_date(written.date, false) => Ok(written),
+            written if is_sentinel_date(written.date, !keeps_sentinels) => Ok(written),
             written => convert_timestamp(text, written, format, zone),
         }
     }
@@ -228,10 +313,12 @@ impl ValueParser {
         &self,
         ParsedDate { date, precision }: ParsedDate,
     ) -> Result<ParsedValue, ValueError> {
-        if is_sentinel_date(date, self.is_service_date)
+        if is_sentinel_date(date, true)
             && let Some(result) = self.convert_sentinel()
         {
-            return result;
+            // 1970-01-01 is hardly a date of service, but it can be a date of birth.
+            let is_certain = is_sentinel_date(date, self.is_service_date);
+            return if is_certain { result } else { Err(ValueError::PossibleSentinelDate) };
         }
         let conversion = match precision {
             Precision::Month => Some(Conversion::MonthToFirstDay),
@@ -285,6 +372,13 @@ fn is_integer_as_float(text: &str) -> bool {
         || text.strip_suffix(".0").is_some_and(|digits| {
             digits.len() > 4 && digits.bytes().all(|byte| byte.is_ascii_digit())
         })
+}
+
+/// Whether `text` is like `A10BA02`, which has the syntax of ICD-10 too.
+fn is_atc_substance(text: &str) -> bool {
+    let list_digit_flags =
+        |text: &str| Vec::from_iter(text.bytes().map(|byte| byte.is_ascii_digit()));
+    !text.contains('.') && list_digit_flags(text) == list_digit_flags("A10BA02")
 }
 
 fn parse_boolean(text: &str) -> Result<bool, ValueError> {

@@ -18,7 +18,7 @@ use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
 use crate::error::{ColumnError, IngestError, ValueError};
 use crate::field::{Field, FieldDecoder};
-use crate::mapping::{MappedColumn, Mapping, is_similar_name};
+use crate::mapping::{MappedColumn, Mapping, find_matches, is_similar_name};
 use crate::notice::Notice;
 use crate::options::{IngestOptions, TotalsRows};
 
@@ -31,6 +31,16 @@ pub struct JsonLinesSource<'a> {
     reader: TextReader<'a>,
     parser: ObjectParser,
     keys: Vec<String>,
+    /// See [`KeyUses::similar`].
+    similar_keys: BTreeSet<(String, String, bool)>,
+}
+
+/// The keys of the objects of a block.
+#[derive(Default)]
+struct KeyUses {
+    names: BTreeSet<String>,
+    /// A column's name, a key that is only similar to it, and whether the key supplied the column.
+    similar: BTreeSet<(String, String, bool)>,
 }
 
 struct ObjectParser {
@@ -54,7 +64,7 @@ impl<'a> JsonLinesSource<'a> {
             steps: names.flat_map(|name| list_steps(name)).collect(),
             totals_rows: options.totals_rows,
         };
-        Self { reader, parser, keys: Vec::new() }
+        Self { reader, parser, keys: Vec::new(), similar_keys: BTreeSet::new() }
     }
 }
 
@@ -69,19 +79,27 @@ impl FieldSource for JsonLinesSource<'_> {
     }
 
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
-        let Self { reader, parser, keys } = self;
+        let Self { reader, parser, keys, similar_keys } = self;
         let blocks = reader.read_blocks(|bytes| Some(memchr::memrchr(b'\n', bytes)? + 1))?;
         if blocks.is_empty() {
             parser.mapping.check_presence(keys)?;
         }
         let columns = &parser.mapping.columns;
         let parse_block = |block: TextBlock| {
-            let (mut chunk, mut keys) = (ChunkBuilder::new(columns.len()), BTreeSet::new());
+            let (mut chunk, mut keys) = (ChunkBuilder::new(columns.len()), KeyUses::default());
             let error = parser.push_objects(&block, &mut chunk, &mut keys).err();
             (chunk.finish(block.bytes, error), keys)
         };
         let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
-        for key in new_keys.into_iter().flatten() {
+        similar_keys.extend(new_keys.iter().flat_map(|keys| keys.similar.iter().cloned()));
+        // A key that occurs beside a column is not another spelling of it.
+        let mut pairs = similar_keys.iter().zip(similar_keys.iter().skip(1));
+        if let Some(((column, ..), _)) =
+            pairs.find(|(left, right)| (&left.0, &left.1) == (&right.0, &right.1))
+        {
+            return Err(ColumnError::Duplicate { column: column.clone() }.into());
+        }
+        for key in new_keys.into_iter().flat_map(|keys| keys.names) {
             let is_mapped = || {
                 columns.iter().any(|column| column.name == key)
                     || parser.mapping.is_key_column(&key)
@@ -100,7 +118,7 @@ impl ObjectParser {
         &self,
         block: &TextBlock,
         chunk: &mut ChunkBuilder,
-        keys: &mut BTreeSet<String>,
+        keys: &mut KeyUses,
     ) -> Result<(), IngestError> {
         let (mut layouts, mut members, mut spans) =
             (Vec::<RowLayout>::new(), Vec::new(), Vec::new());
@@ -108,8 +126,11 @@ impl ObjectParser {
         for (line, object) in (block.first_line..).zip(text.lines()) {
             members.clear();
             if !object.trim_ascii().is_empty() {
-                self.parse_members(object, &mut members)
-                    .map_err(|error| report_error(line, &error))?;
+                let mismatch = self.parse_members(object, &mut members);
+                if let Some(step) = mismatch.map_err(|error| report_error(line, &error))? {
+                    let (path, parent) = (step.child_path.clone(), step.parent_path.clone());
+                    return Err(IngestError::PathMismatch { line, path, parent });
+                }
             }
             if members.is_empty() {
                 chunk.skip_rows(Notice::BlankRow, 1);
@@ -136,12 +157,12 @@ impl ObjectParser {
     }
 
     /// Lists the members of `object`, replacing each object that holds mapped fields by its members.
-    /// An array is followed by its selected elements.
+    /// An array is followed by its selected elements. Returns any step that does not fit its value.
     fn parse_members<'a>(
         &self,
         object: &'a str,
         members: &mut Vec<(Key<'a>, &'a RawValue)>,
-    ) -> serde_json::Result<()> {
+    ) -> serde_json::Result<Option<&PathStep>> {
         let mut deserializer = serde_json::Deserializer::from_str(object);
         deserializer.deserialize_map(MemberCollector(members))?;
         deserializer.end()?;
@@ -150,6 +171,14 @@ impl ObjectParser {
             let (path, value) = (name.clone(), *value);
             let mut steps =
                 self.steps.iter().filter(|step| is_similar_name(&step.parent_path, &path));
+            // A key can also spell a whole path, as in flattened exports.
+            let is_key = |step: &PathStep| {
+                members.iter().any(|(Key(name), _)| name.starts_with(&step.child_path))
+            };
+            if let Some(step) = steps.clone().find(|step| !step.fits_parent(value) && !is_key(step))
+            {
+                return Ok(Some(step));
+            }
             if value.get().starts_with('{') && steps.next().is_some() {
                 members.swap_remove(index);
                 let first_child_index = members.len();
@@ -169,22 +198,33 @@ impl ObjectParser {
             }
             index += 1;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Assigns `names` to columns and adds them to `keys`, the mapped ones in the spelling of the mapping.
     fn create_layout(
         &self,
         names: Vec<String>,
-        keys: &mut BTreeSet<String>,
+        keys: &mut KeyUses,
     ) -> Result<RowLayout, ColumnError> {
         let columns =
             self.mapping.columns.iter().map(|column| Ok((column.find_index(&names)?, column)));
         let columns = columns.collect::<Result<Vec<_>, _>>()?;
-        keys.extend(
+        self.mapping.check_key_columns(&names)?;
+        for column in
+            self.mapping.columns.iter().map(|column| &column.name).chain(&self.mapping.id_columns)
+        {
+            for (index, name) in names.iter().enumerate() {
+                if name != column && is_similar_name(name, column) {
+                    let is_used = find_matches(&names, column).contains(&index);
+                    keys.similar.insert((column.clone(), name.clone(), is_used));
+                }
+            }
+        }
+        keys.names.extend(
             columns.iter().filter_map(|(index, column)| index.map(|_| column.name.clone())),
         );
-        keys.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
+        keys.names.extend(self.mapping.list_unmapped_names(&names).into_iter().map(str::to_owned));
         Ok(RowLayout::new(names, columns, &self.mapping, self.totals_rows).for_objects())
     }
 }

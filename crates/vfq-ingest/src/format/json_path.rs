@@ -1,8 +1,10 @@
 //! Paths to nested JSON values: `patient.age`, `coding.0.code`, `coding[0].code` and
 //! `coding[system=urn:icd].code`.
 
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use crate::value::is_null_marker;
 
 /// The selection of one child of an object or an array.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,21 @@ pub fn list_steps(path: &str) -> Vec<PathStep> {
 }
 
 impl PathStep {
+    /// Whether `parent` is empty, or has the JSON type from which this step selects.
+    pub fn fits_parent(&self, parent: &RawValue) -> bool {
+        let parse_object = || serde_json::from_str::<Map<_, _>>(parent.get()).unwrap_or_default();
+        match parent.get().as_bytes() {
+            [b'[' | b'{' | b'"', content @ .., _] if content.trim_ascii().is_empty() => true,
+            [b'[', ..] => self.selector.contains('=') || self.selector.parse::<usize>().is_ok(),
+            [b'{', ..] if self.child_path.ends_with(']') => false,
+            [b'{', ..] => {
+                self.selector != "0"
+                    || parse_object().keys().any(|key| key.parse::<usize>().is_ok())
+            }
+            [b'"', text @ .., b'"'] | text => is_null_marker(text),
+        }
+    }
+
     /// Whether this step selects the `element` that has `index` in its array.
     pub fn selects_element(&self, index: usize, element: &RawValue) -> bool {
         let Some((key, expected)) = self.selector.split_once('=') else {

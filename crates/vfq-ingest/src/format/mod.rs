@@ -28,7 +28,7 @@ use crate::notice::Notices;
 use crate::totals::LabeledRow;
 
 /// The length of the prefix in which the format, the delimiter and the header are found.
-const SAMPLE_SIZE_BYTES: u64 = 1 << 16;
+const SAMPLE_SIZE_BYTES: u64 = 1 << 20;
 const PARQUET_MAGIC: [u8; 4] = *b"PAR1";
 /// The first bytes, the description and the hint of formats that users may try.
 const UNSUPPORTED_FORMATS: [(&[u8], &str, &str); 5] = [
@@ -50,9 +50,9 @@ pub(crate) trait FieldSource: Send {
     /// Returns the next rows, in order, or no chunk at the end of the file.
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError>;
 
-    /// Whether commas separate the fields, which is evidence against decimal commas.
-    fn is_comma_delimited(&self) -> bool {
-        false
+    /// Returns the delimiter of a CSV file, which is evidence about its decimal separator.
+    fn get_delimiter(&self) -> Option<u8> {
+        None
     }
 }
 
@@ -66,6 +66,8 @@ pub(crate) struct FieldChunk {
     pub sums: Vec<FieldSums>,
     /// The shape of each record, or none if every row is declared to be one.
     pub shapes: Vec<RowShape>,
+    /// For each repeated header, the number of `shapes` that precede it.
+    pub header_indexes: Vec<usize>,
     pub labeled_rows: Vec<LabeledRow>,
     pub notices: Notices,
     /// The malformed row that follows the records, if any.

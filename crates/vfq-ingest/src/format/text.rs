@@ -110,10 +110,7 @@ impl<'a> TextReader<'a> {
                 return Err(IngestError::RowTooLarge { line: first_line, max_size_bytes });
             }
         }
-        self.next_line += match memchr::memchr_iter(b'\n', &bytes).count() {
-            0 => memchr::memchr_iter(b'\r', &bytes).count(),
-            line_count => line_count,
-        } as u64;
+        self.next_line += count_line_breaks(&bytes, bytes.len());
         Ok(TextBlock { first_line, bytes })
     }
 }
@@ -198,6 +195,12 @@ impl ChunkBuilder {
         self.chunk.notices.add_rows(notice, row_count);
     }
 
+    /// Counts a repeated header, and marks the record before it as a possible title.
+    pub fn skip_header(&mut self) {
+        self.skip_rows(Notice::RepeatedHeader, 1);
+        self.chunk.header_indexes.push(self.chunk.shapes.len());
+    }
+
     /// Adds the row on `line` as a record, unless it is blank or has a totals label. `spans` locates
     /// its fields in the buffer of [`Self::finish`], and `get_text` returns the text of a span.
     /// `decode_key` returns it without escapes.
@@ -218,7 +221,10 @@ impl ChunkBuilder {
         if let Some((index, kind)) = find_label(roles, |index| get_text(&spans[index])) {
             let label = String::from_utf8_lossy(get_text(&spans[index])).into_owned();
             let column = layout.names[index].clone();
-            self.chunk.labeled_rows.push(LabeledRow { position, column, label, kind });
+            let measures = roles.iter().zip(spans).filter(|&(&role, _)| role == FieldRole::Measure);
+            let measures =
+                measures.map(|(_, span)| String::from_utf8_lossy(get_text(span)).into()).collect();
+            self.chunk.labeled_rows.push(LabeledRow { position, column, label, kind, measures });
             if !kind.is_record() {
                 return self.skip_rows(Notice::TotalsRow, 1);
             }
@@ -261,6 +267,16 @@ fn find_footer_start(bytes: &[u8], line_count: usize) -> usize {
         body = &body[..line_break.map_or(0, |index| index + 1)];
     }
     body.len()
+}
+
+/// Counts the line breaks that end in the first `size` of `bytes`: `\n`, and any `\r` that does not
+/// belong to a `\r\n` or `\r\r\n`.
+#[inline]
+pub fn count_line_breaks(bytes: &[u8], size: usize) -> u64 {
+    let indexes = memchr::memchr2_iter(b'\n', b'\r', &bytes[..size]);
+    let is_end =
+        |&index: &usize| !matches!(bytes[index..], [b'\r', b'\n', ..] | [b'\r', b'\r', b'\n', ..]);
+    indexes.filter(is_end).count() as u64
 }
 
 /// Returns the bytes of `span`.

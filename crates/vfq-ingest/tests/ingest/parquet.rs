@@ -35,7 +35,7 @@ pub fn write_column<T: DataType>(
 }
 
 /// Reads a column with a NULL and then `value`, and returns the stored value or the error message.
-fn convert_value<T: DataType>(field: &str, value: T::T, flags: &str) -> String {
+pub fn convert_value<T: DataType>(field: &str, value: T::T, flags: &str) -> String {
     let mut writer = create_writer(&format!("optional {field};"));
     let mut group = writer.next_row_group().unwrap();
     write_column::<T>(&mut group, [None, Some(value)].into_iter());

@@ -19,13 +19,13 @@ use crate::support::*;
 const KEY: &str = "--id-column claim_id";
 const FILE_NAMES: [&str; 4] = ["claims.csv", "visits.csv", "invalid.csv", "ages.csv"];
 
-fn read_file(name: &str) -> String {
+pub fn read_file(name: &str) -> String {
     fs::read_to_string(get_fixture_path("loads-v4").join(name)).unwrap()
 }
 
 /// Copies the loads of the fixture from a real owner that has no network.
 #[tokio::main]
-async fn open_owner() -> MemoryOwner {
+pub async fn open_owner() -> MemoryOwner {
     let directory = TempDir::new().unwrap();
     copy_directory(&get_fixture_path("loads-v4"), directory.path());
     let config = OwnerConfig::read(&directory.path().join("owner.toml")).unwrap();

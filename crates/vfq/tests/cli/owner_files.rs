@@ -235,3 +235,18 @@ fn watched_directory_loads_each_record_once_with_a_saved_mapping() {
     clinic.wait_for_log("with 250 rows");
     clinic.assert_visits(250);
 }
+
+#[test]
+fn watched_directory_uses_a_changed_mapping_only_after_the_debounce() {
+    let clinic = Clinic::start();
+    fs::create_dir(clinic.0.get_path("inbox")).unwrap();
+    clinic.write_file("inbox/a.csv", "years\n40\n");
+    let mapping_path = clinic.write_file("map.toml", "");
+    let _watcher = clinic.spawn_command("watch --mapping map.toml --debounce 3 inbox");
+    clinic.wait_for_log("nothing was loaded");
+    let new_path = clinic.write_file("map.part", "[columns]\nage = \"years\"\n");
+    let change_time = std::time::Instant::now();
+    fs::rename(new_path, mapping_path).unwrap();
+    clinic.wait_for_log("loaded 1 rows");
+    assert!(change_time.elapsed().as_secs() >= 3, "{:?}", change_time.elapsed());
+}

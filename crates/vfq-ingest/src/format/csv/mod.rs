@@ -1,11 +1,13 @@
 //! CSV: finds the delimiter and the header, and separates records from other rows.
 
+mod first_rows;
 mod records;
 
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
 
+use self::first_rows::check_first_rows;
 use self::records::{Dialect, Record, RecordReader, find_last_record_end};
 use super::text::{ChunkBuilder, RowLayout, TextBlock, TextReader, get_span};
 use super::{FieldChunk, FieldSource};
@@ -70,6 +72,7 @@ impl<'a> CsvSource<'a> {
             })?;
         let columns = (mapping.select_columns(&names))
             .map_err(|cause| IngestError::InvalidHeader { line, cause })?;
+        check_first_rows(&read_first_rows(sample, dialect), line, mapping, options)?;
         let named_field_count =
             names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
         let indexed_columns = columns.iter().map(|(index, column)| (Some(*index), column));
@@ -124,8 +127,8 @@ impl FieldSource for CsvSource<'_> {
         Ok(chunks.into_iter().map(compare_field_count).collect())
     }
 
-    fn is_comma_delimited(&self) -> bool {
-        self.header.dialect.delimiter == b','
+    fn get_delimiter(&self) -> Option<u8> {
+        Some(self.header.dialect.delimiter)
     }
 }
 
@@ -145,8 +148,8 @@ impl Header {
                 chunk.skip_rows(Notice::BlankRow, 1);
             } else if line <= self.line {
                 chunk.skip_rows(Notice::TitleRow, u64::from(line < self.line));
-            } else if record.fields().eq(self.layout.names.iter().map(String::as_bytes)) {
-                chunk.skip_rows(Notice::RepeatedHeader, 1);
+            } else if self.is_repeated_by(record) {
+                chunk.skip_header();
             } else {
                 self.check_field_count(record, first_row.get_or_insert((line, spans.len())).1)?;
                 let get_text = |span: &_| get_span(buffer, span);
@@ -156,10 +159,28 @@ impl Header {
         Ok(())
     }
 
-    /// Rejects a record whose first line and a later one could both be rows: they have enough
-    /// delimiters, and no text where the record has a mapped number, date or code.
+    /// Whether `record` is the header of a concatenated file, which can have a byte order mark.
+    fn is_repeated_by(&self, record: Record<'_>) -> bool {
+        let is_name = |(field, name): (&[u8], &String)| {
+            let field = match field.strip_prefix("\u{feff}".as_bytes()) {
+                Some([b'"', text @ .., b'"'] | text) => text,
+                None => field,
+            };
+            // In a file of one column, `Ward` can be a value of `ward`.
+            field == name.as_bytes()
+                || self.named_field_count > 1 && field.eq_ignore_ascii_case(name.as_bytes())
+        };
+        record.spans.len() == self.layout.names.len()
+            && record.fields().zip(&self.layout.names).all(is_name)
+    }
+
+    /// Rejects a record of which two lines could be rows: they have enough delimiters, and no text
+    /// where the record has a mapped number, date or code.
     fn check_enclosed_lines(&self, record: Record<'_>) -> Result<(), IngestError> {
-        let Some(first_break) = memchr::memchr2(b'\n', b'\r', record.text) else { return Ok(()) };
+        let Record { line, last_line, .. } = record;
+        if line == last_line {
+            return Ok(());
+        }
         let own_fields = Vec::from_iter(record.fields());
         let has_digit = |index: usize| {
             own_fields.get(index).is_some_and(|field| field.iter().any(u8::is_ascii_digit))
@@ -167,18 +188,19 @@ impl Header {
         let could_be_row = |line: &[u8]| {
             let fields = Vec::from_iter(line.split(|&byte| byte == self.dialect.delimiter));
             fields.len() >= self.named_field_count
-                && !(self.layout.list_mapped_indexes())
-                    .any(|index| has_digit(index) && is_label(fields[index].trim_ascii()))
+                && !(self.layout.list_mapped_indexes()).any(|index| {
+                    // The text after a stray quote can have delimiters, which shift later fields.
+                    let shift =
+                        fields.len().saturating_sub(own_fields.len().max(self.named_field_count));
+                    let ends = [fields[index], fields[index + shift]];
+                    has_digit(index) && ends.iter().all(|field| is_label(field.trim_ascii()))
+                })
         };
-        let (first_line, later_lines) = record.text.split_at(first_break);
-        if !could_be_row(first_line)
-            || !later_lines.split(|byte| b"\r\n".contains(byte)).any(could_be_row)
-        {
-            return Ok(());
+        let lines = record.text.split(|byte| b"\r\n".contains(byte));
+        match lines.filter(|text| could_be_row(text)).count() {
+            0 | 1 => Ok(()),
+            _ => Err(IngestError::StrayQuote { line, last_line }),
         }
-        let line_break = if record.text.contains(&b'\n') { b'\n' } else { b'\r' };
-        let last_line = record.line + memchr::memchr_iter(line_break, record.text).count() as u64;
-        Err(IngestError::StrayQuote { line: record.line, last_line })
     }
 
     /// Rejects a row whose fields may have shifted. Surplus fields must be empty, and present in

@@ -5,7 +5,7 @@ use std::ops::Range;
 use csv_core::ReadRecordResult;
 
 use crate::error::IngestError;
-use crate::format::text::get_span;
+use crate::format::text::{count_line_breaks, get_span};
 
 /// The characters that separate fields.
 #[derive(Clone, Copy)]
@@ -20,6 +20,8 @@ pub struct Dialect {
 pub struct Record<'a> {
     /// The 1-based line on which the record starts.
     pub line: u64,
+    /// The line on which it ends.
+    pub last_line: u64,
     /// The record as it is written, without its final line break.
     pub text: &'a [u8],
     pub buffer: &'a [u8],
@@ -38,6 +40,8 @@ pub struct RecordReader<'a> {
     buffer_length: usize,
     field_ends: Vec<usize>,
     spans: Vec<Range<u32>>,
+    /// The line on which `input` starts.
+    line: u64,
     /// The line on which the previous record ended.
     previous_end_line: u64,
 }
@@ -54,11 +58,10 @@ impl<'a> Record<'a> {
 
 impl<'a> RecordReader<'a> {
     pub fn new(input: &'a [u8], first_line: u64, dialect: Dialect) -> Self {
-        let mut parser = csv_core::ReaderBuilder::new()
+        let parser = csv_core::ReaderBuilder::new()
             .delimiter(dialect.delimiter)
             .quoting(dialect.has_quoting)
             .build();
-        parser.set_line(first_line);
         Self {
             buffer: vec![0; input.len() + 1],
             empty_line_count: 0,
@@ -67,25 +70,25 @@ impl<'a> RecordReader<'a> {
             buffer_length: 0,
             field_ends: vec![0],
             spans: Vec::new(),
+            line: first_line,
             previous_end_line: first_line - 1,
         }
     }
 
     /// Returns the next record, or `None` at the end of the input.
     pub fn read_record(&mut self) -> Result<Option<Record<'_>>, IngestError> {
-        while let [byte @ (b'\n' | b'\r'), remainder @ ..] = self.input {
-            self.parser.set_line(self.parser.line() + u64::from(*byte == b'\n'));
-            self.input = remainder;
-        }
-        // The parser counts only `\n`, so the lower bound numbers lines that end in a bare `\r`.
-        let line = self.parser.line().max(self.previous_end_line + 1);
-        self.empty_line_count += line - self.previous_end_line - 1;
+        let size = self.input.iter().take_while(|byte| matches!(byte, b'\n' | b'\r')).count();
+        let line = self.line + count_line_breaks(self.input, size);
+        (self.input, self.line) = (&self.input[size..], line);
+        self.empty_line_count += line.saturating_sub(self.previous_end_line + 1);
         if self.input.is_empty() {
             return Ok(None);
         }
         let (input, record_start) = (self.input, self.buffer_length);
         let field_count = self.unquote_fields(line)?;
         let ([text @ .., b'\n' | b'\r'] | text) = &input[..input.len() - self.input.len()];
+        self.line += count_line_breaks(input, text.len());
+        (self.input, self.previous_end_line) = (&input[text.len()..], self.line);
         let mut field_start = record_start;
         self.spans.clear();
         self.spans.extend(self.field_ends[..field_count].iter().map(|&end| {
@@ -94,7 +97,13 @@ impl<'a> RecordReader<'a> {
             let start = end - self.buffer[start..end].trim_ascii_start().len();
             start as u32..(start + self.buffer[start..end].trim_ascii_end().len()) as u32
         }));
-        Ok(Some(Record { line, text, buffer: &self.buffer, spans: &self.spans }))
+        Ok(Some(Record {
+            line,
+            last_line: self.line,
+            text,
+            buffer: &self.buffer,
+            spans: &self.spans,
+        }))
     }
 
     /// Copies the fields of the record on `line` to the buffer, and returns their number.
@@ -113,12 +122,7 @@ impl<'a> RecordReader<'a> {
             self.buffer_length += written_count;
             field_count += end_count;
             match result {
-                ReadRecordResult::Record => {
-                    let has_read_newline = input[..read_count].ends_with(b"\n");
-                    self.previous_end_line =
-                        line.max(self.parser.line() - u64::from(has_read_newline));
-                    return Ok(field_count);
-                }
+                ReadRecordResult::Record => return Ok(field_count),
                 ReadRecordResult::OutputEndsFull => self.field_ends.resize(2 * field_count, 0),
                 ReadRecordResult::InputEmpty if !is_at_end => {}
                 _ => {

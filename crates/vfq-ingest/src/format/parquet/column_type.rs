@@ -5,11 +5,12 @@
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use num_bigint::BigInt;
 use parquet::basic::{ConvertedType, LogicalType, TimeUnit, Type};
 use parquet::schema::types::ColumnDescriptor;
 use vfq_core::value::{decode_date, format_decimal};
 
-use crate::date::{ParsedDate, Precision};
+use crate::date::{ParsedDate, Precision, is_sentinel_date};
 use crate::error::ValueError;
 use crate::field::Field;
 
@@ -35,6 +36,8 @@ pub enum ColumnType {
     Timestamp {
         units_per_second: i64,
         zone: Option<TimeZone>,
+        /// Whether sentinel dates are declared to be real, so that `zone` applies to them too.
+        converts_sentinels: bool,
     },
 }
 
@@ -45,6 +48,7 @@ impl ColumnType {
         let build_timestamp = |units_per_second, is_utc| Self::Timestamp {
             units_per_second,
             zone: if is_utc { zone.cloned() } else { Some(TimeZone::UTC) },
+            converts_sentinels: false,
         };
         let scale = u8::try_from(column.type_scale()).map_err(|_| DECIMAL.to_string());
         Ok(match (column.logical_type_ref(), column.converted_type(), column.physical_type()) {
@@ -88,9 +92,14 @@ impl ColumnType {
     /// Returns the field of a 64-bit `value`.
     #[inline]
     pub fn encode_int64(&self, value: i64) -> [u8; 8] {
-        let Self::Timestamp { units_per_second, zone } = self else { return value.to_le_bytes() };
+        let Self::Timestamp { units_per_second, zone, converts_sentinels } = self else {
+            return value.to_le_bytes();
+        };
         let mut second = value.div_euclid(*units_per_second);
-        if let (Some(zone), Ok(timestamp)) = (zone, Timestamp::from_second(second)) {
+        if let (Some(zone), Ok(timestamp)) = (zone, Timestamp::from_second(second))
+            && (*converts_sentinels
+                || !is_sentinel_date(decode_date(second.div_euclid(SECONDS_PER_DAY)), true))
+        {
             second += i64::from(zone.to_offset(timestamp).seconds());
         }
         let has_time = second % SECONDS_PER_DAY != 0 || value % units_per_second != 0;
@@ -106,10 +115,14 @@ impl ColumnType {
             Self::Integer { scale } => build_decimal(read_integer()?.into(), *scale),
             Self::Unsigned => build_decimal(read_integer()?.cast_unsigned().into(), 0),
             Self::WideDecimal { scale } => {
-                let sign = -i128::from(bytes[0] >> 7);
-                let push_byte = |high: i128, &byte| Some(high.checked_mul(256)? | i128::from(byte));
-                let unscaled = bytes.iter().try_fold(sign, push_byte);
-                build_decimal(unscaled.ok_or(ValueError::InvalidNumber)?, *scale)
+                let (mut unscaled, mut scale) = (BigInt::from_signed_bytes_be(bytes), *scale);
+                while scale > 0
+                    && i128::try_from(&unscaled).is_err()
+                    && &unscaled % 10 == BigInt::ZERO
+                {
+                    (unscaled, scale) = (unscaled / 10, scale - 1);
+                }
+                build_decimal(unscaled.try_into().map_err(|_| ValueError::InvalidNumber)?, scale)
             }
             Self::Float => match f32::from_le_bytes(read_array(bytes)?) {
                 number if number.is_nan() => Field::NotANumber,
@@ -135,7 +148,7 @@ fn build_decimal(mut unscaled: i128, mut scale: u8) -> Field<'static> {
     while scale > 0 && unscaled % 10 == 0 {
         (unscaled, scale) = (unscaled / 10, scale - 1);
     }
-    Field::Number(format_decimal(unscaled, scale).into())
+    Field::Decimal(format_decimal(unscaled, scale))
 }
 
 fn read_array<const SIZE: usize>(bytes: &[u8]) -> Result<[u8; SIZE], ValueError> {

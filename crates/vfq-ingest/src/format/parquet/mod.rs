@@ -8,6 +8,8 @@ mod panics;
 mod records;
 mod values;
 
+use jiff::tz::TimeZone;
+use parquet::basic::Type;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use rayon::prelude::*;
@@ -21,12 +23,12 @@ pub use self::panics::set_decoder_panic_handler;
 use self::records::RecordFilter;
 use self::values::check_row_count;
 use super::{FieldChunk, FieldSource};
-use crate::IngestOptions;
 use crate::error::{IngestError, Position};
 use crate::field::FieldDecoder;
 use crate::fingerprint::{FieldHasher, FieldSums};
 use crate::mapping::{MappedColumn, Mapping};
 use crate::totals::FieldRole;
+use crate::{IngestOptions, Int96Zone, SentinelDates};
 
 const MAX_CHUNK_ROW_COUNT: u64 = 1 << 15;
 
@@ -60,12 +62,28 @@ impl ParquetSource {
             [name, ..] if column.max_rep_level() > 0 => name.clone(),
             parts => parts.join("."),
         }));
-        let add_type = |(index, column): (usize, MappedColumn)| match ColumnType::new(
-            &descriptors[index],
-            zone.as_ref(),
-        ) {
-            Ok(column_type) => Ok((index, column, column_type)),
-            Err(type_name) => Err(IngestError::UnsupportedType { column: column.name, type_name }),
+        let mut entries =
+            file.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        let is_from_spark = entries.any(|entry| entry.key.starts_with("org.apache.spark."));
+        let int96_zone = options.int96_zone.or(is_from_spark.then_some(Int96Zone::Utc));
+        let add_type = |(index, column): (usize, MappedColumn)| {
+            let mut column_type =
+                ColumnType::new(&descriptors[index], zone.as_ref()).map_err(|type_name| {
+                    IngestError::UnsupportedType { column: column.name.clone(), type_name }
+                })?;
+            if let ColumnType::Timestamp { zone, converts_sentinels, .. } = &mut column_type {
+                *converts_sentinels = options.sentinel_dates == Some(SentinelDates::Keep);
+                match (descriptors[index].physical_type(), int96_zone) {
+                    (Type::INT96, Some(Int96Zone::Local)) => *zone = Some(TimeZone::UTC),
+                    (Type::INT96, None)
+                        if zone.as_ref().is_some_and(|zone| zone.iana_name() != Some("UTC")) =>
+                    {
+                        return Err(IngestError::AmbiguousInt96 { column: column.name });
+                    }
+                    _ => {}
+                }
+            }
+            Ok((index, column, column_type))
         };
         let columns = mapping.select_columns(&names)?.into_iter().map(add_type);
         let hashers = mapping.create_hashers(&names);

@@ -81,11 +81,21 @@ impl RecordFilter {
             is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
             let notice = label.map_or(Notice::BlankRow, |_| Notice::TotalsRow);
             chunk.notices.add_rows(notice, is_removed[row_index].into());
-            chunk.labeled_rows.extend(label.map(|(index, kind)| LabeledRow {
-                position: chunk.positions[row_index],
-                column: self.names[index].clone(),
-                label: String::from_utf8_lossy(get_text(index, row_index)).into_owned(),
-                kind,
+            chunk.labeled_rows.extend(label.map(|(index, kind)| {
+                LabeledRow {
+                    position: chunk.positions[row_index],
+                    column: self.names[index].clone(),
+                    label: String::from_utf8_lossy(get_text(index, row_index)).into_owned(),
+                    kind,
+                    measures: (0..roles.len())
+                        .filter(|&index| roles[index] == FieldRole::Measure)
+                        .filter_map(|index| {
+                            let field = Some(columns[index].get_field(row_index))
+                                .filter(|field| !field.is_empty())?;
+                            Some(self.types[index].decode_field(field).ok()?.to_string())
+                        })
+                        .collect(),
+                }
             }));
         }
         if is_removed.contains(&true) {

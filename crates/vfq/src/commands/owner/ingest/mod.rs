@@ -46,6 +46,9 @@ pub struct Arguments {
     /// For `vfq owner watch`: fail unless the file is still as it was found complete
     #[arg(long, hide = true)]
     expected_version: Option<FileVersion>,
+    /// For `vfq owner watch`: the same for the mapping
+    #[arg(long, hide = true)]
+    expected_mapping_version: Option<FileVersion>,
     /// The CSV, JSON Lines or Parquet file, or - for standard input
     data_file: PathBuf,
 }
@@ -57,6 +60,16 @@ impl Arguments {
     pub async fn run(&self) -> CommandResult {
         let saved_options =
             self.mapping.as_deref().map(read_toml).transpose().map_err(Failure::usage)?;
+        if let Some((path, expected)) =
+            self.mapping.as_ref().zip(self.expected_mapping_version.as_ref())
+            && FileVersion::new(&path.metadata()?) != *expected
+        {
+            return Err(anyhow!(
+                "nothing was loaded, because the mapping {} has changed",
+                path.display()
+            )
+            .into());
+        }
         let mut flags = self.options.clone();
         flags.repeated_rows =
             flags.repeated_rows.or(self.load_id.as_ref().and(Some(RepeatedRows::Keep)));

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Read every file with this saved mapping. A change to it applies without a restart
     #[arg(long, value_name = "FILE")]
     mapping: Option<PathBuf>,
-    /// How long a file must be unchanged before it is loaded
+    /// How long a file and the mapping must be unchanged before a load
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     debounce: u32,
     /// The directory. Its subdirectories are not read
@@ -60,13 +60,22 @@ impl Arguments {
         let read_mapping_version =
             || Some(FileVersion::new(&fs::metadata(self.mapping.as_ref()?).ok()?));
         let (mut mapping_version, mut last_error) = (read_mapping_version(), None);
+        let mut mapping_change_time = Instant::now();
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             if std::mem::replace(&mut mapping_version, read_mapping_version()) != mapping_version {
-                schedule.retry_failed_files(Instant::now());
+                mapping_change_time = Instant::now();
+                schedule.retry_failed_files(mapping_change_time);
             }
-            let error =
-                self.load_due_files(&mut schedule).await.err().map(|error| format!("{error:#}"));
+            // A mapping that is still being written can be valid, and lack its key or columns.
+            if mapping_change_time.elapsed().as_secs() < self.debounce.into() {
+                continue;
+            }
+            let error = self
+                .load_due_files(&mut schedule, mapping_version.as_ref())
+                .await
+                .err()
+                .map(|error| format!("{error:#}"));
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
                 tracing::warn!("waiting: {error}");
             }
@@ -74,14 +83,22 @@ impl Arguments {
         }
     }
 
-    async fn load_due_files(&self, schedule: &mut Schedule) -> anyhow::Result<()> {
+    async fn load_due_files(
+        &self,
+        schedule: &mut Schedule,
+        mapping_version: Option<&FileVersion>,
+    ) -> anyhow::Result<()> {
         for (path, version) in schedule.list_due_files(Instant::now())? {
             // An owner that lacks committed rows would take a new file as their replacement.
             anyhow::ensure!(
                 self.is_owner_ready().await,
                 "the owner is not ready; see vfq owner status"
             );
-            match self.run_ingest(&path, version).await.context("cannot run vfq owner ingest")? {
+            match self
+                .run_ingest(&path, version, mapping_version)
+                .await
+                .context("cannot run vfq owner ingest")?
+            {
                 Some(0) => schedule.record_success(&path),
                 Some(code) if code == FailureKind::Usage as i32 => {
                     schedule.record_rejection(&path, Instant::now());
@@ -98,12 +115,18 @@ impl Arguments {
     }
 
     /// Loads one file, logs the command's output, and returns its exit code.
-    async fn run_ingest(&self, path: &Path, version: FileVersion) -> std::io::Result<Option<i32>> {
+    async fn run_ingest(
+        &self,
+        path: &Path,
+        version: FileVersion,
+        mapping_version: Option<&FileVersion>,
+    ) -> std::io::Result<Option<i32>> {
         // Unlike the binary's own path, this one stays valid when an upgrade replaces the file.
         let output = Command::new("/proc/self/exe")
             .arg0("vfq")
             .args(["owner", "ingest", "--timeout", &self.publish.timeout.to_string()])
             .args(["--expected-version", version.as_str()])
+            .args(["--expected-mapping-version", mapping_version.map_or("", FileVersion::as_str)])
             .args([Path::new("--config"), &self.publish.config.config])
             .args(self.mapping.iter().flat_map(|mapping| [Path::new("--mapping"), mapping]))
             .args([Path::new("--"), path])

@@ -1,0 +1,107 @@
+//! Open bugs. Each test asserts the right behavior, and is expected to fail.
+
+use parquet::data_type::Int32Type;
+use vfq_core::base_schema::DIAGNOSIS_CODE;
+
+use crate::owner::MemoryOwner;
+use crate::parquet::{create_writer, write_column};
+use crate::released_loads::{open_owner, read_file};
+use crate::support::*;
+
+#[test]
+#[should_panic(expected = "known issue: a correction without a key counts twice")]
+fn known_issue_refuses_a_corrected_date_without_a_key() {
+    let mut owner = MemoryOwner::with_file(format_claims("K1,02,10 K2,02,20"), "");
+    let result = owner.load_file(format_claims("K2,03,20"), "");
+    assert_ne!(result, Ok(1), "known issue: a correction without a key counts twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key of 0.1.0 is missed on another date")]
+fn known_issue_refuses_a_corrected_date_of_a_released_key() {
+    let input = "claim_id,service_date,diagnosis_code,dispense_amount\nK2,2026-03-09,E119,20\n";
+    let result = open_owner().load_file(input, "--id-column claim_id");
+    assert_ne!(result, Ok(1), "known issue: a key of 0.1.0 is missed on another date");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a file does not restore the rows of 0.1.0")]
+fn known_issue_file_gives_the_values_that_the_release_stored() {
+    let reloaded = MemoryOwner::with_file(read_file("claims.csv"), "");
+    let [actual, expected] =
+        [reloaded, open_owner()].map(|owner| owner.batches[0].1.get_value(DIAGNOSIS_CODE, 0));
+    assert_eq!(actual, expected, "known issue: a file does not restore the rows of 0.1.0");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a footer with valid values is stored")]
+fn known_issue_refuses_a_footer_with_valid_values() {
+    let result = load_values(format_claims("K1,02,10 K2,02,20 TRL01,05,2"), "");
+    assert_ne!(
+        result.map(|rows| rows.len()),
+        Ok(3),
+        "known issue: a footer with valid values is stored"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: ICD-9 codes are stored as ICD-10")]
+fn known_issue_refuses_a_column_of_icd9_codes_with_letters() {
+    let result = load_values("diagnosis_code\nE8889\nV5869\nE9290\n", "");
+    assert!(result.is_err(), "known issue: ICD-9 codes are stored as ICD-10");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the delimiter decides the decimal separator")]
+fn known_issue_refuses_an_ambiguous_number_in_a_comma_delimited_file() {
+    let result = load_values("sex,dispense_amount\nF,1.250\n", "");
+    assert!(result.is_err(), "known issue: the delimiter decides the decimal separator");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a UTC timestamp keeps its written date")]
+fn known_issue_refuses_a_utc_text_without_a_time_zone() {
+    let result = load_values("service_date\n2026-03-01T03:00:00Z\n", "");
+    assert!(result.is_err(), "known issue: a UTC timestamp keeps its written date");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unmapped column is only noted")]
+fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
+    let result = load_values("service_date,diagnosis\n2026-03-01,E11.9\n", "");
+    assert!(result.is_err(), "known issue: an unmapped column is only noted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a saved footer_lines drops a record")]
+fn known_issue_saved_footer_lines_drop_no_record() {
+    let options = parse_options("").with_defaults(parse_options("--footer-lines 1"));
+    let result = load(format_claims("K1,02,10 K2,02,20").as_bytes(), &options);
+    let row_count = result.ok().map(|(rows, _)| rows.len());
+    assert_ne!(row_count, Some(1), "known issue: a saved footer_lines drops a record");
+}
+
+#[test]
+#[should_panic(expected = "known issue: fingerprints depend on spelling")]
+fn known_issue_skips_an_identical_row_with_other_json_escapes() {
+    let mut owner = MemoryOwner::with_file(r#"{"note":"a/b","age":1}"#, "");
+    let result = owner.load_file(r#"{"note":"a\/b","age":1}"#, "--repeated-rows skip-identical");
+    assert_ne!(result, Ok(1), "known issue: fingerprints depend on spelling");
+}
+
+#[test]
+#[should_panic(expected = "known issue: fingerprints omit Parquet lists")]
+fn known_issue_distinguishes_files_that_differ_only_in_a_parquet_list() {
+    let [earlier, input] = [1, 2].map(|element| {
+        let mut writer = create_writer("optional int32 age; repeated int32 ids;");
+        let mut group = writer.next_row_group().unwrap();
+        write_column::<Int32Type>(&mut group, [Some(7)].into_iter());
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int32Type>().write_batch(&[element], Some(&[1]), Some(&[0])).unwrap();
+        column.close().unwrap();
+        group.close().unwrap();
+        writer.into_inner().unwrap()
+    });
+    let result = MemoryOwner::with_file(earlier, "").load_file(input, "");
+    assert_ne!(result, Ok(0), "known issue: fingerprints omit Parquet lists");
+}
