@@ -1,0 +1,10 @@
+# Adding --source to a job doubled its rows
+
+- **Found by:** A model tester of the operator's tools.
+- **Symptom:** The changelog's step turned 1,100 into 2,100 (`operator/upgrade_source_double_count`).
+- **Cause:** Loads of 0.1.0 counted as the unnamed source, with which no named one is compared.
+- **Fix:** They belong to every source. The first file of a named source is also refused if it repeats later records without a
+  source.
+- **Test:** `rows_belong_to_every_source`, `refuses_a_new_source_that_repeats_records_without_a_source`.
+- **Cost:** A second system's rows can need `--repeated-rows keep` where they equal rows of 0.1.0. Renaming a named source still
+  starts a new one.
