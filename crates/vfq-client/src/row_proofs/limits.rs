@@ -3,7 +3,9 @@
 use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
+use vfq_core::schema::Attribute;
 use vfq_net::row_proofs::{MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, MAX_PROVED_SCANS};
+use vfq_row_proof::bound_proof_bytes;
 use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::bound_reply_bytes;
 
@@ -14,6 +16,15 @@ use crate::{QueryError, Session};
 pub(super) fn check_request_size(scans: &[RowScan]) -> Result<(), QueryError> {
     check_limit("scan count", scans.len(), MAX_PROVED_SCANS)?;
     check_limit("size of the scans in bytes", count_encoded_bytes(&scans), MAX_PROVED_SCAN_BYTES)
+}
+
+/// Fails if no owner can prove `scans`, whatever its rows.
+pub(super) fn check_circuit_limits(
+    schema: &[Attribute],
+    scans: &[RowScan],
+) -> Result<(), QueryError> {
+    let result = bound_proof_bytes(schema, scans, &[1], 0);
+    result.map(drop).map_err(|error| QueryError::ProofLimit(error.to_string()))
 }
 
 /// Fails if an honest owner with the rows and the claims of `owner` may be unable to prove `scans`.

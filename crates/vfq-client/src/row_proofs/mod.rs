@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use vfq_core::ids::OwnerId;
+use vfq_core::state::Principal;
 use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::Priority;
 use vfq_verify::answer::{AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
@@ -18,7 +19,7 @@ use vfq_verify::row_proof::VerifiedRowProof;
 
 pub(crate) use self::fetch::ProofFetch;
 use self::fetch::TaskKey;
-use self::limits::{check_proof_limits, check_request_size};
+use self::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 use self::task::TaskFailure;
 pub(crate) use self::window::ProofWindow;
 use self::window::Reservation;
@@ -168,6 +169,11 @@ impl<'a> RowProofs<'a> {
         missing: &[MissingProofs],
         failures: BTreeMap<TaskKey, TaskFailure>,
     ) -> Result<(), QueryError> {
+        for (&(index, _), &failure) in &failures {
+            if failure == TaskFailure::Owner(MissingReason::InvalidScan) {
+                check_circuit_limits(answer.state().catalog().attributes(), &missing[index].scans)?;
+            }
+        }
         // Overload excuses no claim, or a false one could block queries forever.
         let unexcused = failures.iter().filter(|(_, failure)| {
             !matches!(
@@ -179,7 +185,7 @@ impl<'a> RowProofs<'a> {
         self.reports.challenge_owners(answer, scans.collect());
         for ((index, owner), failure) in failures {
             match failure {
-                TaskFailure::Owner(MissingReason::TooLarge | MissingReason::InvalidScan) => {
+                TaskFailure::Owner(MissingReason::TooLarge) => {
                     check_proof_limits(self.session, answer, owner, &missing[index].scans)?;
                 }
                 TaskFailure::Owner(_) => {}
@@ -217,6 +223,12 @@ impl Session {
             return Ok(answer.clone());
         }
         self.require_analyst()?;
+        let author = answer.summary().state.find_principal(&self.key().public_key());
+        if !matches!(author, Some(Principal::Analyst(_))) {
+            return Err(QueryError::Denied(
+                "the session's key was not enrolled at the answer's checkpoint; run the query again".into(),
+            ));
+        }
         let (start, mut stats) = (Instant::now(), answer.stats);
         let committed = answer.to_committed().require_proofs(PROVE_ALL);
         let mut committed = committed.map_err(QueryError::InvalidRequest)?;

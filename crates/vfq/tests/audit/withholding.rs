@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use vfq_client::{Clock, MAX_CHECKPOINT_AGE, QueryError, QueryOptions, SessionOptions};
+use vfq_client::{
+    Clock, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_NONE, QueryError, QueryOptions, SessionOptions,
+};
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::RowScan;
 use vfq_core::schema::Attribute;
@@ -113,4 +115,29 @@ async fn known_issue_rate_limit_refuses_the_row_proof_of_an_admitted_result() {
     let session = network.connect_analyst(1, Network::build_options()).await;
     let result = session.query(ON_DEMAND_SQL, &QueryOptions::default()).await;
     assert!(result.is_ok(), "known issue: a row proof is charged again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_above_the_node_limit_of_a_proof_neither_excludes_nor_challenges() {
+    let network = Network::start(1).await;
+    network.get_claim(CODE_SQL).await;
+    let terms = (0..800)
+        .map(|value| format!("(dispense_amount = {value} AND days_supply <> {})", value % 300));
+    let counts = (0..32).map(|age| format!("COUNT(*) FILTER (WHERE age = {age})"));
+    let (counts, terms) = (Vec::from_iter(counts).join(", "), Vec::from_iter(terms).join(" OR "));
+    let sql = format!("SELECT {counts} FROM records WHERE {terms}");
+    let error = network.session.query(&sql, &QueryOptions::default()).await.err().unwrap();
+    assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
+    assert!(network.get_record().await.challenges.as_slice().is_empty(), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn key_that_is_newer_than_an_answer_cannot_certify_it() {
+    let network = Network::start(1).await;
+    network.get_claim(CODE_SQL).await;
+    let options = QueryOptions { max_unproved_share: PROVE_NONE, ..Default::default() };
+    let answer = network.session.query(CODE_SQL, &options).await.unwrap();
+    network.enroll_analyst(2).await;
+    let session = network.connect_analyst(2, Network::build_options()).await;
+    assert!(session.certify_answer(&answer, &options).await.is_err());
 }
