@@ -15,11 +15,13 @@ pub enum FormatVersion {
     V1 = 1,
     /// Roots commit to their rows, and rounds replace on-demand views.
     V2 = 2,
+    /// A fraud proof of any size suspends its owner.
+    V3 = 3,
 }
 
 impl FormatVersion {
     /// The version of a new network.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// The first field of a structure that had no version in [`FormatVersion::V1`], with its version.
@@ -50,6 +52,7 @@ impl TryFrom<u8> for FormatVersion {
         match number {
             1 => Ok(Self::V1),
             2 => Ok(Self::V2),
+            3 => Ok(Self::V3),
             _ => Err(format!("format version {number} is not supported")),
         }
     }
@@ -152,7 +155,7 @@ mod tests {
             let decoded: Versioned<u64> = decode(bytes).unwrap();
             assert_eq!((decoded.0, decoded.1), (version, 7));
         }
-        for bytes in [&[0, 1, 7][..], &[0, 3, 7], &[0, 2], &[0]] {
+        for bytes in [&[0, 1, 7][..], &[0, 4, 7], &[0, 2], &[0]] {
             assert!(decode::<Versioned<u64>>(bytes).is_err(), "{bytes:?}");
         }
     }

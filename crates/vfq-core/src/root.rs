@@ -104,6 +104,9 @@ impl<'de> Deserialize<'de> for OwnerRoot {
             return Self::deserialize(deserializer);
         }
         let Extended::<BaseFields, _>(base, row_commitment) = Extended::deserialize(deserializer)?;
+        if base.1.0 > FormatVersion::V2 {
+            return Err(serde::de::Error::custom("no root has a format version above 2"));
+        }
         Ok(Self {
             owner: base.0,
             version: base.1.1,

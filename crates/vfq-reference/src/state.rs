@@ -117,6 +117,9 @@ impl Owner {
         ensure!(root.owner == id, "the root is of another owner");
         let max_rows = signer.body.max_rows.min(MAX_ROW_COUNT);
         ensure!(root.row_count <= max_rows, "row_count {} exceeds {max_rows}", root.row_count);
+        if let Extensible::Extended(_, (3, _)) = root.version {
+            bail!("no root has format version 3");
+        }
         root.version.get_number().map(drop)
     }
 
@@ -160,7 +163,7 @@ impl Owner {
 impl VersionedNumber {
     pub fn get_number(&self) -> Result<u64> {
         match *self {
-            Self::Plain(number) | Self::Extended(_, (2, number)) => Ok(number),
+            Self::Plain(number) | Self::Extended(_, (2 | 3, number)) => Ok(number),
             Self::Extended(_, (version, _)) => bail!("unknown format version {version}"),
         }
     }

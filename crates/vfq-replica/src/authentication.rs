@@ -5,7 +5,7 @@
 //! `apply_write` checks what can change, such as whether that challenge is still open.
 
 use vfq_core::encoding::decode;
-use vfq_core::entry::{Action, ChallengeAnswerV1, Request, RootUpdate, Write};
+use vfq_core::entry::{Action, ChallengeAnswerV1, EvidenceSubject, Request, RootUpdate, Write};
 use vfq_core::keys::Signed;
 use vfq_core::state::{Catalog, RegistryState};
 use vfq_row_proof::verify_transition;
@@ -54,6 +54,10 @@ pub fn verify_detached_evidence(
                 evidence.derive_request(&Trust::from_catalog(catalog), catalog, request.owner_key);
             check_match(derived.map(|derived| derived == *request))
         }
+        Write::Request(Signed {
+            body: Request { action: Action::ReportDetachedFraud(subject), .. },
+            ..
+        }) => verify_fraud_proof(catalog, subject, evidence),
         Write::AnswerChallenge(answer) => {
             let evidence: AnswerEvidence = decode(evidence).map_err(reject_evidence)?;
             evidence.verify(&answer.body, catalog).map_err(reject_evidence)
@@ -93,8 +97,7 @@ fn verify_fraud_report(catalog: &Catalog, action: &Action) -> Result<(), Rejecti
     let trust = &Trust::from_catalog(catalog);
     check_match(match action {
         Action::ReportFraud { subject, evidence } => {
-            let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
-            proof.verify(trust, catalog).map(|_| proof.to_subject() == *subject)
+            return verify_fraud_proof(catalog, subject, evidence);
         }
         Action::ReportFraudV1 { subject, evidence } => {
             let proof: version1::FraudProof = decode(evidence).map_err(reject_evidence)?;
@@ -102,6 +105,19 @@ fn verify_fraud_report(catalog: &Catalog, action: &Action) -> Result<(), Rejecti
         }
         _ => return Ok(()),
     })
+}
+
+fn verify_fraud_proof(
+    catalog: &Catalog,
+    subject: &EvidenceSubject,
+    evidence: &[u8],
+) -> Result<(), Rejection> {
+    let proof: FraudProof = decode(evidence).map_err(reject_evidence)?;
+    check_match(
+        proof
+            .verify(&Trust::from_catalog(catalog), catalog)
+            .map(|_| proof.to_subject() == *subject),
+    )
 }
 
 /// Fails unless evidence is valid and matches its write.

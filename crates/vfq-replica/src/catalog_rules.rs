@@ -44,7 +44,8 @@ pub(crate) fn upgrade_format(
     catalog: &mut Catalog,
     version: FormatVersion,
 ) -> Result<(), Rejection> {
-    check_sequence("format version", version as u64, catalog.format_version() as u64 + 1)?;
+    let min_version = catalog.format_version() as u64 + 1;
+    check_sequence("format version", min_version.min(version as u64), min_version)?;
     catalog.counters_mut().format_version = version;
     let ids: Vec<_> = list_on_demand_views(catalog).map(|record| record.view.id).collect();
     ids.into_iter().for_each(|id| catalog.remove_view(id));

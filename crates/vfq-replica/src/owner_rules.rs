@@ -93,11 +93,12 @@ impl Replica {
         Err(Rejection::Malformed(violation.into()))
     }
 
-    /// Raises the format version, after which every current root lacks its row commitment.
+    /// Raises the format version. After version 1, every current root lacks its row commitment.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) -> Result<(), Rejection> {
+        let was_v1 = self.catalog().format_version() == FormatVersion::V1;
         catalog_rules::upgrade_format(self.state.catalog_mut(), version)?;
         for record in self.state.clone().owners() {
-            if record.current_root().is_some() {
+            if was_v1 && record.current_root().is_some() {
                 self.state.set_owner(OwnerRecord {
                     root_state: RootState::LacksRowCommitment,
                     challenges: Challenges::None,

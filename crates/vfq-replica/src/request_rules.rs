@@ -93,7 +93,10 @@ impl Replica {
     }
 
     fn apply_action(&mut self, author: PublicKey, action: &Action) -> Result<(), Rejection> {
-        if let Some(required) = get_required_version(action) {
+        // Only the actions of version 1 end with their version.
+        if let Some(required) = get_required_version(action)
+            && (required == FormatVersion::V1 || self.catalog().format_version() < required)
+        {
             let [actual, required] = [self.catalog().format_version(), required].map(u8::from);
             check_sequence("the network's format version", actual.into(), required.into())?;
         }
@@ -119,7 +122,9 @@ impl Replica {
             }
             Action::ReportFraudV1 { subject, .. } => self.suspend_owner(subject)?,
             Action::Challenge(request) => self.challenge_owner(author, request)?,
-            Action::ReportFraud { subject, .. } => self.suspend_owner(subject)?,
+            Action::ReportFraud { subject, .. } | Action::ReportDetachedFraud(subject) => {
+                self.suspend_owner(subject)?
+            }
         }
         Ok(())
     }
@@ -135,6 +140,7 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         Action::Challenge(_) | Action::ReportFraud { .. } | Action::RetireAttributes(_) => {
             Some(FormatVersion::V2)
         }
+        Action::ReportDetachedFraud(_) => Some(FormatVersion::V3),
         _ => None,
     }
 }
@@ -152,6 +158,7 @@ fn requires_steward(action: &Action) -> bool {
         | Action::ChallengeV1 { .. }
         | Action::ReportFraudV1 { .. }
         | Action::Challenge(_)
-        | Action::ReportFraud { .. } => false,
+        | Action::ReportFraud { .. }
+        | Action::ReportDetachedFraud(_) => false,
     }
 }

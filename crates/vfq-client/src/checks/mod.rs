@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rand::seq::IndexedRandom;
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{Action, MAX_WRITE_BYTES, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::row_scan::RowScan;
 use vfq_net::row_proofs::Priority;
 use vfq_replica::Rejection;
@@ -50,7 +51,8 @@ pub enum Finding {
 pub enum FraudReport {
     /// The fraud proof at this log index has suspended the owner.
     Suspension(u64),
-    /// The fraud proof exceeds a write. The owner can never answer the challenge at this log index.
+    /// The fraud proof exceeds a write, and the network has format version 2. The owner can never
+    /// answer the challenge at this log index.
     Challenge(u64),
 }
 
@@ -79,6 +81,13 @@ impl Session {
     /// Has the registry exclude the owner that `proof` is against.
     pub async fn report_fraud(&self, proof: &FraudProof) -> Result<FraudReport, QueryError> {
         if count_encoded_bytes(proof) > MAX_FRAUD_PROOF_BYTES {
+            let state = self.get_recent_snapshot().await?.state;
+            if state.catalog().format_version() >= FormatVersion::V3 {
+                let action = Action::ReportDetachedFraud(proof.to_subject());
+                let write = Write::sign_request(action, state.catalog(), self.key());
+                let receipt = self.submit_with_evidence(write, encode(proof).into()).await?;
+                return Ok(FraudReport::Suspension(receipt.index()));
+            }
             let challenge =
                 self.submit_challenge(proof.claim.clone(), Some(proof.contradiction.clone()));
             return challenge.await.map(FraudReport::Challenge);

@@ -135,7 +135,7 @@ pub enum Action {
     RetireView(ViewId),
     /// Steward only: lets an owner restart from an empty row log, and lifts its suspension.
     ResetOwner(OwnerId),
-    /// Steward only: raises the network's format version by one, to this one.
+    /// Steward only: raises the network's format version to this one.
     Upgrade(FormatVersion),
     /// Requires an owner to prove one of its claims, or be excluded.
     Challenge(ChallengeRequest),
@@ -149,6 +149,8 @@ pub enum Action {
     /// Steward only: removes announced attributes from statements, removes their views, and frees
     /// their names.
     RetireAttributes(Vec<AttributeId>),
+    /// From format version 3 on: like [`Self::ReportFraud`], for a fraud proof that exceeds a write.
+    ReportDetachedFraud(EvidenceSubject),
 }
 
 impl Write {
@@ -217,7 +219,9 @@ impl Write {
     /// Returns whether the registry admits the write only with evidence that it does not log.
     pub fn needs_detached_evidence(&self) -> bool {
         match self {
-            Self::Request(request) => matches!(request.body.action, Action::Challenge(_)),
+            Self::Request(request) => {
+                matches!(request.body.action, Action::Challenge(_) | Action::ReportDetachedFraud(_))
+            }
             _ => matches!(self, Self::AnswerChallenge(_)),
         }
     }

@@ -25,8 +25,11 @@ fn assert_status_after(registry: &mut TestRegistry, duration_ms: u64, expected: 
 
 #[test]
 fn deadlines_queue_behind_all_but_one_challenge_and_exclude_the_owner_until_it_answers() {
-    let mut registry =
-        TestRegistry::from_genesis(Genesis { views: Vec::new(), ..build_genesis(1) });
+    let mut registry = TestRegistry::from_genesis(Genesis {
+        format_version: FormatVersion::V2,
+        views: Vec::new(),
+        ..build_genesis(1)
+    });
     registry.publish_root(OWNER, 1, SLOTS).unwrap();
     let challenges = [("analyst", 0, 1_000_000), ("analyst", 1, 100_000), ("steward", 0, 100_000)];
     let [costly, second, third] = challenges.map(|(role, index, proving_time_ms)| {

@@ -80,3 +80,21 @@ fn row_commitment_needs_version_2_and_must_continue_from_the_logged_one() {
     assert_rejected!(registry, write, Rejection::LimitExceeded { .. });
     registry.submit_with_retry(Write::UpdateRoot(update));
 }
+
+#[test]
+fn upgrade_from_version_2_keeps_the_owners_and_admits_detached_fraud_reports() {
+    let (mut registry, owner) =
+        (TestRegistry::with_format_version(1, FormatVersion::V2), OwnerId(0));
+    let (root, proof) = registry.build_root(owner, 5, std::array::from_fn(|_| Hash::ZERO));
+    registry.submit(&registry.sign_usable_root(root, proof, &derive_key("owner", 0))).unwrap();
+    let challenge = registry.build_challenge(owner);
+    let report =
+        registry.sign_action("analyst", Action::ReportDetachedFraud(challenge.subject.clone()));
+    registry.submit(&registry.sign_action("analyst", Action::Challenge(challenge))).unwrap();
+    assert_rejected!(registry, report.clone(), Rejection::OutOfSequence { .. });
+    let record = registry.get_record().clone();
+    registry.submit(&registry.sign_action("steward", Action::Upgrade(FormatVersion::V3))).unwrap();
+    assert_eq!(*registry.get_record(), record);
+    registry.submit(&report).unwrap();
+    assert_eq!(registry.get_record().get_status(), OwnerStatus::Suspended);
+}

@@ -248,10 +248,11 @@ async fn upgrade_network(config_file: &Path) -> CommandResult {
     if previous == current {
         return Ok(writeln!(stdout(), "The network already has format version {current}.")?);
     }
+    let effect =
+        if previous == FormatVersion::V1 { " Owners now commit to their rows." } else { "" };
     Ok(writeln!(
         stdout(),
-        "Upgraded the network from format version {previous} to {current}. Owners now commit to \
-         their rows."
+        "Upgraded the network from format version {previous} to {current}.{effect}"
     )?)
 }
 

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use vfq_client::{ExclusionReason, FraudReport, PROVE_ALL, QueryError, QueryOptions};
 use vfq_core::encoding::encode;
 use vfq_core::entry::{Action, ChallengeAnswer, ChallengeRequest, MAX_WRITE_BYTES, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, OwnerStatus};
@@ -73,9 +74,8 @@ async fn false_claim_is_challenged_after_a_query_times_out_and_has_no_answer() {
     assert!(analysts.contains(&CHALLENGER), "the refused challenge is not logged: {analysts:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answers() {
-    let mut network = Network::start(1).await;
+/// Makes the owner lie. Returns a fraud proof that exceeds a write, and the true proof of its claim.
+async fn build_large_fraud(network: &mut Network) -> (FraudProof, RowProof) {
     network.corrupt_owner(Forger::recode_rows(1)).await;
     let claim = network.get_claim(CODE_SQL).await;
     let true_proof = network.prove_claim(&claim).await;
@@ -89,7 +89,36 @@ async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answ
     let large_proof = network.prove_scans(&claim, &scans).await;
     assert!(large_proof.size_bytes() > MAX_WRITE_BYTES, "{} bytes", large_proof.size_bytes());
     let contradiction = Contradiction::RowProof(scans, large_proof);
-    let report = network.session.report_fraud(&FraudProof { claim, contradiction }).await.unwrap();
+    (FraudProof { claim, contradiction }, true_proof)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fraud_proof_above_the_write_limit_suspends_the_owner_only_if_it_is_valid() {
+    let mut network = Network::start(2).await;
+    let (proof, _) = build_large_fraud(&mut network).await;
+    let consistent = FraudProof {
+        contradiction: Contradiction::Claim(proof.claim.clone().into()),
+        ..proof.clone()
+    };
+    let mut other_subject = proof.to_subject();
+    other_subject.owner.0 = 1;
+    for (subject, evidence) in [(consistent.to_subject(), &consistent), (other_subject, &proof)] {
+        let (action, state) = (Action::ReportDetachedFraud(subject), network.session.state());
+        let write = Write::sign_request(action, state.catalog(), &derive_key("analyst", 0));
+        network.session.submit(write.clone()).await.unwrap_err();
+        let result = network.session.submit_with_evidence(write, encode(evidence).into()).await;
+        assert!(matches!(result, Err(QueryError::Rejected(Rejection::InvalidEvidence(_)))));
+    }
+    network.session.report_fraud(&proof).await.unwrap();
+    assert_eq!(network.get_record().await.get_status(), OwnerStatus::Suspended);
+    run_command(&network, &format!("monitor --trust trust.toml {}", network.log_url), 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn contradiction_above_the_write_limit_excludes_the_owner_whatever_it_answers() {
+    let mut network = Network::start_with_version(1, FormatVersion::V2).await;
+    let (proof, true_proof) = build_large_fraud(&mut network).await;
+    let report = network.session.report_fraud(&proof).await.unwrap();
 
     let (challenge, key) =
         (network.get_record().await.challenges.as_slice()[0].clone(), derive_key("owner", 0));

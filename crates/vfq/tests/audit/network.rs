@@ -14,6 +14,7 @@ use vfq_client::{
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorOptions};
 use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, DISPENSE_AMOUNT, SERVICE_DATE, SEX};
 use vfq_core::entry::{Genesis, MemberEnrollment, Role, Write};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::{AttributeId, MemberId, OwnerId, ViewId};
 use vfq_core::keys::Signed;
 use vfq_core::level::Level;
@@ -97,6 +98,10 @@ pub async fn query_unproved(session: &Session, sql: &str) -> Answer {
 impl Network {
     /// Starts a network with a small catalog.
     pub async fn start(owner_count: u32) -> Self {
+        Self::start_with_version(owner_count, FormatVersion::CURRENT).await
+    }
+
+    pub async fn start_with_version(owner_count: u32, format_version: FormatVersion) -> Self {
         let (category, year, sex) =
             ((DIAGNOSIS_CODE, Level::Prefix(3)), (SERVICE_DATE, Level::Year), (SEX, Level::Exact));
         let definitions = [
@@ -119,10 +124,18 @@ impl Network {
             slot: 0,
             estimated_cell_count: 1_000,
         });
-        Self::start_with_views(owner_count, views.into()).await
+        Self::start_servers(format_version, owner_count, views.into()).await
     }
 
     pub async fn start_with_views(owner_count: u32, views: Vec<StandingView>) -> Self {
+        Self::start_servers(FormatVersion::CURRENT, owner_count, views).await
+    }
+
+    async fn start_servers(
+        format_version: FormatVersion,
+        owner_count: u32,
+        views: Vec<StandingView>,
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let build_path = |name: &str| directory.path().join(name);
         let bind_listener = |_| TcpListener::bind("127.0.0.1:0").unwrap();
@@ -139,6 +152,7 @@ impl Network {
             .collect();
 
         let mut genesis = Genesis { views, ..build_genesis(owner_count) };
+        genesis.format_version = format_version;
         let (network, steward_key) = (genesis.network(), derive_key("steward", 0));
         genesis.limits.challenge_timeout_ms = 10_000;
         genesis.key_set.body.keys.truncate(1);
