@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::ViewId;
 use vfq_core::root::OwnerRoot;
-use vfq_core::state::{OwnerState, ViewKind, ViewRecord};
+use vfq_core::state::{AnnouncedAttribute, OwnerState, ViewKind, ViewRecord};
 use vfq_core::view::View;
 use vfq_tree::{ViewMap, ViewTree};
 
@@ -46,18 +46,19 @@ impl Backfill {
     }
 
     /// Builds, in one pass over `row_count` rows, every view that `state` requires and `existing`
-    /// lacks.
+    /// lacks, for the first `attribute_count` attributes that the owner has announced.
     pub fn build(
         context: &Context,
         state: &OwnerState,
         existing: &ViewMap,
         row_count: u64,
+        attribute_count: u32,
     ) -> Result<Self, OwnerError> {
         let declined_views = list_declined_views(context, state);
         let views = state.catalog().views().iter().map(|record| &record.view).filter(|view| {
             existing.get(view.id).is_none()
                 && !declined_views.contains(&view.id)
-                && holds_attributes(state, view)
+                && holds_attributes(&state.record().attributes[..attribute_count as usize], view)
         });
         let rows = context.access_rows(|store| store.select_rows(0..row_count));
         let trees = context
@@ -68,7 +69,7 @@ impl Backfill {
             row_count,
             declined_views,
             view_count: state.catalog().view_count(),
-            attribute_count: state.record().attributes.len() as u32,
+            attribute_count,
         })
     }
 }
@@ -77,13 +78,17 @@ impl Backfill {
 pub async fn run_backfill(
     context: Arc<Context>,
     version: Arc<Version>,
+    attribute_count: u32,
 ) -> Result<(Instant, Backfill), OwnerError> {
     let row_count = version.root().row_count;
     let build = move |context: &Context| {
         // The latest state includes the views that were declared while the job was queued.
         let state = context.coordinators.watch_state().borrow().clone();
         let (start_time, state) = (Instant::now(), state.expect("a state is never withdrawn"));
-        Ok((start_time, Backfill::build(context, &state, &version.views, row_count)?))
+        Ok((
+            start_time,
+            Backfill::build(context, &state, &version.views, row_count, attribute_count)?,
+        ))
     };
     context.run_job(Queue::Background, build).await
 }
@@ -110,7 +115,7 @@ pub fn find_pending_age(
     let oldest = state.catalog().views().iter().find(|ViewRecord { view, .. }| {
         let is_processed = view.id.0 < version.root().view_count
             && version.views.get(view.id).is_some() != declined_views.contains(&view.id);
-        !is_processed && holds_attributes(state, view)
+        !is_processed && holds_attributes(&state.record().attributes, view)
     })?;
     Some(Duration::from_millis(state.catalog().clock_ms().saturating_sub(oldest.declared_at_ms)))
 }
@@ -134,10 +139,10 @@ pub fn schedule_backfill(
     }
 }
 
-fn holds_attributes(state: &OwnerState, view: &View) -> bool {
+fn holds_attributes(attributes: &[AnnouncedAttribute], view: &View) -> bool {
     view.definition.attributes().into_iter().all(|attribute| {
         attribute.index() < BASE_ATTRIBUTE_COUNT
-            || state.record().attributes.iter().any(|announced| announced.attribute == attribute)
+            || attributes.iter().any(|announced| announced.attribute == attribute)
     })
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, pending};
+use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -77,6 +78,8 @@ pub struct Coordinators {
     /// The index of the link that returned the last receipt.
     preferred_link: AtomicUsize,
     state: watch::Sender<Option<VerifiedOwnerState>>,
+    /// Held from the comparison of a fetched state with `state` until its installation.
+    install_lock: Mutex<()>,
     /// Cancelled when a new epoch has abandoned the history of `state`.
     pub abandonment: CancellationToken,
 }
@@ -117,6 +120,7 @@ impl Coordinators {
             links: watch::Sender::default(),
             preferred_link: AtomicUsize::new(0),
             state: watch::Sender::default(),
+            install_lock: Mutex::default(),
             abandonment: CancellationToken::new(),
         }
     }
@@ -176,6 +180,25 @@ impl Coordinators {
         state.ok().and_then(|state| state.clone()).expect("self holds the sender")
     }
 
+    /// Returns a state that holds every write that was confirmed before this call.
+    pub async fn sync_fresh_state(&self) -> VerifiedOwnerState {
+        let sync_link = |(rank, link): (u32, Link)| async move {
+            sleep(SECONDARY_SYNC_DELAY * rank).await;
+            while let Err(error) = self.sync_through(&link, true).await {
+                tracing::debug!(address = link.endpoint().address, %error, "sync failed");
+                sleep_before_retry().await;
+            }
+        };
+        self.run_on_current_links(|links| async move {
+            let mut attempts = FuturesUnordered::from_iter((0..).zip(links).map(sync_link));
+            if attempts.next().await.is_none() {
+                pending::<()>().await;
+            }
+        })
+        .await;
+        self.wait_for_state(|_| true).await
+    }
+
     /// Dials the coordinators and keeps the state current. Never returns.
     pub async fn follow_state(&self, bootstrap_endpoints: &[Endpoint]) {
         self.dial_assigned(bootstrap_endpoints);
@@ -215,6 +238,7 @@ impl Coordinators {
         let previous = self.state.borrow().clone();
         let state = self.fetch_state(link, &previous, true).await?;
         let is_changed = previous.as_ref().map(list_endpoints) != Some(list_endpoints(&state));
+        let _guard = self.install_lock.lock();
         if is_changed && get_checkpoint_size(&self.state.borrow()) == get_checkpoint_size(&previous)
         {
             self.install_state(state);
@@ -272,7 +296,7 @@ impl Coordinators {
         loop {
             link.wait_until_connected().await;
             notices.mark_unchanged();
-            let Err(error) = self.sync_through(link).await else {
+            let Err(error) = self.sync_through(link, false).await else {
                 sleep(self.get_min_sync_interval()).await;
                 timeout(MAX_SYNC_INTERVAL, self.wait_for_unknown_change(&mut notices, rank))
                     .await
@@ -306,10 +330,12 @@ impl Coordinators {
     }
 
     /// The first state must seal a nonce. An old one could hide that this directory has lost rows.
-    async fn sync_through(&self, link: &Link) -> Result<(), CallError> {
+    async fn sync_through(&self, link: &Link, must_be_fresh: bool) -> Result<(), CallError> {
         loop {
             let previous = self.state.borrow().clone();
-            let state = self.fetch_state(link, &previous, previous.is_none()).await?;
+            let state =
+                self.fetch_state(link, &previous, must_be_fresh || previous.is_none()).await?;
+            let _guard = self.install_lock.lock();
             // The other link may have advanced the state meanwhile.
             let current_size = get_checkpoint_size(&self.state.borrow());
             if state.checkpoint().size() <= current_size {

@@ -33,7 +33,10 @@ pub enum OwnerError {
     TooManyRows { max_rows: u64 },
     #[error(transparent)]
     RowsLost(RowLoss),
-    #[error("the load has more rows than the missing range {missing_rows:?} that it must restore")]
+    #[error(
+        "the load has more rows than the missing range {missing_rows:?} that it must restore, so it \
+         and any earlier replacement were discarded; load the missing files again from the first"
+    )]
     ReloadTooLong { missing_rows: Range<u64> },
     #[error(
         "the stored rows differ from the committed ones, so this load and every other uncommitted \
@@ -60,6 +63,11 @@ pub enum OwnerError {
     RowCommitmentMismatch,
     #[error("the registry has lost the announcement of attribute {name}; {hint}")]
     LostAttribute { name: String, hint: String },
+    #[error(
+        "{0}, so the load may or may not be stored; repeat it once the disk works, which adds no \
+         row twice"
+    )]
+    LoadOutcomeUnknown(String),
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query

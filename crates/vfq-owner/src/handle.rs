@@ -19,7 +19,7 @@ use crate::control::ControlListener;
 use crate::coordinator_list::follow_coordinators;
 use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
-use crate::load::{Load, LoadId, LoadStart, wait_until_published};
+use crate::load::{Load, LoadId, LoadStart, fetch_current_version, wait_until_published};
 use crate::publisher::Publisher;
 use crate::query_log::write_query_log;
 use crate::row_proofs::serve_row_proofs;
@@ -83,11 +83,19 @@ impl OwnerHandle {
         id: LoadId,
         batch: RowBatch,
     ) -> Result<Publication, OwnerError> {
-        let stored = match Load::begin(&self.context, id, String::new()).await? {
-            LoadStart::New(load) => {
-                load.append_rows(batch, Vec::new()).await?.commit(Vec::new()).await?
+        let store_batch = || async {
+            match Load::begin(&self.context, id, String::new()).await? {
+                LoadStart::New(load) => {
+                    load.append_rows(batch.clone(), Vec::new()).await?.commit(Vec::new()).await
+                }
+                LoadStart::Duplicate(stored) => Ok(stored),
             }
-            LoadStart::Duplicate(stored) => stored,
+        };
+        let stored = loop {
+            match store_batch().await {
+                Err(OwnerError::LoadInterrupted) => {}
+                result => break result?,
+            }
         };
         wait_until_published(&self.context, stored).await
     }
@@ -159,6 +167,8 @@ pub(crate) async fn announce_attribute(
 ) -> Result<(AttributeId, Publication), OwnerError> {
     attribute.validate().map_err(|error| OwnerError::InvalidInput(error.to_string()))?;
     wait_for_publication(context, 0).await?;
+    // An older state may hold the attribute although it has been retired.
+    fetch_current_version(context).await?;
     let id = context.run_until_stopped(log_announcement(context, attribute)).await??;
     let committed = context.coordinators.wait_for_state(|state| state.record().has_attribute(id));
     let state = context.run_until_stopped(committed).await?;

@@ -56,7 +56,7 @@ pub use error::{OwnerError, RowLoss};
 pub use handle::{OwnerHandle, start_owner};
 pub use identity::read_fingerprint_key;
 pub use limits::ResourceLimits;
-pub use load::{ContentHasher, LoadDescription, LoadId, LoadStart, StoredLoad};
+pub use load::{ContentHasher, EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 pub use query_log::{LoggedQuery, LoggedView, fetch_member_names, read_query_log};
 pub use status::{CoordinatorStatus, Publication, Status};
 pub use storage::stored_rows::StoredRows;

@@ -10,7 +10,7 @@ use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, MAX_ROW_COUNT};
-use vfq_core::state::Suspension;
+use vfq_core::state::{OwnerRecord, Suspension};
 use vfq_replica::Rejection;
 use vfq_rows::RowBatch;
 use vfq_verify::VerifiedOwnerState;
@@ -19,7 +19,7 @@ use crate::context::{Context, Progress};
 use crate::error::OwnerError;
 use crate::limits::check_space_for_rows;
 use crate::status::Publication;
-use crate::storage::row_store::{EncodedBlock, MAX_BLOCK_ROWS, RowStore};
+use crate::storage::row_store::{EncodedBlock, MAX_BLOCK_ROWS, RowStore, SchemaVersion};
 use crate::workers::Queue;
 
 /// The longest stored name of a load.
@@ -40,6 +40,11 @@ impl LoadId {
     /// Returns the key for a caller's own `label`.
     pub fn from_label(label: &str) -> Self {
         Self(hash_value("vfq/load-label/v1", label))
+    }
+
+    /// Returns the key for loading the same input again, after rows that it repeated were lost.
+    pub fn derive_successor(self) -> Self {
+        Self(hash_value("vfq/load-successor/v1", &self))
     }
 }
 
@@ -109,6 +114,19 @@ pub struct LoadDescription {
     pub summary: Vec<u8>,
     /// A hash of this load and all earlier ones, with which data derived from them is validated.
     pub history_digest: u64,
+    /// Whether earlier rows were lost for good after this load was committed.
+    pub is_renumbered: bool,
+}
+
+/// A load that added no row, as when earlier loads had all rows of its file.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EmptyLoad {
+    /// The key with which the load began. It stays unused.
+    pub id: LoadId,
+    /// The name with which the load began.
+    pub name: String,
+    /// The number of rows before the load.
+    pub row_index: u64,
 }
 
 /// The result of beginning a load.
@@ -142,27 +160,51 @@ impl Load {
         mut name: String,
     ) -> Result<LoadStart<Self>, OwnerError> {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
+        loop {
+            let min_version = match Self::try_begin(context, id, name.clone()).await? {
+                Ok(start) => return Ok(start),
+                Err(min_version) => min_version,
+            };
+            let state = context.coordinators.wait_for_state(|state| {
+                is_loadable(state.record(), min_version)
+                    || check_suspension(state.record()).is_err()
+            });
+            let loss = context.wait_for_progress(|progress| progress.row_loss.clone());
+            tokio::select! {
+                _ = state => {}
+                result = loss => result.map(drop)?,
+            }
+        }
+    }
+
+    /// The inner error is the version that the logged root must reach first.
+    async fn try_begin(
+        context: &Arc<Context>,
+        id: LoadId,
+        name: String,
+    ) -> Result<Result<LoadStart<Self>, SchemaVersion>, OwnerError> {
         let is_reconciled =
             |progress: &Progress| progress.publication.is_some() || progress.row_loss.is_some();
         context.wait_for_progress(|progress| is_reconciled(progress).then_some(())).await?;
-        // Only a logged root tells which attributes the owner holds.
-        let state =
-            context.coordinators.wait_for_state(|state| state.record().current_root().is_some());
-        let state = context.run_until_stopped(state).await?;
         let load_lock = context.run_until_stopped(context.load_lock.clone().lock_owned()).await?;
-        let record = state.record();
-        if let Some(&Suspension { entry_index, .. }) = record.find_suspension(record.reset_count) {
-            return Err(Rejection::OwnerSuspended { owner: record.id(), entry_index }.into());
-        }
+        let state = context.coordinators.wait_for_state(|_| true).await;
+        check_suspension(state.record())?;
         let load_context = context.clone();
         let begin_load = move |store: &mut RowStore| {
+            let min_version = store.get_min_schema_version();
+            if !is_loadable(state.record(), min_version) {
+                return Ok(Err(min_version));
+            }
             if let Some(stored) = store.find_load(id) {
-                return Ok(LoadStart::Duplicate(stored));
+                return Ok(Ok(LoadStart::Duplicate(stored)));
+            }
+            if store.loss().is_none() {
+                store.record_attributes(&state)?;
             }
             let next_row = store.begin_load(id, name)?;
             let attributes = list_attributes(&state, next_row);
             let rules = Arc::new(LoadRules { state, attributes, _load_lock: load_lock });
-            Ok(LoadStart::New(Self { context: load_context, rules, next_row }))
+            Ok(Ok(LoadStart::New(Self { context: load_context, rules, next_row })))
         };
         context.run_job(Queue::Disk, |context| context.access_rows(begin_load)).await
     }
@@ -243,12 +285,38 @@ impl LoadRules {
     }
 }
 
-/// Returns once a checkpoint includes a root that covers `load`.
+/// Only a logged root tells which attributes the owner holds.
+fn is_loadable(record: &OwnerRecord, min_version: SchemaVersion) -> bool {
+    record.current_root().is_some() && SchemaVersion::from_record(record) >= min_version
+}
+
+fn check_suspension(record: &OwnerRecord) -> Result<(), OwnerError> {
+    match record.find_suspension(record.reset_count) {
+        Some(&Suspension { entry_index, .. }) => {
+            Err(Rejection::OwnerSuspended { owner: record.id(), entry_index }.into())
+        }
+        None => Ok(()),
+    }
+}
+
+/// Syncs to a fresh checkpoint, and returns the oldest version that it has neither replaced nor
+/// voided. A command that submits no write must call this before it reports success.
+pub(crate) async fn fetch_current_version(context: &Context) -> Result<u64, OwnerError> {
+    let state = context.run_until_stopped(context.coordinators.sync_fresh_state()).await?;
+    let record = state.record();
+    check_suspension(record)?;
+    let next_version = record.get_next_root(state.catalog().network()).version;
+    Ok(record.current_root().map_or(next_version, |root| root.version))
+}
+
+/// Returns once a checkpoint includes a current root that covers `load`.
 pub(crate) async fn wait_until_published(
     context: &Arc<Context>,
     load: StoredLoad,
 ) -> Result<Publication, OwnerError> {
     let mut changes = context.progress.subscribe();
+    let initial_version = changes.borrow().publication.as_ref().map(|known| known.root().version);
+    let mut min_version = None;
     loop {
         // The publication is read first: rows that it covers keep their indexes from then on.
         let publication = changes.borrow_and_update().publication.clone();
@@ -263,7 +331,13 @@ pub(crate) async fn wait_until_published(
         if let Some(publication) =
             publication.filter(|publication| publication.root().row_count >= end)
         {
-            return Ok(publication);
+            let version = Some(publication.root().version);
+            if version == initial_version && min_version.is_none() {
+                min_version = Some(fetch_current_version(context).await?);
+            }
+            if version >= min_version {
+                return Ok(publication);
+            }
         }
         context.run_until_stopped(changes.changed()).await?.expect("context holds the sender");
     }

@@ -95,6 +95,17 @@ impl RecordWriter {
         }
     }
 
+    /// Like [`Self::roll_back`], and also removes the durable records from the offset `length` on.
+    pub fn roll_back_to(&mut self, length: u64) {
+        self.durable_length = self.durable_length.min(length);
+        self.roll_back();
+    }
+
+    /// Returns whether a restart may find records that were rolled back.
+    pub fn is_rollback_pending(&self) -> bool {
+        self.needs_truncation
+    }
+
     /// Syncs the file and moves it to `target`, in the same directory, replacing it atomically.
     pub fn rename(&mut self, target: &Path) -> Result<(), FileError> {
         let mut replace_target = || {

@@ -23,7 +23,7 @@ use super::{Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SocketPath,
 use crate::config::{OwnerConfig, OwnerOptions};
 use crate::error::OwnerError;
 use crate::handle::{OwnerHandle, start_owner};
-use crate::load::{LoadDescription, LoadId, LoadStart, StoredLoad};
+use crate::load::{EmptyLoad, LoadDescription, LoadId, LoadStart, StoredLoad};
 use crate::status::{Publication, Status};
 
 /// The interval between attempts to reach a data directory that is locked but has no socket.
@@ -141,6 +141,19 @@ impl ControlClient {
             let first_row = loads.last().map_or(row_index, |load| load.stored.rows.end);
             let page: Vec<LoadDescription> =
                 self.send_request(Request::ListLoads { first_row }).await?;
+            if page.is_empty() {
+                return Ok(loads);
+            }
+            loads.extend(page);
+        }
+    }
+
+    /// Returns the loads that added no row, in the order of their commits.
+    pub async fn list_empty_loads(&mut self) -> Result<Vec<EmptyLoad>, OwnerError> {
+        let mut loads = Vec::new();
+        loop {
+            let request = Request::ListEmptyLoads { first_index: loads.len() };
+            let page: Vec<EmptyLoad> = self.send_request(request).await?;
             if page.is_empty() {
                 return Ok(loads);
             }

@@ -30,7 +30,7 @@ use crate::load::{LoadId, StoredLoad};
 
 const SOCKET_FILE_NAME: &str = "control.sock";
 /// The first byte of every request. The client's timeout and a [`Request`] follow.
-const PROTOCOL_VERSION: u8 = 4;
+const PROTOCOL_VERSION: u8 = 5;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The most loads in one response.
 const MAX_LISTED_LOADS: usize = 1024;
@@ -48,6 +48,7 @@ enum Request {
     ListLoads { first_row: u64 },
     ReadRows { rows: Range<u64>, attributes: BTreeSet<AttributeId> },
     DescribeLoads { row_indexes: Vec<u64> },
+    ListEmptyLoads { first_index: usize },
 }
 
 /// A path to the socket that fits a socket address, which holds only about 100 bytes.

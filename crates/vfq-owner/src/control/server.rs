@@ -25,6 +25,7 @@ use crate::coordinators::sleep_before_retry;
 use crate::error::OwnerError;
 use crate::handle::{announce_attribute, get_status};
 use crate::load::{Load, LoadStart, wait_until_published};
+use crate::storage::row_store::RowStore;
 use crate::workers::Queue;
 
 /// Further clients wait in the socket's backlog.
@@ -164,6 +165,13 @@ async fn handle_request(
                 Ok(context.access_rows(|store| store.list_loads(first_row, MAX_LISTED_LOADS))?)
             });
             encode_success(job.await?)
+        }
+        Request::ListEmptyLoads { first_index } => {
+            let list_page = move |store: &mut RowStore| {
+                let loads = store.get_empty_loads().iter().skip(first_index);
+                Ok(encode_success(Vec::from_iter(loads.take(MAX_LISTED_LOADS))))
+            };
+            context.run_job(Queue::Disk, move |context| context.access_rows(list_page)).await?
         }
         Request::DescribeLoads { row_indexes } => {
             let job = context.run_job(Queue::Disk, move |context| {

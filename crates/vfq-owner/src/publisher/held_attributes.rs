@@ -1,58 +1,89 @@
-//! Announces attributes again if a disaster has cost the log their announcements.
+//! Keeps the log's definition and first row of each attribute true to the stored rows.
 //!
 //! Stored rows name an attribute by its identifier. So they may be published only while the log
-//! gives that identifier the definition that it had when they were loaded.
+//! gives that identifier the definition that it had when they were loaded, and the owner announces
+//! an attribute again if a disaster has cost the log its announcement.
+//!
+//! The registry takes an attribute's first row from the last root that does not commit to it. So
+//! that root must hold exactly the rows that were loaded without the attribute.
 
-use serde::{Deserialize, Serialize};
 use vfq_core::entry::Write;
-use vfq_core::ids::AttributeId;
-use vfq_core::schema::{Attribute, find_attribute};
-use vfq_files::FileFormat;
+use vfq_core::schema::find_attribute;
+use vfq_core::state::OwnerRecord;
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
 use crate::error::OwnerError;
+use crate::storage::attributes::UnloggedAttribute;
+use crate::storage::row_store::{RowStore, SchemaVersion};
 use crate::workers::Queue;
 
-const FILE_NAME: &str = "attributes";
-const FILE_FORMAT: FileFormat = FileFormat { magic: b"vfq-attributes\n", version: 1 };
+const RELOAD_HINT: &str = "so remove the data directory, have the steward reset this owner, and \
+    announce and load everything again";
 
-/// An attribute that the log has shown the owner to hold.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct HeldAttribute {
-    id: AttributeId,
-    definition: Attribute,
-    /// No earlier row has a value.
-    first_row_index: u64,
+/// The announced attributes that the newest root does not commit to.
+pub struct PendingAttributes {
+    /// The `attribute_count` of the newest root.
+    pub committed_count: u32,
+    committed_row_count: u64,
+    stored_row_count: u64,
+    /// The first row of each, in the order of announcement. `None` if no load could use it yet.
+    first_rows: Vec<Option<u64>>,
+}
+
+impl PendingAttributes {
+    /// Returns the `row_count` of the next root, if that has `attribute_count`.
+    pub fn compute_row_count(&self, attribute_count: u32) -> u64 {
+        let omitted = &self.first_rows[(attribute_count - self.committed_count) as usize..];
+        let row_count = omitted.iter().flatten().copied().fold(self.stored_row_count, u64::min);
+        row_count.max(self.committed_row_count)
+    }
+
+    /// Returns the highest `attribute_count` that the next root may have.
+    pub fn compute_max_count(&self) -> u32 {
+        (self.committed_count..self.count_announced())
+            .find(|&count| self.compute_row_count(count) > self.committed_row_count)
+            .unwrap_or(self.count_announced())
+    }
+
+    /// Returns the `attribute_count` for which to build views, or `None` if rows must be published
+    /// first. The views of a new attribute are built while loads continue.
+    pub fn compute_backfill_count(&self) -> Option<u32> {
+        if !self.is_restoring() {
+            return Some(self.count_announced());
+        }
+        Some(self.compute_max_count()).filter(|&count| count > self.committed_count)
+    }
+
+    /// Returns whether a reset or a disaster has voided the commitment to any of the attributes.
+    pub fn is_restoring(&self) -> bool {
+        self.first_rows.iter().any(Option::is_some)
+    }
+
+    fn count_announced(&self) -> u32 {
+        self.committed_count + self.first_rows.len() as u32
+    }
 }
 
 impl Publisher {
     /// Stores the attributes of `state`, which must precede any root that commits to them. Fails
-    /// while `state` lacks a stored one that some of the `row_count` rows may hold.
+    /// while `state` lacks one that stored rows hold, or that can be announced again.
     pub(super) async fn reconcile_attributes(
         &mut self,
         state: &VerifiedOwnerState,
-        row_count: u64,
     ) -> Result<(), OwnerError> {
         let (context, schema) = (&self.context, state.catalog().attributes());
-        let path = context.config.data_directory.join(FILE_NAME);
-        let logged =
-            Vec::from_iter(state.record().attributes.iter().map(|announced| HeldAttribute {
-                id: announced.attribute,
-                definition: schema[announced.attribute.index()].to_announced(),
-                first_row_index: announced.first_row_index,
-            }));
-        let stored =
-            self.held_attributes.get_or_insert_with(|| FILE_FORMAT.read(&path).unwrap_or_default());
-        if *stored == logged {
-            return Ok(());
-        }
-        for HeldAttribute { id, definition, first_row_index } in stored.iter() {
-            if logged.iter().any(|held| (held.id, &held.definition) == (*id, definition)) {
-                continue;
-            }
+        let job_state = state.clone();
+        let job = context.run_job(Queue::Disk, move |context| {
+            Ok(context.access_rows(|store| store.record_attributes(&job_state))?)
+        });
+        for UnloggedAttribute { id, definition, has_values } in job.await? {
+            let Some(definition) = definition else {
+                let hint = format!("the stored values have no definition, {RELOAD_HINT}");
+                return Err(OwnerError::LostAttribute { name: format!("id {id}"), hint });
+            };
             let is_name_free = find_attribute(schema, &definition.name).is_none();
-            let hint = if schema.get(id.index()) == Some(definition)
+            let hint = if schema.get(id.index()) == Some(&definition)
                 || (is_name_free && schema.len() == id.index())
             {
                 let (identity, network) = (&context.identity, state.catalog().network());
@@ -63,25 +94,55 @@ impl Publisher {
                     &identity.key,
                 );
                 // The publisher repeats this call until the state has the announcement.
-                let _ = context.coordinators.submit_write(&write).await;
-                "the owner is announcing it again"
-            } else if *first_row_index >= row_count {
+                match context.coordinators.submit_write(&write).await {
+                    Ok(_) => "the owner is announcing it again".to_owned(),
+                    Err(error) => format!("the owner is announcing it again, but {error}"),
+                }
+            } else if !has_values {
+                let job = context.run_job(Queue::Disk, move |context| {
+                    Ok(context.access_rows(|store| store.remove_attribute(id))?)
+                });
+                job.await?;
                 continue;
             } else if is_name_free && schema.len() < id.index() {
-                "the owner waits until other attributes have taken the lower identifiers"
+                "the owner waits until other attributes have taken the lower identifiers".to_owned()
             } else {
-                "its name or identifier has been taken, so remove the data directory, have the steward \
-                 reset this owner, and announce and load everything again"
+                format!("its name or identifier has been taken, {RELOAD_HINT}")
             };
-            return Err(OwnerError::LostAttribute {
-                name: definition.name.to_string(),
-                hint: hint.to_owned(),
-            });
+            return Err(OwnerError::LostAttribute { name: definition.name, hint });
         }
-        let job = context.run_job(Queue::Disk, move |_| {
-            Ok(FILE_FORMAT.write(&path, &logged).map(|()| logged)?)
-        });
-        *stored = job.await?;
         Ok(())
+    }
+
+    /// Describes the attributes of `record` that the newest root lacks, with `stored_row_count`
+    /// rows or more. With `blocks_loads`, no load without these attributes commits from now on.
+    pub(super) async fn list_pending_attributes(
+        &mut self,
+        record: &OwnerRecord,
+        stored_row_count: u64,
+        blocks_loads: bool,
+    ) -> Result<PendingAttributes, OwnerError> {
+        let root = self.head.as_ref().map(|head| head.version.root()).or(record.current_root());
+        let pending = PendingAttributes {
+            committed_count: root.map_or(0, |root| root.attribute_count),
+            committed_row_count: root.map_or(0, |root| root.row_count),
+            stored_row_count,
+            first_rows: Vec::new(),
+        };
+        let announced = record.attributes.iter().skip(pending.committed_count as usize);
+        let ids = Vec::from_iter(announced.map(|announced| announced.attribute));
+        if ids.is_empty() {
+            return Ok(pending);
+        }
+        let attribute_count = record.attributes.len() as u32;
+        let version = SchemaVersion { reset_count: record.reset_count, attribute_count };
+        let read_first_rows = move |store: &mut RowStore| {
+            if blocks_loads {
+                store.require_schema_version(version);
+            }
+            let first_rows = ids.into_iter().map(|id| store.find_first_row(id)).collect();
+            Ok(PendingAttributes { stored_row_count: store.row_count(), first_rows, ..pending })
+        };
+        self.context.run_job(Queue::Disk, |context| context.access_rows(read_first_rows)).await
     }
 }

@@ -22,9 +22,10 @@ use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
+use vfq_tree::ViewMap;
 use vfq_verify::VerifiedOwnerState;
 
-use self::held_attributes::HeldAttribute;
+use self::held_attributes::PendingAttributes;
 use self::next_version::create_version;
 use self::restart::Restart;
 use self::row_commitment::{MergeSchedule, record_commitment};
@@ -55,8 +56,6 @@ pub struct Publisher {
     /// What a new root must continue from, by the latest verified state or receipt.
     next_root: NextRoot,
     head: Option<Head>,
-    /// `None` until their file has been read.
-    held_attributes: Option<Vec<HeldAttribute>>,
     restart: Restart,
     /// No version is created before this time.
     earliest_version_time: Instant,
@@ -91,7 +90,6 @@ impl Publisher {
             throttle: VersionThrottle::new(context.config.limits.superseded_version_bytes),
             context,
             head: None,
-            held_attributes: None,
             restart: Restart::Pending,
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
@@ -118,19 +116,34 @@ impl Publisher {
     async fn advance(&mut self, state: &VerifiedOwnerState) -> Result<Option<Instant>, OwnerError> {
         let record = state.record();
         let next_root = record.get_next_root(state.catalog().network());
-        if next_root.version >= self.next_root.version {
+        let is_state_current = next_root.version >= self.next_root.version;
+        if is_state_current {
             self.next_root = next_root;
         }
-        let Some(row_count) = self.reconcile_rows().await? else {
+        let Some(row_count) = self.reconcile_rows(record).await? else {
             self.discard_head();
             return Ok(None);
         };
-        self.reconcile_attributes(state, row_count).await?;
+        self.reconcile_attributes(state).await?;
         if let Restart::Pending = self.restart {
             self.restart = self.restore_head(state).await?;
         }
         self.check_head(record);
-        self.report_publication();
+        if self.head.is_none() && !is_state_current {
+            // Only the state tells which attributes the logged root commits to.
+            return Ok(None);
+        }
+        let mut pending = self.list_pending_attributes(record, row_count, false).await?;
+        let has_new_views = self.head.as_ref().is_none_or(|head| {
+            (head.backfill.as_ref())
+                .is_some_and(|backfill| backfill.attribute_count > pending.committed_count)
+        });
+        if has_new_views || pending.is_restoring() {
+            pending = self.list_pending_attributes(record, row_count, true).await?;
+        }
+        if !pending.is_restoring() {
+            self.report_publication();
+        }
         if record.get_status() == OwnerStatus::Suspended {
             self.context.report_error("the registry has suspended this owner for a fraud proof");
             return Ok(None);
@@ -143,7 +156,8 @@ impl Publisher {
         }
 
         self.merges.start_merge(&self.context, state.catalog(), &self.next_root);
-        let backfill_start_time = self.start_backfill_if_due(state);
+        let backfill_start_time = self.start_backfill_if_due(state, &pending);
+        let row_count = pending.compute_row_count(pending.committed_count);
         let needs_version = self.head.as_ref().is_none_or(|head| {
             let root = head.version.root();
             let lacks_commitment = root.row_commitment.is_none()
@@ -162,7 +176,7 @@ impl Publisher {
         if Instant::now() < self.earliest_version_time {
             return Ok(Some(self.earliest_version_time));
         }
-        self.publish_version(state, row_count).await?;
+        self.publish_version(state, &pending).await?;
         Ok(None)
     }
 
@@ -197,9 +211,13 @@ impl Publisher {
     }
 
     /// Returns the number of rows to publish, or `None` if committed rows are lost.
-    async fn reconcile_rows(&mut self) -> Result<Option<u64>, OwnerError> {
+    async fn reconcile_rows(&mut self, record: &OwnerRecord) -> Result<Option<u64>, OwnerError> {
         let NextRoot { base_row_count, base_row_log_root, .. } = self.next_root;
+        let (reset_count, has_root) = (record.reset_count, record.current_root().is_some());
         let reconcile = move |store: &mut RowStore| {
+            if !store.reconcile_resets(reset_count, has_root.then_some(base_row_count))? {
+                return Ok(None);
+            }
             store.reconcile(base_row_count, base_row_log_root)?;
             Ok(store.loss().is_none().then(|| store.row_count()))
         };
@@ -264,7 +282,12 @@ impl Publisher {
 
     /// Returns the start time of a backfill that is needed but not yet due. One for the owner's own
     /// announcement is due at once.
-    fn start_backfill_if_due(&mut self, state: &VerifiedOwnerState) -> Option<Instant> {
+    fn start_backfill_if_due(
+        &mut self,
+        state: &VerifiedOwnerState,
+        pending: &PendingAttributes,
+    ) -> Option<Instant> {
+        let attribute_count = pending.compute_backfill_count()?;
         let head = self.head.as_mut()?;
         if !head.backfill_job.is_terminated() || head.backfill.is_some() {
             return None;
@@ -281,23 +304,36 @@ impl Publisher {
                 return Some(*head.backfill_start_time.insert(start_time));
             }
         }
-        head.backfill_job = run_backfill(self.context.clone(), head.version.clone()).boxed().fuse();
+        let job = run_backfill(self.context.clone(), head.version.clone(), attribute_count);
+        head.backfill_job = job.boxed().fuse();
         None
     }
 
     async fn publish_version(
         &mut self,
         state: &VerifiedOwnerState,
-        row_count: u64,
+        pending: &PendingAttributes,
     ) -> Result<(), OwnerError> {
         let previous = self.head.as_ref().map(|head| head.version.clone());
-        let backfill = self.head.as_mut().and_then(|head| head.backfill.take());
+        let max_count = pending.compute_max_count();
+        let is_due = |backfill: &mut Backfill| backfill.attribute_count <= max_count;
+        let backfill = self.head.as_mut().map(|head| {
+            (head.backfill.take_if(is_due))
+                .unwrap_or_else(|| Backfill::empty(&self.context, head.version.root()))
+        });
+        let attribute_count =
+            backfill.as_ref().map_or(max_count, |backfill| backfill.attribute_count);
+        let row_count = pending.compute_row_count(attribute_count);
         if previous.is_none() {
             self.snapshots.restart().await;
         }
         let merge = self.merges.take_merge().await?;
         let (state, next_root) = (state.clone(), self.next_root.clone());
         let job = self.context.run_job(Queue::Foreground, move |context| {
+            let build_all_views = || {
+                Backfill::build(context, &state, &ViewMap::default(), row_count, attribute_count)
+            };
+            let backfill = backfill.map_or_else(build_all_views, Ok)?;
             let (record, version) = create_version(
                 context,
                 &state,

@@ -8,7 +8,7 @@ use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signed;
 use vfq_core::root::OwnerRoot;
 use vfq_core::state::{NextRoot, OwnerState};
-use vfq_tree::{BuildTask, ViewMap};
+use vfq_tree::BuildTask;
 
 use super::row_commitment::{PreparedMerge, commit_rows};
 use crate::backfill::Backfill;
@@ -22,22 +22,18 @@ use crate::storage::snapshot::StoredView;
 use crate::version::Version;
 
 /// Creates the version with `row_count` rows that continues from `next_root`. Without `previous`,
-/// it builds every view from the rows. The caller must journal the record before it sends the root.
+/// `backfill` holds every view. The caller must journal the record before it sends the root.
 pub fn create_version(
     context: &Context,
     state: &OwnerState,
     next_root: NextRoot,
     previous: Option<&Version>,
-    backfill: Option<Backfill>,
+    backfill: Backfill,
     merge: Option<PreparedMerge>,
     row_count: u64,
 ) -> Result<(VersionRecord, Arc<Version>), OwnerError> {
     let Backfill { trees, row_count: built_row_count, declined_views, view_count, attribute_count } =
-        match (backfill, previous) {
-            (Some(backfill), _) => backfill,
-            (None, Some(previous)) => Backfill::empty(context, previous.root()),
-            (None, None) => Backfill::build(context, state, &ViewMap::default(), row_count)?,
-        };
+        backfill;
     let removed_views: BTreeSet<_> = (previous.iter().flat_map(|previous| previous.views.iter()))
         .map(|tree| tree.view().id)
         .filter(|&id| declined_views.contains(&id) || state.catalog().get_view(id).is_none())

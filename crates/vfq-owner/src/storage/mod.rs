@@ -4,6 +4,7 @@
 //! owner serve the versions that it has already published; without them it rebuilds its views from
 //! the rows and publishes a new version.
 
+pub mod attributes;
 mod bit_packing;
 mod column_codec;
 pub mod commitment_history;

@@ -11,15 +11,18 @@ use std::sync::Arc;
 use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
+use vfq_core::state::OwnerRecord;
 use vfq_files::FileError;
 use vfq_files::disk::Disk;
-use vfq_files::record_log::{RecordReader, RecordWriter};
+use vfq_files::record_log::{Extent, RecordReader, RecordWriter};
 use vfq_rows::{RowBatch, RowSource};
 
 use super::column_codec::encode_column;
-use super::stored_rows::{Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows};
+use super::stored_rows::{
+    Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows, hash_column,
+};
 use crate::error::{OwnerError, RowLoss};
-use crate::load::{LoadDescription, LoadId, StoredLoad};
+use crate::load::{EmptyLoad, LoadDescription, LoadId, StoredLoad};
 use crate::row_log::{RowHasher, RowLogRange};
 
 /// The most rows of one block. A scan holds one decoded block in memory.
@@ -32,14 +35,33 @@ pub struct RowStore {
     history: Option<Arc<dyn RowSource>>,
     hasher: RowHasher,
     writer: RecordWriter,
-    index: LoadIndex,
+    pub(super) index: LoadIndex,
     /// The load in progress. A failed write or a change of row indexes abandons it.
     staged: Option<LoadRecord>,
+    /// The digest of the columns of `staged`.
+    staged_digest: u64,
+    /// New rows need a logged root with at least this version.
+    min_schema_version: SchemaVersion,
     /// The size and root of the logged row log, once known.
     logged: Option<(u64, Hash)>,
     /// The longest prefix of the rows that has matched a logged root.
     verified_prefix: RowLogRange,
     loss: Option<RowLoss>,
+}
+
+/// Orders the sets of attributes that an owner's roots commit to.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SchemaVersion {
+    pub reset_count: u32,
+    pub attribute_count: u32,
+}
+
+impl SchemaVersion {
+    /// Returns the version of the logged root.
+    pub fn from_record(record: &OwnerRecord) -> Self {
+        let attribute_count = record.current_root().map_or(0, |root| root.attribute_count);
+        Self { reset_count: record.reset_count, attribute_count }
+    }
 }
 
 /// A block that has been hashed and encoded, which needs no access to the store.
@@ -86,11 +108,14 @@ impl RowStore {
             hasher,
             index,
             staged: None,
+            staged_digest: 0,
+            min_schema_version: SchemaVersion::default(),
             logged: None,
             verified_prefix: RowLogRange::empty(0),
             loss: None,
         };
         store.record_history()?;
+        store.import_attributes(directory)?;
         Ok(store)
     }
 
@@ -152,10 +177,10 @@ impl RowStore {
         let mut hash_batch = |batch: &RowBatch| load.row_log.append_batch(&self.hasher, batch);
         let result = history.scan_rows(0..history.row_count(), None, &mut hash_batch);
         result.map_err(FileError::with_path(&self.path))?;
-        self.write_load(load)
+        self.write_load(load, 0)
     }
 
-    fn write_durably(&mut self, record: &RowRecord) -> Result<(), FileError> {
+    pub(super) fn write_durably(&mut self, record: &RowRecord) -> Result<(), FileError> {
         let result = self.writer.append(&encode(record));
         let result = result.and_then(|extent| self.writer.sync().map(|()| extent));
         let extent = result.inspect_err(|_| self.staged = None)?;
@@ -178,7 +203,8 @@ impl RowStore {
         };
         let LoadRecord { id, name, summary, row_log, .. } = self.read_load(entry.rows.start)?;
         let stored = StoredLoad { id, rows: row_log.rows() };
-        Ok(Some(LoadDescription { stored, name, summary, history_digest }))
+        let is_renumbered = entry.is_renumbered;
+        Ok(Some(LoadDescription { stored, name, summary, history_digest, is_renumbered }))
     }
 
     /// Describes up to `max_count` consecutive loads, from the one that holds `row_index`.
@@ -197,6 +223,26 @@ impl RowStore {
         Ok(loads)
     }
 
+    /// Returns the loads that added no row, in the order of their commits.
+    pub fn get_empty_loads(&self) -> &[EmptyLoad] {
+        &self.index.empty_loads
+    }
+
+    /// Aborts the load in progress, and makes later ones wait for a logged root with `version`.
+    pub fn require_schema_version(&mut self, version: SchemaVersion) {
+        self.min_schema_version = self.min_schema_version.max(version);
+        self.abort_load();
+    }
+
+    /// Returns the version that the logged root must have before a load begins. Missing rows can be
+    /// reloaded under any root since the last reset.
+    pub fn get_min_schema_version(&self) -> SchemaVersion {
+        match self.loss {
+            Some(_) => SchemaVersion { attribute_count: 0, ..self.min_schema_version },
+            None => self.min_schema_version,
+        }
+    }
+
     /// Starts a load, and returns the index of its first row.
     pub fn begin_load(&mut self, id: LoadId, name: String) -> Result<u64, OwnerError> {
         if let Some(loss @ RowLoss::Diverged { .. }) = &self.loss {
@@ -204,6 +250,7 @@ impl RowStore {
         }
         self.abort_load();
         self.staged = Some(self.create_load(id, name));
+        self.staged_digest = 0;
         Ok(self.row_count())
     }
 
@@ -212,14 +259,17 @@ impl RowStore {
         let mut load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
         let (first_row, rows) = (load.row_log.rows().start, block.row_log.rows());
         if let Some((&gap_end, _)) = self.index.loads.range(first_row..rows.end).next() {
+            // An earlier replacement may be the wrong one, so the recovery must start again.
+            self.discard_unconfirmed_loads(first_row)?;
+            self.reconcile_again()?;
             return Err(OwnerError::ReloadTooLong { missing_rows: first_row..gap_end });
         }
         let mut columns = Vec::with_capacity(block.columns.len());
         for (attribute, payload) in &block.columns {
-            columns.push((*attribute, self.writer.append(payload)?));
+            columns.push((*attribute, self.write_column(payload)?));
         }
         let fingerprints =
-            block.fingerprints.map(|payload| self.writer.append(&payload)).transpose()?;
+            block.fingerprints.map(|payload| self.write_column(&payload)).transpose()?;
         let row_count = (rows.end - rows.start) as u32;
         load.blocks.push(Block { row_count, columns, fingerprints });
         load.row_log.append(&block.row_log);
@@ -231,9 +281,23 @@ impl RowStore {
     pub fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
         let load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
         let stored = StoredLoad { id: load.id, rows: load.row_log.rows() };
-        self.write_load(LoadRecord { summary, ..load })?;
+        if stored.rows.is_empty() {
+            let load = EmptyLoad { id: load.id, name: load.name, row_index: stored.rows.start };
+            let is_equal = |other: &EmptyLoad| other.id == load.id && other.name == load.name;
+            if !load.name.is_empty() && !self.index.empty_loads.iter().any(is_equal) {
+                self.write_durably(&RowRecord::EmptyLoad(load))?;
+            }
+        } else if let Err(error) =
+            self.write_load(LoadRecord { summary, ..load }, self.staged_digest)
+        {
+            return Err(match self.writer.is_rollback_pending() {
+                true => OwnerError::LoadOutcomeUnknown(error.to_string()),
+                false => error.into(),
+            });
+        }
         if self.loss.is_some() {
-            self.reconcile_again()?;
+            let result = self.reconcile_again();
+            result.map_err(|error| OwnerError::LoadOutcomeUnknown(error.to_string()))?;
         }
         Ok(stored)
     }
@@ -241,7 +305,24 @@ impl RowStore {
     /// Removes what the load in progress has written.
     pub fn abort_load(&mut self) {
         self.staged = None;
-        self.writer.roll_back();
+        let staged_offset = self.index.staged_offset.take();
+        let Some(offset) = staged_offset.filter(|&offset| offset < self.index.file_length) else {
+            return self.writer.roll_back();
+        };
+        // The confirmation of an earlier load has made columns durable, so it is moved before them.
+        self.writer.roll_back_to(offset);
+        self.index.file_length = offset;
+        let row_count = self.index.confirmed_row_count;
+        if let Err(error) = self.write_durably(&RowRecord::Confirm { row_count }) {
+            tracing::warn!(%error, row_count, "confirmation deferred to the next start or load");
+        }
+    }
+
+    fn write_column(&mut self, payload: &[u8]) -> Result<Extent, FileError> {
+        let extent = self.writer.append(payload)?;
+        self.index.staged_offset.get_or_insert(extent.byte_range().start);
+        self.staged_digest ^= hash_column(extent, payload);
+        Ok(extent)
     }
 
     fn create_load(&self, id: LoadId, name: String) -> LoadRecord {
@@ -256,16 +337,45 @@ impl RowStore {
         }
     }
 
-    fn write_load(&mut self, load: LoadRecord) -> Result<(), FileError> {
+    fn write_load(&mut self, load: LoadRecord, column_digest: u64) -> Result<(), FileError> {
         if load.row_log.rows().is_empty() {
             return Ok(());
         }
-        self.write_durably(&RowRecord::Load(load))
+        let reset_count = self.index.reset_count;
+        self.write_durably(&RowRecord::CheckedLoad { load, column_digest, reset_count })
     }
 }
 
 /// Comparison with the registry.
 impl RowStore {
+    /// Adopts the log's `reset_count`, and returns `true`. Returns `false` and sets [`Self::loss`]
+    /// if the file predates a reset and holds more than the `logged_row_count` rows that were
+    /// published since, because the reset may have taken the others back.
+    pub fn reconcile_resets(
+        &mut self,
+        reset_count: u32,
+        logged_row_count: Option<u64>,
+    ) -> Result<bool, FileError> {
+        let stored_count = self.index.reset_count;
+        if stored_count.unwrap_or(0) < reset_count
+            && let Some(logged_row_count) = logged_row_count
+            // Without a stored count, an unconfirmed load is taken to follow the last reset.
+            && self.index.select_loads(logged_row_count..u64::MAX).iter().any(|entry| {
+                stored_count.is_some() || !self.index.unconfirmed.contains(&entry.rows.start)
+            })
+        {
+            self.abort_load();
+            (self.logged, self.loss) = (None, Some(RowLoss::Diverged { logged_row_count }));
+            return Ok(false);
+        }
+        if stored_count.unwrap_or(0) != reset_count {
+            self.require_schema_version(SchemaVersion { reset_count, attribute_count: 0 });
+            self.write_durably(&RowRecord::ResetCount(reset_count))?;
+        }
+        self.index.reset_count = Some(reset_count);
+        Ok(true)
+    }
+
     /// Compares the first `logged_row_count` rows with `logged_root`, and updates [`Self::loss`].
     ///
     /// The arguments must not be older than any root that this directory has seen confirmed.
@@ -291,7 +401,7 @@ impl RowStore {
             if self.index.unconfirmed.range(..logged_row_count).next().is_none() {
                 break Some(RowLoss::Diverged { logged_row_count });
             }
-            self.discard_unconfirmed_loads()?;
+            self.discard_unconfirmed_loads(u64::MAX)?;
         };
         Ok(())
     }
@@ -310,9 +420,10 @@ impl RowStore {
         }
     }
 
-    fn discard_unconfirmed_loads(&mut self) -> Result<(), FileError> {
+    /// Discards the unconfirmed loads that start before the row `end_row`.
+    fn discard_unconfirmed_loads(&mut self, end_row: u64) -> Result<(), FileError> {
         self.abort_load();
-        let first_rows: Vec<u64> = self.index.unconfirmed.iter().copied().collect();
+        let first_rows: Vec<u64> = self.index.unconfirmed.range(..end_row).copied().collect();
         for &first_row in &first_rows {
             let LoadRecord { name, row_log, .. } = self.read_load(first_row)?;
             let (path, rows) = (self.path.display(), row_log.rows());
@@ -331,7 +442,8 @@ impl RowStore {
             let mut hash_batch = |batch: &RowBatch| row_log.append_batch(&self.hasher, batch);
             self.select_rows(rows.clone()).read_rows(rows, None, &mut hash_batch)?;
             row_count = row_log.rows().end;
-            self.write_load(LoadRecord { row_log, moved_from: Some(first_row), ..load })?;
+            let digest = load.hash_columns(&RecordReader::open(&self.path)?)?;
+            self.write_load(LoadRecord { row_log, moved_from: Some(first_row), ..load }, digest)?;
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::decode;
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
@@ -17,9 +18,10 @@ use vfq_files::FileError;
 use vfq_files::record_log::{Extent, RecordReader, scan_records};
 use vfq_rows::{RowBatch, RowSource};
 
+use super::attributes::HeldAttribute;
 use super::column_codec::decode_column;
 use super::row_store::MAX_BLOCK_ROWS;
-use crate::load::LoadId;
+use crate::load::{EmptyLoad, LoadId};
 use crate::row_log::{RowHasher, RowLogRange};
 
 pub(super) const ROWS_FILE_NAME: &str = "rows";
@@ -28,12 +30,21 @@ pub(super) const ROWS_FILE_NAME: &str = "rows";
 pub(super) enum RowRecord<'a> {
     /// One column of one block, or its fingerprints.
     Column(#[serde(borrow, with = "serde_bytes")] &'a [u8]),
-    /// Completes a load.
+    /// Completes a load of an earlier program.
     Load(LoadRecord),
     /// A checkpoint has included a root over the first `row_count` rows.
     Confirm { row_count: u64 },
     /// The loads that start at these row indexes no longer exist.
     Discard { first_rows: Vec<u64> },
+    /// Completes a load. An aborted load's offsets are used again, so a copy of the file that was
+    /// made meanwhile can hold intact columns of both: `column_digest` tells them apart.
+    CheckedLoad { load: LoadRecord, column_digest: u64, reset_count: Option<u32> },
+    /// Sets or removes the records of attributes.
+    Attributes(Vec<(AttributeId, Option<HeldAttribute>)>),
+    /// The owner publishes the earlier loads after this number of resets.
+    ResetCount(u32),
+    /// A load that added no row.
+    EmptyLoad(EmptyLoad),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +81,7 @@ pub(super) struct LoadEntry {
     pub id: LoadId,
     pub rows: Range<u64>,
     pub extent: Extent,
+    pub is_renumbered: bool,
     /// A hash of the load's name, summary and rows.
     digest: u64,
 }
@@ -84,6 +96,17 @@ pub(super) struct LoadIndex {
     pub secret_fingerprint: Option<u64>,
     /// The end of the last record that is not a column. Later bytes belong to no load.
     pub file_length: u64,
+    /// The offset of the first column that only columns and confirmations follow.
+    pub staged_offset: Option<u64>,
+    /// The `row_count` of the last confirmation.
+    pub confirmed_row_count: u64,
+    /// The number of resets after which the loads are published. Earlier programs stored none.
+    pub reset_count: Option<u32>,
+    pub attributes: BTreeMap<AttributeId, HeldAttribute>,
+    /// For each announced attribute that has values, the keys of the `loads` with those.
+    pub loads_by_attribute: BTreeMap<AttributeId, BTreeSet<u64>>,
+    /// In the order of their commits.
+    pub empty_loads: Vec<EmptyLoad>,
     first_row_by_id: HashMap<LoadId, u64>,
     /// For each load before the first gap, the end of its rows and a hash of all loads up to it.
     history: Vec<(u64, u64)>,
@@ -93,19 +116,24 @@ impl LoadIndex {
     /// Reads the whole file, verifying every checksum.
     pub fn read(path: &Path) -> Result<Self, FileError> {
         let mut index = Self::default();
-        let mut damaged_ranges: Vec<Range<u64>> = Vec::new();
-        let mut expected_offset = 0;
+        let mut digests_by_offset = HashMap::new();
         scan_records(path, |extent, payload| {
-            let Range { start, end } = extent.byte_range();
-            if start > expected_offset {
-                damaged_ranges.push(expected_offset..start);
-            }
-            expected_offset = end;
             let record = decode(payload).map_err(|error| FileError::invalid(path, error))?;
             index.apply_record(&record, extent);
-            if let RowRecord::Load(load) = &record
-                && load.has_column_in(&damaged_ranges)
-            {
+            let (load, expected_digest) = match record {
+                RowRecord::Load(load) => (load, None),
+                RowRecord::CheckedLoad { load, column_digest, .. } => (load, Some(column_digest)),
+                RowRecord::Column(_) => {
+                    digests_by_offset
+                        .insert(extent.byte_range().start, hash_column(extent, payload));
+                    return Ok(());
+                }
+                _ => return Ok(()),
+            };
+            let digest = load.list_extents().try_fold(0, |digest, extent| {
+                Some(digest ^ digests_by_offset.get(&extent.byte_range().start)?)
+            });
+            if digest.is_none() || expected_digest.is_some() && digest != expected_digest {
                 index.remove_load(load.row_log.rows().start);
             }
             Ok(())
@@ -115,27 +143,61 @@ impl LoadIndex {
 
     pub fn apply_record(&mut self, record: &RowRecord, extent: Extent) {
         match record {
-            RowRecord::Column(_) => return,
-            RowRecord::Load(load) => {
-                let rows = load.row_log.rows();
-                // Loads overlap only if the record that discarded the earlier one is damaged.
-                let overlapped = self.select_loads(rows.clone()).into_iter();
-                for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
-                    self.remove_load(first_row);
-                }
-                self.secret_fingerprint = Some(load.secret_fingerprint);
-                self.unconfirmed.insert(rows.start);
-                let digest = compute_digest(&(&load.name, &load.summary, &load.row_log));
-                self.insert_load(LoadEntry { id: load.id, rows, extent, digest });
+            RowRecord::Column(_) => {
+                self.staged_offset.get_or_insert(extent.byte_range().start);
+                return;
             }
+            RowRecord::Load(load) => self.apply_load(load, extent),
+            RowRecord::CheckedLoad { load, reset_count, .. } => {
+                self.apply_load(load, extent);
+                self.reset_count = *reset_count;
+            }
+            RowRecord::Attributes(changes) => {
+                for (id, held) in changes {
+                    self.attributes.remove(id);
+                    self.attributes.extend(held.clone().map(|held| (*id, held)));
+                }
+            }
+            RowRecord::ResetCount(reset_count) => self.reset_count = Some(*reset_count),
+            RowRecord::EmptyLoad(load) => self.empty_loads.push(load.clone()),
             RowRecord::Confirm { row_count } => {
                 self.unconfirmed.retain(|first_row| self.loads[first_row].rows.end > *row_count);
+                self.confirmed_row_count = *row_count;
             }
             RowRecord::Discard { first_rows } => {
                 first_rows.iter().for_each(|&first_row| self.remove_load(first_row));
             }
         }
         self.file_length = extent.byte_range().end;
+        if !matches!(record, RowRecord::Confirm { .. }) {
+            self.staged_offset = None;
+        }
+    }
+
+    fn apply_load(&mut self, load: &LoadRecord, extent: Extent) {
+        let rows = load.row_log.rows();
+        // Loads overlap only if the record that discarded the earlier one is damaged.
+        let overlapped = self.select_loads(rows.clone()).into_iter();
+        for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
+            self.remove_load(first_row);
+        }
+        if let Some(moved_from) = load.moved_from {
+            let first_rows =
+                self.attributes.values_mut().flat_map(|held| &mut held.first_row_index);
+            (first_rows.chain(self.empty_loads.iter_mut().map(|load| &mut load.row_index)))
+                .filter(|row_index| (rows.start..=moved_from).contains(row_index))
+                .for_each(|row_index| *row_index = rows.start);
+        }
+        for &(id, _) in load.blocks.iter().flat_map(|block| &block.columns) {
+            if id.index() >= BASE_ATTRIBUTE_COUNT {
+                self.loads_by_attribute.entry(id).or_default().insert(rows.start);
+            }
+        }
+        self.secret_fingerprint = Some(load.secret_fingerprint);
+        self.unconfirmed.insert(rows.start);
+        let digest = compute_digest(&(&load.name, &load.summary, &load.row_log));
+        let is_renumbered = load.moved_from.is_some();
+        self.insert_load(LoadEntry { id: load.id, rows, extent, is_renumbered, digest });
     }
 
     /// Returns the loads that hold any of `rows`, in order.
@@ -176,6 +238,10 @@ impl LoadIndex {
 
     fn remove_load(&mut self, first_row: u64) {
         if let Some(entry) = self.loads.remove(&first_row) {
+            self.loads_by_attribute.retain(|_, first_rows| {
+                first_rows.remove(&first_row);
+                !first_rows.is_empty()
+            });
             self.history.truncate(self.history.partition_point(|&(end, _)| end <= first_row));
             if self.first_row_by_id.get(&entry.id) == Some(&first_row) {
                 self.first_row_by_id.remove(&entry.id);
@@ -188,7 +254,11 @@ impl LoadIndex {
 impl LoadRecord {
     pub fn read(reader: &RecordReader, extent: Extent) -> Result<Self, FileError> {
         reader.read_record(extent, |payload| match decode(payload) {
-            Ok(RowRecord::Load(load)) if load.has_valid_blocks() => Some(load),
+            Ok(RowRecord::Load(load) | RowRecord::CheckedLoad { load, .. })
+                if load.has_valid_blocks() =>
+            {
+                Some(load)
+            }
             _ => None,
         })
     }
@@ -202,12 +272,16 @@ impl LoadRecord {
                 && sizes.all(|row_count| row_count <= MAX_BLOCK_ROWS as u64)
     }
 
-    fn has_column_in(&self, byte_ranges: &[Range<u64>]) -> bool {
-        let mut extents = self.blocks.iter().flat_map(|block| {
-            block.columns.iter().map(|(_, extent)| extent).chain(&block.fingerprints)
-        });
-        extents.any(|extent| {
-            byte_ranges.iter().any(|range| range.contains(&extent.byte_range().start))
+    /// Reads the columns, and returns the digest of [`RowRecord::CheckedLoad`].
+    pub fn hash_columns(&self, reader: &RecordReader) -> Result<u64, FileError> {
+        self.list_extents().try_fold(0, |digest, extent| {
+            reader.read_record(extent, |payload| Some(digest ^ hash_column(extent, payload)))
+        })
+    }
+
+    fn list_extents(&self) -> impl Iterator<Item = Extent> {
+        self.blocks.iter().flat_map(|block| {
+            block.columns.iter().map(|&(_, extent)| extent).chain(block.fingerprints)
         })
     }
 }
@@ -242,6 +316,11 @@ impl Block {
             Some(bytes.as_chunks().0.get(rows)?.iter().copied().map(u64::from_le_bytes).collect())
         })
     }
+}
+
+/// Returns the digest of one column record. That of a load is the XOR of those of its columns.
+pub(super) fn hash_column(extent: Extent, payload: &[u8]) -> u64 {
+    compute_digest(&(extent, blake3::hash(payload).as_bytes()))
 }
 
 fn compute_digest(value: &impl Serialize) -> u64 {

@@ -10,4 +10,5 @@ mod loads;
 mod network_faults;
 mod oversight;
 mod recovery;
+mod restore;
 mod row_proofs;

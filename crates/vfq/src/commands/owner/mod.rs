@@ -177,9 +177,10 @@ fn get_failure_kind(error: &OwnerError) -> FailureKind {
         {
             FailureKind::Usage
         }
-        OwnerError::Timeout { .. } | OwnerError::Stopped | OwnerError::RowsLost(_) => {
-            FailureKind::Unavailable
-        }
+        OwnerError::Timeout { .. }
+        | OwnerError::Stopped
+        | OwnerError::RowsLost(_)
+        | OwnerError::LoadOutcomeUnknown(_) => FailureKind::Unavailable,
         _ => FailureKind::Other,
     }
 }

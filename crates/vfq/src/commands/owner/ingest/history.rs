@@ -132,7 +132,7 @@ impl FileLoad for InputLoad<'_> {
 }
 
 fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
-    let LoadDescription { stored, name, summary, history_digest } = load;
+    let LoadDescription { stored, name, summary, history_digest, .. } = load;
     let profile = (!summary.is_empty()).then(|| FileProfile::decode(&summary)).transpose();
     let profile =
         profile.map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?;

@@ -1,0 +1,235 @@
+//! Restores from a copy of `rows` or from the data files, after announcements and resets.
+
+use std::fs;
+use std::time::Duration;
+
+use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT};
+use vfq_core::entry::{Action, Write};
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerHandle, RowLoss};
+use vfq_replica::testing::derive_key;
+use vfq_rows::{Column, RowBatch};
+
+use crate::coordinator::WriteHandling;
+use crate::harness::*;
+
+const FIRST_ID: AttributeId = AttributeId(BASE_ATTRIBUTE_COUNT as u32);
+
+pub fn define_integer(name: &str) -> Attribute {
+    Attribute::new(name, ValueType::Integer { min: 0, max: 500 })
+}
+
+pub fn add_column(mut batch: RowBatch, id: AttributeId) -> RowBatch {
+    batch.columns.insert(id, Column::Integers(vec![70; batch.row_count]));
+    batch
+}
+
+pub async fn announce_integer(owner: &OwnerHandle, name: &str) -> AttributeId {
+    await_with_timeout(owner.announce_attribute(define_integer(name))).await.unwrap().0
+}
+
+fn log_announcement(network: &Network, name: &str) {
+    let (network_id, key) = (network.get_catalog().network(), derive_key("owner", OWNER.0));
+    let write = Write::sign_announcement(OWNER, define_integer(name), network_id, &key);
+    network.coordinators.update_registry(|registry| registry.submit(&write)).unwrap();
+}
+
+/// Replaces the data directory with one that holds only the file `rows`.
+pub fn restore_rows(network: &Network, rows: &[u8]) {
+    fs::remove_dir_all(&network.config.data_directory).ok();
+    vfq_files::create_private_directory(&network.config.data_directory).unwrap();
+    fs::write(network.get_path("rows"), rows).unwrap();
+}
+
+/// Begins a load and appends `batch`, without committing it.
+async fn stage_batch(network: &Network, batch: RowBatch) -> ControlClient {
+    let client = ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
+    let mut client = client.unwrap().unwrap();
+    client.begin_load(LoadId::generate(), "staged".into()).await.unwrap();
+    client.append_rows(batch, Vec::new()).await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn announcement_interrupts_a_load_that_lacks_the_attribute() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let mut client = stage_batch(&network, generate_batch(50)).await;
+    let id = announce_integer(&owner, "weight").await;
+    assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+    assert_eq!(client.commit_load(Vec::new()).await, Err(OwnerError::LoadInterrupted));
+}
+
+#[tokio::test]
+async fn unpublished_loads_predate_an_announcement() {
+    for keeps_journal in [true, false] {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        let owner = network.start_loaded_owner(&[]).await;
+        network.set_write_handling(WriteHandling::Drop);
+        for (batch, row_count) in batches.iter().zip([100, 300]) {
+            load_batch_until(&owner, batch, || owner.get_status().stored_row_count == row_count)
+                .await;
+        }
+        owner.shutdown().await;
+        if !keeps_journal {
+            fs::remove_file(network.get_path("versions")).unwrap();
+        }
+        log_announcement(&network, "weight");
+        network.set_write_handling(WriteHandling::Forward);
+        let owner = network.start_owner().await;
+        let id = announce_integer(&owner, "weight").await;
+        assert_eq!(network.get_record().count_predating_rows(id), Some(300));
+        network.assert_committed_rows(&batches).await;
+    }
+}
+
+#[tokio::test]
+async fn reset_keeps_the_first_row_of_each_attribute() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let weight = announce_integer(&owner, "weight").await;
+    load_batch(&owner, &generate_batch(20)).await.unwrap();
+    let height = announce_integer(&owner, "height").await;
+    load_batch(&owner, &add_column(generate_batch(30), height)).await.unwrap();
+    let reset_owner = async |row_count| {
+        network.submit_action(Action::ResetOwner(OWNER));
+        wait_until(|| network.get_record().row_count() == row_count).await;
+        [weight, height].map(|id| network.get_record().count_predating_rows(id))
+    };
+    assert_eq!(reset_owner(150).await, [Some(100), Some(120)]);
+
+    owner.shutdown().await;
+    flip_bit(&network.get_path("rows"), 20);
+    let _owner = network.start_owner().await;
+    assert_eq!(reset_owner(50).await, [Some(0), Some(20)]);
+}
+
+/// Returns a `rows` file with 100 rows without a weight, and then 30 with one.
+async fn back_up_weights() -> Vec<u8> {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let id = announce_integer(&owner, "weight").await;
+    load_batch(&owner, &add_column(generate_batch(30), id)).await.unwrap();
+    owner.shutdown().await;
+    fs::read(network.get_path("rows")).unwrap()
+}
+
+#[tokio::test]
+async fn restored_rows_announce_an_attribute_that_the_log_lacks() {
+    let network = Network::start();
+    restore_rows(&network, &back_up_weights().await);
+    let owner = network.start_owner().await;
+    wait_until(|| owner.get_status().is_ready).await;
+    assert_eq!(network.get_record().count_predating_rows(FIRST_ID), Some(100));
+    assert_eq!(network.get_catalog().attributes()[FIRST_ID.index()], define_integer("weight"));
+    assert_eq!(network.get_root().row_count, 130);
+}
+
+#[tokio::test]
+async fn restored_values_are_not_published_under_another_definition() {
+    let network = Network::start();
+    log_announcement(&network, "height");
+    restore_rows(&network, &back_up_weights().await);
+    let owner = network.start_owner().await;
+    wait_until(|| owner.get_status().is_ready || owner.get_status().publication_error.is_some())
+        .await;
+    assert_eq!(network.get_record().row_count(), 0);
+    assert!(owner.get_status().publication_error.unwrap().contains("attribute weight"));
+}
+
+#[tokio::test]
+async fn backup_from_before_a_reset_does_not_publish_removed_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    let backup = fs::read(network.get_path("rows")).unwrap();
+    restore_rows(&network, &[]);
+    network.submit_action(Action::ResetOwner(OWNER));
+    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+
+    restore_rows(&network, &backup);
+    let owner = network.start_owner().await;
+    let expected = OwnerError::RowsLost(RowLoss::Diverged { logged_row_count: 100 });
+    assert_eq!(await_with_timeout(owner.wait_until_ready()).await.err(), Some(expected));
+    network.submit_action(Action::ResetOwner(OWNER));
+    wait_until(|| owner.get_status().is_ready).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn short_load_in_a_gap_is_discarded_once_the_right_one_does_not_fit() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches).await.shutdown().await;
+    flip_bit(&network.get_path("rows"), 20);
+    let owner = network.start_owner().await;
+    assert!(matches!(load_batch(&owner, &generate_batch(10)).await, Err(OwnerError::RowsLost(_))));
+    let result = load_batch(&owner, &batches[0]).await;
+    assert!(matches!(result, Err(OwnerError::ReloadTooLong { .. })), "{result:?}");
+    load_batch(&owner, &batches[0]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn column_of_an_aborted_load_in_a_live_copy_counts_as_damage() {
+    let network = Network::start();
+    let [aborted, corrected] = [40, 41].map(|age| RowBatch {
+        row_count: 10,
+        columns: [(AGE, Column::Integers(vec![age; 10]))].into(),
+    });
+    let owner = network.start_loaded_owner(&[]).await;
+    let client = stage_batch(&network, aborted).await;
+    let mut backup = fs::read(network.get_path("rows")).unwrap();
+    client.close().await;
+    load_batch(&owner, &corrected).await.unwrap();
+    owner.shutdown().await;
+    backup.extend_from_slice(&fs::read(network.get_path("rows")).unwrap()[backup.len()..]);
+    fs::write(network.get_path("rows"), backup).unwrap();
+
+    let owner = network.start_owner().await;
+    assert_eq!(owner.get_status().stored_row_count, 0);
+    load_batch(&owner, &corrected).await.unwrap();
+    network.assert_committed_rows(&[corrected]).await;
+}
+
+#[tokio::test]
+async fn repeated_commands_are_not_confirmed_from_an_outdated_state() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let owner = network.start_loaded_owner(&batches).await;
+    announce_integer(&owner, "weight").await;
+    owner.set_availability(Availability::Offline);
+    network.submit_action(Action::ResetOwner(OWNER));
+
+    let client = ControlClient::connect(&network.config.data_directory, Duration::from_millis(250));
+    let mut client = client.await.unwrap().unwrap();
+    let stored = client.list_loads(0).await.unwrap().remove(0).stored;
+    let errors = [
+        client.announce_attribute(define_integer("weight")).await.err(),
+        client.wait_until_published(stored).await.err(),
+    ];
+    let is_timeout = |error: &Option<_>| matches!(error, Some(OwnerError::Timeout { .. }));
+    assert!(errors.iter().all(is_timeout), "{errors:?}");
+    owner.set_availability(Availability::Online);
+    assert_eq!(*load_batch(&owner, &batches[0]).await.unwrap().root(), network.get_root());
+}
+
+#[tokio::test]
+async fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let owner = network.start_loaded_owner(&[]).await;
+    network.set_write_handling(WriteHandling::Drop);
+    load_batch_until(&owner, &batches[0], || owner.get_status().stored_row_count == 100).await;
+    let length = read_file_length(&network.get_path("rows"));
+    let client = stage_batch(&network, generate_batch(5_000)).await;
+    network.set_write_handling(WriteHandling::Forward);
+    await_with_timeout(async {
+        while owner.wait_until_ready().await.unwrap().root().row_count == 0 {
+            tokio::task::yield_now().await;
+        }
+    })
+    .await;
+    client.close().await;
+    assert!(read_file_length(&network.get_path("rows")) < length + 100);
+    owner.shutdown().await;
+    let _owner = network.start_loaded_owner(&[]).await;
+    network.assert_committed_rows(&batches).await;
+}
