@@ -23,6 +23,20 @@ pub(crate) const TRUST_FILE: &str = "trust.toml";
 pub const GENESIS_FILE: &str = "genesis.bin";
 pub(crate) const KEY_SET_FILE: &str = "key-set.toml";
 
+/// The configuration keys whose values describe the network, and are no local choice.
+const NETWORK_KEYS: [&str; 10] = [
+    "origin",
+    "steward_key",
+    "key_set_end_indexes",
+    "epoch",
+    "node_index",
+    "key_set_file",
+    "peer_addresses",
+    "registry_nodes",
+    "coordinators",
+    "owner_id",
+];
+
 const DATA_DIRECTORY: &str = "data";
 const OWNER_METRICS_ADDRESS: &str = "127.0.0.1:7202";
 
@@ -100,25 +114,32 @@ pub fn get_listen_address(address: &str) -> String {
 /// Writes what `build` derives from `next` to the TOML file at `path`.
 ///
 /// In an existing file, it replaces only the top-level keys whose derived values differ between
-/// `previous` and `next`. So an operator's settings and comments stay.
+/// `previous` and `next`. So an operator's settings and comments stay. Without `previous`, it
+/// replaces the [`NETWORK_KEYS`] and adds absent keys.
 pub(crate) fn update_config_file<T: Serialize>(
     path: &Path,
     previous: Option<&Network>,
     next: &Network,
     build: impl Fn(&Network) -> T,
 ) -> Result<(), FileError> {
-    let Some(previous) = previous.filter(|_| path.exists()) else {
+    if !path.exists() {
         return write_toml(path, &build(next));
-    };
+    }
     let parse =
         |text: String| text.parse::<DocumentMut>().map_err(|error| FileError::invalid(path, error));
     let derive = |network| {
         parse(toml::to_string(&build(network)).map_err(|error| FileError::invalid(path, error))?)
     };
     let mut document = parse(std::fs::read_to_string(path).map_err(FileError::with_path(path))?)?;
-    let previous = derive(previous)?;
+    let previous = previous.map(derive).transpose()?;
     for (key, item) in derive(next)?.iter() {
-        if previous.get(key).is_none_or(|previous| previous.to_string() != item.to_string()) {
+        let is_outdated = match &previous {
+            Some(previous) => {
+                previous.get(key).is_none_or(|previous| previous.to_string() != item.to_string())
+            }
+            None => NETWORK_KEYS.contains(&key) || !document.contains_key(key),
+        };
+        if is_outdated {
             document[key] = item.clone();
         }
     }

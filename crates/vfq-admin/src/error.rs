@@ -122,6 +122,8 @@ pub enum Problem {
     UnknownName(String),
     #[error("{0:?} is revoked; pass --reinstate to admit it again")]
     StillRevoked(String),
+    #[error("{0:?} needs a new key, because this one is revoked; use `vfq party rotate-key`")]
+    RevokedKey(String),
     #[error("the number of registry nodes is fixed; use `vfq steward rotate` to replace a node")]
     FixedNodeCount,
     #[error("change one coordinator at a time, so that each owner keeps one of its two")]

@@ -98,6 +98,10 @@ impl PartyDirectory<'_> {
         if enrollment.is_revoked {
             return Err(AdminError::Revoked(enrollment.party.name.clone()));
         }
+        // A download that has replaced the directory's copy says nothing about the previous file.
+        let is_in_place =
+            network_file.canonicalize().ok() == self.0.join(NETWORK_FILE).canonicalize().ok();
+        let previous = previous.filter(|_| !is_in_place);
         let config_file = self.write_configuration(previous, network, enrollment)?;
         NETWORK_FORMAT.write(&self.0.join(NETWORK_FILE), &signed)?;
         if next_enrollment.is_some() {
@@ -134,7 +138,7 @@ impl PartyDirectory<'_> {
             }
             PartyRole::Owner { .. } => {
                 // A new secret would invalidate the committed rows, so a lost one must be noticed.
-                if previous.is_none() {
+                if previous.is_none() && !path.exists() {
                     self.read_or_generate_key(ROW_SECRET_FILE)?;
                 }
                 let build = |network: &Network| network.build_owner_config(OwnerId(id));
@@ -261,6 +265,25 @@ mod tests {
         fixture.steward_key = generate_secret_key();
         let error = fixture.join_network(&fixture.network, id).unwrap_err();
         assert!(error.to_string().contains("signature is invalid"), "{error}");
+    }
+
+    #[test]
+    fn updates_the_configuration_and_keeps_edits_without_the_previous_network_file() {
+        for is_in_place in [false, true] {
+            let mut fixture = Fixture::new();
+            let id = Some(fixture.network.id());
+            let config_file = fixture.join_network(&fixture.network, id).unwrap().config_file;
+            let text = fs::read_to_string(&config_file).unwrap();
+            fs::write(&config_file, text.replace("\"session\"", "\"mine\"")).unwrap();
+            let role = PartyRole::Coordinator { address: "moved:7100".into() };
+            fixture.rotate_party(Party { role, ..fixture.rows[1].party.clone() });
+            fs::remove_file(fixture.get_path(NETWORK_FILE)).unwrap();
+            let path = fixture.get_path(if is_in_place { NETWORK_FILE } else { "received" });
+            fixture.network.write(&path, &fixture.steward_key).unwrap();
+            PartyDirectory(&fixture.get_path("")).join_network(&path, id).unwrap();
+            let text = fs::read_to_string(&config_file).unwrap();
+            assert!(text.contains("mine") && text.contains("moved:7100"), "{text}");
+        }
     }
 
     #[test]

@@ -5,17 +5,23 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use vfq_core::entry::Write;
+use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
-use vfq_net::RegistryClient;
+use vfq_core::merkle::{LogHasher, TreeHasher};
+use vfq_net::limits::{EVIDENCE_BYTE_TIME, MAX_SERVER_FRAME_BYTES};
 use vfq_net::protocol::{Request, RequestError, Response};
+use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_replica::{Replica, SealedReplica};
 use vfq_verify::{Trust, VerifiedCheckpoint, verify_receipt, verify_sealed_state};
 
 use crate::{AdminError, Network};
 
 const STATE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of one request for the state, without the time in which a frame is arriving.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The same with that time: the largest state at 1 Mbit/s.
+const TRANSFER_TIMEOUT: Duration = EVIDENCE_BYTE_TIME.saturating_mul(MAX_SERVER_FRAME_BYTES as u32);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_PIPELINED_WRITES: usize = 1024;
 
@@ -38,12 +44,17 @@ impl RegistrySession {
     }
 
     /// Returns whether the registry reports that the log of `tree_size` leaves has `checkpoint`.
-    pub async fn has_checkpoint(&self, checkpoint: &VerifiedCheckpoint, tree_size: u64) -> bool {
-        let proof = self.client.prove_consistency(checkpoint.size(), tree_size).await;
-        proof.is_ok_and(|proof| proof.root == checkpoint.root())
+    pub async fn has_checkpoint(
+        &self,
+        checkpoint: &VerifiedCheckpoint,
+        tree_size: u64,
+    ) -> Result<bool, AdminError> {
+        Ok(checkpoint.size() <= tree_size
+            && self.client.prove_consistency(checkpoint.size(), tree_size).await?.root
+                == checkpoint.root())
     }
 
-    /// Returns the leader's verified state, which includes every write of this steward.
+    /// Returns a verified state that was sealed after this call began.
     pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
         loop {
@@ -83,18 +94,73 @@ impl RegistrySession {
     async fn request_state(&self) -> Result<Replica, AdminError> {
         // Only the leader accepts this, and the client then asks the same node first.
         self.client.call(Request::SealNonces(Hash::ZERO)).await?;
-        let Response::Snapshot { checkpoint, state, .. } =
-            self.client.call(Request::Follow).await?
+        let leader_key = self.client.get_leader_key();
+        let link = self.client.links().iter().find(|link| link.endpoint().public_key == leader_key);
+        let link = link.expect("the leader's key is that of a link");
+        let state = tokio::select! {
+            biased;
+            state = self.download_current_state(link) => state?,
+            () = wait_for_timeout(link) => {
+                return Err(build_unavailable_error("the leader has signed no new checkpoint"));
+            }
+        };
+        let size = state.tree_size();
+        if size < self.known_size {
+            return Err(AdminError::RolledBack { size, known_size: self.known_size });
+        }
+        Ok(state)
+    }
+
+    /// Downloads one node's snapshot, which can be old even on a leader, and replays the log from
+    /// there up to a checkpoint that includes a fresh nonce.
+    async fn download_current_state(&self, link: &Link) -> Result<Replica, AdminError> {
+        let mut feed = link.send_request(Request::Follow);
+        let Response::Snapshot { checkpoint, state, mut frontier } =
+            feed.receive_response().await.map_err(build_unavailable_error)?
         else {
             return Err(build_unavailable_error("the node sent no snapshot"));
         };
         let sealed = SealedReplica { checkpoint: *checkpoint, state: *state };
-        let size =
-            verify_sealed_state(&self.trust, &sealed).map_err(build_unavailable_error)?.size();
-        if size < self.known_size {
-            return Err(AdminError::RolledBack { size, known_size: self.known_size });
+        verify_sealed_state(&self.trust, &sealed).map_err(build_unavailable_error)?;
+        let (mut state, nonce, mut has_nonce) = (sealed.state, Hash(rand::random()), false);
+        self.client.call(Request::SealNonces(nonce)).await?;
+        loop {
+            let (leaves, checkpoint) = match feed.receive_response().await {
+                Ok(Response::Entries { leaves, checkpoint }) => (leaves, checkpoint),
+                Ok(Response::RoundContent(_)) => continue,
+                // A node ends the feed after a large snapshot.
+                Err(LinkError::Request(RequestError::Overloaded(_))) => {
+                    feed = link.send_request(Request::FollowFrom(frontier.size()));
+                    continue;
+                }
+                Ok(_) => return Err(build_unavailable_error(LinkError::UnexpectedResponse)),
+                Err(error) => return Err(build_unavailable_error(error)),
+            };
+            for leaf in leaves {
+                frontier.push(LogHasher::hash_leaf(&leaf));
+                let entry = state.replay_leaf(&leaf).map_err(build_unavailable_error)?;
+                has_nonce |=
+                    matches!(entry, Some(Entry::Seal(seal)) if seal.nonce_roots.contains(&nonce));
+            }
+            if has_nonce {
+                let verified = VerifiedCheckpoint::verify(&self.trust, &checkpoint);
+                if verified.map_err(build_unavailable_error)?.root() != frontier.root() {
+                    return Err(build_unavailable_error("the log does not match its checkpoint"));
+                }
+                return Ok(state);
+            }
         }
-        Ok(sealed.state)
+    }
+}
+
+/// Counts polls instead of elapsed time, so that decoding a large state does not count.
+async fn wait_for_timeout(link: &Link) {
+    let (start_time, mut idle_time) = (Instant::now(), Duration::ZERO);
+    while idle_time < ATTEMPT_TIMEOUT && start_time.elapsed() < TRANSFER_TIMEOUT {
+        sleep(RETRY_DELAY).await;
+        if !link.is_receiving() {
+            idle_time += RETRY_DELAY;
+        }
     }
 }
 

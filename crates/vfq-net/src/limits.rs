@@ -13,7 +13,7 @@ pub const EVIDENCE_BYTE_TIME: Duration = Duration::from_micros(8);
 /// The largest frame that a server reads.
 pub const MAX_CLIENT_FRAME_BYTES: usize = MAX_PROOF_BYTES + (64 << 10);
 /// The largest frame that a link reads. It must hold the whole registry state.
-pub const MAX_SERVER_FRAME_BYTES: usize = 64 << 20;
+pub const MAX_SERVER_FRAME_BYTES: usize = 256 << 20;
 /// A server closes a connection that has more unsent response bytes than this.
 pub const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// A link fails a request whose caller has left more response bytes than this unread.

@@ -204,6 +204,11 @@ struct QueuedFrame {
 }
 
 impl QueuedFrame {
+    /// One frame with the whole registry state must not close the connection by itself.
+    fn count_charged_bytes(&self) -> usize {
+        self.bytes.len().min(MAX_UNSENT_BYTES / 2) + FRAME_OVERHEAD_BYTES
+    }
+
     fn new(message: &ServerMessage, progress: Arc<Progress>) -> Self {
         let bytes = encode_frame(message);
         progress.unsent_bytes.fetch_add(bytes.len(), Relaxed);
@@ -224,7 +229,7 @@ impl SendQueue {
         if self.size_bytes > MAX_UNSENT_BYTES {
             return Err(FrameError::ProtocolViolation("the peer does not read its responses"));
         }
-        self.size_bytes += frame.bytes.len() + FRAME_OVERHEAD_BYTES;
+        self.size_bytes += frame.count_charged_bytes();
         self.frames.insert((frame.offset, self.next_sequence_number), frame);
         self.next_sequence_number += 1;
         Ok(())
@@ -232,7 +237,7 @@ impl SendQueue {
 
     fn pop(&mut self) -> Option<Vec<u8>> {
         let (_, frame) = self.frames.pop_first()?;
-        self.size_bytes -= frame.bytes.len() + FRAME_OVERHEAD_BYTES;
+        self.size_bytes -= frame.count_charged_bytes();
         frame.progress.unsent_bytes.fetch_sub(frame.bytes.len(), Relaxed);
         Some(frame.bytes)
     }

@@ -56,6 +56,7 @@ pub fn record_cluster() -> Recording {
             compaction_size_bytes: 1 << 20,
             data_directory: disk.to_directory(),
             mark_directory: disk.to_directory(),
+            usage_marker: None,
             mark_name: "mark".to_owned(),
         };
         Node::open(settings, Nonce([node_index as u8; 32]), &mut network)

@@ -122,6 +122,9 @@ impl Planner {
         if current.is_revoked && !may_reinstate {
             return Err(Problem::StillRevoked(party.name));
         }
+        if current.is_revoked && current.party.public_key == party.public_key {
+            return Err(Problem::RevokedKey(party.name));
+        }
         // An owner writes this row itself, so it must not change the limit that the steward set.
         let is_owner = matches!(party.role, PartyRole::Owner { .. });
         let role = if is_owner { current.party.role.clone() } else { party.role };

@@ -88,7 +88,11 @@ fn old_roster_undoes_no_rotation_and_no_revocation() {
         get_problem(membership.plan_rotations(&roster[2..3], false)),
         Problem::StillRevoked("alice".into())
     );
-    let changes = membership.plan_rotations(&roster[2..3], true);
+    let problem = get_problem(membership.plan_rotations(&roster[2..3], true));
+    assert!(problem.to_string().contains("needs a new key"), "{problem}");
+    let mut row = roster[2].clone();
+    row.party.public_key = vfq_core::keys::SecretKey::from_seed([77; 32]).public_key();
+    let changes = membership.plan_rotations(&[row], true);
     assert_eq!(apply_changes(&mut membership, changes), [(ChangeKind::Reinstate, 1, 2)]);
 }
 

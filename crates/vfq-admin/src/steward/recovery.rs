@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use vfq_core::checkpoint::{Epoch, RegistryKeySet};
-use vfq_core::entry::{Action, Write};
+use vfq_core::entry::{Action, Role, Write};
+use vfq_core::format_version::FormatVersion;
+use vfq_core::ids::AttributeId;
 use vfq_core::keys::Signed;
 use vfq_core::state::{OwnerRecord, RegistryState, ViewKind};
 use vfq_core::sync::SyncScope;
@@ -29,6 +31,8 @@ impl Steward {
     pub async fn recover_network(&mut self) -> Result<String, AdminError> {
         let mut session = RegistrySession::new(&self.network, &self.key);
         session.accept_rollback();
+        // A network file from a backup can lack coordinators.
+        self.network.membership.adopt_enrollments(&*session.fetch_state().await?);
         // In this order, a coordinator is ahead of the registry only if entries are lost.
         let mirrored_states = self.fetch_mirrored_states().await;
         let state = session.fetch_state().await?;
@@ -38,7 +42,7 @@ impl Steward {
         for mirrored in &mirrored_states {
             let key_set = &mirrored.catalog().key_set().body;
             if key_set.epoch.number >= state.catalog().key_set().body.epoch.number
-                && !session.has_checkpoint(mirrored.checkpoint(), state.tree_size()).await
+                && !session.has_checkpoint(mirrored.checkpoint(), state.tree_size()).await?
             {
                 // The steward's directory may come from a backup.
                 self.network.membership.adopt_enrollments(mirrored);
@@ -60,14 +64,14 @@ impl Steward {
                 mirrored_states.len()
             ),
         });
-        let mut writes = self.sign_lost_enrollments(&state, &mut plan);
+        let enrollments = self.sign_lost_enrollments(&state, &mut plan);
         abandoned.inspect(|abandoned| plan.compare_states(abandoned, &state));
-        session.submit_writes(&writes).await?;
+        plan.restore_preconditions(&enrollments, &state);
         // A request expires relative to the clock of the state that it is signed for.
         let state = session.fetch_state().await?;
         let sign_request = |action| Write::sign_request(action, state.catalog(), &self.key);
-        writes = plan.actions.drain(..).map(sign_request).collect();
-        session.submit_writes(&writes).await?;
+        session.submit_writes(&Vec::from_iter(plan.actions.drain(..).map(sign_request))).await?;
+        session.submit_writes(&enrollments).await?;
 
         let number = self.sign_next_epoch(abandoned);
         plan.add_line(format_args!(
@@ -139,7 +143,7 @@ impl Steward {
     }
 }
 
-/// The requests that restore the format version, and the report.
+/// The requests that restore the steward's actions, and the report.
 #[derive(Default)]
 struct RecoveryPlan {
     actions: Vec<Action>,
@@ -151,11 +155,60 @@ impl RecoveryPlan {
         writeln!(self.report, "{line}").expect("a string accepts any text");
     }
 
-    fn compare_states(&mut self, abandoned: &RegistryState, state: &RegistryState) {
-        let version = abandoned.catalog().format_version();
+    fn restore_action(&mut self, action: Action, description: impl std::fmt::Display) {
+        if !self.actions.contains(&action) {
+            self.add_line(format_args!("Restored: {description}."));
+            self.actions.push(action);
+        }
+    }
+
+    fn restore_upgrade(&mut self, version: FormatVersion, state: &RegistryState) {
         if version > state.catalog().format_version() {
-            self.add_line(format_args!("Restored: the upgrade to format version {version}."));
-            self.actions.push(Action::Upgrade(version));
+            self.restore_action(
+                Action::Upgrade(version),
+                format_args!("the upgrade to format version {version}"),
+            );
+        }
+    }
+
+    /// The log once admitted `enrollments`, so it had the actions without which it rejects them.
+    fn restore_preconditions(&mut self, enrollments: &[Write], state: &RegistryState) {
+        for write in enrollments {
+            match write {
+                Write::EnrollMember(signed) if signed.body.role == Role::Auditor => {
+                    self.restore_upgrade(FormatVersion::V2, state);
+                }
+                Write::EnrollOwner(Signed { body, .. })
+                    if state.get_owner(body.owner).map_or(0, OwnerRecord::row_count)
+                        > body.max_rows =>
+                {
+                    self.restore_action(
+                        Action::ResetOwner(body.owner),
+                        format_args!("the reset of owner {:?}", body.name),
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn compare_states(&mut self, abandoned: &RegistryState, state: &RegistryState) {
+        self.restore_upgrade(abandoned.catalog().format_version(), state);
+        let attributes = (0..).map(AttributeId).zip(abandoned.catalog().attributes());
+        for (id, retired) in attributes.filter(|(_, attribute)| attribute.is_retired()) {
+            let name = retired.to_announced().name;
+            match state.catalog().attributes().get(id.index()) {
+                Some(kept) if kept == retired => {}
+                Some(kept) if kept.name == name => {
+                    self.restore_action(
+                        Action::RetireAttributes(vec![id]),
+                        format_args!("the retirement of attribute {name}"),
+                    );
+                }
+                _ => self.add_line(format_args!(
+                    "Lost: the retirement of attribute {name}. Repeat it once all owners are ready."
+                )),
+            }
         }
         for (left, right, change) in
             [(abandoned, state, "declaration"), (state, abandoned, "retirement")]
@@ -184,9 +237,10 @@ impl RecoveryPlan {
     ) {
         let name = &lost.enrollment.body.name;
         if kept.is_some_and(|kept| kept.reset_count < lost.reset_count) {
-            self.add_line(format_args!(
-                "Lost: the reset of owner {name:?}. Repeat `vfq owner reset`."
-            ));
+            self.restore_action(
+                Action::ResetOwner(lost.id()),
+                format_args!("the reset of owner {name:?}"),
+            );
         }
         let get_version =
             |record: &OwnerRecord| record.root.as_ref().map_or(0, |root| root.body.version);

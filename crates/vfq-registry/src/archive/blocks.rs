@@ -112,10 +112,13 @@ impl BlockStore {
         Self::new(self.directory.clone())
     }
 
-    /// Loads the set of missing blocks. Returns `false` if its file is damaged.
-    pub(super) fn load_missing_blocks(&self) -> io::Result<bool> {
-        let Some(bytes) = self.directory.read_file(MISSING_FILE_NAME)? else { return Ok(true) };
+    /// Loads the set of missing blocks. Returns `false` if its file is damaged, or absent although
+    /// it `is_required`.
+    pub(super) fn load_missing_blocks(&self, is_required: bool) -> io::Result<bool> {
         *self.stored_missing_blocks.lock() = None;
+        let Some(bytes) = self.directory.read_file(MISSING_FILE_NAME)? else {
+            return Ok(!is_required);
+        };
         let Some((MISSING_FORMAT_VERSION, blocks)) = decode_record(&bytes) else {
             return Ok(false);
         };
@@ -140,6 +143,10 @@ impl BlockStore {
     /// The change is not durable before [`Self::sync`].
     pub fn mark_missing(&self, stream: Stream, indexes: Range<u64>) {
         self.missing_blocks.lock().insert(stream, indexes);
+    }
+
+    pub fn is_cold(&self, id: BlockId) -> bool {
+        self.cold_blocks.lock().contains(id)
     }
 
     pub fn get_missing_blocks(&self) -> BlockSet {

@@ -25,7 +25,7 @@ const READ_BUFFER_BYTES: usize = 1 << 20;
 /// the new path of each.
 ///
 /// Nodes can share `cold_directory`. A file that it already has is linked, also if the node has not
-/// fetched that file yet.
+/// fetched that file yet. Every file is first checked against the node's Merkle tree.
 pub fn move_to_cold_storage(
     data_directory: &Path,
     cold_directory: &Path,
@@ -34,10 +34,13 @@ pub fn move_to_cold_storage(
 ) -> Result<(), RegistryError> {
     let directory = Directory::new(data_directory.to_owned());
     // The blocks of the stored snapshot are durable, and no replay writes them again.
-    let snapshot = load_wal(&directory)?.snapshot.ok_or_else(|| {
+    let contents = load_wal(&directory)?;
+    let snapshot = contents.snapshot.ok_or_else(|| {
         FileError::invalid(data_directory, "the node has no log yet; wait until it is ready")
     })?;
     let machine = StateMachine::from_snapshot(&snapshot, Arc::new(BlockStore::new(directory)))?;
+    let result = machine.archive.load_block_sets(contents.requires_missing_list);
+    result.map_err(FileError::with_path(data_directory))?;
     // `cold_directory` must exist, so that a mistyped path does not fill the local disk.
     let parent = cold_directory.canonicalize().map_err(FileError::with_path(cold_directory))?;
     let cold_directory = parent.join(machine.state.network().0.to_string());
@@ -51,7 +54,8 @@ pub(super) fn move_files(
     kept_file_count: u64,
     mut report_file: impl FnMut(&Path),
 ) -> Result<(), FileError> {
-    archive.load_block_sets().map_err(FileError::with_path(data_directory))?;
+    archive.store.load_cold_blocks().map_err(FileError::with_path(data_directory))?;
+    let cold_store = BlockStore::new(Directory::new(cold_directory.to_owned()));
     create_private_directory(cold_directory)?;
     let missing_blocks = archive.get_missing_blocks();
     let file_count = archive.head.get_block_count(Stream::Entries) / BLOCKS_PER_FILE;
@@ -68,6 +72,16 @@ pub(super) fn move_files(
         if path.is_symlink() || (is_incomplete && !is_copied) {
             continue;
         }
+        let indexes = first.index..first.index + BLOCKS_PER_FILE;
+        // The first and the last entry can extend into the neighboring files.
+        let read_block = |id: BlockId| match indexes.contains(&id.index) {
+            true if is_incomplete => cold_store.read_block(id),
+            true => archive.store.read_block(id),
+            false => archive.store.read_block(id).or_else(|_| cold_store.read_block(id)),
+        };
+        archive.verify_blocks(indexes.clone(), read_block).map_err(|error| {
+            FileError::invalid(if is_incomplete { &cold_path } else { &path }, error.to_string())
+        })?;
         if !is_incomplete {
             let expected = hash_blocks(&path, first)?;
             if !is_copied {

@@ -14,6 +14,7 @@ mod rebuild;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tile_reader;
+mod verification;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -39,6 +40,8 @@ pub(crate) enum ArchiveError {
     DamagedBlock(BlockId),
     #[error("{} is in cold storage, which is offline or damaged at offset {}", .0.get_file_name(), .0.get_file_offset())]
     ColdBlock(BlockId),
+    #[error("the stored entries {0:?} belong to another history than the signed tree")]
+    ForeignEntries(Range<u64>),
     #[error("the requested range is beyond the end of the log")]
     OutOfRange,
     #[error(transparent)]
@@ -86,8 +89,9 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// Loads the sets of missing and of cold blocks. If the former is lost, no block is confirmed.
-    pub fn load_block_sets(&self) -> io::Result<()> {
-        if !self.store.load_missing_blocks()? {
+    /// Earlier releases wrote it only after a block was missing, so it may not be `is_required`.
+    pub fn load_block_sets(&self, is_required: bool) -> io::Result<()> {
+        if !self.store.load_missing_blocks(is_required)? {
             self.mark_missing_after(&ArchiveHead::default());
         }
         self.store.load_cold_blocks()
@@ -176,6 +180,15 @@ impl Archive {
         stream: Stream,
         range: Range<u64>,
     ) -> Result<Vec<u8>, ArchiveError> {
+        self.read_items_from::<ITEM_SIZE>(stream, range, |id| self.store.read_block(id))
+    }
+
+    fn read_items_from<const ITEM_SIZE: u64>(
+        &self,
+        stream: Stream,
+        range: Range<u64>,
+        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
+    ) -> Result<Vec<u8>, ArchiveError> {
         let tail = self.head.tails.get(&stream).ok_or(ArchiveError::OutOfRange)?;
         if range.start > range.end || range.end > self.get_length(stream) / ITEM_SIZE {
             return Err(ArchiveError::OutOfRange);
@@ -185,7 +198,7 @@ impl Archive {
         let mut bytes = Vec::new();
         for index in start / block_size..=(end.max(start + 1) - 1) / block_size {
             if index < tail.block_count {
-                bytes.extend(self.store.read_block(BlockId { stream, index })?);
+                bytes.extend(read_block(BlockId { stream, index })?);
             } else {
                 bytes.extend(&tail.bytes);
             }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use vfq_core::merkle::{LogHasher, TreeHasher};
 
 use super::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
-use super::{Archive, TILE_WIDTH, hash_tile, split_bundle};
+use super::{Archive, ArchiveError, TILE_WIDTH, hash_tile, split_bundle};
 
-const OFFSETS_PER_BLOCK: u64 = (BLOCK_SIZE_BYTES / size_of::<u64>()) as u64;
+pub(super) const OFFSETS_PER_BLOCK: u64 = (BLOCK_SIZE_BYTES / size_of::<u64>()) as u64;
 
 impl Archive {
     /// Returns the content of block `id`, if the disk determines it.
@@ -22,7 +22,16 @@ impl Archive {
             Stream::Entries => {
                 stored_block.filter(|_| self.verify_entries(&unconfirmed, id.index).is_some())
             }
-            Stream::Offsets => self.compute_offsets(id.index),
+            Stream::Offsets => self.compute_offsets(id.index).or_else(|| {
+                // Unconfirmed entries can be checked only with offsets, which stay unconfirmed too.
+                if stored_block.is_none() && self.store.get_missing_blocks().contains(id) {
+                    let block = unconfirmed.compute_offsets(id.index)?;
+                    if let Err(error) = unconfirmed.store.write_blocks(id, block.as_chunks().0) {
+                        tracing::warn!(%error, "cannot store unconfirmed offsets");
+                    }
+                }
+                None
+            }),
             Stream::Hashes(level) => {
                 let is_valid = |tile: &Vec<u8>| self.is_valid_tile(id, tile);
                 let compute_tile = || unconfirmed.compute_tile(level, id.index).filter(is_valid);
@@ -62,27 +71,28 @@ impl Archive {
     /// Checks each entry of `unconfirmed` that overlaps a block against its leaf hash.
     fn verify_entries(&self, unconfirmed: &Self, block_index: u64) -> Option<()> {
         let block_size = BLOCK_SIZE_BYTES as u64;
-        let first_index = unconfirmed.find_entry(block_index * block_size)?;
-        let indexes = first_index..unconfirmed.find_entry((block_index + 1) * block_size - 1)? + 1;
+        let first_index = unconfirmed.find_entry(block_index * block_size).ok()?;
+        let indexes =
+            first_index..unconfirmed.find_entry((block_index + 1) * block_size - 1).ok()? + 1;
         let hashes = hash_bundle(&unconfirmed.read_bundle(indexes.clone()).ok()?);
         (!hashes.is_empty() && hashes == self.read_hashes(0, indexes).ok()?).then_some(())
     }
 
     /// Returns the index of the entry that has the byte at `offset`.
-    fn find_entry(&self, offset: u64) -> Option<u64> {
+    pub(super) fn find_entry(&self, offset: u64) -> Result<u64, ArchiveError> {
         let (mut start, mut end) = (0, self.head.frontier.size());
         while end - start > 1 {
             let middle = start.midpoint(end);
-            if self.read_entry_offset(middle).ok()? <= offset {
+            if self.read_entry_offset(middle)? <= offset {
                 start = middle;
             } else {
                 end = middle;
             }
         }
-        Some(start)
+        Ok(start)
     }
 }
 
-fn hash_bundle(bundle: &[u8]) -> Vec<u8> {
+pub(super) fn hash_bundle(bundle: &[u8]) -> Vec<u8> {
     split_bundle(bundle).flat_map(|entry| LogHasher::hash_leaf(entry).0).collect()
 }

@@ -85,6 +85,23 @@ fn splits_a_write_at_a_file_boundary() {
 }
 
 #[test]
+fn links_no_cold_file_of_another_history() {
+    let root = tempfile::tempdir().unwrap();
+    let [abandoned_data, data, cold] = ["old", "new", "cold"].map(|name| root.path().join(name));
+    let (abandoned, _) = build_archive(Directory::new(abandoned_data.clone()));
+    move_files(&abandoned, &abandoned_data, &cold, 0, |_| ()).unwrap();
+    let store = Arc::new(BlockStore::new(Directory::new(data.clone())));
+    let mut archive = Archive { store, head: ArchiveHead::default() };
+    let mut entries: Vec<_> = (0..ENTRY_COUNT).map(build_entry).collect();
+    entries[30_000].reverse();
+    archive.append_entries(&entries).unwrap();
+    archive.store.mark_missing(Stream::Entries, 0..1);
+    archive.store.sync().unwrap();
+    let error = move_files(&archive, &data, &cold, 0, |_| ()).unwrap_err();
+    assert!(error.to_string().contains("another history"), "{error}");
+}
+
+#[test]
 fn cold_storage_serves_entries_while_it_is_online_and_is_needed_for_no_proof() {
     let root = tempfile::tempdir().unwrap();
     let [data, wiped_data, cold, offline] =
@@ -114,6 +131,17 @@ fn cold_storage_serves_entries_while_it_is_online_and_is_needed_for_no_proof() {
     assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 1);
     assert_eq!(count_moved_files(&archive, &data, 0).unwrap(), 0);
     assert!(archive.read_bundle(0..ENTRY_COUNT).unwrap() == expected);
+    assert!(count_moved_files(&wiped, &wiped_data, 0).is_err());
+    for stream in archive.head.list_streams().filter(|&stream| stream != Stream::Entries) {
+        for id in (0..archive.head.get_block_count(stream)).map(|index| BlockId { stream, index }) {
+            wiped
+                .store
+                .write_blocks(id, archive.store.read_block(id).unwrap().as_chunks().0)
+                .unwrap();
+        }
+    }
+    let next = BlockId { index: blocks::BLOCKS_PER_FILE, ..first };
+    wiped.store.write_blocks(next, archive.store.read_block(next).unwrap().as_chunks().0).unwrap();
     assert_eq!(count_moved_files(&wiped, &wiped_data, 0).unwrap(), 1);
     wiped.store.load_cold_blocks().unwrap();
     assert_eq!(wiped.store.read_block(first).unwrap(), expected[..BLOCK_SIZE_BYTES]);

@@ -16,6 +16,7 @@ mod store;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,6 +75,8 @@ pub(crate) struct NodeSettings {
     pub data_directory: Directory,
     pub mark_directory: Directory,
     pub mark_name: String,
+    /// A file outside `data_directory` that exists once this key has stored a log.
+    pub usage_marker: Option<PathBuf>,
 }
 
 pub(crate) struct Node {

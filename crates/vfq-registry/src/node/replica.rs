@@ -302,7 +302,9 @@ impl Replica {
             sequencer.record_results(entry.id.index, size, batch.results);
             // In a cluster of one node, the leader's own signature is a quorum.
             self.distribute_checkpoint(environment);
-        } else if let Some(log) = self.unsigned_seals.take_early_checkpoint() {
+        } else if let Some(log) =
+            self.unsigned_seals.take_early_checkpoint().map_err(IncarnationError::Halt)?
+        {
             self.publish_checkpoint(log, environment);
         } else if let (Some(leader), Some(signature)) = (self.get_leader_index(), signature) {
             environment.send_message(leader, PeerMessage::Signature { size, signature });

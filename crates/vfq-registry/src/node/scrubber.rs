@@ -1,10 +1,11 @@
 //! Reads every local block in turn, so that damage is found while peers still hold intact copies.
+//! A second pass checks the entries and tiles against the Merkle tree.
 
 use std::io;
 
 use super::count_ticks;
-use crate::archive::Archive;
-use crate::archive::blocks::{BlockId, Stream};
+use crate::archive::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use crate::archive::{Archive, TILE_WIDTH};
 
 /// 5 MiB a second.
 const BLOCKS_PER_TICK: usize = 32;
@@ -17,6 +18,8 @@ pub(super) struct Scrubber {
     next_block: Option<BlockId>,
     tick_count: u64,
     next_pass_tick: u64,
+    next_entry_index: u64,
+    next_verification_tick: u64,
 }
 
 impl Scrubber {
@@ -24,6 +27,9 @@ impl Scrubber {
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(COLD_STORAGE_POLL_TICKS) {
             archive.store.load_cold_blocks()?;
+        }
+        if self.tick_count >= self.next_verification_tick {
+            self.verify_next_bundle(archive);
         }
         if self.tick_count <= self.next_pass_tick {
             return Ok(());
@@ -45,5 +51,25 @@ impl Scrubber {
             self.next_pass_tick = self.tick_count + PAUSE_TICKS;
         }
         Ok(())
+    }
+
+    /// A mismatch queues the blocks for repair.
+    fn verify_next_bundle(&mut self, archive: &Archive) {
+        let size = archive.head.frontier.size();
+        let range = self.next_entry_index.min(size)..size.min(self.next_entry_index + TILE_WIDTH);
+        let blocks = archive.locate_entries(range.clone()).unwrap_or_default();
+        let is_cold = |index| archive.store.is_cold(BlockId { stream: Stream::Entries, index });
+        let result = if is_cold(blocks.start) || is_cold(blocks.end.saturating_sub(1)) {
+            archive.read_verified_hashes(0, range.clone())
+        } else {
+            archive.read_verified_bundle(range.clone())
+        };
+        let size_bytes = result.map_or(0, |bytes| bytes.len());
+        let mut delay_ticks = (size_bytes / (BLOCKS_PER_TICK * BLOCK_SIZE_BYTES)) as u64;
+        self.next_entry_index = range.end;
+        if range.end == size {
+            (self.next_entry_index, delay_ticks) = (0, delay_ticks + PAUSE_TICKS);
+        }
+        self.next_verification_tick = self.tick_count + 1 + delay_ticks;
     }
 }

@@ -89,12 +89,13 @@ impl UnsignedSeals {
     }
 
     /// Removes and returns the latest seal, if its checkpoint has already arrived.
-    pub fn take_early_checkpoint(&mut self) -> Option<SealedLog> {
-        let body = &self.seals.back()?.get_checkpoint().body;
+    pub fn take_early_checkpoint(&mut self) -> Result<Option<SealedLog>, HaltReason> {
+        let Some(log) = self.seals.back() else { return Ok(None) };
+        let body = &log.get_checkpoint().body;
         let (size, checkpoint) = (body.size, self.early_checkpoints.remove(&body.size));
         self.early_checkpoints = self.early_checkpoints.split_off(&size);
-        let (root, signatures) = checkpoint?;
-        self.take_with_signatures(size, root, signatures).ok()?
+        let Some((root, signatures)) = checkpoint else { return Ok(None) };
+        self.take_with_signatures(size, root, signatures)
     }
 
     fn find_position(&self, size: u64) -> Option<usize> {
@@ -133,8 +134,8 @@ mod tests {
         });
         let is_published = logs.map(|log| {
             unsigned.seals.push_back(log);
-            unsigned.take_early_checkpoint().is_some()
+            unsigned.take_early_checkpoint().ok().map(|log| log.is_some())
         });
-        assert_eq!(is_published, [true, false, true]);
+        assert_eq!(is_published, [Some(true), None, Some(true)]);
     }
 }

@@ -51,10 +51,16 @@ impl Store {
         settings: Arc<NodeSettings>,
     ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
         let contents = load_wal(&settings.data_directory)?;
+        let is_wal_lost = match &settings.usage_marker {
+            Some(path) if contents.snapshot.is_none() => path.try_exists()?,
+            _ => false,
+        };
         let condition = match RestartMark::read(&settings.mark_directory, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
             Some(mark) => DiskCondition::Unproved { lost_id: mark.last_id },
-            None if contents.is_damaged => DiskCondition::Unproved { lost_id: LogId::MAX },
+            None if contents.is_damaged || is_wal_lost => {
+                DiskCondition::Unproved { lost_id: LogId::MAX }
+            }
             None => DiskCondition::Unproved { lost_id: LogId::default() },
         };
         let blocks = Arc::new(BlockStore::new(settings.data_directory.clone()));
@@ -66,7 +72,7 @@ impl Store {
         if machine.state.network() != settings.genesis.body.network() {
             return Err(IncarnationError::Halt(HaltReason::WrongNetwork));
         }
-        machine.archive.load_block_sets()?;
+        machine.archive.load_block_sets(contents.requires_missing_list)?;
         let log = contents.log;
         let is_committed = |entry: &&RaftEntry| entry.id.index <= log.hard_state.commit_index;
         for entry in log.iter_after(machine.applied_id.index).take_while(is_committed) {
@@ -94,6 +100,12 @@ impl Store {
         self.machine.archive.store.sync()?;
         let (state, applied_id) = (self.machine.get_snapshot_content(), self.machine.applied_id);
         self.wal.replace_file(&self.settings.data_directory, &state, applied_id, log)?;
+        // A key can be on a read-only mount, which must not stop the node.
+        if let Some(path) = self.settings.usage_marker.as_ref().filter(|path| !path.exists())
+            && let Err(error) = vfq_files::write_atomically(path, &[])
+        {
+            tracing::warn!(%error, "after a reboot, this node cannot notice a lost data_directory");
+        }
         self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
@@ -205,6 +217,7 @@ mod tests {
             compaction_size_bytes: usize::MAX,
             data_directory: Arc::new(MemoryDisk::default()).to_directory(),
             mark_directory: Arc::new(MemoryDisk::default()).to_directory(),
+            usage_marker: None,
             mark_name: "mark".to_owned(),
         };
         Store::open(Arc::new(settings)).ok().unwrap().0

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use vfq_core::encoding::{count_encoded_bytes, encode};
 use vfq_core::entry::{MAX_WRITE_BYTES, Write};
 use vfq_core::ids::OwnerId;
@@ -22,6 +22,7 @@ use vfq_replica::{
 };
 
 use super::driver::{DriverHandle, Input};
+use super::state_size::{MAX_PENDING_GROWTH_BYTES, build_size_check, get_size_limit};
 use crate::node::sequencer::{AuthenticatedWrite, WriteReply};
 
 /// The quota of one client for writes that are not yet in a Raft entry. It is not shared, so a
@@ -54,6 +55,8 @@ struct MergeChecker {
 pub(super) struct Authenticator {
     queue: mpsc::UnboundedSender<QueuedWrite>,
     free_bytes: Arc<Semaphore>,
+    /// The quota that all clients share for writes that enlarge the state.
+    free_growth_bytes: Arc<Semaphore>,
     /// The quota for detached evidence that is not yet verified.
     free_evidence_bytes: Arc<Semaphore>,
     /// Held while one thread verifies the client's detached evidence.
@@ -93,16 +96,20 @@ impl Authenticator {
                 }
             }
         };
-        (Self::with_new_quota(queue), task)
+        (Self::with_new_quota(queue, Arc::new(Semaphore::new(MAX_PENDING_GROWTH_BYTES))), task)
     }
 
     pub fn clone_with_new_quota(&self) -> Self {
-        Self::with_new_quota(self.queue.clone())
+        Self::with_new_quota(self.queue.clone(), self.free_growth_bytes.clone())
     }
 
-    fn with_new_quota(queue: mpsc::UnboundedSender<QueuedWrite>) -> Self {
+    fn with_new_quota(
+        queue: mpsc::UnboundedSender<QueuedWrite>,
+        free_growth_bytes: Arc<Semaphore>,
+    ) -> Self {
         Self {
             queue,
+            free_growth_bytes,
             free_bytes: Arc::new(Semaphore::new(MAX_QUEUED_SIZE_BYTES)),
             free_evidence_bytes: Arc::new(Semaphore::new(2 * MAX_EVIDENCE_BYTES)),
             evidence_lock: Arc::default(),
@@ -128,7 +135,12 @@ impl Authenticator {
         verification.await.map_err(|error| RequestError::Unavailable(error.to_string()))?
     }
 
-    pub fn queue_write(&self, write: Write, reply: WriteReply) -> Result<(), RequestError> {
+    pub fn queue_write(
+        &self,
+        state: &Replica,
+        write: Write,
+        mut reply: WriteReply,
+    ) -> Result<(), RequestError> {
         let bytes = encode(&write);
         let size_bytes = bytes.len().max(MIN_CHARGED_SIZE_BYTES);
         if size_bytes > MAX_WRITE_BYTES {
@@ -142,11 +154,37 @@ impl Authenticator {
                     "{MAX_QUEUED_SIZE_BYTES} bytes of this key's writes are queued"
                 ))
             })?;
+        if get_size_limit(state, &write).is_some() {
+            reply = self.reserve_growth(bytes.len(), reply)?;
+        }
         let encoded_write = Bytes::from_owner(ChargedBytes { bytes, _permit: permit });
         let submission = AuthenticatedWrite { encoded_write, reply };
         // A failure drops `reply`, which its receiver reports.
         let _ = self.queue.send(QueuedWrite { write, submission });
         Ok(())
+    }
+
+    /// Holds `size_bytes` of the shared quota until the write has an outcome, also if its client
+    /// has left by then.
+    fn reserve_growth(
+        &self,
+        size_bytes: usize,
+        reply: WriteReply,
+    ) -> Result<WriteReply, RequestError> {
+        let permit = self.free_growth_bytes.clone().try_acquire_many_owned(size_bytes as u32);
+        let permit = permit.map_err(|_| {
+            RequestError::Overloaded(format!(
+                "{MAX_PENDING_GROWTH_BYTES} bytes of writes are pending"
+            ))
+        })?;
+        let (sender, outcome) = oneshot::channel();
+        tokio::spawn(async move {
+            let _permit = permit;
+            if let Ok(outcome) = outcome.await {
+                let _ = reply.send(outcome);
+            }
+        });
+        Ok(sender)
     }
 }
 
@@ -207,8 +245,13 @@ fn authenticate_batch(state: &Replica, writes: Vec<QueuedWrite>) -> Vec<Authenti
         queued.write.queue_signature(&mut batch, state.network(), state.catalog().steward_key());
     }
     let check_write = if batch.verify().is_ok() { verify_evidence } else { authenticate_write };
+    let check_size = build_size_check(state);
     let authentic_writes = writes.into_iter().filter_map(|queued| {
-        match check_write(state, &queued.write).and_then(|()| check_keys(&queued.write)) {
+        let write = &queued.write;
+        match check_write(state, write)
+            .and_then(|()| check_keys(write))
+            .and_then(|()| check_size(write))
+        {
             Ok(()) => Some(queued.submission),
             Err(rejection) => {
                 let _ = queued.submission.reply.send(Err(RequestError::Rejected(rejection)));

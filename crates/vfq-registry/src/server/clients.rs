@@ -121,8 +121,10 @@ fn submit_write<'a>(
     write: Write,
 ) -> BoxFuture<'a, RequestResult> {
     let (reply, outcome) = oneshot::channel();
-    let queue_result =
-        check_leadership(driver).and_then(|()| authenticator.queue_write(write, reply));
+    let queue_result = check_leadership(driver).and_then(|()| {
+        let log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
+        authenticator.queue_write(&log.sealed.state, write, reply)
+    });
     let start_time = Instant::now();
     let result = async move {
         queue_result?;

@@ -59,8 +59,8 @@ async fn answer_request(driver: &DriverHandle, path: String) -> Response {
 
 fn read_tile(archive: &Archive, tile: Tile) -> Result<Vec<u8>, ArchiveError> {
     match tile.level {
-        Some(level) => archive.read_hashes(level, tile.range),
-        None => archive.read_bundle(tile.range),
+        Some(level) => archive.read_verified_hashes(level, tile.range),
+        None => archive.read_verified_bundle(tile.range),
     }
 }
 

@@ -8,6 +8,7 @@ pub(crate) mod operator;
 mod peers;
 mod rounds;
 mod settings;
+mod state_size;
 
 use std::net::TcpListener;
 use std::time::{Duration, Instant};

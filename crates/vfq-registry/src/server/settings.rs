@@ -54,6 +54,8 @@ pub(super) fn load_settings(
     // id, no mark is ever found again, and every start goes through recovery.
     let boot_id = fs::read(BOOT_ID_FILE).unwrap_or_else(|_| rand::random::<[u8; 16]>().into());
     let mark_id = hash_value("vfq/restart-mark/v1", &(genesis.body.network(), public_key, boot_id));
+    let usage_id = hash_value("vfq/usage-marker/v1", &(genesis.body.network(), public_key));
+    let usage_marker = config.secret_key_file.with_file_name(format!("{usage_id}.used"));
 
     let data_directory = Directory::new(config.data_directory.clone());
     #[cfg(feature = "simulation")]
@@ -67,6 +69,7 @@ pub(super) fn load_settings(
         compaction_size_bytes: COMPACTION_SIZE_BYTES,
         data_directory,
         mark_directory: Directory::new(mark_directory),
+        usage_marker: Some(usage_marker),
         mark_name: format!("{mark_id}.mark"),
     };
     Ok((settings, lock))

@@ -104,6 +104,7 @@ impl Cluster {
             compaction_size_bytes: 1 << self.rng.random_range(12..17),
             data_directory: add_faults(&host.disk),
             mark_directory: add_faults(&host.mark_disk),
+            usage_marker: None,
             mark_name: MARK_NAME.to_owned(),
         };
         host.stalled_tick_count = 0;

@@ -142,3 +142,81 @@ fn every_node_without_checkpoints_reports_a_problem() -> Result<(), Violation> {
     assert!(get_status(&cluster, 1).problem.unwrap().contains("no leader is elected"));
     Ok(())
 }
+
+/// Overwrites block 1 of each stream whose file name starts with `prefix`, with a valid checksum.
+fn write_foreign_blocks(cluster: &Cluster, prefix: &str) {
+    let head = &cluster.hosts[1].latest_log.as_ref().unwrap().archive.head;
+    let store = BlockStore::new(cluster.hosts[0].disk.to_directory());
+    let ids = head.list_streams().map(|stream| BlockId { stream, index: 1 });
+    for id in ids.filter(|id| id.get_file_name().starts_with(prefix)) {
+        store.write_blocks(id, &[[7; BLOCK_SIZE_BYTES]]).unwrap();
+    }
+    store.sync().unwrap();
+}
+
+#[test]
+fn confirms_no_block_after_the_list_of_missing_blocks_is_lost() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(15, 3)?;
+    extend_history(&mut cluster)?;
+    cluster.network.drops_blocks = true;
+    cluster.restore_disk(0, Files::new());
+    cluster.wait_for_service()?;
+    let missing_count = get_status(&cluster, 0).missing_block_count;
+    cluster.kill_node(0);
+    edit_files(&cluster.hosts[0], |files| drop(files.remove("missing.ranges").unwrap()));
+    cluster.start_node(0);
+    assert!(get_status(&cluster, 0).missing_block_count >= missing_count);
+    cluster.check_after_faults()
+}
+
+#[test]
+fn replaces_blocks_with_valid_checksums_that_contradict_the_tree() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(16, 3)?;
+    extend_history(&mut cluster)?;
+    extend_history(&mut cluster)?;
+    for prefix in STREAM_PREFIXES.into_iter().chain([""]) {
+        write_foreign_blocks(&cluster, prefix);
+        cluster.run_for(15_000)?;
+        let [actual, expected] = [0, 1].map(|index| {
+            let archive = &cluster.hosts[index].latest_log.as_ref().unwrap().archive;
+            let bundles = [0..2_000, 2_000..3_000].map(|range| archive.read_bundle(range).ok());
+            (bundles, archive.read_hashes(0, 0..3_000).ok())
+        });
+        assert!(actual == expected, "prefix {prefix:?}");
+    }
+    cluster.check_after_faults()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node with a short log waits for a lost tile")]
+fn known_issue_node_with_a_short_log_rejoins_although_no_node_has_the_tiles() {
+    let mut cluster = Cluster::start(17, 3).unwrap();
+    extend_history(&mut cluster).unwrap();
+    cluster.cut_power(0);
+    extend_history(&mut cluster).unwrap();
+    for index in 1..3 {
+        cluster.kill_node(index);
+        edit_files(&cluster.hosts[index], |files| files.retain(|name, _| name == WAL_FILE_NAME));
+    }
+    cluster.end_faults();
+    cluster.run_for(3 * STALL_TIMEOUT_MS).unwrap();
+    let is_serving = cluster.hosts[0].latest_log.is_some();
+    assert!(is_serving, "known issue: a node with a short log waits for a lost tile");
+}
+
+#[test]
+#[should_panic(expected = "known issue: nodes that reboot on old disks sign a fork")]
+fn known_issue_nodes_that_all_reboot_on_old_disks_sign_no_fork() {
+    let mut cluster = Cluster::start(18, 3).unwrap();
+    let backups: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_files()).collect();
+    extend_history(&mut cluster).unwrap();
+    for (index, backup) in backups.into_iter().enumerate() {
+        cluster.cut_power(index);
+        cluster.hosts[index].disk.restore_files(backup);
+    }
+    cluster.workload = None;
+    cluster.end_faults();
+    let result = cluster.run_for(STALL_TIMEOUT_MS);
+    let is_refused = result.is_ok() && cluster.hosts.iter().all(|host| host.latest_log.is_none());
+    assert!(is_refused, "known issue: nodes that reboot on old disks sign a fork");
+}

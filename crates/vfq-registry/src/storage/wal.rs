@@ -15,7 +15,10 @@ use super::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 pub(crate) const WAL_FILE_NAME: &str = "raft.wal";
 
 /// The payload of the first record. It covers the archive's files too.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
+
+/// The same encoding. Release 0.1.0 opens this version, and drops the writes that it cannot decode.
+const PREVIOUS_FORMAT_VERSION: u32 = 2;
 
 /// The most that one call of [`WalWriter::scrub_next_part`] reads.
 const SCRUB_PART_SIZE_BYTES: usize = 512 << 10;
@@ -32,6 +35,8 @@ pub(crate) struct WalContents {
     pub previous_mark: Option<RestartMark>,
     /// Whether a record that was once durable is unreadable. A torn final record does not count.
     pub is_damaged: bool,
+    /// Whether the list of missing blocks was stored before this file.
+    pub requires_missing_list: bool,
 }
 
 /// Reads the write-ahead log without changing it. Fails on an unknown format version, so that an
@@ -51,8 +56,9 @@ pub(crate) fn load_wal(directory: &Directory) -> io::Result<WalContents> {
         .take_while(|(range, _)| std::mem::replace(&mut end_offset, range.end) == range.start);
     let consecutive_count = consecutive.count();
     let mut payloads = records[..consecutive_count].iter().map(|(_, payload)| *payload);
-    let image = match payloads.next().and_then(|payload| decode::<u32>(payload).ok()) {
-        Some(FORMAT_VERSION) => read_image(&mut payloads),
+    let version = payloads.next().and_then(|payload| decode::<u32>(payload).ok());
+    let image = match version {
+        Some(PREVIOUS_FORMAT_VERSION | FORMAT_VERSION) => read_image(&mut payloads),
         Some(version) => {
             return Err(io::Error::other(format!(
                 "{WAL_FILE_NAME} has format version {version}, expected {FORMAT_VERSION}"
@@ -73,7 +79,13 @@ pub(crate) fn load_wal(directory: &Directory) -> io::Result<WalContents> {
         }
         previous_mark = Some(mark);
     }
-    Ok(WalContents { snapshot: image.map(|image| image.snapshot), log, previous_mark, is_damaged })
+    Ok(WalContents {
+        snapshot: image.map(|image| image.snapshot),
+        log,
+        previous_mark,
+        is_damaged,
+        requires_missing_list: version == Some(FORMAT_VERSION),
+    })
 }
 
 /// Writes the write-ahead log, and reads it back to find damage.
@@ -277,10 +289,17 @@ mod tests {
     }
 
     #[test]
+    fn writes_a_format_version_that_earlier_releases_refuse() {
+        let disk = Arc::new(MemoryDisk::default());
+        write_sample(&disk);
+        assert!(!read_bytes(&disk).starts_with(&frame_record(&encode(&2u32))));
+    }
+
+    #[test]
     fn refuses_an_unknown_format_version() {
         let disk = Arc::new(MemoryDisk::default());
-        write_bytes(&disk, &frame_record(&encode(&3u32)));
+        write_bytes(&disk, &frame_record(&encode(&4u32)));
         let error = load_wal(&disk.to_directory()).err().unwrap();
-        assert_eq!(error.to_string(), "raft.wal has format version 3, expected 2");
+        assert_eq!(error.to_string(), "raft.wal has format version 4, expected 3");
     }
 }

@@ -4,3 +4,4 @@ mod fixture;
 mod harness;
 mod recovery;
 mod service;
+mod state_size;

@@ -208,3 +208,28 @@ async fn recovers_when_the_only_current_node_has_lost_its_tiles() {
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn signs_no_second_history_after_a_reboot_without_the_data_volumes() {
+    let (mut cluster, receipt) = start_with_history(3).await;
+    let get_volume = |node: &TestNode| node.config.data_directory.with_extension("unmounted");
+    for node in &mut cluster.nodes {
+        node.power_off().await;
+        std::fs::rename(&node.config.data_directory, get_volume(node)).unwrap();
+    }
+    for node in &mut cluster.nodes {
+        node.start().await;
+    }
+    let status = cluster.nodes[0].wait_for_status(|status| {
+        let has_lost_entries = status.problem.iter().any(|text| text.contains("has lost entries"));
+        has_lost_entries || status.checkpoint_size.is_some()
+    });
+    assert_eq!(status.await.checkpoint_size, None);
+    for node in &mut cluster.nodes {
+        node.power_off().await;
+        node.erase_disk();
+        std::fs::rename(get_volume(node), &node.config.data_directory).unwrap();
+        node.start().await;
+    }
+    cluster.assert_extends(&receipt).await;
+}

@@ -1,8 +1,12 @@
 //! `vfq steward` on a running network. `docs/runbook.md`, which also runs, has the other cases.
 
-use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::time::Duration;
+use std::{fs, thread};
 
 use vfq_client::{ClientConfig, QueryError, QueryOptions, Session};
+use vfq_registry::RegistryConfig;
 use vfq_replica::testing::derive_key;
 
 use crate::harness::{TestCluster, wait_until};
@@ -80,4 +84,66 @@ fn owner_restarts_after_every_configured_coordinator_is_removed() {
     }
     let run_query = || cluster.run_query(&["--min-coverage", "1"], SQL);
     wait_until("the owner answers", || run_query().exit_code == Some(0));
+}
+
+fn restart_node(cluster: &TestCluster, name: &str, edit_config: impl FnOnce(&mut RegistryConfig)) {
+    let directory = cluster.open_directory();
+    directory.kill_processes(&[name]).unwrap();
+    let mut config = RegistryConfig::load(&directory.get_config_file(name)).unwrap();
+    edit_config(&mut config);
+    vfq_files::write_toml(&directory.get_config_file(name), &config).unwrap();
+    cluster.run_cluster_command(&format!("start {name}")).assert_success();
+}
+
+/// Two nodes elect a leader, which serves its last checkpoint because it cannot sign another.
+#[test]
+fn plans_no_change_from_a_checkpoint_that_is_not_proved_current() {
+    let cluster = TestCluster::start("--owners 1 --registry-nodes 3");
+    for name in ["registry-0", "registry-1", "registry-2"] {
+        restart_node(&cluster, name, |config| config.min_signature_count = Some(3));
+    }
+    let revoke_analyst = || cluster.run_command("steward revoke --config DIR/steward.toml analyst");
+    wait_until("the analyst is revoked", || revoke_analyst().exit_code == Some(0));
+    cluster.open_directory().kill_processes(&["registry-2"]).unwrap();
+    revoke_analyst().assert_failure(5, "the registry is unavailable");
+}
+
+/// Copies at most 40 kB a second.
+fn copy_slowly(mut source: TcpStream, mut target: TcpStream) {
+    let mut buffer = [0; 2_000];
+    while let Ok(length @ 1..) = source.read(&mut buffer)
+        && target.write_all(&buffer[..length]).is_ok()
+    {
+        thread::sleep(Duration::from_millis(50));
+    }
+    let _ = target.shutdown(Shutdown::Both);
+}
+
+#[test]
+fn revokes_although_the_download_of_the_state_exceeds_the_request_timeout() {
+    let cluster = TestCluster::start("--owners 1 --registry-nodes 1");
+    let mut roster = "role,name,public_key\n".to_owned();
+    for index in 0..1500 {
+        roster += &format!("analyst,party {index},{}\n", derive_key("new", index).public_key());
+    }
+    fs::write(cluster.get_path("roster.csv"), roster).unwrap();
+    cluster.run_command("steward enroll --config DIR/steward.toml DIR/roster.csv").assert_success();
+    let config = RegistryConfig::load(cluster.get_path("registry-0.toml").as_ref()).unwrap();
+    let node_address = config.listen_address;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listing = cluster.run_command("steward list --config DIR/steward.toml --format csv");
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    let roster = listing.assert_success().stdout.replace(&node_address, &proxy_address);
+    fs::write(cluster.get_path("roster.csv"), roster).unwrap();
+    cluster.run_command("steward enroll --config DIR/steward.toml DIR/roster.csv").assert_success();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let node = TcpStream::connect(&node_address).unwrap();
+            for ends in [[&client, &node], [&node, &client]] {
+                let [source, target] = ends.map(|stream| stream.try_clone().unwrap());
+                thread::spawn(|| copy_slowly(source, target));
+            }
+        }
+    });
+    cluster.run_command("steward revoke --config DIR/steward.toml analyst").assert_success();
 }

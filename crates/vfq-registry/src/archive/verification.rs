@@ -1,0 +1,86 @@
+//! Checks blocks against the Merkle tree. A checksum shows that a block is intact, but not that it
+//! belongs to the history that the nodes have signed.
+
+use std::ops::Range;
+
+use super::blocks::{BLOCK_SIZE_BYTES, BlockId, Stream};
+use super::rebuild::{OFFSETS_PER_BLOCK, hash_bundle};
+use super::{Archive, ArchiveError, TILE_WIDTH, hash_tile};
+
+const BLOCK_SIZE: u64 = BLOCK_SIZE_BYTES as u64;
+
+impl Archive {
+    /// [`Self::read_hashes`], with each tile checked against those above it, up to the partial
+    /// tiles of the head. A tile that differs becomes missing.
+    pub fn read_verified_hashes(
+        &self,
+        level: u8,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, ArchiveError> {
+        let (hashes, stream) = (self.read_hashes(level, range.clone())?, Stream::Hashes(level));
+        let end_index = range.end.div_ceil(TILE_WIDTH).min(self.head.get_block_count(stream));
+        for index in range.start / TILE_WIDTH..end_index {
+            let id = BlockId { stream, index };
+            let expected = self.read_verified_hashes(level + 1, index..index + 1)?;
+            if expected != hash_tile(&self.store.read_block(id)?).0 {
+                tracing::error!(?id, "the tile contradicts the tree; fetching it again");
+                self.store.mark_missing(stream, index..index + 1);
+                return Err(ArchiveError::DamagedBlock(id));
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// [`Self::read_bundle`], with each entry checked against its leaf hash. After a mismatch, the
+    /// local blocks of the entries and of their offsets become missing.
+    pub fn read_verified_bundle(&self, range: Range<u64>) -> Result<Vec<u8>, ArchiveError> {
+        let result = self.verify_bundle(range.clone(), |id| self.store.read_block(id));
+        if let Err(error @ ArchiveError::ForeignEntries(_)) = &result {
+            tracing::error!("{error}");
+            let blocks = self.locate_entries(range.clone())?;
+            let first_index = range.start.saturating_sub(1) / OFFSETS_PER_BLOCK;
+            let offset_blocks = first_index..range.end.div_ceil(OFFSETS_PER_BLOCK);
+            for (stream, indexes) in [(Stream::Entries, blocks), (Stream::Offsets, offset_blocks)] {
+                let end_index = indexes.end.min(self.head.get_block_count(stream));
+                self.store.mark_missing(stream, indexes.start..end_index);
+            }
+        }
+        result
+    }
+
+    /// Returns the indexes of the blocks that hold the entries in `range`.
+    pub fn locate_entries(&self, range: Range<u64>) -> Result<Range<u64>, ArchiveError> {
+        let (start, end) =
+            (self.read_entry_offset(range.start)?, self.read_entry_offset(range.end)?);
+        Ok(start / BLOCK_SIZE..end.div_ceil(BLOCK_SIZE))
+    }
+
+    /// Checks each entry that overlaps the blocks with `indexes`, which `read_block` supplies.
+    pub(super) fn verify_blocks(
+        &self,
+        indexes: Range<u64>,
+        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
+    ) -> Result<(), ArchiveError> {
+        let end = self.find_entry(indexes.end * BLOCK_SIZE - 1)? + 1;
+        for start in
+            (self.find_entry(indexes.start * BLOCK_SIZE)?..end).step_by(TILE_WIDTH as usize)
+        {
+            self.verify_bundle(start..end.min(start + TILE_WIDTH), &read_block)?;
+        }
+        Ok(())
+    }
+
+    fn verify_bundle(
+        &self,
+        range: Range<u64>,
+        read_block: impl Fn(BlockId) -> Result<Vec<u8>, ArchiveError>,
+    ) -> Result<Vec<u8>, ArchiveError> {
+        let expected = self.read_verified_hashes(0, range.clone())?;
+        let offsets = self.read_entry_offset(range.start)?..self.read_entry_offset(range.end)?;
+        match self.read_items_from::<1>(Stream::Entries, offsets, read_block) {
+            Ok(bundle) if hash_bundle(&bundle) == expected => Ok(bundle),
+            Ok(_) | Err(ArchiveError::OutOfRange) => Err(ArchiveError::ForeignEntries(range)),
+            Err(error) => Err(error),
+        }
+    }
+}
