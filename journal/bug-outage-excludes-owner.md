@@ -19,3 +19,8 @@ has an honest proof above 32 MiB.
 
 **Cost:** While both coordinators of any selected owner are down, queries fail instead of omitting it. An owner that fails while
 one coordinator is down delays a query by 8 s.
+
+**Failed attempt:** the first version exempted only late owners, and chaos seed 2 failed. An owner's invalid proof blocked answers
+while its other coordinator dropped replies. Any report on the single owner now permits its exclusion
+(`invalid_proof_blocks_no_answer_while_the_other_coordinator_drops_replies`). So a result that coordinators report as not logged in
+its round is still excluded as `unreachable`.

@@ -68,3 +68,13 @@ async fn contribution_that_both_coordinators_lose_excludes_no_owner() {
     let result = network.connect().await.query(COUNT_ALL, &require_coverage(0.9)).await;
     assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::Unavailable));
 }
+
+#[tokio::test]
+async fn invalid_proof_blocks_no_answer_while_the_other_coordinator_drops_replies() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    network.lock().owners[3].alters_proofs = true;
+    network.lock().behaviors[0] = Behavior::DropsProofs;
+    let answer = session.query(COUNT_ALL, &require_coverage(0.9)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), ["3 unreachable"]);
+}

@@ -85,6 +85,8 @@ pub(super) struct Scatter<'a> {
     late_reports: Vec<(Duration, usize, OwnerId)>,
     /// When an owner last became late, or a late owner last delivered.
     last_late_event: Duration,
+    /// The owners for which a coordinator has relayed a failure or an invalid proof.
+    failed_owners: Vec<OwnerId>,
 }
 
 impl<'a> Scatter<'a> {
@@ -114,6 +116,7 @@ impl<'a> Scatter<'a> {
             last_link_activity: Duration::ZERO,
             late_reports: Vec::new(),
             last_late_event: Duration::ZERO,
+            failed_owners: Vec::new(),
         };
         owners_by_scan.into_iter().for_each(|owners| scatter.add_scan(owners, unavailable_owners));
         scatter
@@ -241,13 +244,15 @@ impl<'a> Scatter<'a> {
 
     /// Records that request `id` will deliver no valid proof from `owner`.
     pub fn record_failure(&mut self, id: RequestId, owner: OwnerId, reason: ReportedReason) {
-        self.retry_after(id, owner, Attempt::Failed(reason));
+        if self.retry_after(id, owner, Attempt::Failed(reason)).is_some() {
+            self.failed_owners.push(owner);
+        }
     }
 
     /// Records the end of request `id`. Owners that it still owes fail with `reason`.
     pub fn close_request(&mut self, id: RequestId, reason: ReportedReason, now: Duration) {
         for index in 0..self.get_request(id).owners.len() {
-            self.record_failure(id, self.get_request(id).owners[index], reason);
+            self.retry_after(id, self.get_request(id).owners[index], Attempt::Failed(reason));
         }
         let coordinator = self.get_request(id).coordinator;
         if reason == ReportedReason::Overloaded && self.overloaded_coordinators.insert(coordinator)
@@ -268,9 +273,13 @@ impl<'a> Scatter<'a> {
         failures
     }
 
-    /// Returns the owners that a coordinator has reported as overdue at any time.
+    /// Returns the owners that a coordinator has reported as overdue or failed at any time. An
+    /// owner can cause such a report itself, but not the end of a whole request.
     pub fn list_late_owners(&self) -> impl Iterator<Item = OwnerId> {
-        self.late_reports.iter().map(|&(_, _, owner)| owner)
+        self.late_reports
+            .iter()
+            .map(|&(_, _, owner)| owner)
+            .chain(self.failed_owners.iter().copied())
     }
 
     /// Returns the coordinators that stayed silent about most of a hedged slice.
