@@ -162,3 +162,17 @@ fn version1_fixture_ranks_codes_by_prefix_bounds() {
     saved.statements[0].sql += "0";
     assert_rejected(ANSWER_FORMAT_V1.encode(&saved), &trust, "unopened prefix");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: another analyst can remove owners and sign the file")]
+async fn known_issue_rejects_a_file_from_which_another_analyst_removed_an_owner() {
+    let network = MockNetwork::start();
+    let (_, path, trust) = save_answer(&network).await;
+    let mut saved = ANSWER_FORMAT.read::<Signed<SavedAnswer>>(&path).unwrap().body;
+    saved.exclusions.insert(0, (OwnerId(0), ReportedReason::NoRowProof));
+    let content = sign_file(saved, &derive_key("analyst", 1), &trust);
+    assert!(
+        verify_answer_file(content.into(), &trust).is_err(),
+        "known issue: another analyst can remove owners and sign the file"
+    );
+}

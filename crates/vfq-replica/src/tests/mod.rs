@@ -2,6 +2,7 @@ mod attributes;
 mod challenges;
 mod challenges_v1;
 mod enrollments;
+mod known_issues;
 mod replay;
 mod roots;
 mod rounds;

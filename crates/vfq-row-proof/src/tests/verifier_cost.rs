@@ -5,9 +5,10 @@ use vfq_core::base_schema::{DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::level::Level;
 use vfq_core::predicate::Predicate;
+use vfq_core::root::MAX_SEGMENT_COUNT;
 use vfq_core::row_scan::{Cells, Partition, RowGrouping, RowScan};
 
-use super::owner::load_base_rows;
+use super::owner::{count_value, load_base_rows};
 use crate::chunk_tree::{Bounds, ItemContent, PrunedTree, TreeItem};
 use crate::generators::CHUNK_ROW_COUNT;
 use crate::scan_plan::ScanPlan;
@@ -88,4 +89,29 @@ fn decoding_stops_at_an_empty_tree_or_item() {
         change(&mut tree);
         assert!(decode::<PrunedTree>(&encode(&tree)).is_err());
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a proof can exceed MAX_SEGMENT_COUNT")]
+fn known_issue_rejects_more_segments_than_a_root_may_declare() {
+    let (schema, scans) = (build_base_schema(), count_value(DIAGNOSIS_CODE, "A00.0"));
+    let plan = ScanPlan::new(&schema, &scans).unwrap();
+    let trees = vec![build_overlapping_tree(64); MAX_SEGMENT_COUNT + 1];
+    assert!(open_trees(&plan, &trees[1..]).is_ok());
+    assert!(
+        open_trees(&plan, &trees).is_err(),
+        "known issue: a proof can exceed MAX_SEGMENT_COUNT"
+    );
+}
+
+/// An honest segment is sorted, so the bounds of its chunks barely overlap.
+#[test]
+#[should_panic(expected = "known issue: overlapping bounds reach the costly verification")]
+fn known_issue_rejects_overlapping_bounds_before_reading_an_argument() {
+    let (schema, scans) = (build_base_schema(), count_value(DIAGNOSIS_CODE, "A00.0"));
+    let plan = ScanPlan::new(&schema, &scans).unwrap();
+    assert!(
+        open_trees(&plan, &[build_overlapping_tree(4_096)]).is_err(),
+        "known issue: overlapping bounds reach the costly verification"
+    );
 }

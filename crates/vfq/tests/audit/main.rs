@@ -7,6 +7,7 @@ mod false_values;
 mod fixture;
 mod framing;
 mod interfaces;
+mod known_issues;
 mod network;
 mod owners;
 mod withholding;
