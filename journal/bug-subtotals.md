@@ -8,3 +8,4 @@
 - **Test:** `refuses_subtotals_that_have_a_date`, `skips_a_phrase_between_records_only_if_it_holds_their_sum`,
   `every_line_is_stored_or_counted_unless_the_file_is_refused`.
 - **Cost:** `--totals-rows skip` refuses a row such as `Average for March` between records.
+- **Failed attempt:** Accepting one matching column still dropped a record that repeated the previous `days_supply`.

@@ -80,6 +80,10 @@ pub struct IngestOptions {
     #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "serialize_values")]
     #[serde(deserialize_with = "deserialize_groups::<_, BTreeMap<String, String>, _>")]
     pub values: Vec<Setting<Replacement>>,
+    /// Whether a watched file is complete even if it ends without a line break.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unterminated_line: bool,
     /// Without `mappings`, the attributes for which a file must have a column.
     #[arg(skip)]
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
@@ -238,6 +242,8 @@ impl IngestOptions {
             rounding: override_settings(defaults.rounding, self.rounding),
             nulls: [defaults.nulls, self.nulls].concat(),
             values: [defaults.values, self.values].concat(),
+            allow_unterminated_line: self.allow_unterminated_line
+                || defaults.allow_unterminated_line,
             required_attributes: &defaults.required_attributes | &self.required_attributes,
         }
     }

@@ -104,24 +104,35 @@ impl SubtotalChecker {
     }
 
     fn check_skipped_row(&mut self, row: LabeledRow, is_at_end: bool) -> Result<(), IngestError> {
-        let holds_sum = self.sums.iter().any(|column| {
-            let values = row.measures.iter().flat_map(|text| {
-                [Notation::American, Notation::European]
-                    .map(|notation| parse_number(text, column.scale, Some(notation), None))
-            });
-            values
-                .flatten()
-                .any(|(value, _)| column.group_starts.contains(&column.sum.wrapping_sub(value)))
-        });
-        let has_number = row.measures.iter().any(|text| text.contains(char::is_numeric));
+        let is_sum = |text: &String| {
+            self.sums.iter().any(|column| {
+                let values = [Notation::American, Notation::European]
+                    .map(|notation| parse_number(text, column.scale, Some(notation), None));
+                values
+                    .into_iter()
+                    .flatten()
+                    .any(|(value, _)| column.group_starts.contains(&column.sum.wrapping_sub(value)))
+            })
+        };
+        let mut numbers =
+            row.measures.iter().filter(|text| text.contains(char::is_numeric)).peekable();
+        let has_number = numbers.peek().is_some();
         let is_totals_row = match row.kind {
-            LabelKind::Phrase { lacks_dimensions } => {
-                holds_sum || lacks_dimensions && (is_at_end || !has_number)
+            LabelKind::Phrase { lacks_dimensions: true } => {
+                is_at_end || !has_number || numbers.any(is_sum)
+            }
+            // A record often repeats numbers of the previous one, such as a supply of 30 days.
+            LabelKind::Phrase { lacks_dimensions: false } => {
+                has_number && self.group_row_count != 1 && numbers.all(is_sum)
             }
             _ => true,
         };
         self.start_group();
-        if is_totals_row { Ok(()) } else { Err(report_row(row, "holds no sum of the rows above")) }
+        if is_totals_row {
+            Ok(())
+        } else {
+            Err(report_row(row, "is not clearly the sum of the rows above"))
+        }
     }
 
     fn add_records(&mut self, batch: &RowBatch, rows: Range<usize>) {

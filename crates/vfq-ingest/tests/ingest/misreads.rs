@@ -73,6 +73,10 @@ fn skips_a_phrase_between_records_only_if_it_holds_their_sum() {
     let input = "unit,sex,age\nA,F,10\nB,M,20\nMarch Total,NULL,30\nA,F,5\nApril Total,NULL,5\n\
         Spring Total,,35\nA,F,1\n";
     assert_eq!(load_values(input, "--totals-rows skip").unwrap(), ["10|F", "20|M", "5|F", "1|F"]);
+    for rows in ["A,20,30", "A,5,15\nB,5,15"] {
+        let input = format!("item,age,days_supply\n{rows}\nStrips 50 count,20,30\nC,1,1\n");
+        assert_refusal(&input, "--totals-rows skip", "Strips 50 count");
+    }
     for text in ["Strips 50 count", "All Day tablets", "Total knee replacement"] {
         for input in
             [format!("item,age\nA,10\n{text},20\nB,1\n"), format!("item,age\nA,10\n{text},20\n")]

@@ -4,7 +4,7 @@ use std::fs::{File, Metadata};
 use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::os::fd::AsFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -22,8 +22,8 @@ use crate::output::replace_terminal_line;
 
 /// The number of parsed batches that may wait for the owner.
 const MAX_QUEUED_BATCHES: usize = 2;
-/// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, or a footer.
-const COMPLETE_ENDINGS: [&[u8]; 5] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1"];
+/// The last bytes of a complete file: a line break in UTF-8 or UTF-16, an object, a footer or Ctrl-Z.
+const COMPLETE_ENDINGS: [&[u8]; 6] = [b"\n", b"\r", b"\n\0", b"}", b"PAR1", b"\x1a"];
 
 /// What to read from an input, and how.
 #[derive(Clone)]
@@ -67,6 +67,8 @@ enum Source {
     File {
         file: File,
         version: FileVersion,
+        /// Whether nobody has confirmed that its writer has finished.
+        is_watched: bool,
     },
     /// The converted batches of a pipe, in an unnamed temporary file. No unmapped column is written.
     Spool {
@@ -153,7 +155,9 @@ impl Input {
         let (absolute_name, version) = identity.expect("the file is regular");
         let content_id = (ContentHasher::new(&file).finish())
             .map_err(|error| report_failure(&name, FailureKind::Other, error))?;
-        let source = Source::File { file, version: expected_version.unwrap_or(version) };
+        let is_watched = expected_version.is_some();
+        let source =
+            Source::File { file, is_watched, version: expected_version.unwrap_or(version) };
         Ok(Self { name, absolute_name, content_id, source: source.into() })
     }
 
@@ -186,7 +190,7 @@ impl Input {
         }
         let report = Box::new(ReadReport::new(reader));
         let content_id = hasher.finish()?;
-        if error.is_none() && !has_complete_ending(&pipe.last_bytes) {
+        if error.is_none() && !ends_after_row(&pipe.last_bytes) {
             let error = anyhow!(
                 "it ends inside a line, so its writer may have failed in the middle of a value; if it \
                  is complete, end it with a line break or load it from a file"
@@ -256,7 +260,12 @@ impl Source {
         send_batch: impl Fn(SourceBatch) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         match self {
-            Self::File { file, version } => {
+            Self::File { file, version, is_watched } => {
+                ensure!(
+                    !is_watched || options.allow_unterminated_line || has_complete_ending(file)?,
+                    "it ends inside a line, so its upload may have failed in the middle of a value; if \
+                     its writer omits the last line break, set allow_unterminated_line = true in the mapping"
+                );
                 let mut reader =
                     RowReader::from_file(file.try_clone()?, attributes, options, *key)?;
                 let result = reader.try_for_each(|batch| send_batch(batch?));
@@ -290,8 +299,16 @@ impl ReadReport {
     }
 }
 
+/// Whether the regular `file` ends after a whole row.
+pub fn has_complete_ending(file: &File) -> io::Result<bool> {
+    let mut ending = [0; 4];
+    let offset = file.metadata()?.len().saturating_sub(ending.len() as u64);
+    let size = file.read_at(&mut ending, offset)?;
+    Ok(ends_after_row(&ending[..size]))
+}
+
 /// Whether a data file that ends with `bytes` ends after a whole row.
-pub fn has_complete_ending(bytes: &[u8]) -> bool {
+fn ends_after_row(bytes: &[u8]) -> bool {
     COMPLETE_ENDINGS.iter().any(|ending| bytes.ends_with(ending))
 }
 
@@ -315,5 +332,39 @@ impl ProgressLine {
 impl Drop for ProgressLine {
     fn drop(&mut self) {
         replace_terminal_line("");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::base_schema::build_base_schema;
+
+    use super::*;
+
+    #[test]
+    fn watched_file_that_ends_inside_a_line_is_refused() {
+        let is_accepted = |content: &str, is_watched: bool, allow_unterminated_line| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, content).unwrap();
+            let version = is_watched.then(|| FileVersion::new(&file.path().metadata().unwrap()));
+            let input = OpenFile::open(file.path())
+                .and_then(|file| Input::from_regular_file(file, version));
+            let schema = Schema {
+                attributes: (0..).map(AttributeId).zip(build_base_schema()).collect(),
+                options: IngestOptions { allow_unterminated_line, ..Default::default() },
+                key: FingerprintKey([7; _]),
+            };
+            input
+                .ok()
+                .unwrap()
+                .source
+                .read_batches(&schema, &mut ReadReport::default(), |_| Ok(()))
+                .is_ok()
+        };
+        assert!(!is_accepted("age\n4", true, false));
+        assert!(is_accepted("age\n4", true, true));
+        assert!(is_accepted("age\n4", false, false));
+        assert!(is_accepted("age\n41\n", true, false));
+        assert!(is_accepted("age\n41\n\x1a", true, false));
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -56,8 +55,7 @@ impl Schedule {
                     if previous_file.is_none() && !is_data_file_name(&path) {
                         tracing::info!(file = ?path, "ignored: not the name of a data file");
                     }
-                    let due_time =
-                        is_data_file_name(&path).then(|| now + self.get_delay(&path, &metadata));
+                    let due_time = is_data_file_name(&path).then(|| now + self.get_delay(&path));
                     WatchedFile { version: version.clone(), due_time, failure_count: 0 }
                 }
             };
@@ -98,13 +96,9 @@ impl Schedule {
         self.files.get_mut(path).expect("the latest scan has listed the file")
     }
 
-    fn get_delay(&self, path: &Path, metadata: &Metadata) -> Duration {
-        let mut ending = [0; 4];
-        let offset = metadata.len().saturating_sub(ending.len() as u64);
-        match File::open(path).and_then(|file| file.read_at(&mut ending, offset)) {
-            Ok(size) if !has_complete_ending(&ending[..size]) => {
-                self.debounce_delay + INCOMPLETE_FILE_DELAY
-            }
+    fn get_delay(&self, path: &Path) -> Duration {
+        match File::open(path).and_then(|file| has_complete_ending(&file)) {
+            Ok(false) => self.debounce_delay + INCOMPLETE_FILE_DELAY,
             // The load reports why a file cannot be read.
             _ => self.debounce_delay,
         }
