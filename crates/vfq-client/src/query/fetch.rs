@@ -15,6 +15,7 @@ use vfq_net::proofs::{Outcome, ProofChunk, ProofTarget, ProveRequest};
 use vfq_net::protocol::{Request, Response};
 use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
+use vfq_verify::proof::ProofError;
 use vfq_verify::round::{RoundError, VerifiedResult, VerifiedRound};
 use vfq_verify::{ForkEvidence, SyncError};
 
@@ -463,12 +464,21 @@ impl Fetch<'_> {
         let proofs =
             batch.iter_mut().map(|(_, other)| (other.owner, std::mem::take(&mut other.proof)));
         let verify_batch = || self.verifier.add_contributions(scan_index, proofs);
+        let mut oversized_owners = HashSet::new();
         for (owner, error) in measure_cpu_time(&mut self.stats.verify_cpu_time, verify_batch) {
             tracing::debug!("rejected a contribution of owner {owner}: {error}");
+            if error == ProofError::TooManyCells.into() {
+                oversized_owners.insert(owner);
+            }
         }
         let slots = self.verifier.scans()[scan_index].slots();
         for (request, invalid) in batch.extract_if(.., |(_, proof)| slots.is_missing(proof.owner)) {
-            self.scatter.record_failure(request, invalid.owner, ReportedReason::InvalidProof);
+            let reason = if oversized_owners.contains(&invalid.owner) {
+                ReportedReason::ProofTooLarge
+            } else {
+                ReportedReason::InvalidProof
+            };
+            self.scatter.record_failure(request, invalid.owner, reason);
         }
         self.pacer
             .record_proofs(batch.len(), batch.iter().map(|(_, proof)| proof.wire_bytes).sum());

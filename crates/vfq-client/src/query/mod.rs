@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::EvaluationError;
 use vfq_net::limits::MAX_PROOF_BYTES;
@@ -27,7 +28,7 @@ use vfq_verify::answer::{
 use self::fetch::{FetchOutcome, fetch_contributions};
 use self::fetch_limits::FetchLimits;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
-use self::planning::{PlannedQuery, RefinedPlans, plan_statements};
+use self::planning::{PlannedQuery, RefinedPlans, plan_statements, replace_view_plans};
 use self::round_request::{estimate_result_bytes, list_scans};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
@@ -86,7 +87,7 @@ impl Session {
         let mut refinement_counts = BTreeMap::<String, usize>::new();
         loop {
             let (committed, snapshot) =
-                self.fetch_commitments(sqls, &refined_plans, options, &mut stats).await?;
+                self.fetch_commitments(sqls, &mut refined_plans, options, &mut stats).await?;
             stats.committed_after = start.elapsed();
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
@@ -132,7 +133,7 @@ impl Session {
     async fn fetch_commitments(
         &self,
         sqls: &[&str],
-        refined_plans: &RefinedPlans,
+        refined_plans: &mut RefinedPlans,
         options: &QueryOptions,
         stats: &mut AnswerStats,
     ) -> Result<(CommittedAnswer, Snapshot), QueryError> {
@@ -193,6 +194,11 @@ impl Session {
             drop(reservation);
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
 
+            let has_rounds = snapshot.state.catalog().format_version() > FormatVersion::V1;
+            if has_rounds && !options.standing_only && verifier.has_view_failure() {
+                replace_view_plans(statements, refined_plans);
+                continue;
+            }
             let failure = find_coordinator_failure(&verifier, &late_owners);
             let is_coverage_met = verifier.is_coverage_met(|_| false);
             let mut refetch_delay = None;

@@ -13,7 +13,8 @@ use vfq_verify::answer::Statement;
 use super::QueryOptions;
 use crate::QueryError;
 
-/// The plan of each statement, by its text, whose first histograms were too coarse.
+/// The plan of each statement, by its text, whose first histograms were too coarse or whose views
+/// would have excluded an owner.
 pub(super) type RefinedPlans = BTreeMap<String, Plan>;
 
 /// Statements with their plans.
@@ -22,6 +23,12 @@ pub(super) struct PlannedQuery {
     pub statements: Vec<(Statement, Query)>,
     /// The estimated size of all tree proofs.
     pub estimated_bytes: u64,
+}
+
+/// Replaces the plans of the `statements` that read views with rounds.
+pub(super) fn replace_view_plans(statements: Vec<(Statement, Query)>, plans: &mut RefinedPlans) {
+    let standing = statements.into_iter().filter(|(statement, _)| !statement.plan.is_on_demand());
+    plans.extend(standing.map(|(statement, _)| (statement.sql, Plan::OnDemand)));
 }
 
 pub(super) fn plan_statements(

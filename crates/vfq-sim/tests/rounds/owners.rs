@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use vfq_client::{Answer, QueryError};
+use vfq_client::{Answer, QueryError, QueryOptions};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, RowScan};
 use vfq_core::schema::Attribute;
-use vfq_net::proofs::MissingReason;
+use vfq_net::Prover;
+use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
 use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
@@ -190,6 +191,46 @@ async fn an_owner_withholds_cells_above_its_bandwidth_limit() {
     let fixture =
         OwnerFixture::start(|config, _| config.limits.upload_bytes_per_second = Some(1)).await;
     assert_eq!(list_exclusions(&fixture.query_as(0, SQL).await), ["1 bandwidth_limit"]);
+}
+
+/// Its view has the dimension `age`.
+const VIEW_SQL: &str = "SELECT sex, SUM(dispense_amount) FROM records WHERE age >= 18 GROUP BY sex";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_that_declines_a_view_answers_in_a_round() {
+    let fixture = OwnerFixture::start(|config, _| config.disclosure.allow_single_age = false).await;
+    let options = QueryOptions { standing_only: true, ..require_coverage(0.0) };
+    let standing = fixture.network.session.query(VIEW_SQL, &options).await.unwrap();
+    assert_eq!(list_exclusions(&standing), ["1 declined"]);
+    assert_eq!(list_exclusions(&fixture.query_as(0, VIEW_SQL).await), [""; 0]);
+}
+
+struct ViewFailure(MissingReason);
+
+impl Interceptor for ViewFailure {
+    fn prove(
+        &self,
+        _: &dyn Prover,
+        _: ProofRequest<'_>,
+        _: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        Err(self.0)
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_owner_without_a_tree_proof_answers_in_a_round() {
+    use MissingReason::{BandwidthLimit, MissingView, TooLarge};
+    for reason in [TooLarge, BandwidthLimit, MissingView] {
+        let interceptor = Arc::new(ViewFailure(reason));
+        let fixture =
+            OwnerFixture::start(|_, options| options.interceptor = Some(interceptor)).await;
+        for statements in [&[VIEW_SQL][..], &[VIEW_SQL, SQL]] {
+            let answer =
+                fixture.network.session.query_group(statements, &require_coverage(0.0)).await;
+            assert_eq!(list_exclusions(&answer.unwrap()), [""; 0]);
+        }
+    }
 }
 
 struct InflatedCount;

@@ -243,6 +243,17 @@ impl AnswerVerifier {
         })
     }
 
+    /// Returns whether an owner would be excluded for a reason that can be specific to a view, so
+    /// that it may still contribute in a round.
+    pub fn has_view_failure(&self) -> bool {
+        use ReportedReason::{BandwidthLimit, Declined, OwnerError, ProofTooLarge, TooManyGroups};
+        let mut failures = self.scans.iter().flat_map(|scan| scan.slots.list_failures());
+        let mut participants = self.participants.iter().flatten();
+        failures.any(|(_, reason)| {
+            matches!(reason, Declined | BandwidthLimit | OwnerError | ProofTooLarge | TooManyGroups)
+        }) || participants.any(|other| other.exclusion == Some(ExclusionReason::MissingView))
+    }
+
     /// Returns the results without requiring any row proof.
     pub fn finish(self) -> Result<VerifiedAnswer, AnswerError> {
         self.into_committed().finish()
