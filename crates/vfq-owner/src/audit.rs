@@ -140,6 +140,11 @@ impl AuditReport {
                 self.findings.push(Finding::RowCommitmentMismatch);
             }
         }
+        if self.findings.is_empty()
+            && replay.records().last().is_none_or(|last| last.root() != root)
+        {
+            return Err(OwnerError::VersionNotJournaled { version: root.version });
+        }
         let version =
             restored?.pop().filter(|version| replay.records()[version.record_index].root() == root);
         let version = version.ok_or(OwnerError::NotReproducible { version: root.version })?;

@@ -38,6 +38,8 @@ pub struct Progress {
     pub row_loss: Option<RowLoss>,
     pub last_error: Option<String>,
     pub publication_error: Option<String>,
+    /// The failed write of a load, until a later one stores rows.
+    pub load_error: Option<String>,
 }
 
 /// One owner.
@@ -225,6 +227,14 @@ impl Context {
     pub fn set_publication_error(&self, error: Option<String>) {
         self.progress.send_if_modified(|progress| {
             progress.publication_error = error;
+            false
+        });
+    }
+
+    /// Records why the disk has refused a load, or with `None` that it has stored one.
+    pub fn set_load_error(&self, error: Option<String>) {
+        self.progress.send_if_modified(|progress| {
+            progress.load_error = error;
             false
         });
     }

@@ -68,6 +68,11 @@ pub enum OwnerError {
          row twice"
     )]
     LoadOutcomeUnknown(String),
+    #[error(
+        "the stored rows match version {version}, but its views cannot be checked, because the \
+         journal lacks it; start the owner, and repeat the audit once it is ready"
+    )]
+    VersionNotJournaled { version: u64 },
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query

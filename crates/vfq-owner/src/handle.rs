@@ -156,8 +156,8 @@ pub(crate) fn get_status(context: &Context) -> Status {
         declined_views,
         retained_version_count,
         coordinators,
-        last_error: progress.last_error.clone(),
-        publication_error: progress.publication_error.clone(),
+        last_error: progress.last_error.clone().or(progress.load_error.clone()),
+        publication_error: progress.publication_error.clone().or(progress.load_error.clone()),
     }
 }
 

@@ -242,7 +242,13 @@ impl Load {
 
     /// Makes the rows durable together with `summary`, which starts their publication.
     pub async fn commit(self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
-        self.finish(|store| store.commit_load(summary)).await
+        let context = self.context.clone();
+        let result = self.finish(|store| store.commit_load(summary)).await;
+        let stored = result.inspect_err(|error| report_disk_error(&context, error))?;
+        if !stored.rows.is_empty() {
+            context.set_load_error(None);
+        }
+        Ok(stored)
     }
 
     /// Frees the disk space of the rows. Dropping the load defers that to the next one.
@@ -374,6 +380,13 @@ fn write_batch(
             &batch.slice(rows.clone()),
             fingerprints.get(rows).unwrap_or_default(),
         );
-        context.access_rows(|store| store.write_block(block))
+        let result = context.access_rows(|store| store.write_block(block));
+        result.inspect_err(|error| report_disk_error(context, error))
     })
+}
+
+fn report_disk_error(context: &Context, error: &OwnerError) {
+    if let OwnerError::Io(reason) | OwnerError::LoadOutcomeUnknown(reason) = error {
+        context.set_load_error(Some(format!("the last load could not be stored: {reason}")));
+    }
 }

@@ -42,6 +42,11 @@ impl Failure {
         Self::new(FailureKind::Usage, error)
     }
 
+    /// Returns the error, if it has the type `E`.
+    pub fn downcast_ref<E: std::error::Error + Send + Sync + 'static>(&self) -> Option<&E> {
+        self.error.downcast_ref()
+    }
+
     /// Prints the error and returns the exit code.
     pub fn report(self) -> ExitCode {
         // A reader such as `head` closes the pipe on purpose, which needs no message.

@@ -102,6 +102,16 @@ impl FileProfile {
         (!self.layout.belongs_to(source)).then_some(&self.layout.source)
     }
 
+    /// Returns the number of rows of the file, including the omitted ones.
+    pub fn get_row_count(&self) -> u64 {
+        self.digests.row_count
+    }
+
+    /// Returns a profile whose file is the prefix of no other.
+    pub fn without_digests(self) -> Self {
+        Self { digests: RowDigests::default(), ..self }
+    }
+
     /// Returns the summary with which to commit the load.
     pub fn encode(&self) -> Vec<u8> {
         FORMAT.encode(self)

@@ -17,8 +17,8 @@ use vfq_core::encoding::{decode, encode};
 use vfq_files::FileError;
 
 use super::{
-    Connection, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME, SocketPath,
-    frame_stream,
+    Connection, MAX_FRAME_BYTES, MAX_LISTED_LOADS, PROTOCOL_VERSION, Request, SOCKET_FILE_NAME,
+    SocketPath, frame_stream,
 };
 use crate::context::Context;
 use crate::coordinators::sleep_before_retry;
@@ -35,6 +35,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// The most rows in one response.
 const MAX_READ_ROWS: u64 = 1 << 18;
+/// An upper bound on the encoding of one value: a text with its dictionary index.
+const MAX_VALUE_BYTES: usize = 80;
 
 /// The listening socket.
 pub struct ControlListener(UnixListener);
@@ -182,7 +184,9 @@ async fn handle_request(
             encode_success(job.await?)
         }
         Request::ReadRows { rows, attributes } => {
-            let rows = rows.start..rows.end.min(rows.start.saturating_add(MAX_READ_ROWS));
+            let fitting_count = MAX_FRAME_BYTES / MAX_VALUE_BYTES / (attributes.len() + 1);
+            let max_row_count = (fitting_count as u64).clamp(1, MAX_READ_ROWS);
+            let rows = rows.start..rows.end.min(rows.start.saturating_add(max_row_count));
             let job = context.run_job(Queue::Foreground, move |context| {
                 let stored_rows = context.access_rows(|store| store.select_rows(rows.clone()));
                 Ok(encode_success(stored_rows.read_fingerprinted_rows(rows, &attributes)?))

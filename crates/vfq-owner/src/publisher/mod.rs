@@ -18,6 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signable;
@@ -305,7 +306,10 @@ impl Publisher {
             }
         }
         let job = run_backfill(self.context.clone(), head.version.clone(), attribute_count);
-        head.backfill_job = job.boxed().fuse();
+        // As a future of the publisher, it could hold a worker's permit that the publisher awaits.
+        let job = AbortOnDropHandle::new(self.context.spawn_to_completion(job));
+        head.backfill_job =
+            job.map(|result| result.unwrap_or(Err(OwnerError::Stopped))).boxed().fuse();
         None
     }
 

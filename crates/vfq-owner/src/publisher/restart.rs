@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::error::OwnerError;
 use crate::replay::{Replay, RestoredViews};
 use crate::row_index::build_indexes;
+use crate::storage::commitment_history::add_missing_commitments;
 use crate::storage::journal::{VersionRecord, read_journal};
 use crate::version::Version;
 use crate::workers::Queue;
@@ -72,7 +73,14 @@ impl Publisher {
         &mut self,
         state: &VerifiedOwnerState,
     ) -> Result<Restart, OwnerError> {
-        let read_records = |context: &Context| Ok(read_journal(&context.config.data_directory)?.0);
+        let owner = state.record().clone();
+        let read_records = move |context: &Context| {
+            let directory = &context.config.data_directory;
+            let (records, _) = read_journal(directory)?;
+            add_missing_commitments(&*context.options.disk, directory, &records, &owner)
+                .unwrap_or_else(|error| context.report_error(error));
+            Ok(records)
+        };
         let records = self.context.run_job(Queue::Disk, read_records).await?;
         let is_usable = |newest: &VersionRecord| {
             self.can_continue_from(&newest.update, newest.reset_count, state.record())

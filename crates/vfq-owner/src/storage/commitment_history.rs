@@ -1,19 +1,23 @@
 //! The `commitments` files: the row commitment of each recent version, for row proofs at versions
 //! that the journal no longer holds.
 //!
-//! Records are not synced, since the journal keeps each version for at least a minute.
+//! Records are not synced, since the journal keeps each version for at least a minute, and a start
+//! adds those that are missing.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::encoding::{decode, encode};
 use vfq_core::root::RowCommitment;
+use vfq_core::state::OwnerRecord;
 use vfq_files::FileError;
 use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordReader, read_file_length, scan_records, write_record_at};
 
 use super::journal::{VersionRecord, read_journal};
+use crate::clock::read_wall_clock_ms;
 
 /// The least time for which a superseded version stays in the history.
 const RETENTION: Duration = Duration::from_hours(24);
@@ -44,20 +48,60 @@ pub fn append_commitment(
     record: &HistoryRecord,
 ) -> Result<(), FileError> {
     let [old_path, path] = list_paths(directory);
-    let first_record = RecordReader::open(&path).ok().and_then(|reader| {
+    let mut first_record = RecordReader::open(&path).ok().and_then(|reader| {
         reader.read_record(reader.locate_first_record()?, |payload| decode(payload).ok()).ok()
     });
     let mut length = read_file_length(&path)?;
     let is_expired = |first: HistoryRecord| {
         Duration::from_millis(first.created_at_ms.abs_diff(record.created_at_ms)) > RETENTION
     };
-    if length > 0 && first_record.is_none_or(is_expired) {
+    if first_record.is_none() {
+        // A failed read or a damaged record says nothing about the age of the file.
+        scan_records(&path, |_, payload| {
+            first_record = first_record.take().or_else(|| decode(payload).ok());
+            Ok(())
+        })?;
+    }
+    if first_record.is_some_and(is_expired) {
         disk.rename(&path, &old_path).map_err(FileError::with_path(&old_path))?;
         length = 0;
     }
     write_record_at(disk, &path, length, &encode(record))
         .map(drop)
         .map_err(FileError::with_path(&path))
+}
+
+/// Adds the versions of `journal` and the root of `owner` that a crash or a restore has cost the
+/// history.
+pub fn add_missing_commitments(
+    disk: &dyn Disk,
+    directory: &Path,
+    journal: &[VersionRecord],
+    owner: &OwnerRecord,
+) -> Result<(), FileError> {
+    let logged = owner.current_root().and_then(|root| {
+        Some(HistoryRecord {
+            version: root.version,
+            reset_count: owner.reset_count,
+            created_at_ms: read_wall_clock_ms(),
+            commitment: root.row_commitment.clone()?,
+        })
+    });
+    let records = journal.iter().filter_map(HistoryRecord::new).chain(logged);
+    let mut expected = BTreeMap::from_iter(records.map(|record| (record.version, (record, false))));
+    for path in list_paths(directory) {
+        scan_records(&path, |_, payload| {
+            let stored: HistoryRecord =
+                decode(payload).map_err(|error| FileError::invalid(&path, error))?;
+            if let Some((record, is_stored)) = expected.get_mut(&stored.version) {
+                *is_stored = record.reset_count == stored.reset_count
+                    && record.commitment == stored.commitment;
+            }
+            Ok(())
+        })?;
+    }
+    let mut missing = expected.values().filter(|(_, is_stored)| !is_stored);
+    missing.try_for_each(|(record, _)| append_commitment(disk, directory, record))
 }
 
 /// Returns the commitment of `version`, if it was created after `reset_count` resets.
@@ -115,5 +159,24 @@ mod tests {
             assert_eq!(find(oldest, 0), Some(build_commitment(oldest)), "at version {version}");
         }
         assert_eq!([find(48, 0), find(99, 1)], [None, None]);
+    }
+
+    #[test]
+    fn damaged_first_record_does_not_drop_the_older_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let append_version = |version: u64, hour: u64| {
+            let commitment = RowCommitment {
+                hash: hash_value("test", &version),
+                segment_row_counts: [1].into(),
+            };
+            let created_at_ms = hour * 3_600_000;
+            let record = HistoryRecord { version, reset_count: 0, created_at_ms, commitment };
+            append_commitment(&LocalDisk, directory.path(), &record).unwrap();
+        };
+        append_version(1, 0);
+        append_version(2, 25);
+        LocalDisk.write_at(&directory.path().join("commitments"), 0, &[0]).unwrap();
+        append_version(3, 26);
+        assert!(find_commitment(directory.path(), 1, 0).unwrap().is_some());
     }
 }

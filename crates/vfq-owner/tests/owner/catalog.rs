@@ -221,3 +221,34 @@ async fn assert_restart_keeps_root(network: &Network, owner: OwnerHandle, batche
     assert_eq!(network.get_root(), logged_root);
     network.assert_committed_rows(batches).await;
 }
+
+#[tokio::test]
+async fn publisher_that_awaits_a_merge_does_not_block_a_queued_backfill() {
+    let (networks, workers) = ([Network::start(), Network::start()], Some(WorkerPool::new(1)));
+    let (gate_sender, receiver) = mpsc::channel();
+    let gate = Arc::new(BuildGate(Mutex::new(receiver), |view| view.id == ViewId(3)));
+    let options = || OwnerOptions { workers: workers.clone(), ..build_options() };
+    let owner = networks[0].start_owner_with(options()).await;
+    load_batch(&owner, &generate_batch(100)).await.unwrap();
+    // Another owner's build holds the only background permit.
+    let gated_options = OwnerOptions { interceptor: Some(gate.clone()), ..options() };
+    let gated_owner = networks[1].start_owner_with(gated_options).await;
+    load_batch(&gated_owner, &generate_batch(100)).await.unwrap();
+    networks[1].declare_view(define_view(&[AGE]));
+    wait_until(|| gate.0.is_locked()).await;
+    networks[0].declare_view(define_view(&[AGE]));
+    wait_until(|| owner.get_state().unwrap().catalog().view_count() == 4).await;
+
+    let load_batches = async {
+        for _ in 0..40 {
+            await_with_timeout(owner.append_rows(generate_batch(1))).await.unwrap();
+        }
+    };
+    let release_permit = async {
+        // At least 32 versions pass an unfinished merge. The delay lets the next ones reach it.
+        wait_until(|| owner.get_status().stored_row_count >= 132).await;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        drop(gate_sender);
+    };
+    tokio::join!(load_batches, release_permit);
+}

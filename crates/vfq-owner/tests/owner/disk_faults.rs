@@ -257,3 +257,27 @@ async fn reports_that_it_cannot_publish_until_its_disk_has_space() {
     network.wait_for_view(&view).await;
     wait_until(|| owner.get_status().publication_error.is_none()).await;
 }
+
+#[tokio::test]
+async fn failed_commit_without_a_rollback_has_an_unknown_outcome_and_shows_in_the_status() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let (fault, state) = (Fault::FailedWrite, Mutex::default());
+    let disk = Arc::new(FaultyDisk { fault, fault_index: usize::MAX, state });
+    let owner =
+        network.start_owner_with(OwnerOptions { disk: disk.clone(), ..build_options() }).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    let client = vfq_owner::ControlClient::connect(&network.config.data_directory, TIMEOUT).await;
+    let mut client = client.unwrap().unwrap();
+    client.begin_load(vfq_owner::LoadId::generate(), String::new()).await.unwrap();
+    client.append_rows(batches[1].clone(), Vec::new()).await.unwrap();
+
+    disk.state.lock().is_full = true;
+    let error = client.commit_load(Vec::new()).await.unwrap_err();
+    assert!(error.to_string().contains("may or may not be stored"), "{error}");
+    assert!(matches!(load_batch(&owner, &batches[1]).await, Err(OwnerError::Io(_))));
+    assert!(owner.get_status().publication_error.is_some());
+    disk.state.lock().is_full = false;
+    load_batch(&owner, &batches[1]).await.unwrap();
+    assert_eq!(owner.get_status().publication_error, None);
+    network.assert_committed_rows(&batches).await;
+}

@@ -233,3 +233,101 @@ async fn aborted_load_frees_its_space_although_another_was_confirmed_meanwhile()
     let _owner = network.start_loaded_owner(&[]).await;
     network.assert_committed_rows(&batches).await;
 }
+
+#[tokio::test]
+async fn logged_version_stays_provable_although_the_history_lacked_it() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    network.start_loaded_owner(&batches[..1]).await.shutdown().await;
+    let root = network.get_root();
+    restore_rows(&network, &fs::read(network.get_path("rows")).unwrap());
+    let _owner = network.start_loaded_owner(&batches).await;
+    network.assert_proved_rows(&root, &batches[..1]).await;
+}
+
+#[tokio::test]
+async fn audit_of_an_intact_restore_reports_no_difference() {
+    let network = Network::start();
+    network.start_loaded_owner(&generate_batches::<1>()).await.shutdown().await;
+    restore_rows(&network, &fs::read(network.get_path("rows")).unwrap());
+    let error = vfq_owner::audit_owner(network.config.clone(), None).await.unwrap_err();
+    assert!(error.to_string().contains("the stored rows match"), "{error}");
+}
+
+#[tokio::test]
+async fn wide_sparse_rows_are_read_in_responses_that_fit_a_frame() {
+    let (network, row_count) = (Network::start(), 1 << 18);
+    (0..110).for_each(|index| log_announcement(&network, &format!("result_{index}")));
+    let _owner = network.start_loaded_owner(&[]).await;
+    let ids = (0..110).map(|index| AttributeId(FIRST_ID.0 + index));
+    let mut values = vec![vfq_rows::NULL_INTEGER; row_count / 4];
+    values[0] = 1;
+    let columns = ids.clone().map(|id| (id, Column::Integers(values.clone()))).collect();
+    let batch = RowBatch { row_count: row_count / 4, columns };
+    // An unconfirmed version keeps the owner from sealing the wide rows.
+    network.set_write_handling(WriteHandling::Drop);
+    stage_batch(&network, generate_batch(1)).await.commit_load(Vec::new()).await.unwrap();
+    let mut client = stage_batch(&network, batch.clone()).await;
+    for _ in 0..3 {
+        client.append_rows(batch.clone(), Vec::new()).await.unwrap();
+    }
+    let (rows, mut read_count) = (client.commit_load(Vec::new()).await.unwrap().rows, 0);
+    client.read_rows(rows, &ids.collect(), |batch, _| read_count += batch.row_count).await.unwrap();
+    assert_eq!(read_count, row_count);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an idle owner does not scrub its rows")]
+async fn known_issue_idle_owner_reports_damaged_rows() {
+    let network = Network::start();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    flip_bit(&network.get_path("rows"), 20);
+    let detection = wait_until(|| owner.get_status().row_loss.is_some());
+    let result = tokio::time::timeout(Duration::from_secs(2), detection).await;
+    assert!(result.is_ok(), "known issue: an idle owner does not scrub its rows");
+}
+
+#[tokio::test]
+async fn random_operations_keep_the_rows_and_first_rows_of_a_model() {
+    use rand::{Rng, SeedableRng};
+    let run_case = async |seed| {
+        let (network, mut random) =
+            (Network::start(), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let (mut batches, mut attributes) = (vec![generate_batch(50)], Vec::new());
+        let (mut owner, mut backup) = (network.start_loaded_owner(&batches).await, Vec::new());
+        for step in 1..=20 {
+            match random.random_range(0..7) {
+                0 => {
+                    let id = announce_integer(&owner, &format!("result_{step}")).await;
+                    attributes.push((id, count_rows(&batches)));
+                }
+                1 => network.submit_action(Action::ResetOwner(OWNER)),
+                2 => backup = fs::read(network.get_path("rows")).unwrap(),
+                3 | 4 => {
+                    owner.shutdown().await;
+                    if random.random() {
+                        restore_rows(&network, &backup);
+                    }
+                    owner = network.start_owner().await;
+                    for batch in &batches {
+                        let result = load_batch(&owner, batch).await;
+                        assert!(
+                            matches!(result, Ok(_) | Err(OwnerError::RowsLost(_))),
+                            "{result:?}"
+                        );
+                    }
+                }
+                _ => {
+                    let ids = attributes.iter().map(|&(id, _)| id).filter(|_| random.random());
+                    batches.push(ids.fold(generate_batch(step), add_column));
+                }
+            }
+            load_batch(&owner, batches.last().unwrap()).await.unwrap();
+            network.assert_committed_rows(&batches).await;
+            for &(id, first_row) in &attributes {
+                let actual = network.get_record().count_predating_rows(id);
+                assert_eq!(actual, Some(first_row), "seed {seed}, step {step}");
+            }
+        }
+    };
+    futures::future::join_all((0..8).map(run_case)).await;
+}

@@ -11,6 +11,7 @@ mod history;
 mod owner;
 mod owner_files;
 mod owner_limits;
+mod owner_restore;
 mod query;
 mod registry;
 mod row_commitment;

@@ -95,7 +95,11 @@ fn repeated_rows_count_once_in_any_format_order_and_file() {
     }
     clinic.assert_visits(500);
     let loads = clinic.run_command("loads").stdout;
-    assert!(loads.contains("\n100,1,/") && loads.ends_with("400,100,standard input\n"), "{loads}");
+    assert!(
+        loads.contains("\n100,1,/")
+            && loads.ends_with("400,100,standard input\n500,0,standard input\n"),
+        "{loads}"
+    );
     let rows = fs::read(clinic.0.get_path("data/clinic/rows")).unwrap();
     assert!(!String::from_utf8_lossy(&rows).contains("Secret"));
 }

@@ -132,9 +132,22 @@ impl FileLoad for InputLoad<'_> {
 }
 
 fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
-    let LoadDescription { stored, name, summary, history_digest, .. } = load;
-    let profile = (!summary.is_empty()).then(|| FileProfile::decode(&summary)).transpose();
+    let profile = decode_profile(&load)?;
     let profile =
-        profile.map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?;
+        if may_lack_rows(&load)? { profile.map(FileProfile::without_digests) } else { profile };
+    let LoadDescription { stored, name, history_digest, .. } = load;
     Ok(EarlierLoad { name, rows: stored.rows, profile, history_digest })
+}
+
+/// Returns whether `load` omitted rows of its file that may have been lost since.
+pub fn may_lack_rows(load: &LoadDescription) -> CommandResult<bool> {
+    let row_count = load.stored.rows.end - load.stored.rows.start;
+    Ok(load.is_renumbered
+        && decode_profile(load)?.is_some_and(|profile| profile.get_row_count() > row_count))
+}
+
+fn decode_profile(load: &LoadDescription) -> CommandResult<Option<FileProfile>> {
+    let LoadDescription { name, summary, .. } = load;
+    let profile = (!summary.is_empty()).then(|| FileProfile::decode(summary)).transpose();
+    Ok(profile.map_err(|reason| anyhow!("cannot read the summary of {name}: {reason}"))?)
 }

@@ -18,7 +18,7 @@ use vfq_ingest::repeats::{
 use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
 use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
 
-use self::history::InputLoad;
+use self::history::{InputLoad, may_lack_rows};
 pub use self::input::{FileVersion, has_complete_ending};
 use self::input::{Input, OpenFile, ReadReport, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
@@ -80,25 +80,25 @@ impl Arguments {
         let create_schema = |attributes| Schema { attributes, options: options.clone(), key };
         let file = OpenFile::open(&self.data_file)?;
         file.exit_on_decoder_panic();
+        let mut pipe_attributes = None;
         let input = if file.is_regular() {
             Input::from_regular_file(file, self.expected_version.clone())?
         } else {
             // No connection stays open while the pipe is read, since its writer can take hours.
             let attributes = self.publish.control_owner(begin_empty_load).await?;
+            pipe_attributes = Some(attributes.clone());
             Input::from_pipe(file, &create_schema(attributes))?
         };
-        let operation = self.publish.control_owner(async |client| {
+        let run_attempt = async |client: &mut ControlClient| {
             let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
             // From here on the owner admits no other load, so the earlier files cannot change.
-            let start = client.begin_load(load_id, input.absolute_name.clone()).await;
-            let (attributes, duplicate) = match start.map_err(classify_error)? {
-                LoadStart::New(attributes) => (attributes, None),
-                LoadStart::Duplicate(stored) => {
-                    let attributes = begin_empty_load(client).await?;
-                    client.commit_load(Vec::new()).await.map_err(classify_error)?;
-                    (attributes, Some(stored))
-                }
-            };
+            let (attributes, duplicate) = begin_load(client, load_id, &input.absolute_name).await?;
+            let is_outdated = pipe_attributes.as_ref().is_some_and(|read| *read != attributes);
+            if is_outdated && duplicate.is_none() {
+                let error =
+                    anyhow!("the owner's attributes changed while it was read; repeat the load");
+                return Err(input.report_error(error));
+            }
             let (schema, report) = (create_schema(attributes), ReadReport::default());
             let mut load = InputLoad { client, config: &config, input: &input, schema, report };
             let (outcome, added_row_count) = match duplicate {
@@ -106,8 +106,10 @@ impl Arguments {
                 Some(stored) => (self.check_duplicate(&mut load, stored).await?, 0),
             };
             if let Some(path) = &self.save_mapping {
-                let options = self.options.clone().with_defaults(saved_options);
-                write_toml(path, &options.with_defaults(load.report.inferred_options.clone()))?;
+                let options = self.options.clone().with_defaults(saved_options.clone());
+                let options = options.with_defaults(load.report.inferred_options.clone());
+                write_toml(path, &options)
+                    .map_err(|error| report_failed_output(&outcome.1, error))?;
             }
             report_publication(load.client, outcome).await?;
             if added_row_count >= MIN_SELF_INDEXED_ROW_COUNT
@@ -117,6 +119,16 @@ impl Arguments {
                 update_index(&mut load).await.ok();
             }
             Ok(())
+        };
+        let operation = self.publish.control_owner(async |client| {
+            loop {
+                match run_attempt(client).await {
+                    // An announcement or a reset has changed what the load must store.
+                    Err(failure)
+                        if failure.downcast_ref() == Some(&OwnerError::LoadInterrupted) => {}
+                    result => break result,
+                }
+            }
         });
         operation.await
     }
@@ -194,6 +206,35 @@ impl Arguments {
     }
 }
 
+/// Returns the owner's attributes, and the stored load if that has all rows of the input with `id`.
+/// Otherwise a load has begun.
+async fn begin_load(
+    client: &mut ControlClient,
+    mut id: LoadId,
+    name: &str,
+) -> CommandResult<(Vec<(AttributeId, Attribute)>, Option<StoredLoad>)> {
+    loop {
+        let stored = match client.begin_load(id, name.to_owned()).await.map_err(classify_error)? {
+            LoadStart::New(attributes) => return Ok((attributes, None)),
+            LoadStart::Duplicate(stored) => stored,
+        };
+        let mut loads =
+            client.describe_loads(&[stored.rows.start]).await.map_err(classify_error)?;
+        if !loads.pop().flatten().as_ref().map_or(Ok(false), may_lack_rows)? {
+            let attributes = begin_empty_load(client).await?;
+            client.commit_load(Vec::new()).await.map_err(classify_error)?;
+            return Ok((attributes, Some(stored)));
+        }
+        id = id.derive_successor();
+    }
+}
+
+/// Reports a write that failed after the commit. Exit codes 1 and 2 would say that no row is stored.
+fn report_failed_output(summary: &str, error: impl std::fmt::Display) -> Failure {
+    let error = anyhow!("{summary}, but cannot write {error}; repeating this command adds nothing");
+    Failure::new(FailureKind::Unavailable, error)
+}
+
 /// Begins a load that is to store nothing, and returns the owner's attributes.
 async fn begin_empty_load(
     client: &mut ControlClient,
@@ -246,8 +287,11 @@ async fn report_publication(
     let summary = escape_for_terminal(&summary);
     let error = match client.wait_until_published(stored).await {
         Ok(publication) => {
-            writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication))?;
-            return Ok(());
+            let result =
+                writeln!(io::stdout(), "{summary}; {}", describe_publication(&publication));
+            return result.map_err(|error| {
+                report_failed_output(&summary, format!("standard output: {error}"))
+            });
         }
         Err(OwnerError::RowsLost(loss)) => anyhow!("{summary}, but {loss}"),
         Err(error @ (OwnerError::Timeout { .. } | OwnerError::Stopped)) => anyhow!(
