@@ -17,8 +17,14 @@ pyo3::create_exception!(
 );
 
 pub fn convert_query_error(error: QueryError) -> PyErr {
+    convert_masked_error(error, None)
+}
+
+/// Converts `error`, and applies `min_cell_count` to the reports of a refusal.
+pub fn convert_masked_error(error: QueryError, min_cell_count: Option<u64>) -> PyErr {
     let kind = if matches!(error, QueryError::Sql { .. }) { "sql" } else { error.kind().name() };
-    let reports = build_refusal_reports(&error).into_iter().flatten().map(Report::from);
+    let reports =
+        build_refusal_reports(&error, min_cell_count).into_iter().flatten().map(Report::from);
     build_failure(kind, &format_with_excerpt(&error), reports.collect())
 }
 

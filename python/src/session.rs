@@ -11,7 +11,7 @@ use vfq_client::{ClientConfig, Progress, QueryError, QueryOptions, QuerySettings
 use vfq_report::{list_attributes, list_owners};
 
 use crate::answer::Answer;
-use crate::error::{convert_query_error, report_usage_error};
+use crate::error::{convert_masked_error, convert_query_error, report_usage_error};
 use crate::executor::{ProgressSink, run_interruptibly, wait_for_future};
 use crate::values::{bind_parameters, convert_rows};
 
@@ -124,7 +124,8 @@ fn fetch_answer<F: Future<Output = Result<vfq_client::Answer, QueryError>> + Sen
         on_progress.call1((progress.to_string(), progress.compute_fraction())).map(drop)
     };
     let answer = run_interruptibly(python, start_fetch, report_progress)?;
-    Ok(Answer::new(answer.map_err(convert_query_error)?, settings.min_cell_count))
+    let answer = answer.map_err(|error| convert_masked_error(error, settings.min_cell_count))?;
+    Ok(Answer::new(answer, settings.min_cell_count))
 }
 
 fn parse_settings(options: Keywords<'_>) -> PyResult<QuerySettings> {

@@ -26,6 +26,9 @@ def _normalize_parameter(name: str, value: Parameter) -> object:
     # Iterating over a data frame would yield its column names.
     if getattr(value, "ndim", 1) != 1:
         raise TypeError(f"parameter ${name} must have one dimension")
+    # Iterating over a pandas float32 column would widen 19.99 to 19.989999771118164.
+    if getattr(getattr(value, "dtype", None), "kind", None) == "f" and hasattr(value, "to_numpy"):
+        return [_normalize_scalar(name, item) for item in value.to_numpy()]
     return [_normalize_scalar(name, item) for item in value]
 
 

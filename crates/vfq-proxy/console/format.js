@@ -6,7 +6,6 @@ const COMPACT_FORMAT = new Intl.NumberFormat("en-US", {
   notation: "compact",
   maximumSignificantDigits: 3,
 });
-const AVERAGE_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 6 });
 
 /** @param {Column} column */
 export function isNumeric(column) {
@@ -49,6 +48,5 @@ export function formatCount(count, noun) {
 export function formatCell(cell, column) {
   if (cell === null) return "NULL";
   if (typeof cell !== "string") return "masked";
-  if (column.type === "float") return AVERAGE_FORMAT.format(Number(cell));
-  return column.is_key ? cell : formatExact(cell);
+  return column.is_key || !isNumeric(column) ? cell : formatExact(cell);
 }

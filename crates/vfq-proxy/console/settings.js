@@ -46,9 +46,14 @@ export function initializeSettings(proxyDefaults, onMaskChange) {
   for (const [input, name] of inputs) {
     input.addEventListener("input", () => input.validity.valid && storeSetting(name));
   }
+  // The wheel changes the value of a focused number input.
+  for (const input of [minCoverage, minCellCount, timeout]) {
+    input.addEventListener("wheel", () => input.blur());
+  }
   minCellCount.addEventListener("input", () => {
-    if (!minCellCount.reportValidity()) return;
-    mask = minCellCount.valueAsNumber || null;
+    const count = Math.min(Math.ceil(minCellCount.valueAsNumber) || 0, Number(minCellCount.max));
+    // An invalid value can raise the mask, but never lower it.
+    mask = (minCellCount.reportValidity() ? count : Math.max(count, mask ?? 0)) || null;
     localStorage.setItem(MASK_KEY, `${mask ?? 0}`);
     storeSetting("min_cell_count");
     onMaskChange();

@@ -121,33 +121,39 @@ pub fn report_discredited_owners(
 /// Returns one report for each statement. With `min_cell_count`, every count, sum and average
 /// over at least one but fewer than that many records is masked.
 pub fn build_reports(answer: &Answer, min_cell_count: Option<u64>) -> Vec<Report> {
-    let mut reports = build_summary_reports(answer.summary(), &answer.stats);
+    let mut reports = build_summary_reports(answer.summary(), &answer.stats, min_cell_count);
     let author = answer.saved_by().and_then(|member| answer.summary().state.get_member(member));
     for (report, table) in reports.iter_mut().zip(answer.tables()) {
         report.saved_by =
             answer.is_saved().then(|| author.map(|record| record.enrollment.body.name.clone()));
         report.table = Some(ReportTable::new(table, min_cell_count));
-        for owner in &mut report.excluded {
-            owner.claimed_count.take_if(|count| (1..min_cell_count.unwrap_or(0)).contains(count));
-        }
     }
     reports
 }
 
 /// Returns the reports of a refusal for coverage, which have no `columns` and no `rows`.
-pub fn build_refusal_reports(error: &QueryError) -> Option<Vec<Report>> {
+pub fn build_refusal_reports(
+    error: &QueryError,
+    min_cell_count: Option<u64>,
+) -> Option<Vec<Report>> {
     let QueryError::Refused { summary, stats } = error else { return None };
-    Some(build_summary_reports(summary, stats))
+    Some(build_summary_reports(summary, stats, min_cell_count))
 }
 
-fn build_summary_reports(summary: &AnswerSummary, stats: &AnswerStats) -> Vec<Report> {
-    summary.statements.iter().map(|statement| build_report(summary, statement, stats)).collect()
+fn build_summary_reports(
+    summary: &AnswerSummary,
+    stats: &AnswerStats,
+    min_cell_count: Option<u64>,
+) -> Vec<Report> {
+    let statements = summary.statements.iter();
+    statements.map(|statement| build_report(summary, statement, stats, min_cell_count)).collect()
 }
 
 fn build_report(
     summary: &AnswerSummary,
     statement: &StatementSummary,
     stats: &AnswerStats,
+    min_cell_count: Option<u64>,
 ) -> Report {
     let (state, owners) = (&summary.state, &statement.owners);
     let excluded = owners.excluded.iter().map(|exclusion| {
@@ -160,7 +166,8 @@ fn build_report(
             row_count: exclusion.row_count,
             kind: record.enrollment.body.kind.to_string(),
             region: record.enrollment.body.region.to_string(),
-            claimed_count: statement.claimed_counts.get(&exclusion.owner).copied(),
+            claimed_count: (statement.claimed_counts.get(&exclusion.owner).copied())
+                .filter(|count| !(1..min_cell_count.unwrap_or(0)).contains(count)),
         }
     });
     let announced = statement.attributes.iter().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);

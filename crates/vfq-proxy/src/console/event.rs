@@ -102,7 +102,8 @@ impl From<ErrorView> for Outcome {
 
 impl From<&QueryError> for Outcome {
     fn from(error: &QueryError) -> Self {
-        let reports = build_refusal_reports(error).unwrap_or_default();
+        // A refusal is not retained, so a later mask could not apply to it: mask every count.
+        let reports = build_refusal_reports(error, Some(u64::MAX)).unwrap_or_default();
         Self {
             statements: reports.iter().map(Into::into).collect(),
             ..ErrorView::from(error).into()

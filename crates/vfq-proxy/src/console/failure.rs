@@ -70,7 +70,7 @@ impl ErrorView {
 
 impl From<&QueryError> for ErrorView {
     fn from(error: &QueryError) -> Self {
-        if let Some(reports) = build_refusal_reports(error) {
+        if let Some(reports) = build_refusal_reports(error, None) {
             return explain_refusal(&reports);
         }
         let build_view = |title| Self::new(error.kind(), title, error);

@@ -1,6 +1,6 @@
 //! The state of an authenticated connection, its message loop and the simple query protocol.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use pgwire::messages::response::{
@@ -15,6 +15,7 @@ use super::PostgresServer;
 use super::command::{Command, SessionCommand};
 use super::error::{PostgresError, SqlState};
 use super::extended::{Portal, PreparedStatement};
+use super::group::{PendingResult, report_split_group};
 use super::results::{Column, ResultSet, describe_columns, encode_row};
 use super::settings::Settings;
 use super::startup::Login;
@@ -31,6 +32,8 @@ pub(super) struct Connection<'a> {
     pub last_reports: Vec<Report>,
     /// The result of each of `last_reports` that has a table.
     pub last_results: Vec<ResultSet>,
+    /// The remaining results of the string or pipeline that is running.
+    pub pending_results: VecDeque<PendingResult>,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -46,6 +49,7 @@ impl<'a> Connection<'a> {
             portals: HashMap::new(),
             last_reports: Vec::new(),
             last_results: Vec::new(),
+            pending_results: VecDeque::new(),
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -56,12 +60,16 @@ impl<'a> Connection<'a> {
         // After an error, the extended protocol discards messages until the next `Sync`.
         let mut is_discarding = false;
         loop {
-            let request = self.transport.read_message().await?;
+            let (request, is_utf8) = self.transport.read_checked_message().await?;
             let is_last = matches!(request, Request::Query(_) | Request::Sync(_));
             let result = match request {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => Ok(()),
                 _ if is_discarding => continue,
+                _ if !is_utf8 => Err(PostgresError::new(
+                    SqlState::InvalidEncoding,
+                    "the statement is not valid UTF-8",
+                )),
                 Request::Flush(_) => Ok(self.transport.flush().await?),
                 Request::Query(query) => self.run_script(&query.query).await,
                 Request::Parse(parse) => self.prepare_statement(parse),
@@ -79,7 +87,10 @@ impl<'a> Connection<'a> {
             is_discarding = result.is_err() && !is_last;
             if let Err(error) = result {
                 // Otherwise a client could take an earlier answer's coverage for this statement's.
-                if !matches!(error.state, SqlState::Refused | SqlState::UnknownSetting) {
+                if !matches!(
+                    error.state,
+                    SqlState::Refused | SqlState::UnknownSetting | SqlState::ChangedColumns
+                ) {
                     self.last_reports.clear();
                 }
                 self.transport.queue_message(error.into_message("ERROR"));
@@ -153,7 +164,7 @@ impl<'a> Connection<'a> {
         self.transport.queue_message(Reply::CommandComplete(CommandComplete::new(tag)));
     }
 
-    /// Runs the statements of `script`. Adjacent queries share a checkpoint and an owner set.
+    /// Runs the statements of `script`. Its queries share a checkpoint and an owner set.
     async fn run_script(&mut self, script: &str) -> Result<(), PostgresError> {
         let spans = split_statements(script)
             .map_err(|error| PostgresError::locate(error, script, |offset| offset))?;
@@ -161,22 +172,30 @@ impl<'a> Connection<'a> {
         for span in spans {
             statements.push((Command::parse(&script[span.clone()])?, span));
         }
-        let is_same_group =
-            |left: &(_, _), right: &(_, _)| [&left.0, &right.0] == [&Command::Select; 2];
-        for group in statements.chunk_by(is_same_group).collect::<Vec<_>>() {
-            match &group[0].0 {
+        let queries = statements
+            .iter()
+            .filter(|(command, _)| matches!(command, Command::Select | Command::Copy(_)));
+        let queries: Vec<_> = queries.collect();
+        if queries.len() > 1 && queries.iter().any(|(command, _)| *command != Command::Select) {
+            return Err(report_split_group());
+        }
+        let sqls: Vec<_> = queries.iter().map(|(_, span)| &script[span.clone()]).collect();
+        for (command, span) in &statements {
+            match command {
                 Command::Select => {
-                    let sqls: Vec<_> =
-                        group.iter().map(|(_, span)| &script[span.clone()]).collect();
                     let locate_error = |index: usize, error| {
-                        PostgresError::locate(error, script, |offset| group[index].1.start + offset)
+                        PostgresError::locate(error, script, |offset| {
+                            queries[index].1.start + offset
+                        })
                     };
-                    for result in self.answer_queries(&sqls, locate_error).await? {
-                        self.queue_result(result)?;
+                    if self.pending_results.is_empty() {
+                        self.answer_group(&sqls, locate_error).await?;
                     }
+                    let result = self.take_result(&script[span.clone()])?;
+                    self.queue_result(result)?;
                 }
                 Command::Show(target) => self.queue_result(self.show_target(target)?)?,
-                Command::Copy(span) => self.copy_statement(script, group[0].1.start, span).await?,
+                Command::Copy(inner) => self.copy_statement(script, span.start, inner).await?,
                 Command::Session(command) => self.apply_command(command)?,
             }
             self.transport.flush_if_full().await?;
@@ -199,6 +218,7 @@ impl<'a> Connection<'a> {
     }
 
     fn finish_exchange(&mut self) {
+        self.pending_results.clear();
         if self.transaction_status == TransactionStatus::Idle {
             self.portals.clear();
         }

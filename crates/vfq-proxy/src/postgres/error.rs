@@ -6,7 +6,7 @@ use std::io;
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::PgWireBackendMessage;
 use vfq_client::{ErrorKind, QueryError, SettingError};
-use vfq_report::{Report, build_refusal_reports, escape_for_terminal};
+use vfq_report::{Report, escape_for_terminal};
 use vfq_sql::{PlanningError, SqlError};
 
 /// The kind of an error. The codes of class `VF` end in the exit code of `vfq query`.
@@ -14,7 +14,9 @@ use vfq_sql::{PlanningError, SqlError};
 pub(super) enum SqlState {
     ProtocolViolation,
     NotSupported,
+    ChangedColumns,
     OutOfRange,
+    InvalidEncoding,
     InvalidValue,
     UnknownStatement,
     InvalidPassword,
@@ -45,8 +47,9 @@ impl SqlState {
     fn code(self) -> &'static str {
         match self {
             Self::ProtocolViolation => "08P01",
-            Self::NotSupported => "0A000",
+            Self::NotSupported | Self::ChangedColumns => "0A000",
             Self::OutOfRange => "22003",
+            Self::InvalidEncoding => "22021",
             Self::InvalidValue => "22023",
             Self::UnknownStatement => "26000",
             Self::InvalidPassword => "28P01",
@@ -78,6 +81,15 @@ impl PostgresError {
         Self { position, ..Self::new(SqlState::Syntax, error.message) }
     }
 
+    /// Adds the summaries of a refusal's `reports`, if there are any.
+    pub fn with_reports(self, reports: &[Report]) -> Self {
+        let summaries: String = reports.iter().map(Report::format_summary).collect();
+        Self {
+            detail: (!reports.is_empty()).then(|| format!("\n{}", summaries.trim_end())),
+            ..self
+        }
+    }
+
     pub fn into_message(self, severity: &str) -> PgWireBackendMessage {
         let mut fields = build_fields(severity, self.state.code(), &self.message);
         fields.detail = self.detail;
@@ -86,6 +98,10 @@ impl PostgresError {
             let hint =
                 "SHOW vfq.excluded lists the owners. SET vfq.min_coverage changes the threshold.";
             fields.hint = Some(hint.to_owned());
+        }
+        if self.state == SqlState::ChangedColumns {
+            // JDBC and asyncpg prepare a cached statement again after an error from this routine.
+            fields.routine = Some("RevalidateCachedQuery".to_owned());
         }
         PgWireBackendMessage::ErrorResponse(fields.into())
     }
@@ -103,11 +119,7 @@ impl From<QueryError> for PostgresError {
             (_, ErrorKind::Unavailable) => SqlState::Unavailable,
             (_, ErrorKind::Other) => SqlState::Other,
         };
-        let detail = build_refusal_reports(&error).map(|reports| {
-            let summaries: String = reports.iter().map(Report::format_summary).collect();
-            format!("\n{}", summaries.trim_end())
-        });
-        Self { detail, ..Self::new(state, error) }
+        Self::new(state, error)
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::vec;
 
 use pgwire::error::PgWireError;
-use pgwire::messages::PgWireBackendMessage as Reply;
 use pgwire::messages::data::ParameterDescription;
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
     PortalSuspended, TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
+use pgwire::messages::{PgWireBackendMessage as Reply, PgWireFrontendMessage as Request};
 use vfq_core::table::{Cell, CellType};
 use vfq_sql::{
     BoundSql, MAX_LITERALS, Parameter, ParameterType, Template, describe_query, split_statements,
@@ -19,7 +19,7 @@ use vfq_sql::{
 use super::command::Command;
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
-use super::parameters::decode_parameter;
+use super::parameters::{decode_parameter, shorten_double};
 use super::results::{Column, convert_columns, describe_columns};
 use super::types::{WireFormat, WireType};
 
@@ -27,6 +27,8 @@ use super::types::{WireFormat, WireType};
 const MAX_PREPARED_STATEMENTS: usize = 1_024;
 /// The most open portals of one connection. Each can hold a whole result.
 const MAX_PORTALS: usize = 64;
+/// The most queries of a pipeline that are answered together, which is the limit of one request.
+const MAX_GROUP_QUERIES: usize = 64;
 /// The OIDs with which a client leaves a parameter's type to the server.
 const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
 
@@ -37,6 +39,8 @@ pub(super) struct PreparedStatement {
     template: Template,
     command: Command,
     parameter_types: Vec<WireType>,
+    /// The parameter types as the client sent them.
+    declared_oids: Vec<u32>,
     columns: Vec<Column>,
 }
 
@@ -48,9 +52,40 @@ pub(super) struct Portal {
     rows: Option<vec::IntoIter<Vec<Cell>>>,
 }
 
+/// A statement, and its text with the bound values.
+type BoundStatement = (Arc<PreparedStatement>, BoundSql);
+
+impl PreparedStatement {
+    fn bind_parameters(&self, bind: &Bind) -> Result<BoundSql, PostgresError> {
+        let mut values = decode_parameters(bind, &self.parameter_types)?;
+        for (index, value) in values.iter_mut().enumerate() {
+            if self.declared_oids.get(index).is_none_or(|oid| UNSPECIFIED_OIDS.contains(oid))
+                && let Some(shortest) = shorten_double(value)
+            {
+                *value = shortest;
+            }
+        }
+        let find_value = |name: &str| values.get(parse_parameter_number(name)? - 1);
+        self.template.bind_values(find_value).map_err(|error| {
+            PostgresError::locate(error, &self.source, |offset| self.offset + offset)
+        })
+    }
+}
+
 impl Connection<'_> {
     pub fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
-        let source = parse.query;
+        let statement = self.build_statement(parse.query, parse.type_oids)?;
+        let limit = (MAX_PREPARED_STATEMENTS, "prepared statements");
+        insert_within_limit(&mut self.statements, parse.name, statement, limit)?;
+        self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
+        Ok(())
+    }
+
+    fn build_statement(
+        &self,
+        source: String,
+        declared_oids: Vec<u32>,
+    ) -> Result<Arc<PreparedStatement>, PostgresError> {
         let spans = split_statements(&source)
             .map_err(|error| PostgresError::locate(error, &source, |offset| offset))?;
         if spans.len() > 1 {
@@ -78,27 +113,26 @@ impl Connection<'_> {
             Command::Show(target) => (self.show_target(target)?.columns, Default::default()),
             Command::Copy(_) | Command::Session(_) => Default::default(),
         };
-        let parameter_count = count_parameters(&template)?.max(parse.type_oids.len());
+        let parameter_count = count_parameters(&template)?.max(declared_oids.len());
         let parameter_types = (1..=parameter_count).map(|number| {
-            let oid = parse.type_oids.get(number - 1).copied().unwrap_or_default();
+            let oid = declared_oids.get(number - 1).copied().unwrap_or_default();
             choose_parameter_type(number, oid, inferred_types.get(&number.to_string()))
         });
         let parameter_types = parameter_types.collect::<Result<_, _>>()?;
-        let statement =
-            PreparedStatement { source, offset, template, command, parameter_types, columns };
-        let limit = (MAX_PREPARED_STATEMENTS, "prepared statements");
-        insert_within_limit(&mut self.statements, parse.name, Arc::new(statement), limit)?;
-        self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
-        Ok(())
+        Ok(Arc::new(PreparedStatement {
+            source,
+            offset,
+            template,
+            command,
+            parameter_types,
+            declared_oids,
+            columns,
+        }))
     }
 
     pub fn bind_portal(&mut self, bind: Bind) -> Result<(), PostgresError> {
         let statement = self.get_statement(bind.statement_name.as_deref())?;
-        let values = decode_parameters(&bind, &statement.parameter_types)?;
-        let find_value = |name: &str| values.get(parse_parameter_number(name)? - 1);
-        let bound = statement.template.bind_values(find_value).map_err(|error| {
-            PostgresError::locate(error, &statement.source, |offset| statement.offset + offset)
-        })?;
+        let bound = statement.bind_parameters(&bind)?;
         let mut columns = statement.columns.clone();
         let formats = expand_formats(&bind.result_column_format_codes, columns.len())?;
         columns.iter_mut().zip(formats).for_each(|(column, format)| column.format = format);
@@ -140,8 +174,7 @@ impl Connection<'_> {
             (None, Command::Show(target)) => {
                 let result = self.show_target(target)?;
                 if result.columns != statement.columns {
-                    let message = "the result's columns have changed: prepare the statement again";
-                    return Err(PostgresError::new(SqlState::NotSupported, message));
+                    return Err(report_changed_columns());
                 }
                 result.rows.into_iter()
             }
@@ -149,10 +182,16 @@ impl Connection<'_> {
                 return self.copy_statement(&statement.source, statement.offset, span).await;
             }
             (None, Command::Select) => {
-                let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
-                let locate_error =
-                    |_, error| PostgresError::locate(error, &statement.source, map_offset);
-                self.answer_queries(&[&bound.sql], locate_error).await?.remove(0).rows.into_iter()
+                if self.pending_results.is_empty() {
+                    self.answer_pipeline((statement.clone(), bound.clone())).await?;
+                }
+                let result = self.take_result(&bound.sql)?;
+                // The names can differ, because a default name includes the bound values.
+                let get_type = |column: &Column| column.cell_type;
+                if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type)) {
+                    return Err(report_changed_columns());
+                }
+                result.rows.into_iter()
             }
         };
         let max_rows = usize::try_from(execute.max_rows).ok().filter(|&count| count > 0);
@@ -164,6 +203,54 @@ impl Connection<'_> {
         }
         self.portals.insert(name, Portal { rows: Some(rows), ..portal });
         Ok(())
+    }
+
+    /// Answers `first` together with the queries that the client sends before it waits for a reply.
+    /// JDBC sends the queries of one string in that way.
+    async fn answer_pipeline(&mut self, first: BoundStatement) -> Result<(), PostgresError> {
+        let requests = self.transport.peek_pipeline().await?;
+        let mut queries = vec![first];
+        queries.extend(self.list_executed_queries(requests).take(MAX_GROUP_QUERIES - 1));
+        let sqls: Vec<_> = queries.iter().map(|(_, bound)| bound.sql.as_str()).collect();
+        let locate_error = |index: usize, error| {
+            let (statement, bound) = &queries[index];
+            let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
+            PostgresError::locate(error, &statement.source, map_offset)
+        };
+        self.answer_group(&sqls, locate_error).await
+    }
+
+    /// Iterates over the queries that `requests` will run, up to the first request that will fail.
+    fn list_executed_queries(
+        &self,
+        requests: Vec<Request>,
+    ) -> impl Iterator<Item = BoundStatement> {
+        let mut statements = self.statements.clone();
+        let mut portals: HashMap<_, _> = (self.portals.iter())
+            .filter(|(_, portal)| portal.rows.is_none())
+            .map(|(name, portal)| (name.clone(), (portal.statement.clone(), portal.bound.clone())))
+            .collect();
+        let executions = requests.into_iter().map_while(move |request| {
+            match request {
+                Request::Parse(parse) => {
+                    let statement = self.build_statement(parse.query, parse.type_oids).ok()?;
+                    statements.insert(parse.name.unwrap_or_default(), statement);
+                }
+                Request::Bind(bind) => {
+                    let statement =
+                        statements.get(bind.statement_name.as_deref().unwrap_or_default())?;
+                    let bound = statement.bind_parameters(&bind).ok()?;
+                    portals
+                        .insert(bind.portal_name.unwrap_or_default(), (statement.clone(), bound));
+                }
+                Request::Execute(execute) => {
+                    return Some(portals.remove(&execute.name.unwrap_or_default()));
+                }
+                _ => {}
+            }
+            Some(None)
+        });
+        executions.flatten().filter(|(statement, _)| statement.command == Command::Select)
     }
 
     pub fn close_target(&mut self, close: Close) -> Result<(), PostgresError> {
@@ -266,6 +353,11 @@ fn insert_within_limit<T>(
     }
     entries.insert(name, value);
     Ok(())
+}
+
+fn report_changed_columns() -> PostgresError {
+    let message = "the result's columns have changed: prepare the statement again";
+    PostgresError::new(SqlState::ChangedColumns, message)
 }
 
 fn report_unknown_portal(name: &str) -> PostgresError {

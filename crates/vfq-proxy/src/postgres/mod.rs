@@ -6,6 +6,7 @@ mod connection;
 mod copy;
 mod error;
 mod extended;
+mod group;
 mod parameters;
 mod results;
 mod select;

@@ -27,8 +27,23 @@ fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Parameter> {
         ScalarType::Text | ScalarType::Varchar => Some(Parameter::Text(text.to_owned())),
         ScalarType::Bool => parse_flag(text).map(Parameter::Boolean),
         ScalarType::Date => remove_time_zone(text).parse().ok().map(Parameter::Date),
+        ScalarType::Float4 => {
+            Parameter::parse_number(&text.trim().parse::<f32>().ok()?.to_string()).ok()
+        }
+        ScalarType::Float8 => {
+            Parameter::parse_number(&text.trim().parse::<f64>().ok()?.to_string()).ok()
+        }
         _ => Parameter::parse_number(text).ok(),
     }
+}
+
+/// Returns the shortest form of a double if `value` is its 17-digit form. psqlODBC sends the double
+/// 19.99 as `19.989999999999998`, without a type.
+pub(super) fn shorten_double(value: &Parameter) -> Option<Parameter> {
+    let Parameter::Number(number) = value else { return None };
+    let text = format!("{:.16e}", number.to_string().parse::<f64>().ok()?);
+    let is_double = !number.is_integer() && Parameter::parse_number(&text).ok()? == *value;
+    parse_scalar(&text, ScalarType::Float8).filter(|_| is_double)
 }
 
 /// JDBC's `setDate` appends the client's offset, as in `2024-01-01 +05:30`. The date is local, so

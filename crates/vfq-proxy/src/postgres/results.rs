@@ -24,7 +24,7 @@ const NUMERIC_PRECISION: i32 = 38;
 #[derive(Debug, Clone, PartialEq)]
 pub(super) struct Column {
     name: String,
-    cell_type: CellType,
+    pub cell_type: CellType,
     pub format: WireFormat,
 }
 

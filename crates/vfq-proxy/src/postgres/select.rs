@@ -30,8 +30,10 @@ impl Connection<'_> {
                 return Err(locate_error(index, error));
             }
             Err(error) => {
-                self.last_reports = build_refusal_reports(&error).unwrap_or_default();
-                return Err(error.into());
+                self.last_reports =
+                    build_refusal_reports(&error, self.settings.query.min_cell_count)
+                        .unwrap_or_default();
+                return Err(PostgresError::from(error).with_reports(&self.last_reports));
             }
         };
         let schema = answer.summary().state.catalog().attributes();

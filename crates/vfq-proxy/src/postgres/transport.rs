@@ -34,20 +34,53 @@ impl Transport {
 
     /// Returns the next message. Queued output is sent before any wait for input.
     pub async fn read_message(&mut self) -> Result<PgWireFrontendMessage, PostgresError> {
+        Ok(self.read_checked_message().await?.0)
+    }
+
+    /// Like [`Self::read_message`], but also returns whether the message's SQL was valid UTF-8.
+    /// The decoder replaces invalid bytes, which would change a literal.
+    pub async fn read_checked_message(
+        &mut self,
+    ) -> Result<(PgWireFrontendMessage, bool), PostgresError> {
         self.flush_if_full().await?;
         loop {
+            let is_utf8 = is_sql_utf8(&self.input);
             if let Some(message) = PgWireFrontendMessage::decode(&mut self.input, &self.context)? {
-                return Ok(message);
+                return Ok((message, is_utf8));
             }
             if self.input.len() > MAX_MESSAGE_BYTES {
                 let message = format!("the message exceeds {MAX_MESSAGE_BYTES} bytes");
                 return Err(PostgresError::new(SqlState::LimitExceeded, message));
             }
-            self.flush().await?;
-            self.input.reserve(READ_BYTES);
-            if self.stream.read_buf(&mut self.input).await? == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            self.read_input().await?;
+        }
+    }
+
+    /// Returns the extended-protocol messages before the next `Sync` or `Flush`, up to about
+    /// [`MAX_MESSAGE_BYTES`], without consuming them. A client expects no reply before either.
+    pub async fn peek_pipeline(&mut self) -> Result<Vec<PgWireFrontendMessage>, PostgresError> {
+        use PgWireFrontendMessage::{Bind, Close, Describe, Execute, Parse};
+        let (mut messages, mut remaining) = (Vec::new(), self.input.clone());
+        loop {
+            match PgWireFrontendMessage::decode(&mut remaining, &self.context)? {
+                Some(message @ (Parse(_) | Bind(_) | Describe(_) | Execute(_) | Close(_))) => {
+                    messages.push(message)
+                }
+                None if self.input.len() <= MAX_MESSAGE_BYTES => {
+                    remaining.extend_from_slice(self.read_input().await?)
+                }
+                _ => return Ok(messages),
             }
+        }
+    }
+
+    /// Sends the queued output, then appends to the input and returns the new bytes.
+    async fn read_input(&mut self) -> io::Result<&[u8]> {
+        self.flush().await?;
+        self.input.reserve(READ_BYTES);
+        match self.stream.read_buf(&mut self.input).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            byte_count => Ok(&self.input[self.input.len() - byte_count..]),
         }
     }
 
@@ -71,4 +104,14 @@ impl Transport {
             std::future::pending().await
         }
     }
+}
+
+/// Returns false if `input` starts with a `Query` or `Parse` message whose strings are not UTF-8.
+fn is_sql_utf8(input: &[u8]) -> bool {
+    let (string_count, body) = match input {
+        [b'Q', _, _, _, _, body @ ..] => (1, body),
+        [b'P', _, _, _, _, body @ ..] => (2, body),
+        _ => return true,
+    };
+    body.split(|&byte| byte == 0).take(string_count).all(|text| str::from_utf8(text).is_ok())
 }

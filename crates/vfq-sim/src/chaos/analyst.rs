@@ -110,9 +110,9 @@ impl QueryClient for Analyst {
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 QueryOutcome::Unavailable(error.to_string())
             }
-            Err(error) => {
-                QueryOutcome::Refused(convert_report(build_refusal_reports(&error).ok_or(error)?)?)
-            }
+            Err(error) => QueryOutcome::Refused(convert_report(
+                build_refusal_reports(&error, None).ok_or(error)?,
+            )?),
         })
     }
 }

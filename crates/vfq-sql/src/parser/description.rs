@@ -39,7 +39,12 @@ pub(super) struct ParameterTypes(RefCell<BTreeMap<String, ParameterType>>);
 impl ParameterTypes {
     /// Records `cell_type` and returns true if `syntax` is a placeholder.
     pub fn record_type(&self, syntax: &Expr, cell_type: CellType) -> bool {
-        self.update_type(syntax, |known| known.cell_type = cell_type)
+        self.update_type(syntax, |known| {
+            // A driver would truncate a fraction that another use of the placeholder accepts.
+            if !(cell_type == CellType::Integer && known.cell_type.is_number()) {
+                known.cell_type = cell_type;
+            }
+        })
     }
 
     /// Records that `syntax` is a list, and returns true, if it is a placeholder.
@@ -75,10 +80,13 @@ impl Scope<'_> {
         };
         let (operand, value) =
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
+        // A cast to a number resolves by itself, which records the cast's type.
+        let record_type =
+            |cell_type| find_type(value).is_ok() || types.record_type(value, cell_type);
         Ok(is_placeholder(value)
             && (is_placeholder(operand)
                 || Literal::parse(operand)?.is_some()
-                || types.record_type(value, find_type(operand)?)))
+                || record_type(find_type(operand)?)))
     }
 }
 

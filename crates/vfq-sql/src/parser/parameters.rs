@@ -73,7 +73,8 @@ impl Template {
     /// Finds the placeholders of `sql`.
     pub fn parse(sql: &str) -> Result<Self, SqlError> {
         let (mut placeholders, mut depth, mut is_key_start) = (Vec::new(), 0, false);
-        for (token, span) in locate_tokens(sql)? {
+        let (tokens, mut is_nested_key_start) = (locate_tokens(sql)?, false);
+        for (index, (token, span)) in tokens.iter().cloned().enumerate() {
             let reject =
                 |message: &str| SqlError { message: message.to_owned(), span: Some(span.clone()) };
             match &token {
@@ -83,7 +84,9 @@ impl Template {
                     return Err(reject("write a placeholder as $1, $2 and so on"));
                 }
                 // In GROUP BY and ORDER BY, a number would select a column instead of being a value.
-                Token::Placeholder(_) if is_key_start => {
+                Token::Placeholder(_)
+                    if is_key_start || is_nested_key_start && is_key_end(&tokens[index + 1..]) =>
+                {
                     return Err(reject(
                         "a parameter cannot be an output, a group key or a sort key",
                     ));
@@ -91,6 +94,8 @@ impl Template {
                 Token::Placeholder(_) => placeholders.push(span),
                 _ => {}
             }
+            is_nested_key_start = matches!(token, Token::LParen | Token::Plus | Token::Minus)
+                && (is_key_start || is_nested_key_start);
             is_key_start = match token {
                 Token::Word(word) => word.keyword == Keyword::BY,
                 other => other == Token::Comma && depth == 0,
@@ -135,6 +140,17 @@ impl Template {
             copied_end = span.end;
         }
         Ok(BoundSql { sql: sql + &self.sql[copied_end..], replacements })
+    }
+}
+
+/// Returns whether only closing parentheses in `tokens` precede the end of a group or sort key.
+fn is_key_end(tokens: &[(Token, Range<usize>)]) -> bool {
+    use Keyword::{ASC, DESC, FETCH, HAVING, LIMIT, NULLS, OFFSET, ORDER};
+    match tokens.iter().map(|(token, _)| token).find(|token| **token != Token::RParen) {
+        Some(Token::Word(word)) => {
+            matches!(word.keyword, ASC | DESC | FETCH | HAVING | LIMIT | NULLS | OFFSET | ORDER)
+        }
+        other => matches!(other, None | Some(Token::Comma | Token::SemiColon)),
     }
 }
 

@@ -81,7 +81,7 @@ impl QueryCommand {
                 Ok(self.output.print_reports(&reports)?)
             }
             Err(error) => {
-                if let Some(reports) = build_refusal_reports(&error) {
+                if let Some(reports) = build_refusal_reports(&error, self.output.min_cell_count) {
                     self.output.print_reports(&reports)?;
                     self.suggest_holders_only(&reports);
                 }

@@ -14,6 +14,7 @@ use charts_rs::{
     SeriesCategory, Symbol, TextConfig,
 };
 use serde::Serialize;
+use vfq_client::CoverageScope;
 use vfq_core::schema::Attribute;
 use vfq_core::table::{Cell, CellType};
 use vfq_report::Report;
@@ -100,6 +101,11 @@ pub(super) fn render_chart(
     }
     let (status, size) = (Status::from(report).label, report.checkpoint.size);
     notes.push(format!("{status} · checkpoint {size} · {}", report.coverage));
+    if report.coverage_scope == CoverageScope::Holders {
+        notes.push(
+            "Holders only: coverage is among the owners that hold the attributes.".to_owned(),
+        );
+    }
 
     if shape == Shape::HorizontalBars {
         // The library draws the first category at the bottom.

@@ -1,0 +1,10 @@
+# Queries of one string had different owners
+
+- **Found by:** A model tester of the clients.
+- **Symptom:** `clients/jdbc_statement_group` and `clients/show_splits_statement_group` gave 40/1,188 instead of 40/100.
+- **Cause:** The proxy grouped only adjacent queries of a simple `Query` message. JDBC splits a string into a pipeline.
+- **Fix:** The first query answers all queries of the string, or all before the next `Sync` or `Flush`.
+- **Test:** `test_queries_around_a_show_share_owners`, `test_queries_before_one_sync_share_owners` in
+  `tests/test_proxy_consistency.py`.
+- **Cost:** A pipeline cannot be told from a JDBC string, so its queries also share owners and fail together, 64 at a time. A
+  changed query setting or a `COPY` between queries is refused.

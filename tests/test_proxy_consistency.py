@@ -1,0 +1,247 @@
+"""Every client of the proxy gets the same numbers, and the same masks."""
+
+import os
+import signal
+import socket
+import struct
+from contextlib import closing
+from decimal import Decimal
+
+import pandas as pd
+import psycopg
+import pyodbc
+import pytest
+import vfq
+from console_page import download_file, read_table, run_query
+from harness import (
+    BY_SEX,
+    BY_WARD,
+    CLINIC_ID,
+    FORMULA,
+    VFQ,
+    Cluster,
+    run_program,
+    start_proxy,
+    wait_until,
+)
+from playwright.sync_api import expect
+
+COUNT = "SELECT COUNT(*) FROM records"
+COUNT_URGENT = f"{COUNT} WHERE urgent"
+AT_CLINIC = f"FROM records WHERE owner_id = {CLINIC_ID}"
+BY_TWO_MEASURES = "SELECT sex, COUNT(*) AS n, SUM(age) AS total FROM records GROUP BY sex"
+known_issue = pytest.mark.xfail(strict=True, raises=AssertionError)
+
+
+@pytest.fixture
+def connection(proxy):
+    with psycopg.connect(proxy.uri, autocommit=True, options="-c vfq.holders_only=on") as opened:
+        yield opened
+
+
+def read_chart_texts(page, sql):
+    run_query(page, sql)
+    page.locator("figure svg").wait_for()
+    return [text.strip() for text in page.locator("figure text").all_text_contents()]
+
+
+def test_queries_around_a_show_share_owners(connection):
+    cursor = connection.execute(f"{COUNT_URGENT}; SHOW vfq.answer; {COUNT}")
+    assert cursor.set_result(-1).fetchall() == [(5,)]
+    with pytest.raises(psycopg.NotSupportedError, match="put SET before"):
+        connection.execute(f"{COUNT_URGENT}; SET vfq.min_cell_count = 11; {COUNT}")
+
+
+def test_queries_before_one_sync_share_owners(connection):
+    with connection.pipeline():
+        cursors = [connection.execute(sql) for sql in [COUNT, COUNT_URGENT]]
+    assert [cursor.fetchone() for cursor in cursors] == [(5,), (2,)]
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_rejects_invalid_utf8(connection, prepare):
+    with pytest.raises(psycopg.errors.CharacterNotInRepertoire):
+        connection.execute(f"{COUNT} WHERE ward = 'Zürich'".encode("cp1252"), prepare=prepare)
+    assert connection.execute(COUNT_URGENT).fetchone() == (2,)
+
+
+def test_cast_determines_the_parameter_type(connection):
+    connection.pgconn.prepare(b"cast", f"{BY_SEX} HAVING n >= CAST($1 AS NUMERIC(5, 1))".encode())
+    assert connection.pgconn.describe_prepared(b"cast").param_type(0) == 1700
+
+
+def test_odbc_double_selects_equal_rows(proxy):
+    source = (
+        f"Driver=PostgreSQL Unicode;Server=127.0.0.1;Port={proxy.postgres_port};"
+        f"Database=vfq;Uid=analyst;Pwd={proxy.token}"
+    )
+    with closing(pyodbc.connect(source)) as connection:
+        sql = f"SELECT COUNT(*) {AT_CLINIC} AND dispense_amount = ?"
+        assert connection.execute(sql, 0.1).fetchval() == 1
+        assert connection.execute(sql, Decimal("0.1000000000000001")).fetchval() == 0
+
+
+def test_python_float32_selects_equal_rows(cluster):
+    sql = f"SELECT COUNT(*) {AT_CLINIC} AND dispense_amount = ANY($1)"
+    with vfq.connect(cluster.config) as session:
+        assert session.query(sql, [pd.Series([0.1], dtype="float32")]).to_scalar() == 1
+
+
+def test_python_parameter_cannot_select_a_sort_column(cluster):
+    with vfq.connect(cluster.config) as session, pytest.raises(vfq.SqlError, match="sort key"):
+        session.query(f"{BY_SEX} ORDER BY ($1) DESC", [2])
+
+
+@pytest.fixture
+def private_cluster(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("net"))
+    try:
+        cluster.run_command("up", "--owners=1", "--rows=10..20", "--registry-nodes=1")
+        cluster.run_command("add-owner", "clinic")
+        yield cluster
+    finally:
+        cluster.run_command("down")
+
+
+def test_refusal_masks_a_claimed_count(private_cluster, tmp_path):
+    cluster, path = private_cluster, tmp_path / "rows.csv"
+    path.write_text("age,diagnosis_code\n" + "30,A00.1\n" * 3 + "40,I10\n" * 500)
+    cluster.run_owner_command("clinic", "ingest", path)
+    sql = f"{COUNT} WHERE diagnosis_code = 'A00.1'"
+    with start_proxy(cluster.config) as proxy, psycopg.connect(proxy.uri) as connection:
+        # This caches the owner's contribution without a row proof.
+        connection.execute("SET vfq.cross_check = off; SET vfq.min_coverage = 0")
+        wait_until(lambda: connection.execute(sql).fetchone() == (3,))
+        os.kill(cluster.find_pids("clinic")[0], signal.SIGKILL)
+        connection.execute("RESET vfq.min_coverage")
+        for limit in [3, 11]:
+            with pytest.raises(psycopg.DatabaseError) as raised:
+                connection.execute(
+                    f"SET vfq.cross_check = on; SET vfq.min_cell_count = {limit}; {sql}"
+                )
+            assert ("claimed a count of 3" in raised.value.diag.message_detail) == (limit == 3)
+
+
+def test_prepared_statement_fails_after_its_column_type_changes(private_cluster, tmp_path):
+    cluster = private_cluster
+    announcement = ["clinic", "announce", "dose", "--min=0", "--max=1000"]
+    sql, options = "SELECT SUM(dose) FROM records", "-c vfq.min_coverage=0"
+    with (
+        start_proxy(cluster.config) as proxy,
+        psycopg.connect(proxy.uri, autocommit=True, options=options) as connection,
+    ):
+
+        def load_dose(value, *flags):
+            cluster.run_owner_command(*announcement, *flags)
+            path = tmp_path / f"{value}.csv"
+            path.write_text(f"dose\n{value}\n")
+            cluster.run_owner_command("clinic", "ingest", path)
+
+            def is_loaded():
+                result = connection.pgconn.exec_(sql.encode())
+                return result.ntuples and result.get_value(0, 0) == value.encode()
+
+            wait_until(is_loaded)
+
+        load_dose("2", "--type=integer")
+        assert connection.execute(sql, prepare=True).fetchone() == (2,)
+        steward_config = cluster.directory / "steward.toml"
+        run_program(VFQ, "steward", "retire", "--config", steward_config, "dose")
+        load_dose("2.5", "--type=decimal", "--scale=1")
+        with pytest.raises(psycopg.NotSupportedError, match="columns have changed"):
+            connection.execute(sql, prepare=True)
+
+
+def test_console_mask_ignores_the_wheel(page):
+    mask = page.get_by_label("Mask cells below")
+    mask.fill("11")
+    mask.hover()
+    mask.evaluate("input => input.addEventListener('wheel', () => input.dataset.wheel = 'seen')")
+    page.mouse.wheel(0, 100)
+    expect(mask).to_have_attribute("data-wheel", "seen")
+    assert mask.input_value() == "11"
+
+
+def test_console_fractional_mask_applies_to_the_csv(page):
+    run_query(page, BY_WARD)
+    read_table(page)
+    page.get_by_label("Mask cells below").fill("10.5")
+    assert f"{FORMULA},2" not in download_file(page, "Download CSV").read_text(encoding="utf-8")
+
+
+def test_console_shows_floats_and_dates_exactly(page):
+    run_query(page, f"SELECT ROUND(SUM(cost) / 7, 2), DATE '2017-01-01' {AT_CLINIC}")
+    page.locator(".totals").wait_for()
+    assert page.locator(".totals dd").all_text_contents() == ["2,571,428,571.43", "2017-01-01"]
+
+
+def test_chart_names_the_holders_scope(page):
+    page.get_by_label("Holders only").check()
+    assert any(text.startswith("Holders only") for text in read_chart_texts(page, BY_WARD))
+
+
+@known_issue
+def test_known_issue_chart_labels_january_as_a_month(page):
+    sql = (
+        "SELECT DATE_TRUNC('month', service_date) AS month, sex, COUNT(*) FROM records "
+        "WHERE service_date BETWEEN '2024-01-01' AND '2024-01-31' GROUP BY ALL"
+    )
+    assert "2024-01" in read_chart_texts(page, sql)
+
+
+@known_issue
+def test_known_issue_chart_legend_has_a_title(page):
+    sql = "SELECT age >= 60 AS is_old, sex = 'F' AS is_female, COUNT(*) FROM records GROUP BY ALL"
+    texts = read_chart_texts(page, sql)
+    assert all(sum(name in text for text in texts) > 1 for name in ["is_old", "is_female"])
+
+
+@known_issue
+def test_known_issue_chart_keeps_its_measure(page):
+    read_chart_texts(page, BY_TWO_MEASURES)
+    page.get_by_label("Charted column").select_option("2")
+    page.get_by_label("Mask cells below").fill("1000000")
+    page.get_by_role("cell", name="masked").first.wait_for()
+    assert page.get_by_label("Charted column").input_value() == "2"
+
+
+@known_issue
+def test_known_issue_chart_skips_a_constant(page):
+    sql = "SELECT sex, 1 AS one, COUNT(*) AS n FROM records GROUP BY sex"
+    assert "n by sex" in read_chart_texts(page, sql)
+
+
+@known_issue
+def test_known_issue_chart_distinguishes_long_labels(page):
+    key = f"CASE WHEN sex = 'F' THEN '{'x' * 45}a' ELSE '{'x' * 45}b' END"
+    texts = read_chart_texts(page, f"SELECT {key} AS label, COUNT(*) FROM records GROUP BY 1")
+    assert len({text for text in texts if "xxx" in text}) == 2
+
+
+@known_issue
+def test_known_issue_console_refreshes_the_network(page):
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    read_chart_texts(page, BY_SEX)
+    assert any(url.endswith("/api/network") for url in urls)
+
+
+@known_issue
+def test_known_issue_csv_distinguishes_masked_from_null(cluster):
+    sql = f"SELECT COUNT(*), SUM(age) {AT_CLINIC}"
+    output = cluster.run_query("--format=csv", "--min-cell-count=11", sql).stdout
+    masked, null = output.splitlines()[1].split(",")
+    assert masked != null
+
+
+@known_issue
+def test_known_issue_parameter_in_a_formula(connection):
+    sql = b"SELECT $1 * COUNT(drug_code) / COUNT(*) FROM records"
+    assert connection.pgconn.exec_params(sql, [b"1000"], [23]).ntuples == 1
+
+
+@known_issue
+def test_known_issue_proxy_offers_tls(proxy):
+    with socket.create_connection(("127.0.0.1", proxy.postgres_port)) as peer:
+        peer.sendall(struct.pack("!IHH", 8, 1234, 5679))
+        assert peer.recv(1) == b"S"
