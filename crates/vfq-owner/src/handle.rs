@@ -88,7 +88,7 @@ impl OwnerHandle {
                 LoadStart::New(load) => {
                     load.append_rows(batch.clone(), Vec::new()).await?.commit(Vec::new()).await
                 }
-                LoadStart::Duplicate(stored) => Ok(stored),
+                LoadStart::Duplicate(load) => Ok(load.stored),
             }
         };
         let stored = loop {

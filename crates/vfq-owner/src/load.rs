@@ -121,7 +121,7 @@ pub struct LoadDescription {
 /// A load that added no row, as when earlier loads had all rows of its file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EmptyLoad {
-    /// The key with which the load began. It stays unused.
+    /// The key with which the load began.
     pub id: LoadId,
     /// The name with which the load began.
     pub name: String,
@@ -134,8 +134,9 @@ pub struct EmptyLoad {
 pub enum LoadStart<T> {
     /// The owner is ready for the rows.
     New(T),
-    /// The owner already holds a load with this key.
-    Duplicate(StoredLoad),
+    /// The owner already holds a load with this key. If that added no row, the owner holds the rows
+    /// that preceded it. The `history_digest` is 0.
+    Duplicate(LoadDescription),
 }
 
 /// A load in progress. It stores nothing unless it is committed.
@@ -195,8 +196,8 @@ impl Load {
             if !is_loadable(state.record(), min_version) {
                 return Ok(Err(min_version));
             }
-            if let Some(stored) = store.find_load(id) {
-                return Ok(Ok(LoadStart::Duplicate(stored)));
+            if let Some(load) = store.describe_duplicate(id)? {
+                return Ok(Ok(LoadStart::Duplicate(load)));
             }
             if store.loss().is_none() {
                 store.record_attributes(&state)?;

@@ -116,6 +116,8 @@ pub struct Declarations<'a> {
     pub key: FingerprintKey,
     /// Whether the user identifies the load by a `--load-id`, so that its content does not.
     pub has_load_id: bool,
+    /// The file is taken to end once it has added this many rows.
+    pub max_added_row_count: usize,
 }
 
 impl Declarations<'_> {
@@ -134,6 +136,8 @@ pub struct AppendOutcome {
     pub repeated: Option<Evidence>,
     /// A message for each kind of row that a declared action has decided.
     pub notices: Vec<String>,
+    /// Whether the file has rows after the first `max_added_row_count` new ones.
+    pub is_truncated: bool,
 }
 
 /// The reason that a file was not appended.
@@ -174,16 +178,25 @@ pub async fn append_new_rows<L: FileLoad>(
 
     let (mut digests, mut key_hashes) = (RowDigests::default(), Vec::new());
     let mut is_omitted = is_omitted.into_iter();
+    let (mut remaining_count, mut is_truncated) = (declarations.max_added_row_count, false);
     let appending = load.append_file(|batch| {
-        digests.add_batch(&batch, |_| {});
         key_hashes.extend_from_slice(&batch.key_hashes);
-        let is_omitted = Vec::from_iter(is_omitted.by_ref().take(batch.rows.row_count));
-        remove_rows(batch, &is_omitted)
+        let (mut file_digests, mut is_dropped) = (digests, Vec::new());
+        file_digests.add_batch(&batch, |prefix_digests| {
+            let is_repeated = is_omitted.next() == Some(true);
+            is_truncated = remaining_count == 0;
+            is_dropped.push(is_repeated || is_truncated);
+            if !is_truncated {
+                digests = prefix_digests;
+                remaining_count -= usize::from(!is_repeated);
+            }
+        });
+        remove_rows(batch, &is_dropped)
     });
     let columns = appending.await?;
     check_unique_keys(load, key_hashes, &options.id_columns).await?;
     let profile = FileProfile::new(options.get_source(), &columns, digests, extended_digests);
-    Ok(AppendOutcome { profile, repeated, notices })
+    Ok(AppendOutcome { profile, repeated, notices, is_truncated })
 }
 
 /// Indexes the latest loads now, which the next [`append_new_rows`] would otherwise do.

@@ -66,7 +66,14 @@ impl MemoryOwner {
     pub fn load_file(&mut self, input: impl AsRef<[u8]>, flags: &str) -> Result<u64, String> {
         let (input, options) = (input.as_ref(), &parse_options(flags));
         let Self { file_name: name, is_action_saved, key, .. } = *self;
-        let declarations = Declarations { name, options, is_action_saved, key, has_load_id: false };
+        let declarations = Declarations {
+            name,
+            options,
+            is_action_saved,
+            key,
+            has_load_id: false,
+            max_added_row_count: usize::MAX,
+        };
         let mut load = Load {
             owner: self,
             input,

@@ -148,7 +148,7 @@ async fn handle_request(
             *load = None;
             encode_success(match Load::begin(context, id, name).await? {
                 LoadStart::New(new_load) => LoadStart::New(load.insert(new_load).get_attributes()),
-                LoadStart::Duplicate(stored) => LoadStart::Duplicate(stored),
+                LoadStart::Duplicate(earlier) => LoadStart::Duplicate(earlier),
             })
         }
         Request::AppendRows { batch, fingerprints } => {

@@ -19,7 +19,8 @@ use vfq_rows::{RowBatch, RowSource};
 
 use super::column_codec::encode_column;
 use super::stored_rows::{
-    Block, LoadIndex, LoadRecord, ROWS_FILE_NAME, RowRecord, StoredRows, hash_column,
+    Block, LoadEntry, LoadIndex, LoadRecord, ROWS_FILE_NAME, RepeatedLoad, RowRecord, StoredRows,
+    hash_column,
 };
 use crate::error::{OwnerError, RowLoss};
 use crate::load::{EmptyLoad, LoadDescription, LoadId, StoredLoad};
@@ -198,13 +199,35 @@ impl RowStore {
 
     /// Describes the load that holds `row_index`, unless that row or an earlier one is missing.
     pub fn describe_load(&self, row_index: u64) -> Result<Option<LoadDescription>, FileError> {
-        let Some((entry, history_digest)) = self.index.find_in_history(row_index) else {
-            return Ok(None);
-        };
+        let entry = self.index.find_in_history(row_index);
+        entry.map(|(entry, history_digest)| self.describe_entry(entry, history_digest)).transpose()
+    }
+
+    /// Describes the load that has used the key `id`, without its `history_digest`.
+    pub fn describe_duplicate(&self, id: LoadId) -> Result<Option<LoadDescription>, FileError> {
+        if let Some(entry) = self.index.find_load(id) {
+            return self.describe_entry(entry, 0).map(Some);
+        }
+        let Some(repeated) = self.index.repeated_loads.get(&id) else { return Ok(None) };
+        let RepeatedLoad { load: EmptyLoad { name, row_index, .. }, summary, row_log_root } =
+            repeated.clone();
+        let has_repeated_rows = row_index <= self.row_count()
+            && self.read_row_log(0..row_index)?.root() == row_log_root;
+        let stored = StoredLoad { id, rows: row_index..row_index };
+        let load =
+            LoadDescription { stored, name, summary, history_digest: 0, is_renumbered: false };
+        Ok(has_repeated_rows.then_some(load))
+    }
+
+    fn describe_entry(
+        &self,
+        entry: &LoadEntry,
+        history_digest: u64,
+    ) -> Result<LoadDescription, FileError> {
         let LoadRecord { id, name, summary, row_log, .. } = self.read_load(entry.rows.start)?;
         let stored = StoredLoad { id, rows: row_log.rows() };
         let is_renumbered = entry.is_renumbered;
-        Ok(Some(LoadDescription { stored, name, summary, history_digest, is_renumbered }))
+        Ok(LoadDescription { stored, name, summary, history_digest, is_renumbered })
     }
 
     /// Describes up to `max_count` consecutive loads, from the one that holds `row_index`.
@@ -277,14 +300,17 @@ impl RowStore {
         Ok(())
     }
 
-    /// Makes the load in progress durable.
+    /// Makes the load in progress durable. With neither rows nor a `summary`, its key stays unused.
     pub fn commit_load(&mut self, summary: Vec<u8>) -> Result<StoredLoad, OwnerError> {
         let load = self.staged.take().ok_or(OwnerError::LoadInterrupted)?;
         let stored = StoredLoad { id: load.id, rows: load.row_log.rows() };
         if stored.rows.is_empty() {
             let load = EmptyLoad { id: load.id, name: load.name, row_index: stored.rows.start };
-            let is_equal = |other: &EmptyLoad| other.id == load.id && other.name == load.name;
-            if !load.name.is_empty() && !self.index.empty_loads.iter().any(is_equal) {
+            if !summary.is_empty() {
+                let row_log_root = self.read_row_log(0..load.row_index)?.root();
+                let repeated = RepeatedLoad { load, summary, row_log_root };
+                self.write_durably(&RowRecord::RepeatedLoad(repeated))?;
+            } else if !load.name.is_empty() && !self.index.has_empty_load(&load) {
                 self.write_durably(&RowRecord::EmptyLoad(load))?;
             }
         } else if let Err(error) =
@@ -395,8 +421,13 @@ impl RowStore {
             if prefix.root() == logged_root {
                 self.verified_prefix = prefix;
                 self.confirm_loads(logged_row_count)?;
-                self.close_gaps()?;
-                break None;
+                if self.index.unverified_replacements.is_empty() {
+                    self.close_gaps()?;
+                    break None;
+                }
+                self.verified_prefix = RowLogRange::empty(0);
+                self.discard_loads(self.index.unverified_replacements.iter().copied().collect())?;
+                continue;
             }
             if self.index.unconfirmed.range(..logged_row_count).next().is_none() {
                 break Some(RowLoss::Diverged { logged_row_count });
@@ -422,12 +453,15 @@ impl RowStore {
 
     /// Discards the unconfirmed loads that start before the row `end_row`.
     fn discard_unconfirmed_loads(&mut self, end_row: u64) -> Result<(), FileError> {
+        self.discard_loads(self.index.unconfirmed.range(..end_row).copied().collect())
+    }
+
+    fn discard_loads(&mut self, first_rows: Vec<u64>) -> Result<(), FileError> {
         self.abort_load();
-        let first_rows: Vec<u64> = self.index.unconfirmed.range(..end_row).copied().collect();
         for &first_row in &first_rows {
             let LoadRecord { name, row_log, .. } = self.read_load(first_row)?;
             let (path, rows) = (self.path.display(), row_log.rows());
-            tracing::error!(%path, name, ?rows, "discarding a load that conflicts with the log");
+            tracing::error!(%path, name, ?rows, "discarding a load that no logged root has");
         }
         self.write_durably(&RowRecord::Discard { first_rows })
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::encoding::decode;
-use vfq_core::hash::hash_value;
+use vfq_core::hash::{Hash, hash_value};
 use vfq_core::ids::AttributeId;
 use vfq_files::FileError;
 use vfq_files::record_log::{Extent, RecordReader, scan_records};
@@ -45,6 +45,18 @@ pub(super) enum RowRecord<'a> {
     ResetCount(u32),
     /// A load that added no row.
     EmptyLoad(EmptyLoad),
+    /// A load that added no row, because earlier loads had all rows of its file.
+    RepeatedLoad(RepeatedLoad),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RepeatedLoad {
+    pub load: EmptyLoad,
+    /// As in [`LoadRecord`].
+    #[serde(with = "serde_bytes")]
+    pub summary: Vec<u8>,
+    /// The root of the rows before the load. Its key is in use only while those rows are stored.
+    pub row_log_root: Hash,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +105,9 @@ pub(super) struct LoadIndex {
     pub loads: BTreeMap<u64, LoadEntry>,
     /// The keys of the `loads` that no checkpoint is known to include.
     pub unconfirmed: BTreeSet<u64>,
+    /// The keys of the `unconfirmed` loads that fill a gap, and may have other rows than it had.
+    /// Their files were not compared with the later loads, so they can repeat those.
+    pub unverified_replacements: BTreeSet<u64>,
     pub secret_fingerprint: Option<u64>,
     /// The end of the last record that is not a column. Later bytes belong to no load.
     pub file_length: u64,
@@ -107,6 +122,9 @@ pub(super) struct LoadIndex {
     pub loads_by_attribute: BTreeMap<AttributeId, BTreeSet<u64>>,
     /// In the order of their commits.
     pub empty_loads: Vec<EmptyLoad>,
+    pub repeated_loads: HashMap<LoadId, RepeatedLoad>,
+    /// The hashes of the loads that have a damaged column, by their first row index.
+    damaged_row_logs: BTreeMap<u64, RowLogRange>,
     first_row_by_id: HashMap<LoadId, u64>,
     /// For each load before the first gap, the end of its rows and a hash of all loads up to it.
     history: Vec<(u64, u64)>,
@@ -134,7 +152,11 @@ impl LoadIndex {
                 Some(digest ^ digests_by_offset.get(&extent.byte_range().start)?)
             });
             if digest.is_none() || expected_digest.is_some() && digest != expected_digest {
-                index.remove_load(load.row_log.rows().start);
+                let first_row = load.row_log.rows().start;
+                if !index.unverified_replacements.contains(&first_row) {
+                    index.damaged_row_logs.insert(first_row, load.row_log);
+                }
+                index.remove_load(first_row);
             }
             Ok(())
         })?;
@@ -160,8 +182,15 @@ impl LoadIndex {
             }
             RowRecord::ResetCount(reset_count) => self.reset_count = Some(*reset_count),
             RowRecord::EmptyLoad(load) => self.empty_loads.push(load.clone()),
+            RowRecord::RepeatedLoad(repeated @ RepeatedLoad { load, .. }) => {
+                if !self.has_empty_load(load) {
+                    self.empty_loads.push(load.clone());
+                }
+                self.repeated_loads.insert(load.id, repeated.clone());
+            }
             RowRecord::Confirm { row_count } => {
                 self.unconfirmed.retain(|first_row| self.loads[first_row].rows.end > *row_count);
+                self.unverified_replacements.retain(|row| self.unconfirmed.contains(row));
                 self.confirmed_row_count = *row_count;
             }
             RowRecord::Discard { first_rows } => {
@@ -180,6 +209,11 @@ impl LoadIndex {
         let overlapped = self.select_loads(rows.clone()).into_iter();
         for first_row in overlapped.map(|entry| entry.rows.start).chain(load.moved_from) {
             self.remove_load(first_row);
+        }
+        if load.moved_from.is_some() || self.loads.range(rows.end..).next().is_none() {
+            self.damaged_row_logs.split_off(&rows.start);
+        } else if self.damaged_row_logs.get(&rows.start) != Some(&load.row_log) {
+            self.unverified_replacements.insert(rows.start);
         }
         if let Some(moved_from) = load.moved_from {
             let first_rows =
@@ -211,6 +245,10 @@ impl LoadIndex {
     /// Returns the number of rows before the first gap.
     pub fn row_count(&self) -> u64 {
         self.history.last().map_or(0, |&(end, _)| end)
+    }
+
+    pub fn has_empty_load(&self, load: &EmptyLoad) -> bool {
+        self.empty_loads.iter().any(|other| other.id == load.id && other.name == load.name)
     }
 
     pub fn find_load(&self, id: LoadId) -> Option<&LoadEntry> {
@@ -248,6 +286,7 @@ impl LoadIndex {
             }
         }
         self.unconfirmed.remove(&first_row);
+        self.unverified_replacements.remove(&first_row);
     }
 }
 

@@ -170,6 +170,29 @@ async fn short_load_in_a_gap_is_discarded_once_the_right_one_does_not_fit() {
 }
 
 #[tokio::test]
+async fn reset_keeps_a_replacement_only_if_it_has_the_rows_of_the_damaged_load() {
+    let batches = generate_batches::<4>();
+    // The first replacement repeats rows of the intact last load.
+    for (replacement, is_kept) in [(batches[3].slice(0..100), false), (batches[0].clone(), true)] {
+        let network = Network::start();
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        let second_offset = read_file_length(&network.get_path("rows"));
+        owner.shutdown().await;
+        network.start_loaded_owner(&batches).await.shutdown().await;
+        for offset in [0, second_offset] {
+            flip_bit(&network.get_path("rows"), offset + 100);
+        }
+        let owner = network.start_owner().await;
+        assert!(matches!(load_batch(&owner, &replacement).await, Err(OwnerError::RowsLost(_))));
+        owner.shutdown().await;
+        network.submit_action(Action::ResetOwner(OWNER));
+        let _owner = network.start_loaded_owner(&[]).await;
+        let expected = is_kept.then_some(replacement).into_iter().chain(batches[2..].to_vec());
+        network.assert_committed_rows(&Vec::from_iter(expected)).await;
+    }
+}
+
+#[tokio::test]
 async fn column_of_an_aborted_load_in_a_live_copy_counts_as_damage() {
     let network = Network::start();
     let [aborted, corrected] = [40, 41].map(|age| RowBatch {

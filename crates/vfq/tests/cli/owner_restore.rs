@@ -11,18 +11,28 @@ fn ingest_claims(clinic: &Clinic, claim_ids: impl Iterator<Item = u32>) -> Strin
     output.assert_success().stdout.clone()
 }
 
+/// Stops the owner, so that the next command finds the damage.
+fn damage_first_load(clinic: &Clinic) {
+    clinic.kill_process();
+    let path = clinic.0.get_path("data/clinic/rows");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[20] ^= 1;
+    fs::write(&path, bytes).unwrap();
+}
+
+fn reset_owner(clinic: &Clinic) {
+    run_vfq(["owner", "reset", "1", "--config", &clinic.0.get_path("steward.toml")])
+        .assert_success();
+}
+
 #[test]
 fn cumulative_export_restores_the_rows_that_a_reset_gave_up() {
     for row_count in [110, 120] {
         let clinic = Clinic::start();
         ingest_claims(&clinic, 0..100);
         ingest_claims(&clinic, 0..110);
-        let path = clinic.0.get_path("data/clinic/rows");
-        let mut bytes = fs::read(&path).unwrap();
-        bytes[20] ^= 1;
-        fs::write(&path, bytes).unwrap();
-        run_vfq(["owner", "reset", "1", "--config", &clinic.0.get_path("steward.toml")])
-            .assert_success();
+        damage_first_load(&clinic);
+        reset_owner(&clinic);
         for _ in 0..2 {
             let output = ingest_claims(&clinic, 0..row_count);
             assert!(output.ends_with(&format!("with {row_count} rows\n")), "{output}");
@@ -47,4 +57,41 @@ fn failed_write_after_the_commit_reports_the_stored_rows() {
     let clinic = Clinic::start();
     let flags = format!("--save-mapping {}", clinic.0.get_path("missing/mapping.toml"));
     clinic.ingest_text(&flags, "age\n40\n").assert_failure(5, "loaded 1 rows");
+}
+
+#[test]
+fn file_that_added_no_row_is_not_loaded_again_with_other_options() {
+    let clinic = Clinic::start();
+    clinic.ingest_text("", "age,sex\n1,F\n2,F\n").assert_success();
+    let repeat = "age,sex\n2,F\n1,F\n";
+    clinic.ingest_text("--repeated-rows skip", repeat).assert_success();
+    clinic.kill_process();
+    clinic.ingest_text("--value sex=F=M", repeat).assert_failure(2, "options that gave other");
+    let output = clinic.ingest_text("--repeated-rows keep", repeat);
+    assert!(output.assert_success().stdout.ends_with("with 2 rows\n"), "{}", output.stdout);
+}
+
+#[test]
+fn file_that_added_no_row_replaces_the_lost_rows_that_it_repeated() {
+    let clinic = Clinic::start();
+    ingest_claims(&clinic, 0..100);
+    ingest_claims(&clinic, (0..100).rev());
+    ingest_claims(&clinic, 100..200);
+    damage_first_load(&clinic);
+    reset_owner(&clinic);
+    assert!(ingest_claims(&clinic, (0..100).rev()).ends_with("with 200 rows\n"));
+}
+
+#[test]
+fn grown_file_restores_the_rows_of_its_earlier_version() {
+    for row_count in [110, 120] {
+        let clinic = Clinic::start();
+        ingest_claims(&clinic, 0..100);
+        ingest_claims(&clinic, 0..110);
+        damage_first_load(&clinic);
+        let other_file = format!("age\n{}", "40\n".repeat(200));
+        clinic.ingest_text("", &other_file).assert_failure(2, "discarded");
+        let output = ingest_claims(&clinic, 0..row_count);
+        assert!(output.ends_with(&format!("with {row_count} rows\n")), "{output}");
+    }
 }

@@ -131,7 +131,7 @@ impl FileLoad for InputLoad<'_> {
     }
 }
 
-fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
+pub fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
     let profile = decode_profile(&load)?;
     let profile =
         if may_lack_rows(&load)? { profile.map(FileProfile::without_digests) } else { profile };
@@ -141,9 +141,13 @@ fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
 
 /// Returns whether `load` omitted rows of its file that may have been lost since.
 pub fn may_lack_rows(load: &LoadDescription) -> CommandResult<bool> {
-    let row_count = load.stored.rows.end - load.stored.rows.start;
-    Ok(load.is_renumbered
-        && decode_profile(load)?.is_some_and(|profile| profile.get_row_count() > row_count))
+    Ok(load.is_renumbered && count_omitted_rows(load)? > 0)
+}
+
+/// Returns the number of rows of the file of `load` that it did not add.
+pub fn count_omitted_rows(load: &LoadDescription) -> CommandResult<u64> {
+    let file_row_count = decode_profile(load)?.map_or(0, |profile| profile.get_row_count());
+    Ok(file_row_count.saturating_sub(load.stored.rows.end - load.stored.rows.start))
 }
 
 fn decode_profile(load: &LoadDescription) -> CommandResult<Option<FileProfile>> {

@@ -5,6 +5,7 @@ mod history;
 mod input;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
@@ -16,9 +17,12 @@ use vfq_ingest::repeats::{
     check_reused_load_id, update_index,
 };
 use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
-use vfq_owner::{ControlClient, LoadId, LoadStart, OwnerError, StoredLoad, read_fingerprint_key};
+use vfq_owner::{
+    ControlClient, LoadDescription, LoadId, LoadStart, OwnerError, RowLoss, StoredLoad,
+    read_fingerprint_key,
+};
 
-use self::history::{InputLoad, may_lack_rows};
+use self::history::{InputLoad, count_omitted_rows, decode_load, may_lack_rows};
 pub use self::input::{FileVersion, has_complete_ending};
 use self::input::{Input, OpenFile, ReadReport, Schema};
 use super::{PublishArguments, classify_error, describe_publication};
@@ -91,19 +95,31 @@ impl Arguments {
         };
         let run_attempt = async |client: &mut ControlClient| {
             let load_id = self.load_id.as_deref().map_or(input.content_id, LoadId::from_label);
-            // From here on the owner admits no other load, so the earlier files cannot change.
-            let (attributes, duplicate) = begin_load(client, load_id, &input.absolute_name).await?;
-            let is_outdated = pipe_attributes.as_ref().is_some_and(|read| *read != attributes);
-            if is_outdated && duplicate.is_none() {
-                let error =
-                    anyhow!("the owner's attributes changed while it was read; repeat the load");
-                return Err(input.report_error(error));
-            }
-            let (schema, report) = (create_schema(attributes), ReadReport::default());
+            let (schema, report) = (create_schema(Vec::new()), ReadReport::default());
             let mut load = InputLoad { client, config: &config, input: &input, schema, report };
+            let mut can_fill_gap = true;
+            let duplicate = loop {
+                // From here on the owner admits no other load, so the earlier files cannot change.
+                let (attributes, duplicate) =
+                    begin_load(load.client, load_id, &input.absolute_name).await?;
+                let is_outdated = pipe_attributes.as_ref().is_some_and(|read| *read != attributes);
+                if is_outdated && duplicate.is_none() {
+                    let error = anyhow!(
+                        "the owner's attributes changed while it was read; repeat the load"
+                    );
+                    return Err(input.report_error(error));
+                }
+                load.schema.attributes = attributes;
+                match find_gap(load.client, duplicate.as_ref()).await? {
+                    Some(gap) if can_fill_gap && !is_outdated => {
+                        can_fill_gap = self.fill_gap(&mut load, gap).await?;
+                    }
+                    _ => break duplicate,
+                }
+            };
             let (outcome, added_row_count) = match duplicate {
                 None => self.load_input(&mut load).await?,
-                Some(stored) => (self.check_duplicate(&mut load, stored).await?, 0),
+                Some(earlier) => (self.check_duplicate(&mut load, earlier).await?, 0),
             };
             if let Some(path) = &self.save_mapping {
                 let options = self.options.clone().with_defaults(saved_options.clone());
@@ -133,9 +149,12 @@ impl Arguments {
         operation.await
     }
 
-    /// Completes the begun load with the rows that no earlier file has supplied. Also returns their
-    /// number.
-    async fn load_input(&self, load: &mut InputLoad<'_>) -> CommandResult<(Outcome, u64)> {
+    /// Appends up to `max_added_row_count` rows that no earlier file has supplied to the begun load.
+    async fn append_input(
+        &self,
+        load: &mut InputLoad<'_>,
+        max_added_row_count: usize,
+    ) -> CommandResult<AppendOutcome> {
         let (input, Schema { options, key, .. }) = (load.input, load.schema.clone());
         let is_action_saved = self.options.repeated_rows.is_none();
         let declarations = Declarations {
@@ -144,15 +163,48 @@ impl Arguments {
             is_action_saved,
             key,
             has_load_id: self.load_id.is_some(),
+            max_added_row_count,
         };
         let result = append_new_rows(load, &declarations).await;
-        let AppendOutcome { profile, repeated, notices } =
-            result.map_err(|error| load.report_error(error))?;
+        result.map_err(|error| load.report_error(error))
+    }
+
+    /// Restores the rows `gap` from the start of an input that has grown since it supplied them.
+    /// Stores nothing and returns `false` if the input ends within the gap.
+    async fn fill_gap(&self, load: &mut InputLoad<'_>, gap: Range<u64>) -> CommandResult<bool> {
+        // The key of the input stays unused, because this load has only a part of it.
+        let name = load.input.absolute_name.clone();
+        load.client.begin_load(LoadId::generate(), name).await.map_err(classify_error)?;
+        if find_gap(load.client, None).await?.as_ref() != Some(&gap) {
+            return Ok(true);
+        }
+        let outcome = self.append_input(load, (gap.end - gap.start) as usize).await?;
+        if !outcome.is_truncated {
+            return Ok(false);
+        }
+        let result = load.client.commit_load(outcome.profile.encode()).await;
+        let stored = result.map_err(classify_error)?;
+        let is_filled = stored.rows == gap;
+        match load.client.wait_until_published(stored).await {
+            Ok(_) | Err(OwnerError::RowsLost(_)) => {}
+            Err(error) => return Err(classify_error(error)),
+        }
+        print_diagnostic(format_args!("note: the start of the file replaces the rows {gap:?}"));
+        Ok(is_filled)
+    }
+
+    /// Completes the begun load with the rows that no earlier file has supplied. Also returns their
+    /// number.
+    async fn load_input(&self, load: &mut InputLoad<'_>) -> CommandResult<(Outcome, u64)> {
+        let AppendOutcome { profile, repeated, notices, .. } =
+            self.append_input(load, usize::MAX).await?;
         for notice in load.report.notices.iter().chain(&notices) {
             print_diagnostic(format_args!("note: {notice}"));
         }
-        let stored = load.client.commit_load(profile.encode()).await.map_err(classify_error)?;
-        let (name, row_count) = (&input.name, stored.rows.end - stored.rows.start);
+        // Other options may find rows in an input that has none with these.
+        let summary = if profile.get_row_count() == 0 { Vec::new() } else { profile.encode() };
+        let stored = load.client.commit_load(summary).await.map_err(classify_error)?;
+        let (name, row_count) = (&load.input.name, stored.rows.end - stored.rows.start);
         let Some(evidence) = repeated else {
             return Ok(((stored, format!("loaded {row_count} rows from {name}")), row_count));
         };
@@ -174,9 +226,17 @@ impl Arguments {
     async fn check_duplicate(
         &self,
         load: &mut InputLoad<'_>,
-        stored: StoredLoad,
+        earlier: LoadDescription,
     ) -> CommandResult<Outcome> {
-        let earlier = load.describe_loads(&[stored.rows.start]).await?.pop().flatten();
+        let row_count = earlier.stored.rows.end - earlier.stored.rows.start;
+        // A load without rows is published with the rows that it repeated.
+        let last_row = earlier.stored.rows.end.saturating_sub(1);
+        let last_load = load.client.describe_loads(&[last_row]).await.map_err(classify_error)?;
+        // A load that follows missing rows may have attributes that the owner does not list yet.
+        let (stored, earlier) = match last_load.into_iter().flatten().next() {
+            Some(last_load) => (last_load.stored, Some(decode_load(earlier)?)),
+            None => (earlier.stored, None),
+        };
         let profile = earlier.as_ref().and_then(|earlier| earlier.profile.as_ref());
         let source = load.schema.options.get_source();
         if let Some(other_source) = profile.and_then(|profile| profile.find_other_source(source)) {
@@ -198,7 +258,6 @@ impl Arguments {
                 load.input.name.clone()
             }
         };
-        let row_count = stored.rows.end - stored.rows.start;
         Ok((
             stored,
             format!("{identity} was already loaded ({row_count} rows), so nothing was added"),
@@ -212,21 +271,38 @@ async fn begin_load(
     client: &mut ControlClient,
     mut id: LoadId,
     name: &str,
-) -> CommandResult<(Vec<(AttributeId, Attribute)>, Option<StoredLoad>)> {
+) -> CommandResult<(Vec<(AttributeId, Attribute)>, Option<LoadDescription>)> {
     loop {
-        let stored = match client.begin_load(id, name.to_owned()).await.map_err(classify_error)? {
+        let earlier = match client.begin_load(id, name.to_owned()).await.map_err(classify_error)? {
             LoadStart::New(attributes) => return Ok((attributes, None)),
-            LoadStart::Duplicate(stored) => stored,
+            LoadStart::Duplicate(earlier) => earlier,
         };
-        let mut loads =
-            client.describe_loads(&[stored.rows.start]).await.map_err(classify_error)?;
-        if !loads.pop().flatten().as_ref().map_or(Ok(false), may_lack_rows)? {
+        if !may_lack_rows(&earlier)? {
             let attributes = begin_empty_load(client).await?;
             client.commit_load(Vec::new()).await.map_err(classify_error)?;
-            return Ok((attributes, Some(stored)));
+            return Ok((attributes, Some(earlier)));
         }
         id = id.derive_successor();
     }
+}
+
+/// Returns the first missing rows if stored rows follow them, unless the input is a `duplicate`
+/// that cannot have them.
+async fn find_gap(
+    client: &mut ControlClient,
+    duplicate: Option<&LoadDescription>,
+) -> CommandResult<Option<Range<u64>>> {
+    let loss = client.get_status().await.map_err(classify_error)?.row_loss;
+    let Some(RowLoss::Missing { missing_rows: gap, logged_row_count }) = loss else {
+        return Ok(None);
+    };
+    let may_have_rows = match duplicate {
+        Some(load) => {
+            load.stored.rows.start >= gap.end && count_omitted_rows(load)? >= gap.end - gap.start
+        }
+        None => true,
+    };
+    Ok((may_have_rows && gap.end < logged_row_count).then_some(gap))
 }
 
 /// Reports a write that failed after the commit. Exit codes 1 and 2 would say that no row is stored.
