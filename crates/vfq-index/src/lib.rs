@@ -47,6 +47,9 @@ pub enum EvaluationError {
     /// The encoded cells exceed the caller's limit, or there are too many.
     #[error("the result exceeds max_result_bytes or {MAX_RESULT_CELLS} cells")]
     TooLarge,
+    /// The time of [`Scratch::set_deadline`] has passed.
+    #[error("the evaluation has passed its deadline")]
+    TimedOut,
 }
 
 impl RowIndex {

@@ -11,12 +11,19 @@ use vfq_core::owner_set::OwnerSet;
 use vfq_core::round::{LaneId, RoundProof};
 use vfq_core::sync::{PrefixProof, StateUpdate};
 
+use crate::limits::MAX_PROOF_BYTES;
 use crate::mac::MacTag;
 use crate::proofs::ProofChunk;
 pub use crate::scan_compression::{compress_scan, expand_scan};
 
 /// The most scans in one lane of a round.
 pub const MAX_LANE_SCANS: u32 = 4_096;
+/// The most bytes that one scan adds to a reply or an opening, besides its cells.
+pub const MAX_LEAF_OVERHEAD_BYTES: usize = 64;
+/// The most bytes of cells in an owner's reply to a lane. The remainder of [`MAX_PROOF_BYTES`]
+/// suffices for the other parts of any reply. Beyond it, the owner withholds the largest cells.
+pub const MAX_CELL_BYTES: usize =
+    MAX_PROOF_BYTES - MAX_LEAF_OVERHEAD_BYTES * MAX_LANE_SCANS as usize;
 
 /// A round's checkpoint with the state changes that lead to it.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -1,6 +1,8 @@
 //! Tests of connections, links and servers on loopback sockets.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,18 +11,24 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use vfq_core::encoding::encode;
 use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
 use vfq_core::keys::SecretKey;
-use vfq_net::frame::FrameError;
+use vfq_core::round::{Lane, LaneId, RoundId};
+use vfq_net::frame::{FrameError, FrameReader, FrameWriter};
 use vfq_net::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
-use vfq_net::proofs::ProofChunk;
-use vfq_net::protocol::{ClientMessage, Request, RequestError, RequestId, Response, ServerMessage};
+use vfq_net::proofs::{MissingReason, ProofChunk, ProofRequest};
+use vfq_net::protocol::{
+    ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
+};
+use vfq_net::rounds::{LaneRequest, LaneTask};
 use vfq_net::{
-    ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Refusal,
-    RegistryClient, Responder, connect, serve_requests,
+    ConnectError, Connection, Endpoint, Link, LinkError, LinkOptions, LinkShape, Listener, Prover,
+    Refusal, RegistryClient, Responder, connect, serve_requests,
 };
 
 const SERVER: u8 = 1;
@@ -241,4 +249,78 @@ async fn one_request_searches_for_the_leader_while_the_others_wait() {
     }
     // Each of the others asks the previous leader once, and then the new one.
     assert_eq!(attempt_counts.borrow().iter().filter(|&&count| count > 2).count(), 1);
+}
+
+/// Evaluates a lane until `is_released` is set, or until the deadline.
+#[derive(Default)]
+struct BlockingProver {
+    is_released: AtomicBool,
+}
+
+impl Prover for BlockingProver {
+    fn prove(&self, _: ProofRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+        Ok(())
+    }
+
+    /// The reply has `request.version` bytes.
+    fn evaluate_lane(
+        &self,
+        request: &LaneRequest<'_>,
+        deadline: std::time::Instant,
+        reply: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
+        while !self.is_released.load(Ordering::Relaxed) {
+            if std::time::Instant::now() >= deadline {
+                return Err(MissingReason::Stalled);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        reply.resize(request.version as usize, 0);
+        Ok(())
+    }
+}
+
+/// Returns a link with `prover`, and the coordinator's end of its connection.
+async fn connect_prover(prover: Arc<BlockingProver>) -> (Link, FrameReader, FrameWriter) {
+    let (mut listener, endpoint) = start_listener();
+    let options = LinkOptions { prover: Some(prover), ..Default::default() };
+    let link = Link::new(endpoint, build_key(CLIENT), options);
+    let (reader, writer) = listener.accept().await.0.into_split();
+    (link, reader, writer)
+}
+
+fn build_lane_request(lane: Lane, reply_bytes: u64) -> ServerMessage {
+    let task = LaneTask {
+        lane: LaneId { round: RoundId(0), lane },
+        leader_key: build_key(SERVER).public_key(),
+        scan_count: 0,
+        scans: Vec::new(),
+    };
+    ServerMessage::LaneRequests(lane, encode(&LaneRequest { version: reply_bytes, task }).into())
+}
+
+fn build_proof_request() -> ServerMessage {
+    let request = ProofRequest { analyst: MemberId(0), version: 0, scan: &[] };
+    ServerMessage::ProofRequests(encode(&request).into())
+}
+
+async fn read_owner_message(reader: &mut FrameReader) -> OwnerMessage {
+    loop {
+        let message = reader.read_message(MAX_SERVER_FRAME_BYTES).await.unwrap();
+        if let ClientMessage::Owner(message) = message {
+            return message;
+        }
+    }
+}
+
+#[tokio::test]
+async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
+    let prover = Arc::<BlockingProver>::default();
+    let (_link, mut reader, mut writer) = connect_prover(prover.clone()).await;
+    writer.queue_message(&build_lane_request(Lane::Fast, 0));
+    writer.write_message(&build_proof_request()).await.unwrap();
+    assert!(matches!(read_owner_message(&mut reader).await, OwnerMessage::Outcomes(_)));
+    prover.is_released.store(true, Ordering::Relaxed);
+    let message = read_owner_message(&mut reader).await;
+    assert!(matches!(message, OwnerMessage::LaneOutcomes(Lane::Fast, _)));
 }

@@ -1,6 +1,7 @@
 //! Answers the requests that arrive on the owner's connections, within the owner's limits.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -37,7 +38,7 @@ impl Prover for LinkProver {
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason> {
         self.upload_limit.charge_reply(0);
         self.handler.answer_request(request, proof, |size_bytes| {
-            self.analyst_limit.charge_scans(request.analyst, 1)?;
+            self.analyst_limit.charge_tree_proof(request.analyst)?;
             self.upload_limit.take_bytes(size_bytes)
         })
     }
@@ -45,9 +46,10 @@ impl Prover for LinkProver {
     fn evaluate_lane(
         &self,
         request: &LaneRequest<'_>,
+        deadline: Instant,
         reply: &mut Vec<u8>,
     ) -> Result<(), MissingReason> {
-        crate::rounds::answer_lane(self, request, reply)
+        crate::rounds::answer_lane(self, request, deadline, reply)
     }
 
     fn get_slow_lane_runtime(&self) -> Handle {

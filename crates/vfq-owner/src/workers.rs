@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use vfq_core::round::Lane;
 
 /// Number of jobs that may wait for the disk at once.
 const DISK_THREAD_COUNT: usize = 16;
@@ -22,7 +23,7 @@ const BULK_PROOF_NICENESS: i32 = 10;
 /// The proofs of one queue that may run at once, unless the pool has more threads. It covers all
 /// proving slots of one owner.
 const MIN_CONCURRENT_PROOFS: usize = 8;
-/// Each of an owner's coordinators occupies at most one thread of the slow lane.
+/// Each of an owner's coordinators occupies at most one thread for each lane.
 const COORDINATOR_COUNT: usize = 2;
 
 thread_local! {
@@ -76,7 +77,7 @@ impl WorkerPool {
             disk: BlockingThreads::new("owner-disk", DISK_THREAD_COUNT, || {}),
             slow_lane: BlockingThreads::new(
                 "owner-slow-lane",
-                thread_count.max(COORDINATOR_COUNT),
+                thread_count.max(COORDINATOR_COUNT * Lane::ALL.len()),
                 || lower_thread_priority(SLOW_LANE_NICENESS),
             ),
         })

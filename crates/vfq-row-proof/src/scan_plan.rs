@@ -216,7 +216,17 @@ impl<'a> ScanPlan<'a> {
                 if conditions.iter().all(|filter| filter.evaluate(&|_, set| set.contains(start))) {
                     let count = exponents.partition_point(|(threshold, _)| threshold <= start);
                     let value = powers[exponents[count - 1].1];
-                    leaf.steps.push(Step { column: *column, pieces: piece..piece + 1, value });
+                    // Other scans add pieces, so a step for each would take scans * groups of memory.
+                    match leaf.steps.last_mut() {
+                        Some(last) if last.pieces.end == piece && last.value == value => {
+                            last.pieces.end += 1
+                        }
+                        _ => leaf.steps.push(Step {
+                            column: *column,
+                            pieces: piece..piece + 1,
+                            value,
+                        }),
+                    }
                 }
             }
             factors.push(Formula::Leaf(leaf));

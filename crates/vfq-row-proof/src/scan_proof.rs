@@ -140,12 +140,16 @@ pub(crate) fn open_trees(
     Ok((layout, headers))
 }
 
-/// Returns the most chunks in a part, which is a power of two.
-pub(crate) fn find_part_size(circuit: &Circuit, group_count: usize) -> usize {
+/// Returns the 8-byte words that one row of a part takes in the prover.
+fn count_row_words(circuit: &Circuit, group_count: usize) -> usize {
     let key_tables = circuit.columns.iter().filter_map(Column::get_key_table_format);
     let key_word_count: usize = key_tables.map(|format| format.slot_count() + 16).sum();
-    let row_word_count = 1 + 5 * circuit.count_leaves() + 9 * group_count + key_word_count;
-    1 << (MAX_PART_WORD_COUNT / CHUNK_ROW_COUNT / row_word_count)
+    1 + 5 * circuit.count_leaves() + 9 * group_count + key_word_count
+}
+
+/// Returns the most chunks in a part, which is a power of two.
+pub(crate) fn find_part_size(circuit: &Circuit, group_count: usize) -> usize {
+    1 << (MAX_PART_WORD_COUNT / CHUNK_ROW_COUNT / count_row_words(circuit, group_count))
         .clamp(1, MAX_PART_CHUNK_COUNT)
         .ilog2()
 }
@@ -176,6 +180,12 @@ impl Statement {
             );
         }
         Ok(statement)
+    }
+
+    /// Returns the prover's memory for the rows of the part at `index`.
+    pub fn estimate_part_bytes(&self, index: usize, group_count: usize) -> usize {
+        let row_count = self.parts[index].len() * CHUNK_ROW_COUNT;
+        row_count * count_row_words(&self.circuit, group_count) * size_of::<u64>()
     }
 
     /// Reduces the claim that the first message commits to the total of the part at `index`.

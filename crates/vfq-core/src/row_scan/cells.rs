@@ -87,6 +87,13 @@ impl CellCodec {
         self.key_layout.word_count() + 1 + 2 * self.measure_bounds.len()
     }
 
+    /// Returns an upper bound on the encoded size of the cells of an owner with `row_count` rows.
+    pub fn bound_cell_bytes(&self, row_count: u64) -> u64 {
+        let key_count = self.key_layout.word_limits.iter().copied().fold(1, u64::saturating_mul);
+        // A code has about twice the bits of its integer at most.
+        key_count.min(row_count) * (2 * size_of::<u64>() * self.record_length()) as u64
+    }
+
     /// Encodes `cells`, which must be cells of the scan.
     pub fn encode_cells(&self, cells: &Cells) -> Vec<u8> {
         let mut records = Vec::with_capacity(cells.len() * self.record_length());

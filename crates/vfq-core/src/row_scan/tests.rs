@@ -204,6 +204,7 @@ fn accumulates_exactly_the_altered_encodings_that_are_canonical() {
         let mut contributions = BTreeMap::<GroupKey, Vec<Aggregate>>::new();
         for _ in 0..5_000 {
             let mut bytes = codec.encode_cells(&cells);
+            assert!(bytes.len() as u64 <= codec.bound_cell_bytes(cells.len() as u64));
             bytes.resize((bytes.len() + rng.random_range(0..3)).max(2) - 1, 0);
             for _ in 0..rng.random_range(0..4) {
                 let bit = rng.random_range(0..8 * bytes.len());

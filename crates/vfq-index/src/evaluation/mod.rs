@@ -18,6 +18,7 @@ mod totals;
 
 use std::cmp::Ordering;
 use std::sync::Arc;
+use std::time::Instant;
 
 use vfq_core::row_scan::{CellCodec, RowScan};
 
@@ -49,6 +50,11 @@ impl Scratch {
         Self { simd, ..Self::default() }
     }
 
+    /// Makes evaluations fail with [`EvaluationError::TimedOut`] from `deadline` on.
+    pub fn set_deadline(&mut self, deadline: Instant) {
+        self.buffers.deadline = Some(deadline);
+    }
+
     /// Returns the records of the valid `scan`, by ascending key.
     pub(crate) fn compute_records(
         &mut self,
@@ -59,12 +65,15 @@ impl Scratch {
     ) -> Result<&[u64], EvaluationError> {
         let lengths = self.records.iter().map(Vec::capacity).chain([self.totals.capacity()]);
         if lengths.max() > Some(MAX_RETAINED_LENGTH) {
+            let deadline = self.buffers.deadline;
             *self = Self::new(self.simd);
+            self.buffers.deadline = deadline;
         }
         let Self { simd, buffers, runs, totals, records: [records, added, merged] } = self;
         records.clear();
         for filter in list_disjoint_filters(scan).iter() {
             for segment in segments {
+                check_deadline(buffers.deadline)?;
                 let Some(mut plan) = Plan::new(*simd, segment, filter, scan, codec) else {
                     continue;
                 };
@@ -83,6 +92,13 @@ impl Scratch {
             }
         }
         Ok(records)
+    }
+}
+
+fn check_deadline(deadline: Option<Instant>) -> Result<(), EvaluationError> {
+    match deadline {
+        Some(deadline) if Instant::now() >= deadline => Err(EvaluationError::TimedOut),
+        _ => Ok(()),
     }
 }
 

@@ -2,12 +2,14 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::time::Instant;
 
 use smallvec::SmallVec;
 use vfq_core::view::MAX_DIMENSIONS;
 
 use super::axis::{Axis, Piece, Positions, Quotient};
 use super::batch::{Batch, BatchReader, ColumnBuffers, Lanes, Selection};
+use super::check_deadline;
 use super::condition::Condition;
 use super::plan::Plan;
 use super::runs::RunLists;
@@ -17,6 +19,8 @@ use crate::EvaluationError;
 use crate::segment::DATE_COLUMN;
 use crate::simd::{Block, ByteTable, Simd};
 
+/// The number of batches between two readings of the clock.
+const BATCHES_PER_DEADLINE_CHECK: usize = 32;
 /// A set with more intervals is evaluated as a step function.
 const MAX_COMPARED_INTERVALS: usize = 6;
 /// In cycles: computing and counting the cells of one block,
@@ -32,6 +36,8 @@ const MIN_TRIAL_ROWS: usize = 16_384;
 /// The buffers of a [`Program`].
 #[derive(Default)]
 pub struct Buffers {
+    /// The time at which a program fails.
+    pub deadline: Option<Instant>,
     batch: Batch,
     columns: ColumnBuffers,
     cells: CellBuffers,
@@ -134,8 +140,13 @@ impl<'a> Program<'a> {
             }
         }
         let run_lists = [&mut runs.dated[..], &mut runs.undated[..]];
+        let mut batch_count = 0;
         for (mut runs, lengths) in run_lists.into_iter().zip(self.lengths) {
             while !runs.is_empty() {
+                batch_count += 1;
+                if batch_count % BATCHES_PER_DEADLINE_CHECK == 0 {
+                    check_deadline(buffers.deadline)?;
+                }
                 buffers.batch.take_runs(&mut runs);
                 for &column in &self.columns[..lengths.column_count] {
                     plan.projection.prefetch_spans(column, &buffers.batch.spans);
@@ -158,7 +169,7 @@ impl<'a> Program<'a> {
         buffers: &mut Buffers,
         totals: &mut Totals,
     ) -> Result<(), EvaluationError> {
-        let (Buffers { batch, columns, cells, keys }, plan) = (buffers, self.plan);
+        let (Buffers { batch, columns, cells, keys, .. }, plan) = (buffers, self.plan);
         let (batch, simd) = (&*batch, plan.simd);
         let mut reader = BatchReader::new(simd, plan.projection, batch, columns);
         let mut selection = batch.selection;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -22,28 +23,48 @@ const OUTCOME_FRAME_BYTES: usize = 16 << 10;
 pub const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 /// A coordinator stops sending to an owner long before this much waits for evaluation.
-const MAX_SLOW_QUEUE_BYTES: usize = 64 << 20;
+const MAX_LANE_QUEUE_BYTES: usize = 64 << 20;
 
-/// Evaluates the slow lane's requests in order on another thread, so that they delay no others.
-#[derive(Default)]
-pub struct SlowLane {
-    batches: VecDeque<Bytes>,
-    /// Yields the outcome of a batch's first request, and the batch's other requests.
-    evaluation: Option<JoinHandle<Result<(Bytes, Bytes), FrameError>>>,
+/// The time after its arrival at which the evaluation of a lane is cancelled. A coordinator waits
+/// at most 4 s for the reply, and the second one, which shares the evaluation, starts 1 s later.
+const LANE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The time after which an evaluation of the fast lane leaves the link's task, and restarts on a
+/// blocking thread. Only an estimate of its cost puts a scan into that lane.
+const INLINE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Evaluates the requests of one lane in order, each until [`LANE_TIMEOUT`] after its arrival.
+pub struct LaneQueue {
+    lane: Lane,
+    /// Each batch with its deadline.
+    batches: VecDeque<(Bytes, Instant)>,
+    /// The evaluation of the first request of the first batch.
+    evaluation: Option<JoinHandle<Result<LaneAnswer, FrameError>>>,
 }
 
-impl SlowLane {
+/// The answer to the first request of a batch.
+struct LaneAnswer {
+    outcome: Bytes,
+    is_timed_out: bool,
+    remaining_requests: Bytes,
+}
+
+impl LaneQueue {
+    pub fn new(lane: Lane) -> Self {
+        Self { lane, batches: VecDeque::new(), evaluation: None }
+    }
+
     pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
-        let queued_bytes: usize = self.batches.iter().map(|batch| batch.len().max(4096)).sum();
-        if queued_bytes > MAX_SLOW_QUEUE_BYTES {
+        let queued_bytes: usize = self.batches.iter().map(|(batch, _)| batch.len().max(4096)).sum();
+        if queued_bytes > MAX_LANE_QUEUE_BYTES {
             return Err(FrameError::ProtocolViolation("too many lane requests are unanswered"));
         }
-        self.batches.push_back(batch);
+        self.batches.push_back((batch, Instant::now() + LANE_TIMEOUT));
         Ok(())
     }
 
     pub fn is_idle(&self) -> bool {
-        self.batches.is_empty() && self.evaluation.is_none()
+        self.batches.is_empty()
     }
 
     /// Returns the answer to the oldest request. The lane must not be idle. Cancel safe.
@@ -51,26 +72,46 @@ impl SlowLane {
         &mut self,
         prover: Option<&Arc<dyn Prover>>,
     ) -> Result<ClientMessage, FrameError> {
-        let prover = require_prover(prover)?;
+        let answer = self.evaluate_next(require_prover(prover)?).await?;
+        self.batches[0].0 = answer.remaining_requests;
+        self.batches.pop_front_if(|(batch, _)| batch.is_empty());
+        Ok(ClientMessage::Owner(OwnerMessage::LaneOutcomes(self.lane, answer.outcome)))
+    }
+
+    async fn evaluate_next(&mut self, prover: &Arc<dyn Prover>) -> Result<LaneAnswer, FrameError> {
+        let (batch, deadline) = self.batches[0].clone();
+        if self.lane == Lane::Fast && self.evaluation.is_none() {
+            let inline_deadline = deadline.min(Instant::now() + INLINE_TIMEOUT);
+            let answer = answer_first_request(&**prover, &batch, inline_deadline)?;
+            if !answer.is_timed_out {
+                return Ok(answer);
+            }
+        }
         let evaluation = self.evaluation.get_or_insert_with(|| {
-            let (prover, batch) = (prover.clone(), self.batches.pop_front().unwrap_or_default());
-            prover.get_slow_lane_runtime().spawn_blocking(move || {
-                let (request, remainder) = postcard::take_from_bytes(&batch)
-                    .map_err(|error| FrameError::Malformed(error.into()))?;
-                let (mut reply, mut outcomes) = (Vec::new(), Vec::new());
-                let result = prover.evaluate_lane(&request, &mut reply);
-                append_item(&mut outcomes, &build_outcome(result, &reply));
-                Ok((outcomes.into(), batch.slice_ref(remainder)))
-            })
+            let (runtime, prover) = (prover.get_slow_lane_runtime(), prover.clone());
+            runtime.spawn_blocking(move || answer_first_request(&*prover, &batch, deadline))
         });
         let result = evaluation.await;
         self.evaluation = None;
-        let (outcomes, remainder) = result.map_err(|error| FrameError::Io(error.into()))??;
-        if !remainder.is_empty() {
-            self.batches.push_front(remainder);
-        }
-        Ok(ClientMessage::Owner(OwnerMessage::LaneOutcomes(Lane::Slow, outcomes)))
+        result.map_err(|error| FrameError::Io(error.into()))?
     }
+}
+
+fn answer_first_request(
+    prover: &dyn Prover,
+    batch: &Bytes,
+    deadline: Instant,
+) -> Result<LaneAnswer, FrameError> {
+    let (request, remainder) =
+        postcard::take_from_bytes(batch).map_err(|error| FrameError::Malformed(error.into()))?;
+    let (mut reply, mut outcome) = (Vec::new(), Vec::new());
+    let result = prover.evaluate_lane(&request, deadline, &mut reply);
+    append_item(&mut outcome, &build_outcome(result, &reply));
+    Ok(LaneAnswer {
+        outcome: outcome.into(),
+        is_timed_out: result == Err(MissingReason::Stalled),
+        remaining_requests: batch.slice_ref(remainder),
+    })
 }
 
 pub fn require_prover(prover: Option<&Arc<dyn Prover>>) -> Result<&Arc<dyn Prover>, FrameError> {

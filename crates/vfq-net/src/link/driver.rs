@@ -11,7 +11,7 @@ use vfq_core::encoding::decode;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
-use super::answers::{MAX_UNSENT_OUTCOME_BYTES, SlowLane, answer_batch, require_prover};
+use super::answers::{LaneQueue, MAX_UNSENT_OUTCOME_BYTES, answer_batch, require_prover};
 use super::stream::ResponseSink;
 use super::{LinkError, LinkOptions, LinkStatus};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
@@ -40,7 +40,8 @@ pub struct Driver {
     /// A request that is always open, and therefore does not make the link busy.
     subscription: Option<RequestId>,
     is_serving: Option<bool>,
-    slow_lane: SlowLane,
+    fast_lane: LaneQueue,
+    slow_lane: LaneQueue,
 }
 
 impl Driver {
@@ -60,7 +61,8 @@ impl Driver {
             open_requests: FxHashMap::default(),
             subscription: None,
             is_serving: None,
-            slow_lane: SlowLane::default(),
+            fast_lane: LaneQueue::new(Lane::Fast),
+            slow_lane: LaneQueue::new(Lane::Slow),
         }
     }
 
@@ -83,7 +85,7 @@ impl Driver {
                 Ok(connection) => {
                     let start_time = Instant::now();
                     let Err(error) = self.run_connection(connection).await;
-                    self.slow_lane = SlowLane::default();
+                    [self.fast_lane, self.slow_lane] = Lane::ALL.map(LaneQueue::new);
                     self.is_receiving.send_replace(false);
                     if start_time.elapsed() > MAX_RECONNECT_DELAY {
                         reconnect_delay = MIN_RECONNECT_DELAY;
@@ -155,8 +157,8 @@ impl Driver {
         loop {
             // Leaving commands queued keeps their slots, which refuses further requests.
             let accepts_commands = writer.queued_bytes() < MAX_PROOF_BYTES;
-            let evaluates_slow_lane =
-                !self.slow_lane.is_idle() && writer.queued_bytes() <= MAX_UNSENT_OUTCOME_BYTES;
+            let [evaluates_fast_lane, evaluates_slow_lane] = [&self.fast_lane, &self.slow_lane]
+                .map(|lane| !lane.is_idle() && writer.queued_bytes() <= MAX_UNSENT_OUTCOME_BYTES);
             tokio::select! {
                 biased;
                 Some(command) = self.commands.recv(), if accepts_commands => {
@@ -174,6 +176,9 @@ impl Driver {
                         writer.queue_message(&ClientMessage::Ping);
                     }
                     timer.as_mut().reset(Instant::now() + BUSY_PING_INTERVAL);
+                }
+                answer = self.fast_lane.answer_next(self.options.prover.as_ref()), if evaluates_fast_lane => {
+                    writer.queue_message(&answer?);
                 }
                 answer = self.slow_lane.answer_next(self.options.prover.as_ref()), if evaluates_slow_lane => {
                     writer.queue_message(&answer?);
@@ -236,12 +241,7 @@ impl Driver {
                 let prove = |request, proof: &mut _| prover.prove(request, proof);
                 answer_batch(&batch, writer, OwnerMessage::Outcomes, prove).await?;
             }
-            ServerMessage::LaneRequests(Lane::Fast, batch) => {
-                let prover = require_prover(self.options.prover.as_ref())?;
-                let build_message = |outcomes| OwnerMessage::LaneOutcomes(Lane::Fast, outcomes);
-                let evaluate = |request, reply: &mut _| prover.evaluate_lane(&request, reply);
-                answer_batch(&batch, writer, build_message, evaluate).await?;
-            }
+            ServerMessage::LaneRequests(Lane::Fast, batch) => self.fast_lane.push_batch(batch)?,
             ServerMessage::LaneRequests(Lane::Slow, batch) => self.slow_lane.push_batch(batch)?,
         }
         Ok(())

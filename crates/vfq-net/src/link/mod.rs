@@ -9,6 +9,7 @@ mod stream;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
@@ -34,9 +35,15 @@ pub trait Prover: Send + Sync {
     /// Writes the proof for `request` to the empty buffer `proof`. It runs on the link's task.
     fn prove(&self, request: ProofRequest<'_>, proof: &mut Vec<u8>) -> Result<(), MissingReason>;
 
-    /// Writes the reply to a lane's request to an empty buffer. It runs on the link's task for the
-    /// fast lane, and on a blocking thread of [`Self::get_slow_lane_runtime`] for the slow one.
-    fn evaluate_lane(&self, _: &LaneRequest<'_>, _: &mut Vec<u8>) -> Result<(), MissingReason> {
+    /// Writes the reply to a lane's request to an empty buffer, or returns
+    /// [`MissingReason::Stalled`] soon after `deadline`. It runs on a blocking thread of
+    /// [`Self::get_slow_lane_runtime`], for the fast lane only after a timeout on the link's task.
+    fn evaluate_lane(
+        &self,
+        _: &LaneRequest<'_>,
+        _deadline: Instant,
+        _: &mut Vec<u8>,
+    ) -> Result<(), MissingReason> {
         Err(MissingReason::Declined)
     }
 

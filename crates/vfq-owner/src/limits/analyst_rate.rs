@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
@@ -17,6 +17,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 const MAX_COVERED_ROUNDS: usize = 3;
 /// if they follow within this time.
 const REPETITION_PERIOD: Duration = Duration::from_secs(15);
+/// A charge covers the row proof of its scan for this much longer.
+const ROW_PROOF_PERIOD: Duration = Duration::from_secs(60);
 const MAX_RECENT_CHARGES: usize = 16_384;
 
 /// An analyst, the owner's version and the digest of a scan.
@@ -34,20 +36,50 @@ pub struct AnalystLimit {
     /// When each analyst's scans would end at the sustained rate.
     charged_until: Mutex<BTreeMap<MemberId, Instant>>,
     recent_charges: Mutex<HashMap<ChargeKey, Charge>>,
+    /// The number of each analyst's tree proofs that no row proof has followed, and their expiry.
+    tree_proof_credits: Mutex<BTreeMap<MemberId, (u32, Instant)>>,
 }
 
 impl AnalystLimit {
     pub fn new(scans_per_minute: Option<u32>) -> Self {
-        Self { scans_per_minute, charged_until: Mutex::default(), recent_charges: Mutex::default() }
+        let (charged_until, recent_charges, tree_proof_credits) = Default::default();
+        Self { scans_per_minute, charged_until, recent_charges, tree_proof_credits }
     }
 
-    /// Charges all of `scan_count` scans to `analyst`, or none.
-    pub fn charge_scans(&self, analyst: MemberId, scan_count: u32) -> Result<(), MissingReason> {
-        match self.scans_per_minute {
-            Some(rate) => self.charge_at(Instant::now(), rate, analyst, scan_count),
-            None => Some(()),
-        }
-        .ok_or(MissingReason::RateLimit)
+    /// Charges one scan of a view to `analyst`.
+    pub fn charge_tree_proof(&self, analyst: MemberId) -> Result<(), MissingReason> {
+        let Some(rate) = self.scans_per_minute else { return Ok(()) };
+        let now = Instant::now();
+        self.charge_at(now, rate, analyst, 1).ok_or(MissingReason::RateLimit)?;
+        let mut credits = self.tree_proof_credits.lock();
+        let count = count_credits(&credits, analyst, now).saturating_add(1).min(rate);
+        credits.insert(analyst, (count, now + ROW_PROOF_PERIOD));
+        Ok(())
+    }
+
+    /// Charges all of the `scans` of a row proof to `analyst`, or none. The proof of a contribution
+    /// that has been charged is free. Each item is a digest, and whether a view may serve the scan.
+    pub fn charge_row_proof(
+        &self,
+        analyst: MemberId,
+        version: u64,
+        scans: impl Iterator<Item = (Hash, bool)>,
+    ) -> Result<(), MissingReason> {
+        let Some(rate) = self.scans_per_minute else { return Ok(()) };
+        let mut scans =
+            Vec::from_iter(scans.map(|(digest, has_view)| ((analyst, version, digest), has_view)));
+        let now = Instant::now();
+        let mut charges = self.lock_charges(now);
+        scans.retain(|(key, _)| !charges.get(key).is_some_and(|old| old.covers_row_proof(now)));
+        let mut credits = self.tree_proof_credits.lock();
+        let view_scan_count = scans.iter().filter(|(_, has_view)| *has_view).count() as u32;
+        let credit_count = count_credits(&credits, analyst, now).min(view_scan_count);
+        self.charge_at(now, rate, analyst, scans.len() as u32 - credit_count)
+            .ok_or(MissingReason::RateLimit)?;
+        credits.entry(analyst).and_modify(|(count, _)| *count -= credit_count);
+        let create_charge = |(key, _)| (key, Charge { expiry_time: now, rounds: SmallVec::new() });
+        charges.extend(scans.into_iter().map(create_charge));
+        Ok(())
     }
 
     /// Charges each analyst all of its `scans` of a lane or none, and returns the analysts that
@@ -62,13 +94,7 @@ impl AnalystLimit {
         let mut keys = Vec::from_iter(scans.map(|(analyst, digest)| (analyst, version, digest)));
         keys.sort_unstable();
         let (now, mut limited_analysts) = (Instant::now(), Vec::new());
-        let mut charges = self.recent_charges.lock();
-        if charges.len() > MAX_RECENT_CHARGES {
-            charges.retain(|_, charge| now < charge.expiry_time);
-            if charges.len() > MAX_RECENT_CHARGES / 2 {
-                charges.clear();
-            }
-        }
+        let mut charges = self.lock_charges(now);
         for keys in keys.chunk_by(|left, right| left.0 == right.0) {
             let (analyst, ..) = keys[0];
             let (covered_keys, new_keys): (Vec<_>, Vec<_>) = (keys.iter())
@@ -88,6 +114,21 @@ impl AnalystLimit {
         limited_analysts
     }
 
+    /// Locks `recent_charges`, and keeps their number near [`MAX_RECENT_CHARGES`].
+    fn lock_charges(&self, now: Instant) -> MutexGuard<'_, HashMap<ChargeKey, Charge>> {
+        let mut charges = self.recent_charges.lock();
+        if charges.len() > MAX_RECENT_CHARGES {
+            charges.retain(|_, charge| charge.covers_row_proof(now));
+            if charges.len() > MAX_RECENT_CHARGES / 2 {
+                charges.retain(|_, charge| now < charge.expiry_time);
+            }
+            if charges.len() > MAX_RECENT_CHARGES / 2 {
+                charges.clear();
+            }
+        }
+        charges
+    }
+
     fn charge_at(&self, now: Instant, rate: u32, analyst: MemberId, scan_count: u32) -> Option<()> {
         let is_enrollable = u64::from(analyst.0) < MAX_ENROLLMENTS;
         let duration = (PERIOD * scan_count).checked_div(rate).filter(|_| is_enrollable)?;
@@ -98,7 +139,19 @@ impl AnalystLimit {
     }
 }
 
+fn count_credits(
+    credits: &BTreeMap<MemberId, (u32, Instant)>,
+    analyst: MemberId,
+    now: Instant,
+) -> u32 {
+    credits.get(&analyst).filter(|(_, expiry_time)| now < *expiry_time).map_or(0, |credit| credit.0)
+}
+
 impl Charge {
+    fn covers_row_proof(&self, now: Instant) -> bool {
+        now < self.expiry_time + ROW_PROOF_PERIOD
+    }
+
     fn covers_round(&self, round: RoundId, now: Instant) -> bool {
         now < self.expiry_time
             && (self.rounds.len() < MAX_COVERED_ROUNDS || self.rounds.contains(&round))
@@ -119,6 +172,21 @@ mod tests {
         assert_eq!([(1, 7, 0), (1, 7, 0), (2, 7, 0)].map(is_admitted), [true; 3]);
         assert_eq!([(2, 8, 0), (2, 7, 1), (3, 7, 1)].map(is_admitted), [false; 3]);
         assert_eq!([(3, 7, 0), (4, 7, 0), (1, 7, 0)].map(is_admitted), [true, false, true]);
+    }
+
+    #[test]
+    fn only_the_row_proof_of_a_charged_contribution_is_free() {
+        let limit = AnalystLimit::new(Some(1));
+        let is_admitted = |(analyst, version, scan, has_view)| {
+            let scans = [(Hash([scan; 32]), has_view)].into_iter();
+            limit.charge_row_proof(MemberId(analyst), version, scans).is_ok()
+        };
+        limit.charge_lane(RoundId(1), 7, [(MemberId(0), Hash([0; 32]))].into_iter());
+        assert_eq!([(0, 7, 0, false); 2].map(is_admitted), [true; 2]);
+        assert_eq!([(0, 8, 0, false), (0, 7, 1, true)].map(is_admitted), [false; 2]);
+        limit.charge_tree_proof(MemberId(1)).unwrap();
+        let requests = [(1, 7, 0, false), (1, 7, 0, true), (1, 7, 0, true), (1, 7, 1, true)];
+        assert_eq!(requests.map(is_admitted), [false, true, true, false]);
     }
 
     #[test]

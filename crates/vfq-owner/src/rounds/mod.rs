@@ -3,6 +3,8 @@
 mod recent_lanes;
 mod results;
 
+use std::time::Instant;
+
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::{PublicKey, Signable};
@@ -19,10 +21,11 @@ pub(crate) use self::recent_lanes::RecentLanes;
 /// The size of a leaf without its cells, at most.
 const LEAF_OVERHEAD_BYTES: usize = 34;
 
-/// Writes the reply to `request`.
+/// Writes the reply to `request`, unless its evaluation is unfinished at `deadline`.
 pub(crate) fn answer_lane(
     prover: &LinkProver,
     request: &LaneRequest<'_>,
+    deadline: Instant,
     reply: &mut Vec<u8>,
 ) -> Result<(), MissingReason> {
     let task @ &LaneTask { lane, leader_key, scan_count, ref scans } = &request.task;
@@ -43,12 +46,14 @@ pub(crate) fn answer_lane(
         })?;
     let catalog = state.catalog();
     let owner_root = version.root().compute_digest(catalog.network());
-    let evaluator = Evaluator { prover, version: &version, catalog, owner_root };
+    let evaluator = Evaluator { prover, version: &version, catalog, owner_root, deadline };
     let interceptor = prover.handler.interceptor.as_ref();
     let results = if interceptor.is_some_and(|hooks| hooks.repeats_evaluations()) {
-        evaluator.evaluate_lane(task).into()
+        evaluator.evaluate_lane(task)?.into()
     } else {
-        prover.recent_lanes.get_or_evaluate(&owner_root, task, || evaluator.evaluate_lane(task))
+        prover
+            .recent_lanes
+            .get_or_evaluate(&owner_root, task, deadline, || evaluator.evaluate_lane(task))?
     };
 
     prover.upload_limit.charge_reply(Opening::SIGNATURE_BYTES + scans.len() * LEAF_OVERHEAD_BYTES);

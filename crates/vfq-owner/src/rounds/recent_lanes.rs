@@ -2,11 +2,13 @@
 //! and another evaluation would make it later still.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use serde_bytes::Bytes;
 use vfq_core::hash::{Hash, hash_value};
+use vfq_net::proofs::MissingReason;
 use vfq_net::rounds::LaneTask;
 
 use super::results::LaneResults;
@@ -22,17 +24,20 @@ pub struct RecentLanes(Mutex<VecDeque<RecentLane>>);
 struct RecentLane {
     key: Hash,
     size_bytes: usize,
-    results: Arc<OnceLock<Arc<LaneResults>>>,
+    /// Locked during the evaluation.
+    results: Arc<Mutex<Option<Arc<LaneResults>>>>,
 }
 
 impl RecentLanes {
-    /// Returns the results of `task` at `owner_root`. Waits if another thread is evaluating it.
+    /// Returns the results of `task` at `owner_root`. If another thread is evaluating it, waits
+    /// at most until `deadline`.
     pub(super) fn get_or_evaluate(
         &self,
         owner_root: &Hash,
         task: &LaneTask<'_>,
-        evaluate: impl FnOnce() -> LaneResults,
-    ) -> Arc<LaneResults> {
+        deadline: Instant,
+        evaluate: impl FnOnce() -> Result<LaneResults, MissingReason>,
+    ) -> Result<Arc<LaneResults>, MissingReason> {
         let scans = task.scans.iter().map(|scan| (scan.position, Bytes::new(scan.scan)));
         let request = (owner_root, task.lane, task.scan_count, Vec::from_iter(scans));
         let key = hash_value("vfq/recent-lane/v1", &request);
@@ -45,12 +50,13 @@ impl RecentLanes {
             });
             lanes[index].results.clone()
         };
-        let results = results.get_or_init(|| {
-            let results = evaluate();
-            self.set_size(key, results.size_bytes());
-            results.into()
-        });
-        results.clone()
+        let mut cached = results.try_lock_until(deadline).ok_or(MissingReason::Stalled)?;
+        if let Some(results) = &*cached {
+            return Ok(results.clone());
+        }
+        let results = evaluate()?;
+        self.set_size(key, results.size_bytes());
+        Ok(cached.insert(results.into()).clone())
     }
 
     /// Records the size of the lane with `key`, and removes the oldest beyond [`MAX_SIZE_BYTES`].

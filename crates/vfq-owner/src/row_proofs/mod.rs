@@ -6,6 +6,7 @@
 
 mod fair_queue;
 mod jobs;
+mod memory_budget;
 mod transport;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use futures::future::{join_all, pending};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use vfq_catalog::disclosure::to_row_scan;
 use vfq_core::encoding::{decode, encode};
 use vfq_core::hash::hash_value;
 use vfq_core::ids::AttributeId;
@@ -28,11 +30,12 @@ use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_net::row_proofs::{
     MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCANS, Priority, ProvedCells, RowProofTask,
 };
-use vfq_row_proof::{RootContext, prove_scans};
+use vfq_row_proof::RootContext;
 use vfq_verify::VerifiedOwnerState;
 
 use self::fair_queue::FairQueue;
 use self::jobs::{JobResult, JobTable};
+use self::memory_budget::MemoryBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
 use crate::segments::SegmentStore;
@@ -45,11 +48,13 @@ const SLOT_COUNTS: [usize; 3] = [4, 2, 2];
 struct RowProofService {
     context: Arc<Context>,
     jobs: Arc<Mutex<JobTable>>,
+    memory: Arc<MemoryBudget>,
 }
 
 /// Serves the row-proof tasks of the owner's coordinators until the owner stops.
 pub async fn serve_row_proofs(context: Arc<Context>) {
-    let service = &RowProofService { context, jobs: Arc::default() };
+    let service =
+        &RowProofService { context, jobs: Arc::default(), memory: Arc::new(MemoryBudget::new()) };
     let serve_links = |links: Vec<_>| async move {
         join_all(links.iter().map(|link| transport::serve_link(service, link))).await;
         pending().await
@@ -101,7 +106,9 @@ impl RowProofService {
         let Some(slot) = queue.request_slot(task.analyst) else {
             return Ok(None);
         };
-        limits.analyst_limit.charge_scans(task.analyst, scans.len() as u32)?;
+        let charges =
+            scans.iter().map(|scan| (scan.compute_digest(), has_view(scan, state.catalog())));
+        limits.analyst_limit.charge_row_proof(task.analyst, task.version, charges)?;
 
         let request = (task.version, state.record().reset_count, &task.scans);
         let job = self
@@ -122,8 +129,9 @@ impl RowProofService {
             };
             let (version, scans, cancellation) =
                 (task.version, scans.clone(), job.cancellation.clone());
+            let memory = self.memory.clone();
             let proof = context.run_job(queue, move |context| {
-                prove_version(context, &state, version, &scans, &cancellation)
+                prove_version(context, &state, version, &scans, &cancellation, &memory)
             });
             let (jobs, job) = (self.jobs.clone(), Arc::downgrade(&job));
             context.spawn_task(async move {
@@ -135,8 +143,7 @@ impl RowProofService {
             });
         }
         let reply = job.result.wait().await.clone()?;
-        limits.upload_limit.charge_reply(0);
-        limits.upload_limit.take_bytes(reply.len()).map(|()| Some(reply))
+        limits.upload_limit.borrow_bytes(reply.len()).await.map(|()| Some(reply))
     }
 
     /// Applies the disclosure limits, which do not withhold what a committed view discloses.
@@ -150,6 +157,13 @@ impl RowProofService {
             });
         is_allowed.then_some(()).ok_or(MissingReason::Declined)
     }
+}
+
+/// Returns whether a view has every attribute of `scan`.
+fn has_view(scan: &RowScan, catalog: &Catalog) -> bool {
+    let attributes = scan.attributes();
+    let mut views = catalog.views().iter().map(|record| to_row_scan(&record.view.definition));
+    views.any(|view| attributes.is_subset(&view.attributes()))
 }
 
 /// Returns whether the cells of `view` determine those of `scan`.
@@ -185,6 +199,7 @@ fn prove_version(
     version: u64,
     scans: &[RowScan],
     cancellation: &CancellationToken,
+    memory: &MemoryBudget,
 ) -> Result<JobResult, OwnerError> {
     let Some(commitment) = get_commitment(context, version, state.record().reset_count)? else {
         return Ok(Err(MissingReason::UnknownVersion));
@@ -195,7 +210,9 @@ fn prove_version(
     let proved = store.read_segments(&commitment, 0..usize::MAX, |rows| {
         let row_count = rows.layout.row_count();
         let root = RootContext { network, owner, version, row_count, commitment: commitment.hash };
-        prove_scans(&root, schema, rows, scans)
+        let is_cancelled = || cancellation.is_cancelled();
+        let reserve_memory = |size_bytes| memory.reserve_bytes(size_bytes, cancellation);
+        rows.prove_scans_with_limits(&root, schema, scans, is_cancelled, reserve_memory)
     })?;
     let cells = scans.iter().zip(&proved.cells).map(|(scan, cells)| {
         CellCodec::new(scan, schema).expect("the scan is valid").encode_cells(cells).into()

@@ -1,5 +1,6 @@
 //! Creates scan proofs and transition proofs from stored segments.
 
+use std::io;
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -67,15 +68,16 @@ pub fn prove_scans(
     rows: CommittedRows,
     scans: &[RowScan],
 ) -> Result<ProvedCells, ProveError> {
-    // Entering the pool once spares each parallel step the handover to it.
-    rayon::scope(|_| prove_scans_in_pool(context, schema, rows, scans))
+    rows.prove_scans_with_limits(context, schema, scans, || false, |_| ())
 }
 
-fn prove_scans_in_pool(
+fn prove_scans_in_pool<Guard>(
     context: &RootContext,
     schema: &[Attribute],
     rows: CommittedRows,
     scans: &[RowScan],
+    is_cancelled: &(impl Fn() -> bool + Sync),
+    reserve_memory: &impl Fn(usize) -> Guard,
 ) -> Result<ProvedCells, ProveError> {
     rows.layout.check_context(context)?;
     let plan = ScanPlan::new(schema, scans)?;
@@ -87,7 +89,7 @@ fn prove_scans_in_pool(
     let selections: Vec<_> = readers.par_iter().map(select_chunks).collect::<Result<_, _>>()?;
     let mut chunks = list_opened_chunks(&readers, &selections);
     let mut cells = Vec::new();
-    cells.extend(compute_cells(&plan, &mut chunks)?);
+    cells.extend(compute_cells(&plan, &mut chunks, is_cancelled)?);
     expose_to_tests!(Cells(&mut cells[..]));
     let (trees, headers) = build_trees(&readers, selections, &groups, &chunks)?;
     let statement = Statement::new(context, plan, &cells, &trees, headers)?;
@@ -95,6 +97,8 @@ fn prove_scans_in_pool(
     // The blinding factors add up to zero, so the subtotals' commitments add up to the total's.
     let (mut arguments, mut blinding_sum) = (Vec::new(), ZERO);
     for (index, part) in statement.parts.iter().enumerate() {
+        let _reservation = reserve_memory(statement.estimate_part_bytes(index, groups.len()));
+        check_cancellation(is_cancelled)?;
         let table = take_pages(&mut chunks[part.clone()], &groups)?;
         let blinding =
             if index + 1 < statement.parts.len() { sample_scalar() } else { -blinding_sum };
@@ -169,7 +173,11 @@ fn list_opened_chunks<'a>(
     chunks
 }
 
-fn compute_cells(plan: &ScanPlan, chunks: &mut [OpenedChunk]) -> Result<Vec<Cells>, ProveError> {
+fn compute_cells(
+    plan: &ScanPlan,
+    chunks: &mut [OpenedChunk],
+    is_cancelled: &(impl Fn() -> bool + Sync),
+) -> Result<Vec<Cells>, ProveError> {
     let mut builders: Vec<_> =
         (0..plan.scans.len()).map(|index| CellBuilder::new(plan, index)).collect();
     let batch_size = MAX_BATCH_PAGE_COUNT.div_ceil(plan.column_groups.len().max(1));
@@ -179,12 +187,17 @@ fn compute_cells(plan: &ScanPlan, chunks: &mut [OpenedChunk]) -> Result<Vec<Cell
             Some((chunk.pages.as_deref()?, chunk.reader.summary.count_chunk_rows(chunk.index)))
         });
         let pages = Vec::from_iter(pages);
-        builders.par_iter_mut().for_each(|builder| builder.add_chunks(&pages));
+        builders.par_iter_mut().for_each(|builder| builder.add_chunks(&pages, is_cancelled));
+        check_cancellation(is_cancelled)?;
         if index > 0 {
             batch.iter_mut().for_each(|chunk| chunk.pages = None);
         }
     }
     Ok(builders.into_par_iter().map(CellBuilder::finish).collect())
+}
+
+fn check_cancellation(is_cancelled: &impl Fn() -> bool) -> io::Result<()> {
+    if is_cancelled() { Err(io::ErrorKind::Interrupted.into()) } else { Ok(()) }
 }
 
 /// Reads those of `chunks` that are not in memory.
@@ -224,6 +237,24 @@ fn build_trees(
 }
 
 impl<'a> CommittedRows<'a> {
+    /// Like [`prove_scans`], but fails within one part of the proof once `is_cancelled` holds.
+    ///
+    /// Before each part it calls `reserve_memory` with the part's bytes, and holds the returned guard
+    /// until the part is proved. `reserve_memory` may block.
+    pub fn prove_scans_with_limits<Guard>(
+        self,
+        context: &RootContext,
+        schema: &[Attribute],
+        scans: &[RowScan],
+        is_cancelled: impl Fn() -> bool + Sync,
+        reserve_memory: impl Fn(usize) -> Guard + Sync,
+    ) -> Result<ProvedCells, ProveError> {
+        // Entering the pool once spares each parallel step the handover to it.
+        rayon::scope(|_| {
+            prove_scans_in_pool(context, schema, self, scans, &is_cancelled, &reserve_memory)
+        })
+    }
+
     fn list_readers(self) -> Result<Vec<SegmentReader<'a>>, ProveError> {
         if self.sources.len() != self.layout.segments.len() {
             return Err(ProveError::InvalidInput("the numbers of sources and of segments differ"));

@@ -1,10 +1,13 @@
 //! Honest owners prove the cells that `RowScan::add_rows` defines, and every transition.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use rand::Rng;
 use vfq_core::base_schema::{
     DIAGNOSIS_CODE, DISPENSE_AMOUNT, DRUG_CODE, SERVICE_DATE, build_base_schema,
 };
 use vfq_core::encoding::decode;
+use vfq_core::hash::Hash;
 use vfq_core::ids::AttributeId;
 use vfq_core::level::Level;
 use vfq_core::predicate::{MAX_PREDICATE_DEPTH, Predicate};
@@ -15,6 +18,8 @@ use vfq_rows::{Column, RowBatch};
 
 use super::owner::{Owner, build_dated_rows, build_rows, count_value, load_base_rows};
 use super::random::{Sampler, build_wide_schema};
+use crate::argument::circuit::Formula;
+use crate::argument::transcript::Transcript;
 use crate::*;
 
 #[test]
@@ -198,4 +203,42 @@ fn charges_for_operators_without_conditions_and_refuses_too_many() {
     let (owner, scans) = (load_base_rows(&RowBatch::default()), create_scans(1 << 16));
     assert!(matches!(owner.prove_scans(&scans), Err(ProveError::InvalidInput(_))));
     assert!(bound_proof_bytes(&owner.schema, &scans, &[], 0).is_err());
+}
+
+#[test]
+fn cancellation_after_the_last_read_stops_the_proof() {
+    let owner = load_base_rows(&build_rows(DISPENSE_AMOUNT, [1]));
+    let (scans, is_cancelled) = (count_value(DISPENSE_AMOUNT, 1), AtomicBool::new(false));
+    let result = owner.with_rows(|rows| {
+        rows.prove_scans_with_limits(
+            &owner.get_context(),
+            &owner.schema,
+            &scans,
+            || is_cancelled.load(Ordering::Relaxed),
+            |_| is_cancelled.store(true, Ordering::Relaxed),
+        )
+    });
+    assert!(
+        matches!(result, Err(ProveError::Io(error)) if error.kind() == std::io::ErrorKind::Interrupted)
+    );
+}
+
+#[test]
+fn steps_of_a_scan_do_not_grow_with_the_groups_of_another() {
+    let groups =
+        vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
+    let scans = [Predicate::In(DISPENSE_AMOUNT, ValueSet::single(7.into())), Predicate::TRUE].map(
+        |filter| RowScan {
+            filter: Predicate::Or(vec![filter]),
+            groups: groups.clone(),
+            measures: Vec::new(),
+        },
+    );
+    let rows = build_rows(DISPENSE_AMOUNT, 0..200);
+    let owner = load_base_rows(&rows);
+    let cells = owner.assert_proves(&rows, &scans).cells;
+    let plan = scan_plan::ScanPlan::new(&owner.schema, &scans).unwrap();
+    let (circuit, _) = plan.build_circuit(&cells, &mut Transcript::new(Hash::ZERO, None)).unwrap();
+    let Formula::Product { factors, .. } = &circuit.outputs[0].1 else { panic!("not a product") };
+    assert!(matches!(&factors[0], Formula::Leaf(leaf) if leaf.steps.len() == 3));
 }

@@ -75,8 +75,8 @@ pub struct ScanResults {
     /// Indexed by owner id: the cells that were added up before their log proof arrived. It is
     /// empty once that has been undone, so that owners cannot cause that cost repeatedly.
     unlogged_cells: Vec<Option<Bytes>>,
-    /// Longer cells are dropped, to keep the scan within [`MAX_SCAN_GROUPS`].
-    max_cell_bytes: usize,
+    /// A contribution with more cells is dropped, to keep the scan within [`MAX_SCAN_GROUPS`].
+    max_cell_count: Option<usize>,
     /// The greatest total count of any one owner.
     max_owner_count: u64,
 }
@@ -91,7 +91,7 @@ impl ScanResults {
             slots: Slots::new(state.owners().len(), &bound.targets),
             unlogged_cells: vec![None; state.owners().len()],
             state: state.clone(),
-            max_cell_bytes: usize::MAX,
+            max_cell_count: None,
             max_owner_count: 0,
             digest: bound.scan.compute_digest(),
             results: Vec::with_capacity(bound.targets.len()),
@@ -141,7 +141,7 @@ impl ScanResults {
             self.rebuild_totals();
         }
         let partition = self.slots.fill(owner, cells.clone())?;
-        if cells.len() > self.max_cell_bytes {
+        if self.max_cell_count.is_some_and(|limit| self.count_cells(owner, &cells) > limit) {
             self.slots.drop_contribution(owner);
         } else if self.unlogged_cells.get_mut(owner.index()).and_then(Option::take).is_none() {
             match self.accumulate_cells(owner, partition, &cells) {
@@ -158,10 +158,12 @@ impl ScanResults {
         }
         // Limits that are powers of two leave the same owners in any order of arrival.
         while self.accumulator.group_count() > MAX_SCAN_GROUPS {
-            let sizes =
-                Vec::from_iter(self.slots.list_filled().map(|(id, cells)| (cells.len(), id)));
-            self.max_cell_bytes = sizes.iter().max().map_or(0, |max| max.0.next_power_of_two() / 2);
-            for (_, owner) in sizes.into_iter().filter(|&(size, _)| size > self.max_cell_bytes) {
+            let filled = self.slots.list_filled();
+            let counts =
+                Vec::from_iter(filled.map(|(id, cells)| (self.count_cells(id, cells), id)));
+            let limit = counts.iter().max().map_or(0, |max| max.0.next_power_of_two() / 2);
+            self.max_cell_count = Some(limit);
+            for (_, owner) in counts.into_iter().filter(|&(count, _)| count > limit) {
                 self.slots.drop_contribution(owner);
             }
             self.rebuild_totals();
@@ -177,6 +179,13 @@ impl ScanResults {
         let summary = ScanSummary { groups, max_owner_count: self.max_owner_count };
         let (scan, cells) = (self.bound.scan, self.slots.into_contributions());
         (summary, RoundContributions { scan, cells, results: self.results })
+    }
+
+    /// Returns the number of `cells` of `owner`, or 0 if they do not decode.
+    fn count_cells(&self, owner: OwnerId, cells: &[u8]) -> usize {
+        let row_count = self.state.owner_summaries()[owner.index()].row_count;
+        let mut accumulator = CellAccumulator::new(self.codec.clone());
+        accumulator.add_cells(0, cells, row_count).map_or(0, |_| accumulator.group_count())
     }
 
     fn accumulate_cells(

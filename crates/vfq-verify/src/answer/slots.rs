@@ -90,6 +90,12 @@ impl Slots {
         self.list_failures().filter(|&(owner, _)| self.is_missing(owner))
     }
 
+    /// Returns the first owner whose contribution the group limit has dropped.
+    pub fn find_dropped_owner(&self) -> Option<OwnerId> {
+        let index = self.0.iter().position(|slot| matches!(slot, Slot::Dropped))?;
+        Some(OwnerId(index as u32))
+    }
+
     /// Iterates over the targets that the totals do not include, by ascending id.
     pub(super) fn list_failures(&self) -> impl Iterator<Item = (OwnerId, ReportedReason)> {
         (0..).map(OwnerId).zip(&self.0).filter_map(|(owner, slot)| match slot {

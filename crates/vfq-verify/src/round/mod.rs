@@ -102,6 +102,11 @@ impl VerifiedRound {
         self.proof.manifest.lanes.iter().flatten().copied()
     }
 
+    /// Returns the number of scans in `lane`.
+    pub fn count_scans(&self, lane: Lane) -> usize {
+        self.proof.manifest.lanes[lane.index()].len()
+    }
+
     /// Returns the lane and the position of the scan with `digest`.
     pub fn find_scan(&self, digest: &Hash) -> Result<(Lane, u32), RoundError> {
         self.proof.manifest.find_scan(digest).ok_or(RoundError::MissingScan(*digest))

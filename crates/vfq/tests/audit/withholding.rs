@@ -107,14 +107,25 @@ async fn result_that_contradicts_the_row_proof_of_an_earlier_attempt_is_reported
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a row proof is charged again")]
-async fn known_issue_rate_limit_refuses_the_row_proof_of_an_admitted_result() {
-    let mut network = Network::start(1).await;
-    network.restart_owner(|config, _| config.limits.analyst_scans_per_minute = Some(1)).await;
-    network.get_claim(CODE_SQL).await;
-    let session = network.connect_analyst(1, Network::build_options()).await;
-    let result = session.query(ON_DEMAND_SQL, &QueryOptions::default()).await;
-    assert!(result.is_ok(), "known issue: a row proof is charged again");
+async fn owner_limits_admit_the_row_proof_of_an_admitted_contribution() {
+    const VIEW_SQL: &str = "SELECT sex, COUNT(*) FROM records GROUP BY sex";
+    for (sql, scans_per_minute, bytes_per_second) in [
+        (ON_DEMAND_SQL, Some(1), None),
+        (VIEW_SQL, Some(1), None),
+        (ON_DEMAND_SQL, None, Some(150)),
+    ] {
+        let mut network = Network::start(1).await;
+        network
+            .restart_owner(|config, _| {
+                config.limits.analyst_scans_per_minute = scans_per_minute;
+                config.limits.upload_bytes_per_second = bytes_per_second;
+            })
+            .await;
+        network.get_claim(CODE_SQL).await;
+        let session = network.connect_analyst(1, Network::build_options()).await;
+        let answer = session.query(sql, &QueryOptions::default()).await.unwrap();
+        assert!(answer.is_proved(), "{sql}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
