@@ -12,7 +12,7 @@ use vfq_core::keys::{PublicKey, Signable, Signed};
 use vfq_core::state::Principal;
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat, write_atomically};
-use vfq_sql::{parse_query, parse_released_query};
+use vfq_sql::{parse_released_query, parse_saved_query};
 use vfq_verify::answer::{
     AnswerVerifier, CommittedAnswer, CoveragePolicy, PROVE_ALL, PROVE_NONE, ReportedReason,
     RoundContributions, SavedRoundScan, ScanContributions, Statement, VerifiedAnswer,
@@ -195,7 +195,8 @@ impl SavedAnswer {
             return Err(report_invalid(format!("the signing key {author} belongs to no analyst")));
         };
         let parse_statement = |statement: Statement| {
-            let query = parse_query(&statement.sql, state.catalog().attributes());
+            let query =
+                parse_saved_query(&statement.sql, state.catalog().attributes(), format_version);
             query.map(|query| (statement, query)).map_err(report_invalid)
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;

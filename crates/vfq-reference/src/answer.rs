@@ -66,7 +66,8 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let count = saved.statements.len();
     ensure!((1..=MAX_STATEMENTS).contains(&count), "the answer has {count} statements");
     ensure!(saved.row_proofs.len() == count, "each statement needs one list of row proofs");
-    let statements = saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry));
+    let statements =
+        saved.statements.iter().map(|(sql, plan)| bind_statement(sql, plan, registry, version));
     let statements = statements.collect::<Result<_>>()?;
 
     let (excluded, proved) = Default::default();

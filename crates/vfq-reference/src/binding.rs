@@ -31,9 +31,10 @@ pub fn bind_statement<'a>(
     sql: &'a str,
     plan: &Plan,
     registry: &Registry<'a>,
+    file_version: u8,
 ) -> Result<Statement<'a>> {
     let Registry { state, schema, .. } = registry;
-    let query = vfq_sql::parse_query(sql, schema)?;
+    let query = vfq_sql::parse_saved_query(sql, schema, file_version.into())?;
     let enrollments = list_records(&state.owners).map(|owner| &owner.enrollment.body);
     let owners = enrollments.map(|enrollment| OwnerValues {
         id: enrollment.owner,

@@ -26,6 +26,8 @@ pub(super) enum Test<'a> {
     Compare(&'static [Ordering], &'a Expr),
     /// The expression matches the pattern, which has this escape character.
     Like(&'a Expr, Option<char>),
+    /// The expression is `BETWEEN` this text literal and itself.
+    SingleTextRange(&'a Expr),
     IsNull,
     IsTrue,
 }
@@ -132,6 +134,9 @@ pub(super) trait ConditionScope {
             }
             Expr::Between { expr, negated, low, high } => {
                 let truth = truth != *negated;
+                if matches!(Literal::parse(low), Ok(Some(Literal::Text(_)))) && low == high {
+                    return self.translate_test(expr, Test::SingleTextRange(low), truth);
+                }
                 combine_operands(
                     [
                         compare(expr, &[Greater, Equal], low, truth),

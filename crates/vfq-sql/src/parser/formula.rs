@@ -152,7 +152,8 @@ impl GroupScope<'_> {
         })?;
         // The cast fixes the type of a placeholder, which a description needs.
         let operand = match self.names.parse_argument(operand, cell_type)? {
-            Some(Literal::Number(number)) => build_constant(number),
+            Some(Literal::Number(number)) if self.names.is_legacy => build_constant(number),
+            Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,
         };
         let min = -max - i128::from(cell_type == CellType::Integer);

@@ -52,7 +52,18 @@ pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
 /// Like [`parse_query`], but literals mean what they meant in release 0.1.0, which compared them
 /// as written. Only the answers that it saved need this.
 pub fn parse_released_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
-    translate_sql(sql, Scope { literal_rules: LiteralRules::Verbatim, ..Scope::new(schema) })
+    let literal_rules = LiteralRules::Verbatim;
+    translate_sql(sql, Scope { literal_rules, is_legacy: true, ..Scope::new(schema) })
+}
+
+/// Like [`parse_query`], with the meaning that `sql` has in a signed saved answer of
+/// `format_version`.
+pub fn parse_saved_query(
+    sql: &str,
+    schema: &[Attribute],
+    format_version: u16,
+) -> Result<Query, SqlError> {
+    translate_sql(sql, Scope { is_legacy: format_version < 3, ..Scope::new(schema) })
 }
 
 /// Like [`parse_query`], but also accepts the dimensions that only a view can have.
@@ -68,7 +79,7 @@ pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes,
 }
 
 fn translate_sql(sql: &str, names: Scope) -> Result<Query, SqlError> {
-    let result = tokenize_statement(sql).and_then(|tokens| {
+    let result = tokenize_statement(sql, names.is_legacy).and_then(|tokens| {
         let stack_bytes = estimate_stack_bytes(&tokens);
         stacker::maybe_grow(stack_bytes, stack_bytes, || translate_tokens(tokens, names))
     });

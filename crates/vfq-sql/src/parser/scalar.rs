@@ -32,6 +32,8 @@ const SCALAR_FORMS: &str = "a column, LEFT(code, n), DATE_TRUNC(unit, date), EXT
 pub(super) struct Alias {
     pub name: String,
     pub output_index: usize,
+    /// Whether the output depends on a column.
+    pub reads_column: bool,
     /// The output, if it is a function of one row.
     pub expression: Option<GroupExpression>,
 }
@@ -46,10 +48,15 @@ pub(super) struct Scope<'a> {
     pub aliases: Vec<Alias>,
     /// The number of tests so far of a function that is not monotonic.
     pub recurring_field_tests: Cell<usize>,
+    /// The number of references so far to a column, or to an alias that depends on one.
+    pub column_reference_count: Cell<usize>,
     /// The announced attributes whose names were resolved so far.
     pub announced_attributes: RefCell<BTreeSet<AttributeId>>,
     /// What literals mean.
     pub literal_rules: LiteralRules,
+    /// Whether the statement comes from a saved answer before version 3, whose meaning must not
+    /// change. docs/saved-answers.md lists the differences.
+    pub is_legacy: bool,
     /// The literals that were compared with owner columns so far.
     pub owner_literals: RefCell<BTreeSet<OwnerLiteral>>,
     /// Present only while a statement with placeholders is described.
@@ -64,8 +71,10 @@ impl<'a> Scope<'a> {
             is_view: false,
             aliases: Vec::new(),
             recurring_field_tests: Cell::default(),
+            column_reference_count: Cell::default(),
             announced_attributes: RefCell::default(),
             literal_rules: LiteralRules::Normalized,
+            is_legacy: false,
             owner_literals: RefCell::default(),
             parameter_types: None,
         }
@@ -116,7 +125,9 @@ impl<'a> Scope<'a> {
 
     /// Returns the [`Alias::expression`] of the last output whose alias is `syntax`.
     pub fn find_alias(&self, syntax: &Expr) -> Option<Option<&GroupExpression>> {
-        self.list_aliases(syntax).next().map(|alias| alias.expression.as_ref())
+        let alias = self.list_aliases(syntax).next()?;
+        self.column_reference_count.update(|count| count + usize::from(alias.reads_column));
+        Some(alias.expression.as_ref())
     }
 
     /// Iterates over the aliases that `syntax` names, last first.
@@ -131,6 +142,7 @@ impl<'a> Scope<'a> {
         if let Some(column) = QueryColumn::find(self.schema, &name) {
             let announced = column.attribute().filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT);
             self.announced_attributes.borrow_mut().extend(announced);
+            self.column_reference_count.update(|count| count + 1);
             return Ok(Scalar::new(column, Level::Exact));
         }
         Err(Diagnostic::with_span(identifier.span, describe_unknown_column(&name, self.schema)))

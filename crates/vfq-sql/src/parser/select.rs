@@ -1,11 +1,13 @@
 //! Assembles a query from the clauses of a `SELECT`.
 
 use sqlparser::ast::{
-    self, Expr, GroupByExpr, LimitClause, OrderByKind, OrderByOptions, OrderBySort, SelectItem,
+    self, Expr, GroupByExpr, Ident, LimitClause, OrderByKind, OrderByOptions, OrderBySort,
+    SelectItem,
 };
-use sqlparser::tokenizer::TokenWithSpan;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::predicate::Predicate;
-use vfq_core::query::{GroupExpression, Output, Query, SortKey};
+use vfq_core::query::{GroupExpression, Output, Query, QueryColumn, SortKey};
 use vfq_core::table::CellType;
 
 use super::clauses::check_clauses;
@@ -22,6 +24,8 @@ struct Item<'a> {
     alias: Option<String>,
     /// The output, if it is a function of one row.
     expression: Option<GroupExpression>,
+    /// Whether the text of `expression` depends on a column.
+    reads_column: bool,
 }
 
 pub(super) fn translate_query(
@@ -31,11 +35,18 @@ pub(super) fn translate_query(
 ) -> Translation<Query> {
     let (select, table_name) = check_clauses(syntax, tokens)?;
     let mut names = Scope { table_name, ..names };
-    let items = list_items(select, &mut names)?;
+    let items = list_items(select, tokens, &mut names)?;
     let scope = GroupScope::new(&names, translate_groups(&select.group_by, &items, &names)?);
-    for Item { syntax, alias, expression } in items {
+    for Item { syntax, alias, expression, .. } in items {
         let key = expression.and_then(|expression| scope.find_key(&expression));
         let term = key.map_or_else(|| scope.resolve_term(syntax), Ok)?;
+        if matches!(select.group_by, GroupByExpr::All(_))
+            && !scope.shadowed_columns.borrow().is_empty()
+        {
+            let message = "with GROUP BY ALL, an output cannot use an alias that has the name of \
+                           a column: rename the alias";
+            return Err(Diagnostic::at(syntax, message));
+        }
         let name = alias.unwrap_or_else(|| derive_heading(syntax));
         scope.query.borrow_mut().outputs.push(Output { name, term });
     }
@@ -46,6 +57,9 @@ pub(super) fn translate_query(
         .as_ref()
         .map_or(Ok(Vec::new()), |order_by| translate_order(order_by, &scope))?;
     let (offset, limit) = translate_limit(syntax.limit_clause.as_ref(), &names)?;
+    for attribute in scope.shadowed_columns.take().into_iter().filter_map(QueryColumn::attribute) {
+        names.announced_attributes.borrow_mut().remove(&attribute);
+    }
     let mut query =
         Query { having, order, offset: offset.unwrap_or(0), limit, ..scope.query.into_inner() };
     if query.groups.is_empty()
@@ -64,11 +78,21 @@ pub(super) fn translate_query(
 }
 
 /// Returns the outputs of `select`, and adds their aliases to `names`.
-fn list_items<'a>(select: &'a ast::Select, names: &mut Scope) -> Translation<Vec<Item<'a>>> {
+fn list_items<'a>(
+    select: &'a ast::Select,
+    tokens: &[TokenWithSpan],
+    names: &mut Scope,
+) -> Translation<Vec<Item<'a>>> {
     let mut items = Vec::new();
     for (output_index, item) in select.projection.iter().enumerate() {
         let (syntax, alias) = match item {
             SelectItem::UnnamedExpr(expr) => (expr, None),
+            SelectItem::ExprWithAlias { alias, .. }
+                if !names.is_legacy && is_postfix_operator(alias, tokens) =>
+            {
+                let message = "the operator ISNULL is not supported: write IS NULL";
+                return Err(Diagnostic::with_span(alias.span, message));
+            }
             SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.value.clone())),
             _ => {
                 let message =
@@ -76,18 +100,30 @@ fn list_items<'a>(select: &'a ast::Select, names: &mut Scope) -> Translation<Vec
                 return Err(Diagnostic::at(item, message));
             }
         };
+        let previous_reference_count = names.column_reference_count.get();
         let expression = match names.resolve_group_expression(syntax) {
             Err(error) if !error.is_outside_rows => return Err(error),
             result => result.ok(),
         };
+        let reads_column = names.column_reference_count.get() > previous_reference_count;
         names.aliases.extend(alias.clone().map(|name| Alias {
             name,
             output_index,
+            reads_column,
             expression: expression.clone(),
         }));
-        items.push(Item { syntax, alias, expression });
+        items.push(Item { syntax, alias, expression, reads_column });
     }
     Ok(items)
+}
+
+/// Returns whether `alias` is the operator `ISNULL`, which `sqlparser` does not know.
+fn is_postfix_operator(alias: &Ident, tokens: &[TokenWithSpan]) -> bool {
+    let preceding = &tokens[..tokens.partition_point(|token| token.span.start < alias.span.start)];
+    let previous = preceding.last().map(|token| &token.token);
+    alias.quote_style.is_none()
+        && alias.value.eq_ignore_ascii_case("isnull")
+        && !matches!(previous, Some(Token::Word(word)) if word.keyword == Keyword::AS)
 }
 
 fn translate_groups(
@@ -97,7 +133,8 @@ fn translate_groups(
 ) -> Translation<Vec<GroupExpression>> {
     match group_by {
         GroupByExpr::All(modifiers) if modifiers.is_empty() => {
-            let expressions = items.iter().filter_map(|item| item.expression.clone());
+            let keys = items.iter().filter(|item| item.reads_column || names.is_legacy);
+            let expressions = keys.filter_map(|item| item.expression.clone());
             Ok(expressions
                 .filter(|expression| !matches!(expression, GroupExpression::Constant(..)))
                 .collect())

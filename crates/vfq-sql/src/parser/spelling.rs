@@ -23,6 +23,10 @@ pub(super) struct TextSubject<'a> {
     pub value_type: &'a ValueType,
     pub function: ScalarFunction,
     pub rules: LiteralRules,
+    /// Whether the statement comes from a saved answer before version 3.
+    pub is_legacy: bool,
+    /// Whether the texts come from an attribute, whose values ingest has trimmed.
+    pub is_attribute: bool,
 }
 
 impl TextSubject<'_> {
@@ -31,16 +35,40 @@ impl TextSubject<'_> {
         match self.rules {
             LiteralRules::Verbatim => Ok(self.insert_icd_dot(text)),
             LiteralRules::Normalized => {
-                self.find_value(text).map_err(|reason| describe_mismatch(text, &reason))
+                let trimmed = self.trim_value(text);
+                // Rows of release 0.1.0 can hold a code in a spelling that ingest now changes.
+                let is_storable = !self.is_legacy && self.is_storable_code(trimmed);
+                let message = match self.find_value(trimmed) {
+                    Ok(value) if value == trimmed || !is_storable => return Ok(value),
+                    Ok(value) => format!("'{text}' is ambiguous: ingest stores it as '{value}'"),
+                    Err(reason) => describe_mismatch(text, &reason),
+                };
+                if !is_storable {
+                    return Err(message);
+                }
+                Err(format!(
+                    "{message}; for rows that release 0.1.0 stored in this spelling, write \
+                     BETWEEN '{0}' AND '{0}'",
+                    trimmed.replace('\'', "''")
+                ))
             }
         }
+    }
+
+    /// Returns whether some release can have stored `text` as a code in exactly this spelling.
+    pub fn is_storable_code(self, text: &str) -> bool {
+        self.get_code_system() != CodeSystem::Plain
+            && text == text.trim()
+            && (1..=self.get_max_length()).contains(&text.len())
+            && self.value_type.admits(&text.into())
     }
 
     /// Returns the spelling of `text` in the pattern `'text%'`.
     pub fn normalize_prefix(self, text: &str) -> Result<String, String> {
         match self.rules {
-            LiteralRules::Normalized if !text.is_empty() => (self.find_prefix(text))
-                .map_err(|reason| describe_mismatch(&format!("{text}%"), &reason)),
+            LiteralRules::Normalized if !text.is_empty() => (self
+                .find_prefix(self.trim_start(text)))
+            .map_err(|reason| describe_mismatch(&format!("{text}%"), &reason)),
             _ => Ok(text.to_owned()),
         }
     }
@@ -49,10 +77,22 @@ impl TextSubject<'_> {
     pub fn normalize_bound(self, text: &str) -> Result<String, String> {
         let bound = match (self.rules, self.get_code_system()) {
             (LiteralRules::Verbatim, _) => text.to_owned(),
-            (_, CodeSystem::Plain) => self.find_value(text).unwrap_or_else(|_| text.to_owned()),
+            (_, CodeSystem::Plain) => match self.find_value(text) {
+                Ok(value) if self.is_legacy => value,
+                Ok(value) if self.is_attribute && value != text => {
+                    return Err(format!(
+                        "the bound '{text:.80}' is ambiguous, because text is ordered by bytes: \
+                         write '{value}', or list the values with IN"
+                    ));
+                }
+                _ => text.to_owned(),
+            },
             (_, system) => {
-                reject_wildcards(text).map_err(|reason| describe_mismatch(text, &reason))?;
+                // `[` follows `Z`, so it ends the range of a prefix such as `Z`.
+                reject_wildcards(text.strip_suffix('[').unwrap_or(text))
+                    .map_err(|reason| describe_mismatch(text, &reason))?;
                 if let Err(error) = normalize_code_prefix(system, text)
+                    && text != "["
                     && !text.trim().starts_with(|first: char| first.is_ascii_alphabetic())
                 {
                     return Err(format!("the bound '{text:.80}' is invalid: {error}"));
@@ -77,6 +117,26 @@ impl TextSubject<'_> {
         match self.get_code_system() {
             system @ CodeSystem::Icd10 if is_undotted => system.normalize_code(text).into(),
             _ => text.to_owned(),
+        }
+    }
+
+    /// Returns whether literals lose their padding here. A list of values has its own matching.
+    fn is_trimmed(self) -> bool {
+        let is_listed = matches!(self.value_type, ValueType::Category { values: Some(_) });
+        self.is_attribute && !self.is_legacy && !is_listed
+    }
+
+    fn trim_start(self, text: &str) -> &str {
+        if self.is_trimmed() { text.trim_start() } else { text }
+    }
+
+    /// A result of `LEFT` that has the full length can end with a space.
+    fn trim_value(self, text: &str) -> &str {
+        let text = self.trim_start(text);
+        if self.is_trimmed() && text.chars().count() != self.get_max_length() {
+            text.trim_end()
+        } else {
+            text
         }
     }
 

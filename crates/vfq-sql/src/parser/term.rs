@@ -32,6 +32,8 @@ pub(super) struct GroupScope<'a> {
     pub names: &'a Scope<'a>,
     /// Has the outputs, groups, aggregate filters and formulas that were resolved so far.
     pub query: RefCell<Query>,
+    /// The columns whose names were resolved as aliases so far. Empty for a legacy statement.
+    pub shadowed_columns: RefCell<BTreeSet<QueryColumn>>,
     /// The term of each syntax node, by address. `IN` and `BETWEEN` resolve their subject repeatedly.
     terms: RefCell<HashMap<*const Expr, Term>>,
     depth: Cell<usize>,
@@ -40,7 +42,13 @@ pub(super) struct GroupScope<'a> {
 impl<'a> GroupScope<'a> {
     pub fn new(names: &'a Scope<'a>, groups: Vec<GroupExpression>) -> Self {
         let query = Query { groups, ..Query::default() }.into();
-        Self { names, query, terms: RefCell::default(), depth: Cell::default() }
+        Self {
+            names,
+            query,
+            shadowed_columns: RefCell::default(),
+            terms: RefCell::default(),
+            depth: Cell::default(),
+        }
     }
 
     /// Resolves `syntax`, where only a grouped column takes precedence over an alias.
@@ -55,7 +63,7 @@ impl<'a> GroupScope<'a> {
         }
         self.depth.update(|depth| depth + 1);
         let result =
-            self.resolve_new_term(syntax).or_else(|error| self.find_alias(syntax).ok_or(error));
+            self.resolve_new_term(syntax).or_else(|error| self.resolve_alias(syntax).ok_or(error));
         self.depth.update(|depth| depth - 1);
         result.inspect(|&term| self.terms.borrow_mut().extend([(std::ptr::from_ref(syntax), term)]))
     }
@@ -64,6 +72,16 @@ impl<'a> GroupScope<'a> {
     pub fn find_alias(&self, syntax: &Expr) -> Option<Term> {
         let mut aliases = self.names.list_aliases(syntax);
         aliases.find_map(|alias| Some(self.query.borrow().outputs.get(alias.output_index)?.term))
+    }
+
+    /// Like [`Self::find_alias`], and records the column that the alias shadows.
+    fn resolve_alias(&self, syntax: &Expr) -> Option<Term> {
+        let term = self.find_alias(syntax)?;
+        if let (Expr::Identifier(name), false) = (syntax, self.names.is_legacy) {
+            let column = QueryColumn::find(self.names.schema, &name.value.to_ascii_lowercase());
+            self.shadowed_columns.borrow_mut().extend(column);
+        }
+        Some(term)
     }
 
     /// Returns the term of the formula, which is added unless the query has it.
@@ -171,7 +189,7 @@ impl<'a> GroupScope<'a> {
                     select_orderings(Position { start: 0.into(), end: 1.into() }, orderings, truth),
                 )
             }
-            Test::Like(..) | Test::IsTrue => {
+            Test::Like(..) | Test::SingleTextRange(_) | Test::IsTrue => {
                 return Err(Diagnostic::unsupported(subject, "a comparison"));
             }
         };
@@ -211,6 +229,7 @@ impl ConditionScope for GroupScope<'_> {
                 argument_type,
                 function: ScalarFunction::IDENTITY,
                 owner_column: None,
+                is_attribute: false,
             },
             (None, None) => return self.compare_terms(syntax, test, truth),
         };

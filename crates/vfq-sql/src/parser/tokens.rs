@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use sqlparser::dialect::DuckDbDialect;
-use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use super::error::{Diagnostic, SqlError, Translation};
 
@@ -20,7 +20,7 @@ const STACK_BYTES_PER_OPERATOR: usize = 4 << 10;
 
 /// Returns the tokens of `sql`, each with its byte range.
 pub(super) fn locate_tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>, SqlError> {
-    let tokens = tokenize_text(sql).map_err(|diagnostic| diagnostic.into_error(sql))?;
+    let tokens = tokenize_text(sql, false).map_err(|diagnostic| diagnostic.into_error(sql))?;
     let (mut characters, mut current) = (sql.char_indices(), Location::new(1, 1));
     let mut advance_to = |target: Location| {
         while current < target
@@ -39,8 +39,8 @@ pub(super) fn locate_tokens(sql: &str) -> Result<Vec<(Token, Range<usize>)>, Sql
 }
 
 /// Returns the tokens of one statement.
-pub(super) fn tokenize_statement(sql: &str) -> Translation<Vec<TokenWithSpan>> {
-    let tokens = tokenize_text(sql)?;
+pub(super) fn tokenize_statement(sql: &str, is_legacy: bool) -> Translation<Vec<TokenWithSpan>> {
+    let tokens = tokenize_text(sql, is_legacy)?;
     check_limit("literals", tokens.iter().filter(|token| is_literal(token)).count(), MAX_LITERALS)?;
     check_limit("tokens", tokens.len(), MAX_TOKENS)?;
     Ok(tokens)
@@ -53,11 +53,22 @@ pub(super) fn estimate_stack_bytes(tokens: &[TokenWithSpan]) -> usize {
 }
 
 /// Returns the tokens of `sql` without white space and comments.
-fn tokenize_text(sql: &str) -> Translation<Vec<TokenWithSpan>> {
+fn tokenize_text(sql: &str, is_legacy: bool) -> Translation<Vec<TokenWithSpan>> {
     check_limit("bytes", sql.len(), MAX_SQL_BYTES)?;
     let mut tokens = Tokenizer::new(&DuckDbDialect {}, sql).tokenize_with_location()?;
+    if !is_legacy && let Some(comment) = tokens.iter().find(|token| is_multiline_comment(token)) {
+        let message = "a -- comment must end with a line feed, not with only a carriage return";
+        return Err(Diagnostic::with_span(comment.span, message));
+    }
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     Ok(tokens)
+}
+
+/// Returns whether `token` is a `--` comment with text after a carriage return, at which DuckDB
+/// and PostgreSQL would end it.
+fn is_multiline_comment(token: &TokenWithSpan) -> bool {
+    matches!(&token.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
+        if comment.trim_end().contains('\r'))
 }
 
 fn is_literal(token: &TokenWithSpan) -> bool {

@@ -23,6 +23,8 @@ pub(super) struct Subject<'a> {
     pub function: ScalarFunction,
     /// The owner column that holds the values, if one does.
     pub owner_column: Option<OwnerColumn>,
+    /// Whether an attribute holds the values.
+    pub is_attribute: bool,
 }
 
 impl<'a> Subject<'a> {
@@ -33,7 +35,14 @@ impl<'a> Subject<'a> {
     ) -> Self {
         let owner_column =
             if let QueryColumn::Owner(column) = column { Some(column) } else { None };
-        Self { syntax, argument_type: column.get_type(schema), function, owner_column }
+        let is_attribute = owner_column.is_none();
+        Self {
+            syntax,
+            argument_type: column.get_type(schema),
+            function,
+            owner_column,
+            is_attribute,
+        }
     }
 
     /// Returns the results for which `test` has the value `truth`.
@@ -64,6 +73,19 @@ impl<'a> Subject<'a> {
                 } else {
                     matching.complement().intersection(&ValueSet::non_null())
                 })
+            }
+            Test::SingleTextRange(syntax) => {
+                let literal = Literal::require(syntax)?;
+                let position = match &literal {
+                    Literal::Text(text) if self.describe_texts(names).is_storable_code(text) => {
+                        (literal.locate(self.argument_type))
+                            .map_err(|message| Diagnostic::at(syntax, message))?
+                    }
+                    _ => self.locate_literal(syntax, false, names)?,
+                };
+                Ok(position.map_or_else(ValueSet::empty, |position| {
+                    select_orderings(position, &[Ordering::Equal], truth)
+                }))
             }
             Test::Compare(orderings, syntax) => {
                 let is_equality =
@@ -141,6 +163,7 @@ impl<'a> Subject<'a> {
             && names.literal_rules == LiteralRules::Normalized
         {
             self.check_result(start, result_type)
+                .and_then(|()| self.check_domain(start, end, names))
                 .map_err(|reason| locate_error(format!("{syntax} can match no value: {reason}")))?;
             self.record_owner_literal(
                 syntax,
@@ -166,6 +189,22 @@ impl<'a> Subject<'a> {
         }
     }
 
+    /// Rejects a number or a date at `start..end` that the attribute's range or scale excludes.
+    fn check_domain(self, start: &Value, end: &Value, names: &Scope) -> Result<(), String> {
+        if self.is_attribute
+            && !names.is_legacy
+            && let Domain::Integers { min, max } = self.argument_type.domain()
+        {
+            let [min, max] = [min, max].map(|bound| self.function.evaluate(&bound.into()));
+            if start == end {
+                return Err("it has too many fractional digits".to_owned());
+            } else if self.function.is_monotonic() && !(min..=max).contains(start) {
+                return Err(format!("the column has the type {}", self.argument_type));
+            }
+        }
+        Ok(())
+    }
+
     /// Only the registry knows the values of an owner column, so binding checks those literals.
     fn record_owner_literal(self, syntax: &Expr, results: ValueSet, names: &Scope) {
         if let (Some(column), LiteralRules::Normalized) = (self.owner_column, names.literal_rules) {
@@ -179,6 +218,8 @@ impl<'a> Subject<'a> {
             value_type: self.argument_type,
             function: self.function,
             rules: names.literal_rules,
+            is_legacy: names.is_legacy,
+            is_attribute: self.is_attribute,
         }
     }
 }

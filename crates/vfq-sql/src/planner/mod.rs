@@ -1,7 +1,7 @@
 //! Chooses between standing views and on-demand results.
 //!
-//! The choice is a function of the query, the options and the registry state alone, so neither an
-//! owner nor a coordinator can steer two analysts to different plans.
+//! The choice is a function of the query, the options and the registry state alone. A client
+//! replaces it with a round if a view would exclude an owner.
 
 mod cost;
 mod selectivity;
@@ -60,6 +60,12 @@ pub enum PlanningError {
     /// Only the view with this description would serve the query.
     #[error("no standing view serves the query; it needs the view `{0}`")]
     NoStandingView(String),
+    /// The query has a grouping that no view supports.
+    #[error(
+        "no view can serve the query, which needs a round: views have no weeks, recurring date \
+         fields, CASE or conditions as groups"
+    )]
+    UnsupportedByViews,
     /// The answer would be too large.
     #[error(
         "the answer would take about {estimated_bytes} bytes; the limits are {MAX_ANSWER_BYTES} \
@@ -89,9 +95,9 @@ pub fn plan_query(
         PlannedQuery::new(Plan::Views(choices.iter().map(|choice| choice.view.id).collect()), sizes)
     });
     let planned = if options.standing_only {
-        standing.map_err(|subquery| {
-            let definition = build_minimal_view(subquery, &decomposition);
-            PlanningError::NoStandingView(describe_view(&definition, schema))
+        standing.map_err(|subquery| match build_minimal_view(subquery, &decomposition) {
+            Some(definition) => PlanningError::NoStandingView(describe_view(&definition, schema)),
+            None => PlanningError::UnsupportedByViews,
         })?
     } else {
         let on_demand = estimate_on_demand_plan(query, Plan::OnDemand, state, &costs)?;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::level::Level;
 use vfq_core::plan::{Decomposition, Subquery};
 use vfq_core::query::Query;
 use vfq_core::row_scan::{Partition, RowScan};
@@ -60,19 +59,19 @@ pub(super) fn choose_views<'a>(
     Ok(choices)
 }
 
-/// Returns a small view that would serve `subquery`.
+/// Returns a small view that would serve `subquery`, or `None` if no view can.
 pub(super) fn build_minimal_view(
     subquery: &Subquery,
     decomposition: &Decomposition,
-) -> ViewDefinition {
+) -> Option<ViewDefinition> {
     let RowScan { filter, groups, measures: own_measures } = subquery.build_row_scan();
     let dimensions = groups.into_iter().map(|group| match group.partition {
-        Partition::Level(level) => Dimension::new(group.attribute, level),
-        Partition::Week | Partition::Classes(_) => Dimension::new(group.attribute, Level::Exact),
+        Partition::Level(level) => Some(Dimension::new(group.attribute, level)),
+        Partition::Week | Partition::Classes(_) => None,
     });
     let measures = Vec::from_iter(list_measures(subquery, decomposition));
     let measures = if measures.len() <= MAX_MEASURES { measures } else { own_measures };
-    ViewDefinition { dimensions: dimensions.collect(), measures, filter }
+    Some(ViewDefinition { dimensions: dimensions.collect::<Option<_>>()?, measures, filter })
 }
 
 /// Returns the measures of `subquery` and of its siblings.

@@ -160,3 +160,9 @@ fn reports_an_overflow_only_if_the_value_is_used() {
     );
     assert_eq!(format_rows(&owner.evaluate(&guarded)), ["NULL"]);
 }
+
+#[test]
+fn a_cast_rounds_a_literal_with_an_exponent_as_a_double() {
+    let sql = "SELECT CAST(2.5e0 AS INT), CAST(2.5 AS INT), COUNT(*) FROM records";
+    assert_eq!(format_rows(&Owner::new([(1, 1)]).evaluate(sql)), ["2 3 1"]);
+}

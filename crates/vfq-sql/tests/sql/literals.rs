@@ -1,14 +1,16 @@
 //! A literal has the spelling that ingest stores, or is an error that names it.
 
 use vfq_core::base_schema::build_base_schema;
+use vfq_core::predicate::Predicate;
 use vfq_core::schema::{Attribute, CodeSystem, ValueType};
-use vfq_sql::{parse_query, parse_released_query};
+use vfq_sql::{parse_query, parse_released_query, parse_saved_query};
 
 use crate::network::{Network, format_count};
 
 fn build_schema() -> Vec<Attribute> {
     let lab_type = ValueType::Code { system: CodeSystem::Plain, max_length: 6 };
-    [build_base_schema(), vec![Attribute::new("lab", lab_type)]].concat()
+    let ward = Attribute::new("ward", ValueType::Category { values: None });
+    [build_base_schema(), vec![Attribute::new("lab", lab_type), ward]].concat()
 }
 
 /// Returns statements with `test` of `subject` in each clause, as written and negated.
@@ -25,7 +27,10 @@ fn normalizes_literals_as_ingest_does() {
     for (subject, test, expected_test) in [
         ("payer", "= 'Medicare'", "= 'medicare'"),
         ("payer", "NOT IN ('Self Pay')", "<> 'self_pay'"),
-        ("payer", ">= 'Other'", ">= 'other'"),
+        ("ward", "= ' Day care '", "= 'Day care'"),
+        ("ward", "LIKE ' Day %'", "LIKE 'Day %'"),
+        ("LEFT(ward, 8)", "= 'Day '", "= 'Day'"),
+        ("lab", "IN (' 99213 ')", "= '99213'"),
         ("LEFT(payer, 3)", "= 'MED'", "= 'med'"),
         ("sex", "= ANY(['female', 'm'])", "IN ('F', 'M')"),
         ("diagnosis_code", "IN ('e119', ' I10X', 'E11.4†')", "IN ('E11.9', 'I10', 'E11.4')"),
@@ -67,6 +72,7 @@ fn rejects_and_names_a_literal_that_can_match_no_value() {
         ("drug_code", "=", "'314076'", "ATC"),
         ("drug_code", "=", "'A10BA0'", "ATC"),
         ("lab", "=", "'1234567'", "up to 6"),
+        ("ward", "=", "' '", "IS NULL"),
         ("lab", "LIKE", "'12*'", "LIKE 'prefix%'"),
         ("DATE_TRUNC('month', service_date)", "=", "'2026-03-31'", "2026-03-01"),
         ("FLOOR(age / 10) * 10", "=", "65", "starts at 60"),
@@ -78,6 +84,60 @@ fn rejects_and_names_a_literal_that_can_match_no_value() {
             assert_eq!(&sql[error.span.unwrap()], literal);
             parse_released_query(&sql, &build_schema()).unwrap();
         }
+    }
+}
+
+#[test]
+fn rejects_ambiguous_and_impossible_literals_except_in_saved_answers_of_version_2() {
+    for (condition, saved_condition) in [
+        ("diagnosis_code = 'A17.0+'", "diagnosis_code = 'A17.0'"),
+        ("LEFT(diagnosis_code, 6) <> 'A17.0+'", "diagnosis_code <> 'A17.0'"),
+        ("payer >= 'Other'", "payer >= 'other'"),
+        ("LEFT(payer, 1) BETWEEN 'C' AND 'M'", "payer < 'other'"),
+        ("age = 200", "FALSE"),
+        ("age IN (30, 30.4)", "age = 30"),
+        ("dispense_amount = 1.234", "FALSE"),
+        ("service_date = '0024-03-01'", "FALSE"),
+        ("FLOOR(age / 10) * 10 = -10", "FALSE"),
+        ("YEAR(service_date) = 2020.5", "FALSE"),
+    ] {
+        let [sql, saved_sql] =
+            [condition, saved_condition].map(|text| format_count(&format!("WHERE {text}")));
+        parse_query(&sql, &build_schema()).expect_err(&sql);
+        let expected = parse_query(&saved_sql, &build_schema()).unwrap();
+        assert_eq!(parse_saved_query(&sql, &build_schema(), 2), Ok(expected), "{sql}");
+    }
+}
+
+#[test]
+fn accepts_every_result_of_a_prefix_a_bucket_or_a_default() {
+    let parse = |clauses| parse_query(&format_count(clauses), &build_schema()).unwrap();
+    assert_eq!(parse("WHERE LEFT(ward, 4) = 'Day '"), parse("WHERE ward LIKE 'Day %'"));
+    assert_eq!(
+        parse("WHERE FLOOR(days_supply / 10) * 10 = -10000"),
+        parse("WHERE days_supply < -9990")
+    );
+    assert_ne!(
+        parse("GROUP BY COALESCE(ward, ' ?') HAVING COALESCE(ward, ' ?') = ' ?'"),
+        parse("GROUP BY COALESCE(ward, ' ?') HAVING COALESCE(ward, ' ?') = '?'")
+    );
+}
+
+#[test]
+fn a_range_of_one_code_selects_any_spelling_that_release_0_1_0_stored() {
+    let codes = ["A17.0", "A17.0+", "G63.2", "G63.2*", "I10", "I10.", "I10.X", "I10.-", "250.00"];
+    for code in codes {
+        let range = format!("BETWEEN '{code}' AND '{code}'");
+        let [query, equality] = [&range, &format!("= '{code}'")].map(|test| {
+            parse_query(&format_count(&format!("WHERE diagnosis_code {test}")), &build_schema())
+        });
+        match equality {
+            Ok(_) => assert_eq!(equality, query),
+            Err(error) => assert!(error.message.contains(&range), "{error}"),
+        }
+        let Predicate::In(_, set) = &query.unwrap().filter else { panic!("expected one set") };
+        let selected = codes.into_iter().filter(|&other| set.contains(&other.into()));
+        assert_eq!(Vec::from_iter(selected), [code]);
     }
 }
 

@@ -7,3 +7,4 @@ mod network;
 mod parameters;
 mod parser;
 mod planner;
+mod syntax;

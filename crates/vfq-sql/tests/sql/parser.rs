@@ -20,8 +20,8 @@ fn equivalent_conditions_have_one_canonical_form() {
     for (left, right) in [
         ("age BETWEEN 18 AND 64", "65 > age AND age >= 17.5"),
         ("age <= 110", "age IS NOT NULL"),
-        ("age = 30.5", "FALSE"),
-        ("age <> 30.5", "age IS NOT NULL"),
+        ("age BETWEEN 30.5 AND 30.5", "FALSE"),
+        ("age NOT BETWEEN 30.5 AND 30.5", "age IS NOT NULL"),
         ("age = '30'", "age = 3e1"),
         ("age NOT IN (1, NULL)", "1 = 0"),
         ("age IN (1, NULL)", "1 = 1 AND age = 1"),

@@ -109,6 +109,26 @@ fn standing_only_names_the_view_that_the_steward_could_create() {
 }
 
 #[test]
+fn every_suggested_view_serves_its_statement() {
+    let mut network = Network::new(1);
+    network.options.standing_only = true;
+    for condition in ["LIKE 'Z%'", "NOT LIKE 'Z%'", "LIKE 'C4Z%'", "LIKE 'S72.0Z%'"] {
+        let sql =
+            format_count(&format!("WHERE diagnosis_code {condition} GROUP BY drug_code, payer"));
+        let Err(PlanningError::NoStandingView(view_sql)) = network.plan_query(&sql) else {
+            panic!("expected NoStandingView for {sql}");
+        };
+        let filters =
+            [&view_sql, &sql].map(|sql| parse_view(sql, network.schema()).unwrap().filter);
+        assert_eq!(filters[0], filters[1]);
+    }
+    for group in ["DATE_TRUNC('week', service_date)", "CASE WHEN age >= 65 THEN 1 END"] {
+        let error = network.plan_query(&format_count(&format!("GROUP BY {group}"))).unwrap_err();
+        assert!(error.to_string().contains("no view can serve"), "{error}");
+    }
+}
+
+#[test]
 fn refuses_queries_above_the_disclosure_and_size_limits() {
     let network = Network::new(400);
     let plan_count = |clauses| network.plan_query(&format_count(clauses)).unwrap_err();

@@ -8,8 +8,8 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use self::terms::Term;
+use super::columns::Column;
 use super::columns::ColumnType::{Boolean, Date, Decimal, Enumerated, Integer, Text};
-use super::columns::{Column, Origin};
 
 const COMPARISONS: [&str; 7] = ["=", "<>", "!=", "<", "<=", ">", ">="];
 const ORDERINGS: [&str; 6] =
@@ -235,7 +235,8 @@ impl<'a> Generator<'a> {
             (_, Function::DateTrunc(unit)) => {
                 format!("'{}'", truncate_date(value.parse().unwrap(), unit))
             }
-            _ if column.origin == Origin::Registry => value.clone(),
+            (Date, Function::Identity) => format!("{}'{value}'", self.choose(&["DATE ", ""])),
+            (_, Function::Identity) => value.clone(),
             _ => self.generate_literal(scalar),
         }
     }

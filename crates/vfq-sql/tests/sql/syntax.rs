@@ -1,0 +1,69 @@
+//! Comments, aliases and `GROUP BY ALL` mean what they do in DuckDB, or are errors.
+
+use vfq_core::base_schema::build_base_schema;
+use vfq_core::schema::{Attribute, ValueType};
+use vfq_sql::{parse_query, parse_saved_query, split_statements};
+
+#[test]
+fn rejects_text_after_a_carriage_return_in_a_comment() {
+    let (sql, schema) =
+        ("SELECT COUNT(*) FROM records -- old\rWHERE age > 64", build_base_schema());
+    assert!(parse_query(sql, &schema).unwrap_err().message.contains("carriage return"));
+    assert!(split_statements(sql).is_err());
+    assert!(parse_saved_query(sql, &schema, 2).unwrap().filter.is_true());
+    assert!(!parse_query(&sql.replace('\r', "\r\n"), &schema).unwrap().filter.is_true());
+}
+
+#[test]
+fn rejects_an_operator_or_a_column_that_would_be_read_as_an_alias() {
+    let schema = build_base_schema();
+    for sql in [
+        "SELECT age ISNULL, COUNT(*) FROM records GROUP BY 1",
+        "SELECT SUM(age) isnull FROM records",
+        "SELECT FLOOR(age / 10) * 10 AS age, age + 9, COUNT(*) FROM records GROUP BY ALL",
+        "SELECT AVG(age) AS age, ROUND(age) FROM records GROUP BY ALL",
+    ] {
+        parse_query(sql, &schema).expect_err(sql);
+        parse_saved_query(sql, &schema, 2).expect(sql);
+    }
+    for sql in [
+        "SELECT SUM(age) AS isnull, COUNT(*) \"isnull\" FROM records",
+        "SELECT sex, AVG(age) AS age FROM records GROUP BY ALL HAVING age > 30 ORDER BY age",
+    ] {
+        parse_query(sql, &schema).expect(sql);
+    }
+}
+
+#[test]
+fn group_by_all_omits_outputs_that_read_no_column() {
+    for (outputs, group_count, saved_group_count) in [
+        ("1 = 1", 0, 1),
+        ("CASE WHEN 1 < 2 THEN 'a' END AS label, label AS copy", 0, 2),
+        ("1 = 1 OR age > 3", 1, 1),
+        ("age AS years, years > 3", 2, 2),
+    ] {
+        let sql = format!("SELECT {outputs}, COUNT(*) FROM records GROUP BY ALL");
+        let schema = build_base_schema();
+        assert_eq!(parse_query(&sql, &schema).unwrap().groups.len(), group_count, "{sql}");
+        assert_eq!(parse_saved_query(&sql, &schema, 2).unwrap().groups.len(), saved_group_count);
+    }
+}
+
+#[test]
+fn an_alias_does_not_require_the_attribute_of_its_name() {
+    let dose = Attribute::new("dose", ValueType::Integer { min: 0, max: 9 });
+    let schema = [build_base_schema(), vec![dose]].concat();
+    for (sql, attribute_count) in [
+        ("SELECT COUNT(*) AS dose FROM records HAVING dose > 0", 0),
+        ("SELECT COUNT(*) AS dose, dose > 3, dose / 2 FROM records", 0),
+        ("SELECT SUM(dose) AS dose FROM records HAVING dose > 0", 1),
+        ("SELECT COUNT(*) AS dose FROM records WHERE TRUE OR dose = 1 HAVING dose > 0", 1),
+    ] {
+        assert_eq!(
+            parse_query(sql, &schema).unwrap().list_attributes().len(),
+            attribute_count,
+            "{sql}"
+        );
+        assert_eq!(parse_saved_query(sql, &schema, 2).unwrap().list_attributes().len(), 1);
+    }
+}
