@@ -9,19 +9,24 @@ mod round_audit;
 mod scans;
 mod throttle;
 
+use std::collections::HashMap;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 use vfq_client::{AnswerStats, Finding, QueryError, Session};
 use vfq_core::encoding::count_encoded_bytes;
+use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
+use vfq_core::row_scan::RowScan;
 use vfq_core::state::{ChallengeStatus, OwnerRecord, OwnerStatus};
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
 use vfq_verify::fraud::Claim;
+use vfq_verify::round::VerifiedRound;
 
 use self::throttle::Throttle;
 
@@ -65,6 +70,8 @@ impl AuditOptions {
 pub struct Auditor {
     session: Session,
     throttle: Throttle,
+    /// The digest and the request time of the auditor's recent scans. A round names no analyst.
+    own_scans: Mutex<HashMap<Hash, Instant>>,
 }
 
 /// The result of auditing one owner.
@@ -95,7 +102,7 @@ pub enum AuditOutcome {
 impl Auditor {
     /// Creates an auditor.
     pub fn new(session: Session, options: AuditOptions) -> Self {
-        Self { session, throttle: Throttle::new(options) }
+        Self { session, throttle: Throttle::new(options), own_scans: Mutex::default() }
     }
 
     /// Audits each of `owners` once.
@@ -120,6 +127,25 @@ impl Auditor {
             self.session.is_auditor().then(|| self.audit_next_round())?.await.transpose()
         });
         stream::select(self.audit_owners(sweeps.flatten()), rounds)
+    }
+
+    /// Starts a round whose `scans` are no samples for the next `ROUND_SAMPLE_INTERVAL`.
+    async fn start_own_round(
+        &self,
+        scans: &[RowScan],
+        owners: &[OwnerId],
+    ) -> Result<VerifiedRound, QueryError> {
+        {
+            let mut own_scans = self.own_scans.lock();
+            own_scans.retain(|_, time| time.elapsed() < ROUND_SAMPLE_INTERVAL);
+            own_scans.extend(scans.iter().map(|scan| (scan.compute_digest(), Instant::now())));
+        }
+        self.session.start_round(scans, owners).await
+    }
+
+    fn is_own_scan(&self, scan: &RowScan) -> bool {
+        let time = self.own_scans.lock().get(&scan.compute_digest()).copied();
+        time.is_some_and(|time| time.elapsed() < ROUND_SAMPLE_INTERVAL)
     }
 
     /// Checks `claims`, which one owner has made at its root in `state`. `reserved_cost` is the

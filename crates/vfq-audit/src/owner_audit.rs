@@ -29,7 +29,7 @@ impl Auditor {
         self.throttle.reserve_cost(scans.estimate_cost()).await;
 
         let owners = &[owner];
-        let round = &self.session.start_round(&scans.round_scans, owners).await?;
+        let round = &self.start_own_round(&scans.round_scans, owners).await?;
         let results =
             scans.round_scans.iter().map(|scan| self.fetch_result_claims(round, scan, owners));
         let views = scans

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::time::{Instant, sleep};
 use vfq_client::{AuditedRound, QueryError};
 use vfq_core::owner_set::OwnerSet;
 use vfq_core::row_scan::RowScan;
@@ -10,23 +11,23 @@ use vfq_core::state::OwnerRecord;
 use vfq_verify::fraud::{Claim, Contradiction, FraudProof};
 use vfq_verify::round::VerifiedResult;
 
-use crate::{AuditOutcome, AuditReport, Auditor};
+use crate::{AuditOutcome, AuditReport, Auditor, ROUND_SAMPLE_INTERVAL};
 
 /// The most owners whose results one sample compares.
 const MAX_COMPARED_OWNERS: usize = 256;
 /// The approximate size of a result without its cells.
 const RESULT_OVERHEAD_BYTES: usize = 256;
+const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Auditor {
-    /// Audits a random scan of the next round, if there is one within some seconds.
+    /// Audits a random scan of the next round of another analyst, if there is one within some seconds.
     ///
     /// Many owners evaluate the scan again, which costs each microseconds and exposes one that gives
     /// analysts different results. Then one of them proves its first result.
     pub async fn audit_next_round(&self) -> Result<Option<AuditReport>, QueryError> {
         self.throttle.reserve_cost(Duration::ZERO).await;
-        let AuditedRound { round, scans } = match self.session.get_round(None).await {
-            Err(QueryError::Unavailable(_)) => return Ok(None),
-            result => result?,
+        let Some(AuditedRound { round, scans }) = self.wait_for_foreign_round().await? else {
+            return Ok(None);
         };
         let roots = round.state().owners().filter_map(OwnerRecord::active_root);
         let active_owners = Vec::from_iter(roots.map(|root| root.owner));
@@ -40,7 +41,7 @@ impl Auditor {
         let owners =
             list_active(asked).into_iter().choose_multiple(&mut rand::rng(), MAX_COMPARED_OWNERS);
         let results = self.session.fetch_round_results(&round, scan, &owners).await?;
-        let repeated_round = self.session.start_round(std::slice::from_ref(scan), &owners).await?;
+        let repeated_round = self.start_own_round(std::slice::from_ref(scan), &owners).await?;
         let repeated = self.session.fetch_round_results(&repeated_round, scan, &owners).await?;
         let digest = scan.compute_digest();
         let cells = results.iter().chain(&repeated).flat_map(|result| result.get_cells(&digest));
@@ -62,6 +63,24 @@ impl Auditor {
             results.choose(&mut rand::rng()).and_then(|result| Claim::from_result(result, scan));
         let Some(claim) = claim else { return Ok(None) };
         self.audit_claims(round.state(), &[claim], Duration::ZERO).await.map(Some)
+    }
+
+    /// Returns the next round that has other analysts' scans, with only those.
+    async fn wait_for_foreign_round(&self) -> Result<Option<AuditedRound>, QueryError> {
+        let deadline = Instant::now() + ROUND_SAMPLE_INTERVAL;
+        while Instant::now() < deadline {
+            let mut audited = match self.session.get_round(None).await {
+                Err(QueryError::Unavailable(_)) => break,
+                result => result?,
+            };
+            audited.scans.retain(|(scan, _)| !self.is_own_scan(scan));
+            if !audited.scans.is_empty() {
+                return Ok(Some(audited));
+            }
+            // The session's state passes its own round meanwhile.
+            sleep(ROUND_POLL_INTERVAL).await;
+        }
+        Ok(None)
     }
 
     /// Results can also differ because the owner has appended rows, or refused the scan.

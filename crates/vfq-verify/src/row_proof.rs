@@ -109,11 +109,25 @@ impl RowProof {
         scans: &[RowScan],
         schema: &[Attribute],
     ) -> Result<Vec<Cells>, RowProofError> {
-        let input =
-            RowProofInput { owner: context.owner, scans: scans.into(), proof: self.clone() };
-        let cells = decode_cells(&input, schema, context.row_count)?;
+        let cells = self.decode_cells(scans, schema, context.row_count)?;
         verify_scans(schema, &ScanClaim { context, scans, cells: &cells, proof: &self.argument })?;
         Ok(cells)
+    }
+
+    /// Returns the unverified cells of each of `scans`.
+    pub(crate) fn decode_cells(
+        &self,
+        scans: &[RowScan],
+        schema: &[Attribute],
+        row_count: u64,
+    ) -> Result<Vec<Cells>, RowProofError> {
+        let (expected, actual) = (scans.len(), self.cells.len());
+        if actual != expected {
+            return Err(RowProofError::ScanCount { expected, actual });
+        }
+        (scans.iter().zip(&self.cells))
+            .map(|(scan, bytes)| decode_scan_cells(scan, bytes, schema, row_count))
+            .collect()
     }
 
     /// Returns the size of the cells and the argument.
@@ -182,12 +196,7 @@ fn decode_cells(
     schema: &[Attribute],
     row_count: u64,
 ) -> Result<Vec<Cells>, RowProofError> {
-    if proof.cells.len() != scans.len() {
-        return Err(RowProofError::ScanCount { expected: scans.len(), actual: proof.cells.len() });
-    }
-    (scans.iter().zip(&proof.cells))
-        .map(|(scan, bytes)| decode_scan_cells(scan, bytes, schema, row_count))
-        .collect()
+    proof.decode_cells(scans, schema, row_count)
 }
 
 pub(crate) fn decode_scan_cells(

@@ -28,6 +28,7 @@ use crate::state::Registry;
 const CHUNK_ROWS: usize = 256;
 const GROUP_SLOTS: usize = 9;
 const MAX_TABLE_CHUNKS: usize = 4_096;
+const MAX_SEGMENT_COUNT: usize = 4_096;
 const MAX_NODE_COUNT: usize = 65_536;
 const MAX_EXTRA_INTERVALS: usize = 1 << 18;
 
@@ -64,6 +65,7 @@ pub fn verify_row_proof(
     ensure!(cells.iter().all(|cells| cells.len() <= MAX_SCAN_GROUPS), "a scan has too many cells");
 
     // Step 1.
+    ensure!(trees.len() <= MAX_SEGMENT_COUNT, "the proof has too many segments");
     let attributes = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.attributes()));
     let mut columns = locate_columns(&registry.schema, &attributes);
     let (mut layout, mut row_count, mut chunks) = (hash_named("no-rows", ()), 0, Vec::new());

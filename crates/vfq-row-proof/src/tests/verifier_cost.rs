@@ -92,16 +92,12 @@ fn decoding_stops_at_an_empty_tree_or_item() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a proof can exceed MAX_SEGMENT_COUNT")]
-fn known_issue_rejects_more_segments_than_a_root_may_declare() {
+fn rejects_more_segments_than_a_root_may_declare() {
     let (schema, scans) = (build_base_schema(), count_value(DIAGNOSIS_CODE, "A00.0"));
     let plan = ScanPlan::new(&schema, &scans).unwrap();
     let trees = vec![build_overlapping_tree(64); MAX_SEGMENT_COUNT + 1];
     assert!(open_trees(&plan, &trees[1..]).is_ok());
-    assert!(
-        open_trees(&plan, &trees).is_err(),
-        "known issue: a proof can exceed MAX_SEGMENT_COUNT"
-    );
+    assert!(open_trees(&plan, &trees).is_err());
 }
 
 /// An honest segment is sorted, so the bounds of its chunks barely overlap.

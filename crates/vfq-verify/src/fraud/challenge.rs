@@ -178,10 +178,18 @@ pub fn bound_reply_bytes(
 impl AnswerEvidence {
     /// Verifies that the proved cells are those of the claim that `answer` names.
     pub fn verify(&self, answer: &ChallengeAnswer, catalog: &Catalog) -> Result<(), EvidenceError> {
+        self.verify_claim(answer.claim_digest, catalog.attributes())
+    }
+
+    fn verify_claim(&self, claim_digest: Hash, schema: &[Attribute]) -> Result<(), EvidenceError> {
         let Self { task, proof } = self;
-        let cells = proof.verify(task.context, task.as_scans(), catalog.attributes())?;
-        let is_claimed = task.hash_cells(&cells[0]) == answer.claim_digest;
-        is_claimed.then_some(()).ok_or(EvidenceError::UnrelatedWrite)
+        // The owner supplies the task, so only the digest bounds the cost of its argument.
+        let cells = proof.decode_cells(task.as_scans(), schema, task.context.row_count)?;
+        if task.hash_cells(&cells[0]) != claim_digest {
+            return Err(EvidenceError::UnrelatedWrite);
+        }
+        proof.verify(task.context, task.as_scans(), schema)?;
+        Ok(())
     }
 }
 
@@ -247,6 +255,18 @@ mod tests {
             large.commitment.segment_row_counts = [segment_row_count; 2_500].into();
             assert!(compute_time_ms(&large) < time_ms + time_ms / 100);
         }
+    }
+
+    #[test]
+    fn answer_to_another_task_is_rejected_before_its_argument_is_read() {
+        let (task, schema) = (build_task(1_000, SEX), build_base_schema());
+        let cells = CellCodec::new(&task.scan, &schema).unwrap().encode_cells(&Cells::new());
+        let proof = RowProof { cells: vec![cells.into()], argument: vec![9; 100].into() };
+        let claim_digest = task.hash_cells(&Cells::new());
+        let evidence = AnswerEvidence { task, proof };
+        let verify = |digest| evidence.verify_claim(digest, &schema).unwrap_err();
+        assert!(matches!(verify(Hash::ZERO), EvidenceError::UnrelatedWrite));
+        assert!(!matches!(verify(claim_digest), EvidenceError::UnrelatedWrite));
     }
 
     #[test]

@@ -79,6 +79,21 @@ async fn audit_of_a_round_finds_a_false_result_for_another_analyst() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn auditor_samples_none_of_its_own_scans() {
+    let network = Network::start(1).await;
+    let auditor = network.create_auditor();
+    let sweep = async {
+        loop {
+            auditor.audit_owner(OWNER).await.unwrap();
+        }
+    };
+    tokio::select! {
+        report = auditor.audit_next_round() => assert!(matches!(report, Ok(None)), "{report:?}"),
+        () = sweep => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn two_results_for_one_root_and_scan_suspend_the_owner() {
     let (mut network, owner) = (Network::start(1).await, EmptyResults::default());
     network.corrupt_owner(owner.clone()).await;
