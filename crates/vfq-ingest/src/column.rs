@@ -70,6 +70,12 @@ impl ColumnReader {
         &self.parser
     }
 
+    /// Whether the field with `bytes` has a valid value. It does not become part of the column.
+    pub fn accepts_field(&self, bytes: &[u8]) -> bool {
+        decode_field(&self.decoder, bytes)
+            .is_ok_and(|field| self.parser.parse_field(&field).is_ok())
+    }
+
     /// Appends the fields of the rows at `positions`.
     pub fn push_fields(&mut self, column: &FieldColumn, positions: &[Position]) {
         let mut intern_span = |bytes: &[u8], span: &Range<u32>, position| {
@@ -125,12 +131,8 @@ impl ColumnReader {
 
     fn convert_new_fields(&mut self) -> Result<(), Box<FieldError>> {
         let FieldInterner { new_fields, new_bytes, .. } = &mut self.interner;
-        let decode_field = |(range, _): &(Range<usize>, Position)| match range.len() {
-            0 => Ok(Field::Text("".into())),
-            1..=MAX_FIELD_SIZE_BYTES => (self.decoder)(&new_bytes[range.clone()]),
-            _ => Err(ValueError::TooLong { max_size_bytes: MAX_FIELD_SIZE_BYTES }),
-        };
-        let fields: Vec<_> = new_fields.iter().map(decode_field).collect();
+        let fields = new_fields.iter().map(|(range, _)| &new_bytes[range.clone()]);
+        let fields = Vec::from_iter(fields.map(|bytes| decode_field(&self.decoder, bytes)));
         self.parser.infer_notation(fields.iter().filter_map(|field| match field {
             Ok(Field::Text(text)) => Some(text.trim()),
             _ => None,
@@ -169,6 +171,14 @@ impl ColumnReader {
             notices.add_rows(Notice::Converted { column, conversion }, row_count);
         }
         notices
+    }
+}
+
+fn decode_field<'a>(decoder: &FieldDecoder, bytes: &'a [u8]) -> Result<Field<'a>, ValueError> {
+    match bytes.len() {
+        0 => Ok(Field::Text("".into())),
+        1..=MAX_FIELD_SIZE_BYTES => decoder(bytes),
+        _ => Err(ValueError::TooLong { max_size_bytes: MAX_FIELD_SIZE_BYTES }),
     }
 }
 

@@ -87,6 +87,12 @@ pub enum IngestError {
     )]
     PossibleFooter { position: Position },
     #[error(
+        "{position}: the mapping's footer_lines would omit this row, but it is valid as a record; \
+         check that the file is complete, and then pass --footer-lines COUNT, or set \
+         allow_record_as_footer = true in the mapping if every file has such a footer"
+    )]
+    RecordAsFooter { position: Position },
+    #[error(
         "{position}: the row may be a header, a trailer or a subtotal, since it is unlike the \
          other rows; remove the row, or pass --totals-rows keep if it is a record"
     )]

@@ -127,6 +127,13 @@ impl ShapeChecker {
         }
     }
 
+    /// Whether `row`, which follows the last record, has the shape of another one.
+    pub fn has_record_shape(&self, row: RowShape) -> bool {
+        let pattern = self.first_row.map(|(_, first_row)| first_row.intersect(self.later_pattern));
+        row.filled & (FIRST_UNMAPPED_BIT - 1) != 0
+            && !pattern.is_some_and(|pattern| self.may_be_footer(row, pattern))
+    }
+
     /// Returns the position from which the rows so far may be a footer.
     pub fn get_footer_position(&self) -> Option<Position> {
         self.footer.filter(|_| !self.accepts_last_rows).map(|(position, _)| position)

@@ -40,6 +40,14 @@ pub struct IngestOptions {
     /// Omit this many non-blank lines at the end of the file; 0 declares that it has no footer
     #[arg(long, value_name = "COUNT")]
     pub footer_lines: Option<u8>,
+    /// Whether `footer_lines` comes from a saved mapping, and so is not about this file.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_footer_saved: bool,
+    /// Whether a saved `footer_lines` may omit a line that is valid as a record.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_record_as_footer: bool,
     /// What to do with rows that may be totals; by default they are an error
     #[arg(long, value_name = "ACTION")]
     pub totals_rows: Option<TotalsRows>,
@@ -228,6 +236,8 @@ impl IngestOptions {
             delimiter: self.delimiter.or(defaults.delimiter),
             quotes: self.quotes.or(defaults.quotes),
             footer_lines: self.footer_lines.or(defaults.footer_lines),
+            is_footer_saved: self.footer_lines.is_none() && defaults.footer_lines.is_some(),
+            allow_record_as_footer: self.allow_record_as_footer || defaults.allow_record_as_footer,
             totals_rows: self.totals_rows.or(defaults.totals_rows),
             date_format: self
                 .date_format

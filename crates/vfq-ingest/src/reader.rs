@@ -48,6 +48,9 @@ pub struct RowReader<'a> {
     unmapped_sums: (u64, u64, usize),
     shapes: ShapeChecker,
     totals: TotalsChecker,
+    /// Until a declared footer has been checked, whether it may have a valid record.
+    allows_record_as_footer: Option<bool>,
+    has_record_as_footer: bool,
     notices: Notices,
     has_failed: bool,
 }
@@ -176,6 +179,7 @@ impl<'a> RowReader<'a> {
             required_attributes: detected_columns
                 .map(|column| column.attribute.name.clone())
                 .collect(),
+            allow_record_as_footer: self.has_record_as_footer,
             ..IngestOptions::default()
         }
     }
@@ -222,6 +226,9 @@ impl<'a> RowReader<'a> {
             ),
             reported_names: (!options.mappings.is_empty()).then(|| unmapped_names.collect()),
             totals: TotalsChecker::new(options.totals_rows, &columns),
+            allows_record_as_footer: (options.footer_lines.unwrap_or(0) > 0)
+                .then_some(!options.is_footer_saved || options.allow_record_as_footer),
+            has_record_as_footer: false,
             key,
             source,
             next_chunks: None,
@@ -264,6 +271,7 @@ impl<'a> RowReader<'a> {
         if batch.row_count == 0 {
             self.totals.check_last_row(&self.columns)?;
             self.shapes.check_outer_rows()?;
+            self.check_declared_footer()?;
             return Ok(None);
         }
         self.totals.add_batch(&self.columns, &batch, &positions)?;
@@ -275,6 +283,29 @@ impl<'a> RowReader<'a> {
             self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
         self.has_noncanonical_key |= batch.has_noncanonical_key();
         Ok(Some(batch))
+    }
+
+    /// Rejects a saved footer in a file that lacks it, where it would remove records.
+    fn check_declared_footer(&mut self) -> Result<(), IngestError> {
+        let Some(is_allowed) = self.allows_record_as_footer.take() else { return Ok(()) };
+        self.source.release_footer();
+        let chunks = self.source.read_chunks().unwrap_or_default();
+        self.next_chunks = Some(Ok(Vec::new()));
+        let Some(position) = chunks.first().and_then(|chunk| self.find_first_record(chunk)) else {
+            return Ok(());
+        };
+        self.has_record_as_footer = true;
+        if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
+    }
+
+    /// Returns the position of the first row of `chunk` if it has a record's shape and valid values.
+    fn find_first_record(&self, chunk: &FieldChunk) -> Option<Position> {
+        let position = *chunk.positions.first()?;
+        let has_shape = chunk.shapes.first().is_none_or(|&row| self.shapes.has_record_shape(row));
+        let has_label = chunk.labeled_rows.iter().any(|row| row.position <= position);
+        let mut fields = self.column_readers.iter().zip(&chunk.columns);
+        let is_valid = fields.all(|(reader, column)| reader.accepts_field(column.get_field(0)));
+        (has_shape && !has_label && is_valid).then_some(position)
     }
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {

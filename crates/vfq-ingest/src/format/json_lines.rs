@@ -91,6 +91,9 @@ impl FieldSource for JsonLinesSource<'_> {
             (chunk.finish(block.bytes, error), keys)
         };
         let (chunks, new_keys): (_, Vec<_>) = blocks.into_par_iter().map(parse_block).unzip();
+        if reader.is_footer_released() {
+            return Ok(chunks);
+        }
         similar_keys.extend(new_keys.iter().flat_map(|keys| keys.similar.iter().cloned()));
         // A key that occurs beside a column is not another spelling of it.
         let mut pairs = similar_keys.iter().zip(similar_keys.iter().skip(1));
@@ -109,6 +112,10 @@ impl FieldSource for JsonLinesSource<'_> {
             }
         }
         Ok(chunks)
+    }
+
+    fn release_footer(&mut self) {
+        self.reader.release_footer();
     }
 }
 

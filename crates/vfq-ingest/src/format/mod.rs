@@ -50,6 +50,9 @@ pub(crate) trait FieldSource: Send {
     /// Returns the next rows, in order, or no chunk at the end of the file.
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError>;
 
+    /// Makes [`Self::read_chunks`] continue with the declared footer, after the end of the records.
+    fn release_footer(&mut self);
+
     /// Returns the delimiter of a CSV file, which is evidence about its decimal separator.
     fn get_delimiter(&self) -> Option<u8> {
         None

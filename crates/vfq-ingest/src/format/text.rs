@@ -33,11 +33,12 @@ pub struct TextBlock {
 
 /// Reads [`TextBlock`] values in bounded memory.
 pub struct TextReader<'a> {
-    input: Box<dyn Read + Send + 'a>,
+    input: FooterFilter<Box<dyn Read + Send + 'a>>,
     /// The start of a row that the previous block did not complete.
     remainder: Vec<u8>,
     next_line: u64,
     is_at_end: bool,
+    is_footer_released: bool,
 }
 
 /// Reads `input` without its last `line_count` non-blank lines and any [`END_OF_FILE_MARK`].
@@ -73,9 +74,28 @@ pub struct ChunkBuilder {
 impl<'a> TextReader<'a> {
     pub fn new(input: impl Read + Send + 'a, options: &IngestOptions) -> Self {
         let line_count = options.footer_lines.unwrap_or(0).into();
+        let input: Box<dyn Read + Send + 'a> = Box::new(input);
         let input =
             FooterFilter { input, line_count, held_bytes: Vec::new(), output: VecDeque::new() };
-        Self { input: Box::new(input), remainder: Vec::new(), next_line: 1, is_at_end: false }
+        Self {
+            input,
+            remainder: Vec::new(),
+            next_line: 1,
+            is_at_end: false,
+            is_footer_released: false,
+        }
+    }
+
+    /// Makes the reader, which must be at its end, continue with the declared footer.
+    pub fn release_footer(&mut self) {
+        let mut footer = std::mem::take(&mut self.input.held_bytes);
+        footer.truncate(find_footer_start(&footer, 0));
+        self.input.output = footer.into();
+        (self.is_at_end, self.is_footer_released) = (false, true);
+    }
+
+    pub fn is_footer_released(&self) -> bool {
+        self.is_footer_released
     }
 
     /// Returns the next blocks, or none at the end. `find_last_row_end` receives bytes that start

@@ -1,6 +1,7 @@
 //! Footers and stray quotes never change the number of records silently.
 
 use parquet::data_type::{ByteArrayType, Int32Type};
+use vfq_ingest::IngestOptions;
 
 use crate::parquet::{create_writer, write_column};
 use crate::support::*;
@@ -53,7 +54,31 @@ fn finds_and_omits_footers_in_every_format() {
         assert_error(&input, &[" 3: ", "--footer-lines"]);
         assert_eq!(load_values(&input, "--footer-lines 1").unwrap(), ["40", "50"]);
         assert_eq!(load_values(&input, "--footer-lines 0").unwrap().len(), 3);
+        assert_eq!(load(&input, &build_saved_footer(1)).unwrap().0.len(), 2);
+        let error = load(&input, &build_saved_footer(2)).unwrap_err().to_string();
+        assert!(error.contains(" 2: the mapping's footer_lines"), "{error}");
     }
+}
+
+fn build_saved_footer(line_count: u8) -> IngestOptions {
+    parse_options("").with_defaults(parse_options(&format!("--footer-lines {line_count}")))
+}
+
+#[test]
+fn saved_footer_omits_no_valid_record_unless_the_mapping_allows_it() {
+    let records = HEADER.to_owned() + &format_records(3);
+    for footer in ["3 rows", "Total,,,33", "TRL,,,3", "99,2026-03-05,3,33", "\"open"] {
+        let input = format!("{records}{footer}\n");
+        assert_eq!(load(input.as_bytes(), &build_saved_footer(1)).unwrap().0.len(), 3, "{footer}");
+    }
+    let error = load(records.as_bytes(), &build_saved_footer(1)).unwrap_err().to_string();
+    assert!(error.contains("line 4") && error.contains("allow_record_as_footer"), "{error}");
+
+    let flags = parse_options("--footer-lines 1");
+    let mut reader = open_reader(records.as_bytes(), &flags).unwrap();
+    assert!(reader.all(|batch| batch.is_ok()));
+    let options = parse_options("").with_defaults(flags.with_defaults(reader.infer_options()));
+    assert_eq!(load(records.as_bytes(), &options).unwrap().0.len(), 2);
 }
 
 #[test]

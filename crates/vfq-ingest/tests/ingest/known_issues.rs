@@ -73,15 +73,6 @@ fn known_issue_refuses_to_drop_a_column_without_a_mapping() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a saved footer_lines drops a record")]
-fn known_issue_saved_footer_lines_drop_no_record() {
-    let options = parse_options("").with_defaults(parse_options("--footer-lines 1"));
-    let result = load(format_claims("K1,02,10 K2,02,20").as_bytes(), &options);
-    let row_count = result.ok().map(|(rows, _)| rows.len());
-    assert_ne!(row_count, Some(1), "known issue: a saved footer_lines drops a record");
-}
-
-#[test]
 #[should_panic(expected = "known issue: fingerprints depend on spelling")]
 fn known_issue_skips_an_identical_row_with_other_json_escapes() {
     let mut owner = MemoryOwner::with_file(r#"{"note":"a/b","age":1}"#, "");

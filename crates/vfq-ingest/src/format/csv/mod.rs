@@ -127,6 +127,10 @@ impl FieldSource for CsvSource<'_> {
         Ok(chunks.into_iter().map(compare_field_count).collect())
     }
 
+    fn release_footer(&mut self) {
+        self.reader.release_footer();
+    }
+
     fn get_delimiter(&self) -> Option<u8> {
         Some(self.header.dialect.delimiter)
     }

@@ -46,6 +46,8 @@ pub struct ParquetSource {
     next_group_index: usize,
     unread_group_row_count: u64,
     read_row_count: u64,
+    /// The number of rows before the declared footer, until that is released.
+    footer_start: Option<u64>,
 }
 
 impl ParquetSource {
@@ -98,7 +100,10 @@ impl ParquetSource {
         });
         let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
         let mut hashed_columns = Vec::from_iter(hashed_columns);
-        let mut filter = RecordFilter::new(options, file.metadata().file_metadata().num_rows());
+        let mut filter = RecordFilter::new(options);
+        let row_count = file.metadata().file_metadata().num_rows().cast_unsigned();
+        let footer_start = (options.footer_lines.filter(|&count| count > 0))
+            .map(|count| row_count.saturating_sub(count.into()));
         for (_, column, column_type) in &columns {
             filter.add_column(&column.name, FieldRole::of_column(column), column_type);
         }
@@ -117,6 +122,7 @@ impl ParquetSource {
             next_group_index: 0,
             unread_group_row_count: 0,
             read_row_count: 0,
+            footer_start,
         })
     }
 
@@ -151,12 +157,16 @@ impl FieldSource for ParquetSource {
     }
 
     fn read_chunks(&mut self) -> Result<Vec<FieldChunk>, IngestError> {
+        let max_row_count = self.footer_start.map_or(u64::MAX, |start| start - self.read_row_count);
+        if max_row_count == 0 {
+            return Ok(Vec::new());
+        }
         while self.unread_group_row_count == 0 && self.next_group_index < self.file.num_row_groups()
         {
             catch_decoder_panic(|| self.open_next_group())?;
         }
         let metadata = self.file.metadata().file_metadata();
-        let row_count = self.unread_group_row_count.min(MAX_CHUNK_ROW_COUNT);
+        let row_count = self.unread_group_row_count.min(MAX_CHUNK_ROW_COUNT).min(max_row_count);
         if row_count == 0 {
             check_row_count(self.read_row_count as usize, metadata.num_rows() as usize)?;
             return Ok(Vec::new());
@@ -184,6 +194,10 @@ impl FieldSource for ParquetSource {
         self.unread_group_row_count -= row_count;
         self.read_row_count += row_count;
         Ok(vec![chunk])
+    }
+
+    fn release_footer(&mut self) {
+        self.footer_start = None;
     }
 }
 

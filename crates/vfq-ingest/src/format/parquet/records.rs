@@ -3,7 +3,6 @@
 use rayon::prelude::*;
 
 use super::column_type::ColumnType;
-use crate::error::Position;
 use crate::field::FieldColumn;
 use crate::footer::RowShape;
 use crate::format::FieldChunk;
@@ -19,22 +18,16 @@ pub struct RecordFilter {
     types: Vec<ColumnType>,
     column_bits: Vec<u64>,
     keeps_totals_rows: bool,
-    /// The last row before the declared footer.
-    last_position: Position,
 }
 
 impl RecordFilter {
-    pub fn new(options: &IngestOptions, row_count: i64) -> Self {
-        let footer_row_count = options.footer_lines.unwrap_or(0).into();
+    pub fn new(options: &IngestOptions) -> Self {
         Self {
             names: Vec::new(),
             roles: Vec::new(),
             types: Vec::new(),
             column_bits: Vec::new(),
             keeps_totals_rows: options.totals_rows == Some(TotalsRows::Keep),
-            last_position: Position::Row(
-                row_count.cast_unsigned().saturating_sub(footer_row_count),
-            ),
         }
     }
 
@@ -51,8 +44,7 @@ impl RecordFilter {
     /// Those are the first of `hashed_columns`.
     pub fn filter_rows(&self, chunk: &mut FieldChunk, hashed_columns: &[FieldColumn]) {
         let unmapped_columns = &hashed_columns[..self.names.len() - chunk.columns.len()];
-        let record_count =
-            chunk.positions.partition_point(|&position| position <= self.last_position);
+        let record_count = chunk.positions.len();
         let columns = Vec::from_iter(chunk.columns.iter().chain(unmapped_columns));
         // Of a typed value, it only matters whether it is a number or a date.
         let get_text = |index: usize, row_index| match (
@@ -76,7 +68,6 @@ impl RecordFilter {
             chunk.shapes = (0..record_count).into_par_iter().map(build_shape).collect();
         }
         let mut is_removed = vec![false; record_count];
-        is_removed.resize(chunk.positions.len(), true);
         for (row_index, label) in special_rows.collect::<Vec<_>>() {
             is_removed[row_index] = label.is_none_or(|(_, kind)| !kind.is_record());
             let notice = label.map_or(Notice::BlankRow, |_| Notice::TotalsRow);
