@@ -193,6 +193,11 @@ impl Session {
         let receipt = submit_write(self.synchronizer(), &write, &evidence).await?;
         let state = self.state();
         self.synchronizer().verify_consistency([state.checkpoint(), receipt.checkpoint()]).await?;
+        if receipt.checkpoint().size() > state.tree_size() {
+            self.synchronizer()
+                .note_checkpoint(receipt.checkpoint(), Some(state.checkpoint()))
+                .await?;
+        }
         self.0.acknowledged_size.fetch_max(receipt.checkpoint().size(), Ordering::SeqCst);
         Ok(receipt)
     }

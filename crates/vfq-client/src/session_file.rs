@@ -1,17 +1,16 @@
 //! The files through which separate processes share one session.
 //!
-//! The small checkpoint file holds the latest checkpoint, against which forks are detected. Each
-//! sync changes it by compare-and-swap. The session file holds the state at that checkpoint or an
-//! earlier one, which only shortens the first sync of the next process, so it is written rarely.
-//! The results file holds the checkpoint of the last results, which the next process compares too.
+//! The small checkpoint file holds the latest checkpoint, against which forks are detected. Every
+//! checkpoint that the session uses passes through it by compare-and-swap, and it has a backup
+//! copy. The session file holds the state at that checkpoint or an earlier one, which only shortens
+//! the first sync of the next process, so it is written rarely.
 //!
 //! The lock covers local file operations and is never held across a network request, so a slow
 //! sync delays no other process.
 
 use std::fs::{File, TryLockError};
-use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,8 +18,9 @@ use parking_lot::Mutex;
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::sync::StateUpdate;
 use vfq_files::{FileError, FileFormat};
-use vfq_verify::{ForkEvidence, VerifiedState};
+use vfq_verify::{ForkEvidence, Trust, VerifiedCheckpoint, VerifiedState};
 
+use crate::QueryError;
 use crate::blocking::run_blocking;
 
 /// The format of a file that holds one [`ForkEvidence`].
@@ -30,24 +30,31 @@ const SESSION_FORMAT: FileFormat = FileFormat { magic: b"vfq-session\n", version
 const CHECKPOINT_FORMAT: FileFormat = FileFormat { magic: b"vfq-session-checkpoint\n", version: 1 };
 /// A process writes the state at its first sync, and then at this interval.
 const STATE_WRITE_INTERVAL: Duration = Duration::from_secs(3600);
-const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub(crate) struct SessionFile {
     path: PathBuf,
-    writes: Arc<Mutex<WriteHistory>>,
+    /// Its lock queues the writes of this process, so that they do not poll the file lock.
+    state_write_time: Arc<Mutex<Option<Instant>>>,
 }
 
-#[derive(Default)]
-struct WriteHistory {
-    state_write_time: Option<Instant>,
-    is_failing: bool,
+/// Holds the lock on a file until it is dropped or the process ends.
+struct LockGuard(File);
+
+impl Drop for LockGuard {
+    /// Closing the file would not release the lock while a forked child has the descriptor.
+    fn drop(&mut self) {
+        if let Err(error) = self.0.unlock() {
+            tracing::warn!("cannot unlock the session file: {error}");
+        }
+    }
 }
 
 impl SessionFile {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, writes: Arc::default() }
+        Self { path, state_write_time: Arc::default() }
     }
 
     /// Returns `None` if the file is absent or damaged. The network can supply the state again.
@@ -56,53 +63,62 @@ impl SessionFile {
         match run_blocking(move || SESSION_FORMAT.read(&path)).await {
             Err(error) if error.is_not_found() => Ok(None),
             Err(error @ FileError::Invalid { .. }) => {
-                tracing::warn!("starting a new session: {error}");
+                tracing::warn!("downloading the state again: {error}");
                 Ok(None)
             }
             result => result.map(Some),
         }
     }
 
-    /// Stores the checkpoint of `state`, or returns the stored one if that is not `expected`.
-    ///
-    /// A failed write is only logged, because nonces alone keep checkpoints in order.
+    /// Stores `checkpoint`, and its `state` if that is due. Returns the stored checkpoint instead
+    /// if that is not `expected`.
     pub async fn replace_checkpoint(
         &self,
         expected: Option<Checkpoint>,
-        state: &VerifiedState,
-    ) -> Option<SignedCheckpoint> {
-        let (file, state) = (self.clone(), state.clone());
+        checkpoint: &VerifiedCheckpoint,
+        state: Option<&VerifiedState>,
+    ) -> Result<Option<SignedCheckpoint>, QueryError> {
+        let (file, checkpoint, state) = (self.clone(), checkpoint.clone(), state.cloned());
         run_blocking(move || {
-            let lock = file.wait_for_lock();
-            let stored = file.read_checkpoint();
+            let deadline = Instant::now() + LOCK_TIMEOUT;
+            let mut state_write_time = file.state_write_time.lock();
+            let _lock = file.wait_for_lock(deadline)?;
+            let stored = file.read_checkpoint()?;
             if stored.as_ref().is_some_and(|stored| Some(&stored.body) != expected.as_ref()) {
-                return stored;
+                return Ok(stored);
             }
-            let mut writes = file.writes.lock();
-            let result = lock.and_then(|_lock| file.write_files(&state, &mut writes));
-            let was_failing = std::mem::replace(&mut writes.is_failing, result.is_err());
-            if let (Err(error), false) = (result, was_failing) {
-                tracing::warn!("the session continues without storing its checkpoint: {error}");
+            // In this order, the backup is never the older of the two.
+            for path in [file.get_backup_path(), file.get_checkpoint_path()] {
+                CHECKPOINT_FORMAT.write(&path, checkpoint.signed())?;
             }
-            None
+            let is_recent = |time: Instant| time.elapsed() < STATE_WRITE_INTERVAL;
+            if let Some(state) = state
+                && !(state_write_time.is_some_and(is_recent) && stored.is_some())
+            {
+                SESSION_FORMAT.write(&file.path, &state.to_update())?;
+                *state_write_time = Some(Instant::now());
+            }
+            Ok(None)
         })
         .await
     }
 
-    /// Queries wait for this, so it neither locks nor syncs. A torn file fails its checksum.
-    pub async fn write_result_checkpoint(&self, checkpoint: &SignedCheckpoint) {
-        let (path, bytes) = (self.get_results_path(), CHECKPOINT_FORMAT.encode(checkpoint));
-        if let Err(error) = run_blocking(move || std::fs::write(path, bytes)).await {
-            tracing::debug!("cannot store the checkpoint of results: {error}");
+    /// Returns the checkpoint that earlier versions kept in the results file, unless the session
+    /// has ended. They wrote it without a sync, so a torn file is no error.
+    pub fn read_result_checkpoint(&self) -> Result<Option<SignedCheckpoint>, FileError> {
+        match CHECKPOINT_FORMAT.read(&self.get_results_path()) {
+            Ok(stored) => Ok(self.path.exists().then_some(stored)),
+            Err(error @ FileError::Io { .. }) if !error.is_not_found() => Err(error),
+            Err(_) => Ok(None),
         }
     }
 
-    /// Removes the results file instead if the session has ended.
-    pub fn read_result_checkpoint(&self) -> Option<SignedCheckpoint> {
-        if !self.path.exists() {
-            std::fs::remove_file(self.get_results_path()).ok()?;
+    pub fn remove_result_checkpoint(&self) -> Result<(), FileError> {
+        let path = self.get_results_path();
+        match std::fs::remove_file(&path).map_err(FileError::with_path(&path)) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
         }
-        CHECKPOINT_FORMAT.read(&self.get_results_path()).ok()
     }
 
     fn get_results_path(&self) -> PathBuf {
@@ -124,44 +140,72 @@ impl SessionFile {
         self.path.with_added_extension("checkpoint")
     }
 
+    fn get_backup_path(&self) -> PathBuf {
+        self.get_checkpoint_path().with_added_extension("backup")
+    }
+
     /// Removing the session file ends the session, whether or not the checkpoint file remains.
-    fn read_checkpoint(&self) -> Option<SignedCheckpoint> {
-        self.path.exists().then_some(())?;
-        let stored = CHECKPOINT_FORMAT.read(&self.get_checkpoint_path()).or_else(|_| {
-            SESSION_FORMAT.read(&self.path).map(|state: StateUpdate| state.checkpoint.signed)
-        });
-        stored.ok()
-    }
-
-    fn write_files(
-        &self,
-        state: &VerifiedState,
-        writes: &mut WriteHistory,
-    ) -> Result<(), FileError> {
-        CHECKPOINT_FORMAT.write(&self.get_checkpoint_path(), state.checkpoint().signed())?;
-        let is_recent = |time: Instant| time.elapsed() < STATE_WRITE_INTERVAL;
-        if !(writes.state_write_time.is_some_and(is_recent) && self.path.exists()) {
-            SESSION_FORMAT.write(&self.path, &state.to_update())?;
-            writes.state_write_time = Some(Instant::now());
+    pub fn read_checkpoint(&self) -> Result<Option<SignedCheckpoint>, FileError> {
+        if !self.path.try_exists().map_err(FileError::with_path(&self.path))? {
+            return Ok(None);
         }
-        Ok(())
+        let read_backup = |error: FileError| match CHECKPOINT_FORMAT.read(&self.get_backup_path()) {
+            Ok(stored) => {
+                tracing::warn!("using the backup of the session's checkpoint: {error}");
+                Ok(stored)
+            }
+            Err(_) if !error.is_not_found() => Err(error),
+            // A session can consist of the session file alone.
+            Err(backup_error) if backup_error.is_not_found() => {
+                SESSION_FORMAT.read(&self.path).map(|state: StateUpdate| state.checkpoint.signed)
+            }
+            Err(backup_error) => Err(backup_error),
+        };
+        match CHECKPOINT_FORMAT.read(&self.get_checkpoint_path()).or_else(read_backup) {
+            Err(FileError::Invalid { path, reason }) => Err(self.report_damage(&path, &reason)),
+            result => result.map(Some),
+        }
     }
 
-    /// Dropping the result releases the lock, as does a crash.
-    fn wait_for_lock(&self) -> Result<File, FileError> {
+    /// Verifies a checkpoint from one of the files, which can predate a raise of `min_signatures`.
+    pub fn verify_checkpoint(
+        &self,
+        trust: &Trust,
+        stored: &SignedCheckpoint,
+    ) -> Result<VerifiedCheckpoint, FileError> {
+        let mut trust = trust.clone();
+        trust.min_signatures = 0;
+        VerifiedCheckpoint::verify(&trust, stored)
+            .map_err(|error| self.report_damage(&self.path, &error.to_string()))
+    }
+
+    fn report_damage(&self, path: &Path, reason: &str) -> FileError {
+        let reason = format!(
+            "{reason}; without the stored checkpoint, a fork or rollback of the registry cannot be \
+             detected; to accept that, remove {} to start a new session",
+            self.path.display()
+        );
+        FileError::invalid(path, reason)
+    }
+
+    fn wait_for_lock(&self, deadline: Instant) -> Result<LockGuard, QueryError> {
         // The session file is replaced by renaming, so the lock needs a file of its own.
         let path = self.path.with_added_extension("lock");
         let opened = File::options().append(true).create(true).mode(0o600).open(&path);
-        let (file, start) = (opened.map_err(FileError::with_path(&path))?, Instant::now());
-        while start.elapsed() < LOCK_TIMEOUT {
+        let file = opened.map_err(FileError::with_path(&path))?;
+        loop {
             match file.try_lock() {
-                Ok(()) => return Ok(file),
+                Ok(()) => return Ok(LockGuard(file)),
+                Err(TryLockError::Error(error)) => return Err(FileError::Io { path, error }.into()),
+                Err(TryLockError::WouldBlock) if Instant::now() >= deadline => {
+                    return Err(QueryError::Unavailable(format!(
+                        "{}: another process has held the lock for {LOCK_TIMEOUT:?}",
+                        path.display()
+                    )));
+                }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_POLL_INTERVAL),
-                Err(TryLockError::Error(error)) => return Err(FileError::with_path(&path)(error)),
             }
         }
-        let reason = format!("another process has held the lock for {LOCK_TIMEOUT:?}");
-        Err(FileError::Io { path, error: io::Error::new(io::ErrorKind::TimedOut, reason) })
     }
 }
 
@@ -169,9 +213,16 @@ impl SessionFile {
 mod tests {
     use vfq_files::fixtures::get_fixture_path;
     use vfq_replica::testing::TestRegistry;
-    use vfq_verify::Trust;
 
     use super::*;
+
+    #[test]
+    fn lock_is_released_while_a_duplicate_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = SessionFile::new(directory.path().join("session"));
+        let _inherited = file.wait_for_lock(Instant::now()).unwrap().0.try_clone().unwrap();
+        file.wait_for_lock(Instant::now()).unwrap();
+    }
 
     #[tokio::test]
     async fn session_fixture_holds_a_verified_state() {

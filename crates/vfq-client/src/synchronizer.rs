@@ -30,7 +30,7 @@ use crate::session_file::{FORK_EVIDENCE_FORMAT, SessionFile};
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// [`HEDGE_DELAY`] for the first sync, which transfers the whole state.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(1500);
-/// The most checkpoints of results that wait for a sync.
+/// The number of noted checkpoints that forces a sync.
 const MAX_NOTED_CHECKPOINTS: usize = 256;
 
 /// The cumulative cost of a session's state sync.
@@ -62,6 +62,8 @@ pub(crate) struct Synchronizer {
     stats: Mutex<SyncStats>,
     /// The evidence that stopped the session, and the file that holds it.
     fork: OnceLock<(Box<ForkEvidence>, Option<PathBuf>)>,
+    /// The epoch that stopped the session, because its history lacks the session's checkpoint.
+    new_epoch: OnceLock<u32>,
 }
 
 impl Synchronizer {
@@ -83,6 +85,7 @@ impl Synchronizer {
             noted_checkpoints: Mutex::default(),
             stats: Mutex::default(),
             fork: OnceLock::new(),
+            new_epoch: OnceLock::new(),
         }
     }
 
@@ -99,8 +102,11 @@ impl Synchronizer {
         self.clock.now().checked_sub(snapshot.sealed_after).unwrap_or(Duration::MAX)
     }
 
-    /// Fails if the session has seen a fork.
+    /// Fails if the session has seen a fork, or an epoch that lacks its checkpoint.
     pub fn check_history(&self) -> Result<(), QueryError> {
+        if let Some(&number) = self.new_epoch.get() {
+            return Err(QueryError::NewEpoch(number));
+        }
         let Some((evidence, path)) = self.fork.get().cloned() else { return Ok(()) };
         Err(QueryError::Fork { evidence, path })
     }
@@ -127,12 +133,14 @@ impl Synchronizer {
             Some(latest) if is_fresh(&latest) => return Ok(latest),
             latest => latest.map(|latest| latest.state),
         };
+        let is_first_sync = known.is_none();
         let known = self.read_session_file(known).await?;
         let snapshot = self.fetch_snapshot(known.as_ref()).await?;
-        let noted = self.read_noted_checkpoint();
-        let checks =
-            noted.iter().map(|noted| self.verify_consistency([noted, snapshot.state.checkpoint()]));
-        tokio::try_join!(self.adopt_snapshot(&snapshot, known.as_ref()), try_join_all(checks))?;
+        self.adopt_snapshot(&snapshot, known.as_ref()).await?;
+        if is_first_sync {
+            // Coordinators can prove a fork only against a checkpoint of their own history.
+            self.migrate_result_checkpoint().await?;
+        }
         Ok(self.get_latest().expect("a snapshot has been adopted"))
     }
 
@@ -143,7 +151,8 @@ impl Synchronizer {
         snapshot: &Snapshot,
         known: Option<&VerifiedState>,
     ) -> Result<(), QueryError> {
-        self.store_checkpoint(snapshot, known).await?;
+        let (state, prefix) = (&snapshot.state, known.map(VerifiedState::checkpoint));
+        self.store_checkpoint(state.checkpoint(), prefix, Some(state)).await?;
         let (size, mut linked_size) =
             (snapshot.state.tree_size(), known.map(|known| known.tree_size()));
         loop {
@@ -170,21 +179,34 @@ impl Synchronizer {
         }
     }
 
-    /// Keeps a checkpoint that has proved results, for [`Self::verify_noted_checkpoints`] and, in case
-    /// this process ends before that, for the next one.
-    pub async fn note_checkpoint(&self, checkpoint: &VerifiedCheckpoint) {
-        {
-            let mut noted = self.noted_checkpoints.lock();
-            if noted.iter().any(|other| other.root() == checkpoint.root()) {
-                return;
-            }
-            if noted.len() < MAX_NOTED_CHECKPOINTS {
-                noted.push(checkpoint.clone());
-            }
+    /// Adds the `checkpoint` of a result or a receipt, which extends `prefix`, to the session's
+    /// history. Without a session file, it waits for [`Self::verify_noted_checkpoints`].
+    pub async fn note_checkpoint(
+        &self,
+        checkpoint: &VerifiedCheckpoint,
+        prefix: Option<&VerifiedCheckpoint>,
+    ) -> Result<(), QueryError> {
+        if self.file.is_some() {
+            return self.store_checkpoint(checkpoint, prefix, None).await;
         }
-        if let Some(file) = &self.file {
-            file.write_result_checkpoint(checkpoint.signed()).await;
+        if self.noted_checkpoints.lock().len() >= MAX_NOTED_CHECKPOINTS {
+            self.sync().await?;
+            self.verify_noted_checkpoints().await?;
         }
+        let mut noted = self.noted_checkpoints.lock();
+        if noted.iter().all(|other| other.root() != checkpoint.root()) {
+            noted.push(checkpoint.clone());
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the latest checkpoint that any process has stored in the session file.
+    pub async fn read_stored_size(&self) -> Result<u64, QueryError> {
+        let Some(file) = self.file.clone() else { return Ok(0) };
+        let stored = run_blocking(move || file.read_checkpoint()).await?;
+        Ok(stored
+            .filter(|stored| self.is_current_epoch(stored))
+            .map_or(0, |stored| stored.body.size))
     }
 
     /// Verifies that the noted checkpoints are consistent with the latest one. Each extends its
@@ -241,12 +263,16 @@ impl Synchronizer {
         checkpoint.epoch_number() >= self.trust.epoch
     }
 
-    /// Before the first sync, returns the checkpoint that an earlier process has noted last.
-    fn read_noted_checkpoint(&self) -> Option<VerifiedCheckpoint> {
-        let file = self.file.as_ref().filter(|_| self.latest.borrow().is_none())?;
-        let stored =
-            file.read_result_checkpoint().filter(|stored| self.is_current_epoch(stored))?;
-        VerifiedCheckpoint::verify(&self.trust, &stored).ok()
+    /// Moves the checkpoint of a results file into the checkpoint file.
+    async fn migrate_result_checkpoint(&self) -> Result<(), QueryError> {
+        let Some(file) = &self.file else { return Ok(()) };
+        if let Some(stored) = file.read_result_checkpoint()?
+            && self.is_current_epoch(&stored)
+        {
+            self.store_checkpoint(&file.verify_checkpoint(&self.trust, &stored)?, None, None)
+                .await?;
+        }
+        Ok(file.remove_result_checkpoint()?)
     }
 
     /// Returns `known`, or else the stored state. Fails if any process has stored fork evidence.
@@ -268,25 +294,25 @@ impl Synchronizer {
         {
             known = VerifiedState::restore(&self.trust, &stored)
                 .inspect(|state| self.coordinators.update_table(state))
-                .inspect_err(|error| tracing::warn!("starting a new session: {error}"))
+                .inspect_err(|error| tracing::warn!("downloading the state again: {error}"))
                 .ok();
         }
         Ok(known)
     }
 
-    /// Compares `snapshot` with each checkpoint that another process has stored since `known`.
+    /// Compares `checkpoint` with each stored checkpoint other than its `prefix`, and stores it
+    /// with its `state` unless a later one is stored.
     async fn store_checkpoint(
         &self,
-        snapshot: &Snapshot,
-        known: Option<&VerifiedState>,
+        checkpoint: &VerifiedCheckpoint,
+        prefix: Option<&VerifiedCheckpoint>,
+        state: Option<&VerifiedState>,
     ) -> Result<(), QueryError> {
         let Some(file) = &self.file else { return Ok(()) };
-        let checkpoint = snapshot.state.checkpoint();
-        let mut expected = known.map(|known| known.checkpoint().body().clone());
-        while let Some(stored) = file.replace_checkpoint(expected, &snapshot.state).await {
-            if let Ok(other) = VerifiedCheckpoint::verify(&self.trust, &stored)
-                && self.is_current_epoch(&stored)
-            {
+        let mut expected = prefix.map(|prefix| prefix.body().clone());
+        while let Some(stored) = file.replace_checkpoint(expected, checkpoint, state).await? {
+            if self.is_current_epoch(&stored) {
+                let other = file.verify_checkpoint(&self.trust, &stored)?;
                 self.verify_consistency([checkpoint, &other]).await?;
                 if other.size() >= checkpoint.size() {
                     break;
@@ -357,7 +383,9 @@ impl Synchronizer {
                 "the checkpoint precedes epoch {}",
                 self.trust.epoch
             ))),
-            Err(SyncError::NewEpoch(number)) => Err(QueryError::NewEpoch(number)),
+            Err(SyncError::NewEpoch(number)) => {
+                Err(QueryError::NewEpoch(*self.new_epoch.get_or_init(|| number)))
+            }
             Err(SyncError::Fork(evidence)) => Err(self.stop_session(evidence)),
             Err(SyncError::Checkpoint(
                 error @ (CheckpointError::WrongOrigin { .. } | CheckpointError::InvalidSignature),

@@ -14,7 +14,7 @@ use vfq_net::Refusal;
 use vfq_net::protocol::RequestError;
 
 use crate::limits::{
-    FAIR_SHARE_FACTOR, MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_PENDING_TARGETS,
+    FAIR_SHARE_FACTOR, MAX_BURST, MAX_CONNECTIONS_PER_KEY, MAX_MIRROR_AGE, MAX_PENDING_TARGETS,
     MAX_REQUESTS_PER_SECOND,
 };
 use crate::mirror::Mirror;
@@ -44,7 +44,10 @@ impl Accounts {
         let Some(principal @ (Principal::Owner(_) | Principal::Analyst(_) | Principal::Steward)) =
             sealed.state.find_principal(key)
         else {
-            return Err(Refusal::NotEnrolled);
+            // A stale state can lack the confirmed enrollment of a key that it does not know.
+            let is_undecided = self.mirror.get_age() > MAX_MIRROR_AGE
+                && sealed.state.find_key_holder(key).is_none();
+            return Err(if is_undecided { Refusal::NotReady } else { Refusal::NotEnrolled });
         };
         let account = self.accounts.lock().entry(*key).or_default().clone();
         let slot = account.connection_slots.clone().try_acquire_owned();

@@ -17,7 +17,7 @@ use vfq_sql::MAX_ANSWER_BYTES;
 use vfq_verify::answer::{AnswerVerifier, ReportedReason};
 use vfq_verify::proof::ProofError;
 use vfq_verify::round::{RoundError, VerifiedResult, VerifiedRound};
-use vfq_verify::{ForkEvidence, SyncError};
+use vfq_verify::{ForkEvidence, SyncError, VerifiedCheckpoint};
 
 use super::fetch_limits::FetchLimits;
 use super::lane_fetch::LaneFetch;
@@ -53,6 +53,8 @@ pub(super) struct FetchOutcome {
     pub has_lost_results: bool,
     /// The owners that a coordinator has reported as overdue.
     pub late_owners: BTreeSet<OwnerId>,
+    /// The checkpoint that extends those of the round and of all its results.
+    pub result_checkpoint: Option<VerifiedCheckpoint>,
 }
 
 /// Requests everything that `verifier` lacks, and reports a reason for each that stays missing.
@@ -111,8 +113,8 @@ pub(super) async fn fetch_contributions(
     fetch.replies.clear();
     let checkpoints =
         fetch.list_lanes().flat_map(|lane| lane.verifier.list_checkpoints()).collect();
-    fetch.links.verify_history(synchronizer, checkpoints).await?;
-    Ok(FetchOutcome { has_lost_results, late_owners })
+    let result_checkpoint = fetch.links.verify_history(synchronizer, checkpoints).await?;
+    Ok(FetchOutcome { has_lost_results, late_owners, result_checkpoint })
 }
 
 /// What one scan of the scatter stands for.

@@ -28,8 +28,10 @@ use vfq_verify::answer::{
 use self::fetch::{FetchOutcome, fetch_contributions};
 use self::fetch_limits::FetchLimits;
 pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
-use self::planning::{PlannedQuery, RefinedPlans, plan_statements, replace_view_plans};
-use self::round_request::{estimate_result_bytes, list_scans};
+use self::planning::{
+    PlannedQuery, RefinedPlans, parse_statement, plan_statements, replace_view_plans,
+};
+use self::round_request::{estimate_result_bytes, has_requested_all, has_same_routes, list_scans};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
 use crate::rounds::RoundContext;
@@ -106,7 +108,8 @@ impl Session {
             }) = result
             {
                 *refinement_counts.entry(sql.clone()).or_default() += 1;
-                refined_plans.insert(sql, plan);
+                let query = parse_statement(&sql, &snapshot.state)?;
+                refined_plans.insert(sql, (query, plan));
                 continue;
             }
             // This is the moment of acceptance, unless every owner is proved: that certifies the
@@ -142,6 +145,7 @@ impl Session {
         let mut carried_proofs = ProofCache::new(0);
         let mut refetch_permit = None;
         let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
+        let stored_size = synchronizer.read_stored_size().await?;
         loop {
             let mut snapshot = self.get_recent_snapshot().await?;
             let PlannedQuery { statements, mut estimated_bytes } =
@@ -156,10 +160,30 @@ impl Session {
                 estimated_bytes += result_bytes;
                 let join_start = Instant::now();
                 reservation = Some(self.reserve_results(result_bytes).await);
-                let round = self.join_round(list_scans(&verifier, &snapshot.state)).await?;
-                snapshot = round_context.insert(round).snapshot.clone();
+                let scans = list_scans(&verifier, &snapshot.state);
+                let round = round_context.insert(self.join_round(scans.clone()).await?);
                 stats.round_count += 1;
                 stats.join_time += join_start.elapsed();
+                // The answer names the round's checkpoint, at which attributes, views, owners and
+                // coordinators can differ from those of the plan.
+                let state = &round.snapshot.state;
+                let has_same_queries = sqls.iter().zip(&statements).all(|(sql, (_, query))| {
+                    parse_statement(sql, state).is_ok_and(|parsed| parsed == *query)
+                });
+                let round_verifier = build_verifier(state).ok().filter(|verifier| {
+                    has_same_queries
+                        && has_requested_all(&scans, verifier)
+                        && has_same_routes([&snapshot.state, state])
+                });
+                let Some(round_verifier) = round_verifier else {
+                    synchronizer.adopt_snapshot(&round.snapshot, Some(&round.known)).await?;
+                    continue;
+                };
+                (verifier, snapshot) = (round_verifier, round.snapshot.clone());
+            } else if snapshot.state.tree_size() < stored_size {
+                // Another process of the session may have answered at the stored checkpoint.
+                synchronizer.sync().await?;
+                continue;
             }
             let adoption = async {
                 let Some(RoundContext { snapshot, known, .. }) = &round_context else {
@@ -167,14 +191,6 @@ impl Session {
                 };
                 synchronizer.adopt_snapshot(snapshot, Some(known)).await
             };
-            if round_context.is_some() {
-                let Ok(round_verifier) = build_verifier(&snapshot.state) else {
-                    // A view of the plan has been retired since.
-                    adoption.await?;
-                    continue;
-                };
-                verifier = round_verifier;
-            }
 
             let cache = self.proof_cache();
             let is_fresh = || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE;
@@ -189,9 +205,12 @@ impl Session {
             }
             let round = round_context.as_ref().map(|round_context| &round_context.round);
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
-            let (FetchOutcome { has_lost_results, late_owners }, ()) =
+            let (FetchOutcome { has_lost_results, late_owners, result_checkpoint }, ()) =
                 tokio::try_join!(fetch, adoption)?;
             drop(reservation);
+            if let Some(checkpoint) = &result_checkpoint {
+                synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
+            }
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
 
             let has_rounds = snapshot.state.catalog().format_version() > FormatVersion::V1;

@@ -14,8 +14,8 @@ use super::QueryOptions;
 use crate::QueryError;
 
 /// The plan of each statement, by its text, whose first histograms were too coarse or whose views
-/// would have excluded an owner.
-pub(super) type RefinedPlans = BTreeMap<String, Plan>;
+/// would have excluded an owner. It is valid only while the statement resolves to the same query.
+pub(super) type RefinedPlans = BTreeMap<String, (Query, Plan)>;
 
 /// Statements with their plans.
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ pub(super) struct PlannedQuery {
 /// Replaces the plans of the `statements` that read views with rounds.
 pub(super) fn replace_view_plans(statements: Vec<(Statement, Query)>, plans: &mut RefinedPlans) {
     let standing = statements.into_iter().filter(|(statement, _)| !statement.plan.is_on_demand());
-    plans.extend(standing.map(|(statement, _)| (statement.sql, Plan::OnDemand)));
+    plans.extend(standing.map(|(statement, query)| (statement.sql, (query, Plan::OnDemand))));
 }
 
 pub(super) fn plan_statements(
@@ -40,10 +40,9 @@ pub(super) fn plan_statements(
     let options = PlanOptions { standing_only: options.standing_only };
     let (mut query, mut estimated_bytes) = (PlannedQuery::default(), 0);
     for &sql in sqls {
-        let parsed = parse_query(sql, state.catalog().attributes())
-            .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
-        let planned = match refined_plans.get(sql) {
-            Some(plan) => check_on_demand_plan(&parsed, plan.clone(), state)?,
+        let parsed = parse_statement(sql, state)?;
+        let planned = match refined_plans.get(sql).filter(|(query, _)| *query == parsed) {
+            Some((_, plan)) => check_on_demand_plan(&parsed, plan.clone(), state)?,
             None => plan_query(&parsed, state, &options)?,
         };
         estimated_bytes += planned.estimated_bytes;
@@ -56,4 +55,10 @@ pub(super) fn plan_statements(
         return Err(PlanningError::TooLarge { estimated_bytes }.into());
     }
     Ok(query)
+}
+
+/// Parses `sql` with the attribute names of `state`.
+pub(super) fn parse_statement(sql: &str, state: &VerifiedState) -> Result<Query, QueryError> {
+    parse_query(sql, state.catalog().attributes())
+        .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })
 }

@@ -30,6 +30,26 @@ pub(super) fn list_scans(
     scans.collect()
 }
 
+/// Returns whether the `requested` scans ask every owner for all that `verifier` needs of it.
+pub(super) fn has_requested_all(
+    requested: &[(Bytes, OwnerSet)],
+    verifier: &AnswerVerifier,
+) -> bool {
+    requested.len() == verifier.round_scans().len()
+        && requested.iter().zip(verifier.round_scans()).all(|((encoded, owners), results)| {
+            let BoundRowScan { scan, targets, .. } = results.bound();
+            *encoded == encode(scan) && targets.iter().all(|&(owner, _)| owners.contains(owner))
+        })
+}
+
+/// Returns whether both `states` assign the same owners to the same coordinators.
+pub(super) fn has_same_routes(states: [&VerifiedState; 2]) -> bool {
+    let [first, second] = states.map(|state| {
+        state.catalog().coordinators().map(|member| (member.public_key, member.address))
+    });
+    states[0].owners().len() == states[1].owners().len() && first.eq(second)
+}
+
 /// Estimates the size of all results for the round scans of `verifier`.
 pub(super) fn estimate_result_bytes(verifier: &AnswerVerifier, state: &VerifiedState) -> u64 {
     let row_counts = list_active_row_counts(state);

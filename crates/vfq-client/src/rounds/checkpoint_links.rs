@@ -44,17 +44,16 @@ impl CheckpointLinks {
         }
     }
 
-    /// Verifies that the longest of `checkpoints` extends the others, and has `synchronizer` compare
-    /// it with the later history.
+    /// Verifies that the longest of `checkpoints` extends the others, and returns it.
     pub async fn verify_history(
         &self,
         synchronizer: &Synchronizer,
         checkpoints: Vec<&VerifiedCheckpoint>,
-    ) -> Result<(), QueryError> {
+    ) -> Result<Option<VerifiedCheckpoint>, QueryError> {
         let mut by_head = BTreeMap::from_iter(
             checkpoints.into_iter().map(|other| ((other.size(), other.root()), other)),
         );
-        let Some((longest_head, longest)) = by_head.pop_last() else { return Ok(()) };
+        let Some((longest_head, longest)) = by_head.pop_last() else { return Ok(None) };
         let mut linked_heads = BTreeSet::from([longest_head]);
         for (longer, shorter) in self.0.iter().rev() {
             if linked_heads.contains(longer) {
@@ -65,7 +64,6 @@ impl CheckpointLinks {
         let checks =
             by_head.values().map(|other| synchronizer.verify_consistency([other, longest]));
         try_join_all(checks).await?;
-        synchronizer.note_checkpoint(longest).await;
-        Ok(())
+        Ok(Some(longest.clone()))
     }
 }

@@ -3,7 +3,7 @@
 //! Owners log and limit the auditor like any other analyst, and cannot give it other cells than
 //! the log holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -91,7 +91,7 @@ impl Session {
         let table = synchronizer.coordinators.get_table();
         let audited = ask_any_coordinator(&table, "no round", timeouts, attempt).await?;
         let checkpoint = audited.round.state().checkpoint();
-        synchronizer.note_checkpoint(checkpoint).await;
+        synchronizer.note_checkpoint(checkpoint, known.map(|known| known.checkpoint())).await?;
         if known.is_none() {
             synchronizer.verify_consistency([checkpoint, latest.checkpoint()]).await?;
         }
@@ -107,6 +107,7 @@ impl Session {
     ) -> Result<Vec<VerifiedResult>, QueryError> {
         let table = self.synchronizer().coordinators.get_table();
         let (routes, mut results) = (table.get_routes(Preference::Primary), BTreeMap::new());
+        let mut noted_roots = BTreeSet::new();
         for rank in 0..2 {
             let mut shares = BTreeMap::<_, Vec<_>>::new();
             for &owner in owners.iter().filter(|owner| !results.contains_key(*owner)) {
@@ -124,7 +125,10 @@ impl Session {
                 ));
             }
             for result in join_all(fetches).await.into_iter().flatten() {
-                self.synchronizer().note_checkpoint(result.checkpoint()).await;
+                if noted_roots.insert(result.checkpoint().root()) {
+                    let prefix = Some(round.state().checkpoint());
+                    self.synchronizer().note_checkpoint(result.checkpoint(), prefix).await?;
+                }
                 results.insert(result.owner(), result);
             }
         }

@@ -13,7 +13,7 @@ use vfq_verify::{ForkEvidence, Trust};
 use crate::network::*;
 
 /// Replaces the log by one that branched off before `connect` ran.
-async fn fork_around<T>(network: &MockNetwork, connect: impl Future<Output = T>) -> T {
+pub async fn fork_around<T>(network: &MockNetwork, connect: impl Future<Output = T>) -> T {
     let mut branch = network.lock().registry.clone();
     let result = connect.await;
     while branch.state().tree_size() < network.lock().registry.state().tree_size() {
@@ -176,15 +176,6 @@ async fn detects_a_fork_in_a_receipt() {
 }
 
 #[tokio::test]
-async fn continues_while_a_paused_process_holds_the_lock() {
-    let network = MockNetwork::start().with_session_file();
-    let earlier_size = network.connect().await.state().tree_size();
-    let lock = std::fs::File::open(network.directory.path().join("analyst.session.lock")).unwrap();
-    lock.lock().unwrap();
-    assert!(network.connect().await.state().tree_size() > earlier_size);
-}
-
-#[tokio::test]
 async fn reports_a_wrong_trust_file_without_waiting_for_the_timeout() {
     let network = MockNetwork::start();
     for (origin, role) in [("other.test/log", "steward"), (ORIGIN, "analyst")] {
@@ -217,20 +208,4 @@ async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
     drop(session);
     let restarted = network.connect_within(Duration::from_secs(60)).await;
     assert!(matches!(restarted, Err(QueryError::Fork { .. })));
-}
-
-#[tokio::test]
-async fn answers_while_the_session_cannot_be_stored_and_stores_it_afterwards() {
-    for name in ["analyst.session.lock", "analyst.session.checkpoint"] {
-        let network = MockNetwork::start().with_session_file();
-        // A directory at the path fails the write, as a full disk does.
-        let unwritable_path = network.directory.path().join(name);
-        std::fs::create_dir(&unwritable_path).unwrap();
-        let session = network.connect().await;
-        let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
-        assert_eq!(get_counts(&answer), [count_rows_except(&[])]);
-        std::fs::remove_dir(&unwritable_path).unwrap();
-        session.sync().await.unwrap();
-        assert!(network.config.session_file.as_ref().unwrap().exists());
-    }
 }

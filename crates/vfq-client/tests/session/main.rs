@@ -8,3 +8,4 @@ mod network;
 mod proof_cache;
 mod row_proofs;
 mod saved_answers;
+mod session_file;

@@ -13,7 +13,7 @@ use vfq_net::rounds::ResultsRequest;
 use vfq_net::{LinkError, LinkStatus, Refusal};
 use vfq_replica::testing::derive_key;
 
-use crate::fixture::{build_request, collect_outcomes, start_network, wait_until};
+use crate::fixture::{NodeFault, build_request, collect_outcomes, start_network, wait_until};
 
 const NOT_ENROLLED: LinkError = LinkError::Refused(Refusal::NotEnrolled);
 
@@ -96,4 +96,13 @@ async fn revocation_closes_open_connections() {
         wait_until(|| *status.borrow() == LinkStatus::Disconnected(NOT_ENROLLED)).await;
     }
     wait_until(|| coordinator.get_status().serving_owner_count == 0).await;
+}
+
+#[tokio::test]
+async fn does_not_deny_an_unknown_key_while_its_state_is_stale() {
+    let (network, host, coordinator) = start_network(1).await;
+    network.registry.lock().faults.fill(Some(NodeFault::Silent));
+    wait_until(|| coordinator.get_checkpoint_age().as_secs() > 10).await;
+    let result = host.connect("analyst", 9).call(build_sync(SyncScope::Full)).await;
+    assert_eq!(result.unwrap_err(), LinkError::Refused(Refusal::NotReady));
 }

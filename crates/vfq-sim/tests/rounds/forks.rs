@@ -143,3 +143,12 @@ async fn fork_that_holds_all_results_shows_at_the_next_sync_of_any_process() {
         assert!(matches!(result, Err(QueryError::Fork { .. })), "{result:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fork_that_holds_all_results_shows_in_a_concurrent_process() {
+    let (cluster, _) = start_cluster(true).await;
+    let concurrent = connect_session(&cluster).await.unwrap();
+    connect_session(&cluster).await.unwrap().query(SQL, &require_coverage(1.0)).await.unwrap();
+    let result = concurrent.sync().await.map(drop);
+    assert!(matches!(result, Err(QueryError::Fork { .. })), "{result:?}");
+}

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use vfq_client::{Answer, QueryError, QueryOptions};
+use vfq_client::{Answer, QueryError, QueryOptions, Session, SessionOptions};
 use vfq_core::aggregate::Aggregate;
+use vfq_core::entry::Action;
 use vfq_core::ids::OwnerId;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, RowScan};
-use vfq_core::schema::Attribute;
+use vfq_core::schema::{Attribute, ValueType};
 use vfq_net::Prover;
 use vfq_net::proofs::{MissingReason, ProofRequest};
 use vfq_owner::{Interceptor, LoggedQuery, OwnerConfig, OwnerHandle, OwnerOptions, start_owner};
@@ -285,4 +286,48 @@ async fn a_result_above_the_group_limit_is_dropped_before_it_is_decoded() {
     let result = fixture.network.session.query(sql, &require_coverage(1.0)).await;
     let Err(QueryError::Refused { summary, .. }) = result else { panic!("expected a refusal") };
     assert_eq!(summary.statements[0].owners.excluded[0].reason.to_string(), "too_many_groups");
+}
+
+/// Opens a session that learns of changes only from its rounds.
+async fn connect_without_sync(network: &Network) -> Session {
+    let options = SessionOptions { sync_interval: None, ..Default::default() };
+    Session::connect_with(&network.cluster.directory.get_analyst_config(0), options).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn attribute_names_are_resolved_at_the_checkpoint_of_the_round() {
+    let OwnerFixture { network, handle, .. } = OwnerFixture::start(|_, _| ()).await;
+    let attribute = Attribute::new("ward", ValueType::Category { values: None });
+    let (retired_id, _) = handle.announce_attribute(attribute).await.unwrap();
+    let session = connect_without_sync(&network).await;
+    let steward = Session::connect(&network.cluster.directory.get_steward_config()).await.unwrap();
+    steward.submit_action(Action::RetireAttributes(vec![retired_id])).await.unwrap();
+    let result = session.query(&format!("{SQL} AND ward IS NULL"), &require_coverage(0.0)).await;
+    assert!(matches!(result, Err(QueryError::Sql { .. })), "{:?}", result.map(drop));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_round_includes_an_owner_that_enrolled_after_the_last_sync() {
+    let mut network = Network::start(ClusterSettings::for_tests(2)).await;
+    let mut cases = Vec::new();
+    for sql in [
+        SQL.to_owned(),
+        format!("{SQL} AND owner_id > 0"),
+        SQL.replace("(*)", "(*), COUNT(*) FILTER (WHERE owner_id > 1 AND sex = 'F')"),
+    ] {
+        cases.push((connect_without_sync(&network).await, sql));
+    }
+    let directory = &mut network.cluster.directory;
+    directory.add_owner("added", "clinic", "west").await.unwrap();
+    let config = OwnerConfig::read(&directory.get_config_file("added")).unwrap();
+    let history = Some(Arc::new(directory.dataset().owner(OwnerId(2))) as _);
+    let options = OwnerOptions { history, control_socket: false, ..Default::default() };
+    let handle = start_owner(config.clone(), options.clone()).await.unwrap();
+    let fixture = OwnerFixture { network, config, options, handle };
+    fixture.handle.wait_until_ready().await.unwrap();
+    fixture.wait_for_serving_owners(3).await;
+    for (session, sql) in cases {
+        let answer = session.query(&sql, &require_coverage(0.0)).await.unwrap();
+        assert_eq!(list_exclusions(&answer), [""; 0], "{sql}");
+    }
 }

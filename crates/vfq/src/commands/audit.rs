@@ -11,6 +11,7 @@ use futures::StreamExt;
 use vfq_audit::{AuditOptions, AuditOutcome, AuditReport, Auditor};
 use vfq_client::{ClientConfig, Finding, FraudReport, QueryError, Session};
 use vfq_core::ids::OwnerId;
+use vfq_files::FileError;
 
 use super::evidence::{describe_fraud, save_fraud_evidence};
 use super::session::ConfigArgument;
@@ -57,8 +58,7 @@ struct Summary {
 
 impl AuditCommand {
     pub fn run(self) -> CommandResult {
-        let mut config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
-        config.session_file = None;
+        let config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
         let defaults =
             if self.is_finite() { AuditOptions::for_foreground() } else { AuditOptions::default() };
         let options = AuditOptions {
@@ -82,10 +82,18 @@ impl AuditCommand {
         self.once || !self.owners.is_empty()
     }
 
-    /// A continuous audit stops only for a fork or a bad input file. Any other error, a denial
-    /// included, can come from one untrusted coordinator, which must not be able to end auditing.
+    /// A continuous audit stops only for a fork, a new epoch or an invalid file. Any other error, a
+    /// denial included, can pass or can come from one untrusted coordinator, which must not be able
+    /// to end auditing.
     fn should_retry(&self, error: &QueryError) -> bool {
-        !self.is_finite() && !matches!(error, QueryError::Fork { .. } | QueryError::Input(_))
+        !self.is_finite()
+            && !matches!(
+                error,
+                QueryError::Fork { .. }
+                    | QueryError::NewEpoch(_)
+                    | QueryError::Input(_)
+                    | QueryError::File(FileError::Invalid { .. })
+            )
     }
 
     async fn connect_session(&self, config: &ClientConfig) -> CommandResult<Session> {

@@ -116,3 +116,15 @@ async fn continuous_audit_continues_after_coordinators_deny_its_key() {
     network.session.submit(Write::EnrollMember(enrollment)).await.unwrap();
     network.wait_for_record(|record| record.get_status() == OwnerStatus::Suspended).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_stores_its_checkpoint_in_the_session_file() {
+    let network = Network::start(1).await;
+    let [config_path, session_path] =
+        ["analyst.toml", "session"].map(|name| network.directory.path().join(name));
+    let mut config = vfq_client::ClientConfig::read(&config_path).unwrap();
+    config.session_file = Some(session_path.clone());
+    vfq_files::write_toml(&config_path, &config).unwrap();
+    run_command(&network, "audit --config analyst.toml --once", 0).await;
+    assert!(session_path.with_extension("checkpoint").exists());
+}
