@@ -71,14 +71,38 @@ pub async fn select_rows<L: FileLoad>(
         true => None,
         false => matches.compare_rows(load, index, source).await?,
     };
-    let selection = matches.apply_declarations(load, declarations).await?;
+    let has_changed_rows = matches.match_summaries.contains_key(&MatchKind::ChangedRecord);
+    let mut selection = matches.apply_declarations(load, declarations).await?;
     if let Some(match_summary) = unchecked_keys
         && matches!(declarations.options.repeated_rows, None | Some(RepeatedRows::Skip))
     {
         let (evidence, _) = match_summary.describe(load, &file.columns).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
+    if prefix.as_ref().is_some_and(|prefix| prefix.load.may_lack_rows) && !has_changed_rows {
+        select_lost_rows(load, index, source, file, &mut selection).await?;
+    }
     Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
+}
+
+/// Changes `selection` to append the rows of the prefix of `file` that equal no stored row.
+async fn select_lost_rows<L: FileLoad>(
+    load: &mut L,
+    index: &HistoryIndex,
+    source: &str,
+    file: NewFile,
+    selection: &mut Selection,
+) -> Result<(), LoadError<L::Error>> {
+    let file = NewFile { prefix_row_count: 0, ..file };
+    let mut matches = Matches::new(load, &file, None).await?;
+    matches.compare_rows(load, index, source).await?;
+    for (is_omitted, kind) in selection.is_omitted.iter_mut().zip(matches.kinds) {
+        *is_omitted &= kind.is_some_and(|kind| kind != MatchKind::SameFields);
+    }
+    if let Some(evidence) = &mut selection.repeated {
+        evidence.row_count = selection.is_omitted.iter().filter(|&&is_omitted| is_omitted).count();
+    }
+    Ok(())
 }
 
 /// Refuses the first file of a source if it repeats records that were loaded without a source.
@@ -132,7 +156,8 @@ async fn read_new_file<L: FileLoad>(
     let columns = scanning.await?;
     let prefix = finder.finish(load).await?;
     let prefix_row_count = prefix.as_ref().map_or(0, |prefix| prefix.row_count() as usize);
-    end_by_date.retain(|_, end| *end > prefix_row_count);
+    let may_lack_rows = prefix.as_ref().is_some_and(|prefix| prefix.load.may_lack_rows);
+    end_by_date.retain(|_, end| may_lack_rows || *end > prefix_row_count);
     let dates = end_by_date.into_keys().collect();
     let Declarations { key, is_action_saved, .. } = *declarations;
     let file = NewFile {

@@ -44,6 +44,8 @@ pub struct EarlierLoad {
     pub profile: Option<FileProfile>,
     /// A hash of this load and all earlier ones.
     pub history_digest: u64,
+    /// Whether it omitted rows of its file as repeats, and stored rows have been lost since.
+    pub may_lack_rows: bool,
 }
 
 /// An owner's loads before its first missing row. They must not change while this is in use.

@@ -70,8 +70,11 @@ impl<'a> PrefixFinder<'a> {
         self.look_up_pending_prefixes();
         let Self { index, declarations, source, digests, candidates, .. } = self;
         let candidates = candidates.map_err(LoadError::DamagedIndex)?;
-        let mut prefix =
-            find_longest(load, source, candidates.by_digests, |digests| digests).await?;
+        // With any other declaration, the comparison of each row finds those that are still stored.
+        let is_usable = |file: &Prefix| !file.load.may_lack_rows || declarations.keeps_equal_rows();
+        let has_digests =
+            |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
+        let mut prefix = find_longest(load, source, candidates.by_digests, has_digests).await?;
 
         let mut replaced_file = None;
         // Files of release 0.1.0 are indexed without a source.
@@ -81,10 +84,11 @@ impl<'a> PrefixFinder<'a> {
                 replaced_file = describe_file(load, source, first_row).await?.or(replaced_file);
             }
         }
-        let get_values = |digests: RowDigests| digests.values;
+        let has_values =
+            |file: &Prefix, digests: RowDigests| file.profile.digests.values == digests.values;
         let legacy_file =
-            find_longest(load, source, candidates.by_legacy_values, get_values).await?;
-        for file in [replaced_file, legacy_file].into_iter().flatten() {
+            find_longest(load, source, candidates.by_legacy_values, has_values).await?;
+        for file in [replaced_file, legacy_file].into_iter().flatten().filter(is_usable) {
             let row_count = file.row_count();
             let line_counts = row_count..2 * row_count + MAX_EXTRA_LINE_COUNT;
             if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
@@ -149,17 +153,17 @@ fn look_up_prefixes(
     index.find_tokens(&tokens, |index, first_row| candidates.push((*entries[index].1, first_row)))
 }
 
-/// Returns the longest of `candidates` whose load has the part of its digests that `select` returns.
-async fn find_longest<H: History, T: PartialEq>(
+/// Returns the longest of `candidates` for whose file and digests `is_match` holds.
+async fn find_longest<H: History>(
     history: &mut H,
     source: &str,
     mut candidates: Vec<(RowDigests, u64)>,
-    select: impl Fn(RowDigests) -> T,
+    is_match: impl Fn(&Prefix, RowDigests) -> bool,
 ) -> Result<Option<Prefix>, H::Error> {
     candidates.sort_by_key(|&(digests, first_row)| Reverse((digests.row_count, first_row)));
     for (digests, first_row) in candidates {
         if let Some(file) = describe_file(history, source, first_row).await?
-            && select(file.profile.digests) == select(digests)
+            && is_match(&file, digests)
         {
             return Ok(Some(file));
         }

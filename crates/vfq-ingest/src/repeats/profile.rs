@@ -107,9 +107,9 @@ impl FileProfile {
         self.digests.row_count
     }
 
-    /// Returns a profile whose file is the prefix of no other.
-    pub fn without_digests(self) -> Self {
-        Self { digests: RowDigests::default(), ..self }
+    /// Returns whether any row of the file had a value in the attribute `id`.
+    pub fn has_attribute(&self, id: AttributeId) -> bool {
+        self.layout.attributes.contains(&id)
     }
 
     /// Returns the summary with which to commit the load.

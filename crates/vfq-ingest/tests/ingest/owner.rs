@@ -101,8 +101,13 @@ impl MemoryOwner {
             let mut hasher = DefaultHasher::new();
             (previous_digest, &summary).hash(&mut hasher);
             let profile = Some(FileProfile::decode(&summary).unwrap());
-            let load =
-                EarlierLoad { name: name.into(), rows, profile, history_digest: hasher.finish() };
+            let load = EarlierLoad {
+                name: name.into(),
+                rows,
+                profile,
+                history_digest: hasher.finish(),
+                may_lack_rows: false,
+            };
             self.loads.push((load, ContentHasher::new(input).finish().unwrap()));
         }
         Ok(row_count)

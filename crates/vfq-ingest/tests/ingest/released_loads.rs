@@ -42,7 +42,10 @@ pub async fn open_owner() -> MemoryOwner {
         client.read_rows(rows.clone(), &ids, add_batch).await.unwrap();
         let (name, history_digest) = (load.name, load.history_digest);
         let profile = Some(FileProfile::decode(&load.summary).unwrap());
-        owner.loads.push((EarlierLoad { name, rows, profile, history_digest }, load.stored.id));
+        owner.loads.push((
+            EarlierLoad { name, rows, profile, history_digest, may_lack_rows: false },
+            load.stored.id,
+        ));
     }
     handle.shutdown().await;
     assert_eq!(owner.loads.last().unwrap().0.rows.end, 10);

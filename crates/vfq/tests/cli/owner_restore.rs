@@ -95,3 +95,34 @@ fn grown_file_restores_the_rows_of_its_earlier_version() {
         assert!(output.ends_with(&format!("with {row_count} rows\n")), "{output}");
     }
 }
+
+#[test]
+fn keep_adds_exactly_the_rows_of_a_grown_file_that_a_reset_gave_up() {
+    for first_ages in [50..60, 0..10] {
+        let clinic = Clinic::start();
+        let ingest_ages = |ages: std::ops::Range<u32>| {
+            let rows = String::from_iter(ages.map(|age| format!("{age}\n")));
+            let output = clinic.ingest_text("--repeated-rows keep", &format!("age\n{rows}"));
+            output.assert_success().stdout.clone()
+        };
+        for ages in [first_ages, 0..20, 0..30] {
+            ingest_ages(ages);
+        }
+        damage_first_load(&clinic);
+        reset_owner(&clinic);
+        for added_count in [0, 0, 5] {
+            let output = ingest_ages(0..30 + added_count);
+            let expected = format!("with {} rows\n", 30 + added_count);
+            assert!(output.ends_with(&expected), "{output}");
+        }
+    }
+}
+
+#[test]
+fn load_id_matches_its_file_after_one_of_its_columns_is_announced() {
+    let (clinic, flags) = (Clinic::start(), "--load-id march");
+    clinic.ingest_text(flags, "age,body_mass\n40,70\n").assert_success();
+    clinic.run_command("announce body_mass --type integer").assert_success();
+    clinic.ingest_text(flags, "age,body_mass\n40,70\n").assert_success();
+    clinic.ingest_text(flags, "age,body_mass\n40,71\n").assert_failure(2, "had other rows");
+}

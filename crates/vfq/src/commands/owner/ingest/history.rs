@@ -132,11 +132,9 @@ impl FileLoad for InputLoad<'_> {
 }
 
 pub fn decode_load(load: LoadDescription) -> CommandResult<EarlierLoad> {
-    let profile = decode_profile(&load)?;
-    let profile =
-        if may_lack_rows(&load)? { profile.map(FileProfile::without_digests) } else { profile };
+    let (profile, may_lack_rows) = (decode_profile(&load)?, may_lack_rows(&load)?);
     let LoadDescription { stored, name, history_digest, .. } = load;
-    Ok(EarlierLoad { name, rows: stored.rows, profile, history_digest })
+    Ok(EarlierLoad { name, rows: stored.rows, profile, history_digest, may_lack_rows })
 }
 
 /// Returns whether `load` omitted rows of its file that may have been lost since.

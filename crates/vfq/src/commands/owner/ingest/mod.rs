@@ -9,12 +9,13 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::Attribute;
 use vfq_files::{read_toml, write_toml};
 use vfq_ingest::repeats::{
-    AppendOutcome, Declarations, FileProfile, History, Refusal, ReloadChecker, append_new_rows,
-    check_reused_load_id, update_index,
+    AppendOutcome, Declarations, EarlierLoad, FileProfile, History, Refusal, ReloadChecker,
+    append_new_rows, check_reused_load_id, update_index,
 };
 use vfq_ingest::{FingerprintKey, IngestError, IngestOptions, RepeatedRows};
 use vfq_owner::{
@@ -247,8 +248,7 @@ impl Arguments {
         let identity = match &self.load_id {
             Some(label) => {
                 if let Some(earlier) = earlier {
-                    let result = check_reused_load_id(load, earlier).await;
-                    result.map_err(|error| load.report_error(error))?;
+                    compare_with_labeled_load(load, earlier).await?;
                 }
                 format!("--load-id {label:?}")
             }
@@ -319,6 +319,27 @@ async fn begin_empty_load(
         LoadStart::New(attributes) => Ok(attributes),
         LoadStart::Duplicate(_) => unreachable!("a generated identifier is unused"),
     }
+}
+
+/// Refuses the input unless it has the rows of the `earlier` load with its `--load-id`.
+async fn compare_with_labeled_load(
+    load: &mut InputLoad<'_>,
+    earlier: EarlierLoad,
+) -> CommandResult {
+    let Err(error) = check_reused_load_id(load, earlier.clone()).await else { return Ok(()) };
+    let failure = load.report_error(error);
+    // A column whose attribute was announced later was unmapped in that load.
+    let (attributes, report) = (load.schema.attributes.clone(), load.report.clone());
+    load.schema.attributes.retain(|&(id, _)| {
+        id.index() < BASE_ATTRIBUTE_COUNT
+            || earlier.profile.as_ref().is_some_and(|profile| profile.has_attribute(id))
+    });
+    if load.schema.attributes == attributes || check_reused_load_id(load, earlier).await.is_err() {
+        return Err(failure);
+    }
+    (load.schema.attributes, load.report) = (attributes, report);
+    print_diagnostic("note: the stored rows hold NULL in attributes that were announced later");
+    Ok(())
 }
 
 /// Reads an input whose bytes were loaded with `profile`. It stays loaded even if it is invalid now,
