@@ -95,11 +95,14 @@ pub async fn run_backfill(
 
 /// Returns the views that exceed the disclosure limit, and before an upgrade the on-demand ones.
 pub fn list_declined_views(context: &Context, state: &OwnerState) -> BTreeSet<ViewId> {
-    let (policy, schema) = (&context.config.disclosure, state.catalog().attributes());
-    let records = state.catalog().views().iter().filter(|ViewRecord { view, kind, .. }| {
-        *kind == ViewKind::OnDemand || !policy.allows_view(&view.definition, schema)
-    });
+    let records =
+        state.catalog().views().iter().filter(|record| is_declined(context, state, record));
     records.map(|record| record.view.id).collect()
+}
+
+fn is_declined(context: &Context, state: &OwnerState, record: &ViewRecord) -> bool {
+    let (policy, schema) = (&context.config.disclosure, state.catalog().attributes());
+    record.kind == ViewKind::OnDemand || !policy.allows_view(&record.view.definition, schema)
 }
 
 /// Returns the time since the declaration of the oldest view that the owner has yet to add, drop or
@@ -112,9 +115,13 @@ pub fn find_pending_age(
     version: &Version,
 ) -> Option<Duration> {
     let declined_views = &context.handler.served.read().declined_views;
-    let oldest = state.catalog().views().iter().find(|ViewRecord { view, .. }| {
+    let oldest = state.catalog().views().iter().find(|record| {
+        let view = &record.view;
+        // An on-demand view can become standing after the owner has declined it.
+        let is_still_declined =
+            declined_views.contains(&view.id) && is_declined(context, state, record);
         let is_processed = view.id.0 < version.root().view_count
-            && version.views.get(view.id).is_some() != declined_views.contains(&view.id);
+            && version.views.get(view.id).is_some() != is_still_declined;
         !is_processed && holds_attributes(&state.record().attributes, view)
     })?;
     Some(Duration::from_millis(state.catalog().clock_ms().saturating_sub(oldest.declared_at_ms)))

@@ -67,6 +67,19 @@ async fn answers_challenges_of_version_1_and_withdraws_only_declined_views() {
 }
 
 #[tokio::test]
+async fn builds_an_on_demand_view_that_becomes_standing() {
+    let network = Network::with_format_version(FormatVersion::V1);
+    let action = Action::DeclareView { definition: define_view(&[AGE]), estimated_cell_count: 10 };
+    let key = vfq_replica::testing::derive_key("analyst", 0);
+    network.coordinators.update_registry(|registry| registry.submit_action(action, &key)).unwrap();
+    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let previous = owner.get_status();
+    let view = network.declare_view(define_view(&[AGE]));
+    assert_eq!(previous.declined_views, [view.id]);
+    wait_until(|| owner.get_status().view_count == previous.view_count + 1).await;
+}
+
+#[tokio::test]
 async fn audit_passes_an_honest_owner_and_reports_other_rows() {
     let mut network = Network::start();
     let _owner = network.start_loaded_owner(&generate_batches::<3>()).await;
