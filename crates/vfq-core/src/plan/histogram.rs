@@ -23,6 +23,9 @@ const PARTS_PER_REFINEMENT: usize = 128;
 /// The fewest and the most parts into which a refinement divides one range.
 const MIN_PARTS_PER_RANGE: usize = 8;
 const MAX_PARTS_PER_RANGE: usize = 64;
+/// The most parts that one refinement adds in order to end a search within four refinements. Four
+/// times as many, and the first boundaries, fit in [`MAX_HISTOGRAM_BOUNDARIES`].
+const MAX_PARTS_PER_REFINEMENT: usize = 960;
 
 /// How finely a histogram divides the values of its attribute.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +82,12 @@ impl Resolution {
         let Self::Ranges(boundaries) = self else { return Self::Exact };
         let part_count = (PARTS_PER_REFINEMENT / ranges.len().max(1))
             .clamp(MIN_PARTS_PER_RANGE, MAX_PARTS_PER_RANGE);
-        let additions = ranges.iter().flat_map(|&range| divide_range(range, part_count));
+        let fits =
+            ranges.iter().map(count_required_parts).sum::<usize>() <= MAX_PARTS_PER_REFINEMENT;
+        let additions = ranges.iter().flat_map(|range| {
+            let required_count = if fits { count_required_parts(range) } else { 0 };
+            divide_range(*range, part_count.max(required_count))
+        });
         let refined = Self::Ranges(boundaries.iter().copied().chain(additions).collect());
         if refined.is_valid() { refined } else { Self::Exact }
     }
@@ -111,6 +119,13 @@ impl Histogram {
         }
         Ok(start)
     }
+}
+
+/// Returns the number of parts with which four refinements reduce the first range around a value
+/// to that value. A logarithmic range is at most 1.5 times as wide as any of its values is large.
+fn count_required_parts(&(first, last): &ValueRange) -> usize {
+    let magnitude = first.unsigned_abs().max(last.unsigned_abs());
+    (magnitude + magnitude / 2).isqrt().isqrt() as usize + 1
 }
 
 /// Returns the starts of at most `part_count` equal parts of a range.

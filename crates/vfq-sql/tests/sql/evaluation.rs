@@ -105,6 +105,25 @@ fn finds_a_median_among_many_distinct_values_with_few_cells() {
     assert_eq!(owner.search_result("SELECT MEDIAN(age) FROM records", Plan::OnDemand).1, 1);
 }
 
+/// Returns the number of plans for the medians of `group_count` groups with up to 70,000.00.
+fn count_median_plans(group_count: i64) -> usize {
+    let amounts = (0..group_count).map(|age| (age, 7_000_000 / group_count * (age + 1) - 13));
+    let sql = "SELECT age, MEDIAN(dispense_amount) FROM records GROUP BY age";
+    Owner::new(amounts).search_result(sql, Plan::OnDemand).1
+}
+
+#[test]
+fn finds_the_medians_of_20_groups_in_five_requests() {
+    assert!(count_median_plans(20) <= 5);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the medians of many groups take over five requests")]
+fn known_issue_medians_of_50_groups_take_five_requests() {
+    let is_quick = count_median_plans(50) <= 5;
+    assert!(is_quick, "known issue: the medians of many groups take over five requests");
+}
+
 #[test]
 fn a_derived_cell_has_the_least_record_count_of_its_operands() {
     let owner = Owner::new((0..100).map(|age| (age, age)));
