@@ -1,12 +1,15 @@
 """Every client of the proxy gets the same numbers, and the same masks."""
 
+import asyncio
+import math
 import os
 import signal
-import socket
-import struct
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from datetime import date
 from decimal import Decimal
 
+import asyncpg
 import pandas as pd
 import psycopg
 import pyodbc
@@ -30,7 +33,6 @@ COUNT = "SELECT COUNT(*) FROM records"
 COUNT_URGENT = f"{COUNT} WHERE urgent"
 AT_CLINIC = f"FROM records WHERE owner_id = {CLINIC_ID}"
 BY_TWO_MEASURES = "SELECT sex, COUNT(*) AS n, SUM(age) AS total FROM records GROUP BY sex"
-known_issue = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
 @pytest.fixture
@@ -78,7 +80,8 @@ def test_odbc_double_selects_equal_rows(proxy):
     with closing(pyodbc.connect(source)) as connection:
         sql = f"SELECT COUNT(*) {AT_CLINIC} AND dispense_amount = ?"
         assert connection.execute(sql, 0.1).fetchval() == 1
-        assert connection.execute(sql, Decimal("0.1000000000000001")).fetchval() == 0
+        with pytest.raises(pyodbc.Error, match="too many fractional digits"):
+            connection.execute(sql, Decimal("0.1000000000000001"))
 
 
 def test_python_float32_selects_equal_rows(cluster):
@@ -180,8 +183,7 @@ def test_chart_names_the_holders_scope(page):
     assert any(text.startswith("Holders only") for text in read_chart_texts(page, BY_WARD))
 
 
-@known_issue
-def test_known_issue_chart_labels_january_as_a_month(page):
+def test_chart_labels_january_as_a_month(page):
     sql = (
         "SELECT DATE_TRUNC('month', service_date) AS month, sex, COUNT(*) FROM records "
         "WHERE service_date BETWEEN '2024-01-01' AND '2024-01-31' GROUP BY ALL"
@@ -189,59 +191,95 @@ def test_known_issue_chart_labels_january_as_a_month(page):
     assert "2024-01" in read_chart_texts(page, sql)
 
 
-@known_issue
-def test_known_issue_chart_legend_has_a_title(page):
+def test_chart_legend_has_a_title(page):
     sql = "SELECT age >= 60 AS is_old, sex = 'F' AS is_female, COUNT(*) FROM records GROUP BY ALL"
     texts = read_chart_texts(page, sql)
-    assert all(sum(name in text for text in texts) > 1 for name in ["is_old", "is_female"])
+    assert {"is_old", "Legend: is_female"} < set(texts)
 
 
-@known_issue
-def test_known_issue_chart_keeps_its_measure(page):
+def test_chart_keeps_its_measure(page):
     read_chart_texts(page, BY_TWO_MEASURES)
     page.get_by_label("Charted column").select_option("2")
     page.get_by_label("Mask cells below").fill("1000000")
     page.get_by_role("cell", name="masked").first.wait_for()
     assert page.get_by_label("Charted column").input_value() == "2"
+    download_file(page, "Save answer")
+    expect(page.locator("figure svg")).to_contain_text("total by sex")
 
 
-@known_issue
-def test_known_issue_chart_skips_a_constant(page):
-    sql = "SELECT sex, 1 AS one, COUNT(*) AS n FROM records GROUP BY sex"
-    assert "n by sex" in read_chart_texts(page, sql)
+def test_chart_skips_constants_dates_and_bucket_bounds(page):
+    sql = (
+        "SELECT FLOOR(age / 10) * 10 AS band, band + 9 AS last_age, 1 AS one, "
+        "MIN(service_date) AS first_day, 2 * COUNT(*) AS n FROM records GROUP BY band"
+    )
+    assert "n by band" in read_chart_texts(page, sql)
+    assert page.locator("figure option").all_text_contents() == ["n"]
 
 
-@known_issue
-def test_known_issue_chart_distinguishes_long_labels(page):
-    key = f"CASE WHEN sex = 'F' THEN '{'x' * 45}a' ELSE '{'x' * 45}b' END"
+@pytest.mark.parametrize("suffix", ["", "x" * 45])
+def test_chart_distinguishes_long_labels(page, suffix):
+    labels = [f"{'x' * 45}{letter}{suffix}" for letter in "ab"]
+    key = f"CASE WHEN sex = 'F' THEN '{labels[0]}' ELSE '{labels[1]}' END"
     texts = read_chart_texts(page, f"SELECT {key} AS label, COUNT(*) FROM records GROUP BY 1")
     assert len({text for text in texts if "xxx" in text}) == 2
+    tooltips = page.locator("figure rect title").all_text_contents()
+    assert sorted(tooltip.split(":")[0] for tooltip in tooltips) == labels
 
 
-@known_issue
-def test_known_issue_console_refreshes_the_network(page):
-    urls = []
-    page.on("request", lambda request: urls.append(request.url))
-    read_chart_texts(page, BY_SEX)
-    assert any(url.endswith("/api/network") for url in urls)
+def test_console_refreshes_the_network_after_a_query(private_cluster, browser, tmp_path):
+    cluster, path = private_cluster, tmp_path / "rows.csv"
+    with start_proxy(cluster.config) as proxy, browser.new_context() as context:
+        page = context.new_page()
+        page.goto(f"{proxy.console_url}#token={proxy.token}")
+        expect(page.locator("#network")).to_contain_text("records")
+        previous_text = page.locator("#network").text_content()
+        cluster.run_owner_command("clinic", "announce", "ward", "--type=category")
+        path.write_text("ward\n" + "north\n" * 500)
+        cluster.run_owner_command("clinic", "ingest", path)
+        with psycopg.connect(proxy.uri, options="-c vfq.min_coverage=0") as connection:
+            wait_until(lambda: connection.execute(COUNT).fetchone()[0] > 500)
+        run_query(page, COUNT)
+        expect(page.locator("#network")).not_to_have_text(previous_text)
+        expect(page.locator("#attributes")).to_contain_text("ward")
 
 
-@known_issue
-def test_known_issue_csv_distinguishes_masked_from_null(cluster):
-    sql = f"SELECT COUNT(*), SUM(age) {AT_CLINIC}"
-    output = cluster.run_query("--format=csv", "--min-cell-count=11", sql).stdout
-    masked, null = output.splitlines()[1].split(",")
-    assert masked != null
+def test_console_csv_distinguishes_masked_from_null(page):
+    page.get_by_label("Mask cells below").fill("11")
+    run_query(page, f"SELECT COUNT(*), SUM(age) {AT_CLINIC}")
+    assert download_file(page, "Download CSV").read_text().splitlines()[1] == "*,"
 
 
-@known_issue
-def test_known_issue_parameter_in_a_formula(connection):
-    sql = b"SELECT $1 * COUNT(drug_code) / COUNT(*) FROM records"
-    assert connection.pgconn.exec_params(sql, [b"1000"], [23]).ntuples == 1
+def test_parameters_in_a_rate_a_default_and_a_cast(connection):
+    for sql, value, expected in [
+        (f"SELECT %s * COUNT(urgent) FILTER (WHERE urgent) / COUNT(*) {AT_CLINIC}", 0.5, 0.2),
+        (f"SELECT COALESCE(sex, %s) {AT_CLINIC} GROUP BY 1", "none", "none"),
+        # SQLAlchemy casts its parameters in this way.
+        (f"SELECT COUNT(*) {AT_CLINIC} AND ward = %s::VARCHAR", FORMULA, 2),
+        (f"SELECT COUNT(*) {AT_CLINIC} AND cost > %s::INTEGER", 0, 2),
+    ]:
+        assert connection.execute(sql, [value]).fetchall() == [(expected,)]
 
 
-@known_issue
-def test_known_issue_proxy_offers_tls(proxy):
-    with socket.create_connection(("127.0.0.1", proxy.postgres_port)) as peer:
-        peer.sendall(struct.pack("!IHH", 8, 1234, 5679))
-        assert peer.recv(1) == b"S"
+def test_asyncpg_binds_lists_and_floats(proxy):
+    async def check_counts():
+        connection = await asyncpg.connect(proxy.uri)
+        for condition, value, expected in [
+            ("owner_id = ANY($1)", [CLINIC_ID], 5),
+            ("service_date = ANY($1)", [date(1999, 12, 31)], 2),
+            ("dispense_amount = ANY($1)", [0.1, -12345.67], 2),
+            ("dispense_amount = $1", 0.1, 1),
+        ]:
+            sql = f"SELECT COUNT(*) {AT_CLINIC} AND {condition}"
+            assert await connection.fetchval(sql, value) == expected
+        await connection.close()
+
+    # The browser's event loop can be running in this thread.
+    with ThreadPoolExecutor() as executor:
+        executor.submit(lambda: asyncio.run(check_counts())).result()
+
+
+def test_pandas_distinguishes_nan_from_null(cluster):
+    with vfq.connect(cluster.config) as session:
+        frame = session.query(f"SELECT 0 / (COUNT(*) - 5), AVG(age) {AT_CLINIC}").to_pandas()
+    assert frame.iloc[0, 0] is not pd.NA and math.isnan(frame.iloc[0, 0])
+    assert frame.iloc[0, 1] is pd.NA

@@ -64,7 +64,7 @@ function createResult(table, chartSource) {
     return createElement("dl", { class: "totals" }, ...totals);
   }
   const result = createElement("div", { class: "result" }, createTable(table, "Result"));
-  if (hasKeys && rows.length > 1 && columns.some((column) => !column.is_key)) {
+  if (hasKeys && rows.length > 1 && columns.some((column) => column.is_measure)) {
     result.append(createChart(table, chartSource));
   }
   return result;

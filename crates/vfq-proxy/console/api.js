@@ -28,7 +28,7 @@ import { getMinCellCount } from "./settings.js";
 
 /** @typedef {string | null | {masked: true}} Cell */
 /** @typedef {"integer" | "decimal" | "float" | "text" | "date" | "boolean"} ColumnType */
-/** @typedef {{name: string, type: ColumnType, is_key: boolean}} Column */
+/** @typedef {{name: string, type: ColumnType, is_key: boolean, is_measure?: boolean}} Column */
 /** @typedef {{columns: Column[], rows: Cell[][], row_count: number}} Table */
 
 /**

@@ -8,6 +8,7 @@ import { createButton, createElement, createSvgElement, downloadFile } from "./d
 /**
  * @typedef {object} ChartSource
  * @property {(columnIndex: number) => Promise<Chart>} fetchChart
+ * @property {{columnIndex?: number}} selection The chosen column, which outlasts the chart.
  * @property {string} fileName The name of an exported file, without its extension.
  */
 
@@ -24,11 +25,12 @@ const policy =
  * @param {Table} table
  * @param {ChartSource} source
  */
-export function createChart(table, { fetchChart, fileName }) {
-  const options = table.columns.flatMap(({ name, is_key }, index) =>
-    is_key ? [] : createElement("option", { value: index }, name),
+export function createChart(table, { fetchChart, selection, fileName }) {
+  const options = table.columns.flatMap(({ name, is_measure }, index) =>
+    is_measure ? createElement("option", { value: index }, name) : [],
   );
   const measure = createElement("select", { "aria-label": "Charted column" }, ...options);
+  if (selection.columnIndex !== undefined) measure.value = `${selection.columnIndex}`;
   measure.hidden = options.length === 1;
   const createExportButton = (/** @type {"svg" | "png"} */ format) => {
     const exportChart = async () => {
@@ -43,6 +45,7 @@ export function createChart(table, { fetchChart, fileName }) {
   const plot = createElement("div", { class: "muted" });
   const redrawChart = async () => {
     const { value } = measure;
+    selection.columnIndex = Number(value);
     const content = await fetchChart(Number(value)).then(parseChart, (error) => error.message);
     if (value !== measure.value) return;
     plot.replaceChildren(content);

@@ -22,11 +22,16 @@ async function connectToProxy() {
   }
   const network = await fetchNetwork();
   getElement("login", HTMLDialogElement).close();
-  const { origin, owner_count, row_count, settings } = network;
+  showNetwork(network);
+  initializeSettings(network.settings, reportErrors(refreshOutcome));
+}
+
+/** @param {import("./api.js").Network} network */
+function showNetwork(network) {
+  const { origin, owner_count, row_count } = network;
   const facts = [origin, formatCount(owner_count, "owner"), `${formatCompact(row_count)} records`];
   getElement("network", HTMLElement).textContent = facts.join(" · ");
   showAttributes(network);
-  initializeSettings(settings, reportErrors(refreshOutcome));
 }
 
 async function submitQuery() {
@@ -41,6 +46,8 @@ async function submitQuery() {
   const span = query.sql === getSql() ? outcome.error?.span : null;
   showError(outcome.error, ...markError(span ?? null));
   await showOutcome(outcome, query);
+  // The query has updated the proxy's state.
+  showNetwork(await fetchNetwork());
 }
 
 async function verifyChosenFile() {

@@ -18,9 +18,12 @@ const statementList = getElement("statements", HTMLElement);
 
 /** @type {Shown | null} */
 let shown = null;
+/** @type {{columnIndex?: number}[]} The charted column of each shown statement. */
+let chartSelections = [];
 
 export function clearOutcome() {
   shown = null;
+  chartSelections = [];
   statementList.replaceChildren();
 }
 
@@ -80,10 +83,11 @@ function createCard({ outcome, query }, index) {
     const handleClick = reportErrors(() => saveAnswer(outcome, query));
     actions.push(createButton("Save answer", handleClick, { title: SAVE_ADVICE }));
   }
+  chartSelections[index] ??= {};
   return createStatementCard(statements[index], {
     showsSql: query === null || statements.length > 1,
     actions: outcome.answer_id ? actions : [],
-    chartSource: { fetchChart, fileName },
+    chartSource: { fetchChart, selection: chartSelections[index], fileName },
   });
 }
 

@@ -48,7 +48,7 @@ impl ReportTable {
         self.masking.as_ref().map_or(&[], |masking| &masking.cells)
     }
 
-    /// Returns the rows as CSV, in which a masked cell is empty.
+    /// Returns the rows as CSV, in which a masked cell is `*` and NULL is empty.
     pub fn format_csv(&self) -> String {
         self.build_grid().format_csv()
     }
@@ -56,9 +56,6 @@ impl ReportTable {
     /// Returns the rows as an aligned table with histogram bars, in which a masked cell is `*`.
     pub fn format_table(&self) -> String {
         let mut grid = self.build_grid();
-        for &(row, column) in self.masked_cells() {
-            grid.rows[row][column] = Field::number("*");
-        }
         if let Some(bars) = self.draw_bars() {
             grid.column_names.push(String::new());
             grid.rows.iter_mut().zip(bars).for_each(|(row, bar)| row.push(Field::Text(bar)));
@@ -67,7 +64,12 @@ impl ReportTable {
     }
 
     fn build_grid(&self) -> Grid {
-        Grid::from_cells(self.columns.iter().map(|column| column.name.as_str()), &self.rows)
+        let names = self.columns.iter().map(|column| column.name.as_str());
+        let mut grid = Grid::from_cells(names, &self.rows);
+        for &(row, column) in self.masked_cells() {
+            grid.rows[row][column] = Field::number("*");
+        }
+        grid
     }
 
     /// Draws the first count or sum, if there are several rows and none is negative.

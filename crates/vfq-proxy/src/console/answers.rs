@@ -71,7 +71,11 @@ impl RetainedAnswer {
         Outcome {
             answer_id: Some(self.id.clone()),
             min_cell_count,
-            statements: reports.iter().map(StatementView::from).collect(),
+            statements: (reports.iter().zip(self.answer.statements()))
+                .map(|(report, statement)| {
+                    StatementView::new(report, Some(statement.plan().query()))
+                })
+                .collect(),
             error: self.discredited.as_deref().and_then(ErrorView::from_discredited),
             note: self.note.clone(),
         }

@@ -1,9 +1,11 @@
 //! What the console's page receives about a query. `console/api.js` declares the same types.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::Serialize;
 use vfq_client::{Assurance, Coverage, Progress, QueryError};
-use vfq_core::query::Term;
+use vfq_core::query::{Formula, Operation, Query, Term};
 use vfq_core::table::Cell;
 use vfq_report::{
     CheckpointReport, ExcludedOwner, Report, ReportTable, build_refusal_reports,
@@ -70,6 +72,8 @@ struct ColumnView {
     #[serde(rename = "type")]
     type_name: &'static str,
     is_key: bool,
+    /// Whether the column is a number that depends on an aggregate, which a chart can show.
+    is_measure: bool,
 }
 
 #[derive(Serialize)]
@@ -105,7 +109,7 @@ impl From<&QueryError> for Outcome {
         // A refusal is not retained, so a later mask could not apply to it: mask every count.
         let reports = build_refusal_reports(error, Some(u64::MAX)).unwrap_or_default();
         Self {
-            statements: reports.iter().map(Into::into).collect(),
+            statements: reports.iter().map(|report| StatementView::new(report, None)).collect(),
             ..ErrorView::from(error).into()
         }
     }
@@ -124,9 +128,10 @@ impl From<&Report> for Status {
     }
 }
 
-/// Text is escaped as for a terminal, because bidirectional overrides also work on a page.
-impl From<&Report> for StatementView {
-    fn from(report: &Report) -> Self {
+impl StatementView {
+    /// Text is escaped as for a terminal, because bidirectional overrides also work on a page. A
+    /// refusal has no `query`.
+    pub fn new(report: &Report, query: Option<&Query>) -> Self {
         let excluded = report.excluded.iter().map(|owner| ExcludedOwner {
             kind: escape_for_terminal(&owner.kind),
             region: escape_for_terminal(&owner.region),
@@ -146,17 +151,35 @@ impl From<&Report> for StatementView {
             excluded: excluded.collect(),
             summary: summary.map(|(label, text)| (label, escape_for_terminal(&text))).collect(),
             latency_ms: report.stats.latency_ms,
-            table: report.table.as_ref().map(TableView::from),
+            table: report
+                .table
+                .as_ref()
+                .zip(query)
+                .map(|(table, query)| TableView::new(table, query)),
         }
     }
 }
 
-impl From<&ReportTable> for TableView {
-    fn from(table: &ReportTable) -> Self {
+impl TableView {
+    fn new(table: &ReportTable, query: &Query) -> Self {
+        // The operands of a formula precede it.
+        let mut aggregate_terms = BTreeSet::new();
+        let reads_aggregate =
+            |term: Term, terms: &BTreeSet<Term>| term.is_aggregate() || terms.contains(&term);
+        for (index, Formula { operation, .. }) in query.formulas.iter().enumerate() {
+            let mut operands = operation.list_operands().into_iter();
+            if matches!(operation, Operation::Filter { .. } | Operation::OrderStatistic { .. })
+                || operands.any(|operand| reads_aggregate(operand, &aggregate_terms))
+            {
+                aggregate_terms.insert(Term::Formula(index));
+            }
+        }
         let columns = table.columns.iter().map(|column| ColumnView {
             name: escape_for_terminal(&column.name),
             type_name: column.cell_type.name(),
             is_key: matches!(column.term, Term::Key(_)),
+            is_measure: column.cell_type.is_number()
+                && reads_aggregate(column.term, &aggregate_terms),
         });
         let convert_cell = |cell: &Cell| match cell {
             Cell::Null => CellView::Null,

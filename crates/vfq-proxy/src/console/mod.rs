@@ -102,11 +102,12 @@ async fn serve_answer_part(
             Ok(build_response("text/csv; charset=utf-8", table.format_csv()))
         }
         ["chart", statement, column] => {
-            let report = retained.build_report(parse_index(statement)?, min_cell_count)?;
-            let measure_index = parse_index(column)?;
+            let (statement_index, measure_index) = (parse_index(statement)?, parse_index(column)?);
+            let report = retained.build_report(statement_index, min_cell_count)?;
             let chart = run_blocking(move || {
                 let schema = retained.answer.summary().state.catalog().attributes();
-                render_chart(&report, schema, measure_index)
+                let query = retained.answer.statements()[statement_index].plan().query();
+                render_chart(&report, query, schema, measure_index)
             });
             Ok(build_json_response(&chart.await.map_err(HttpError::bad_request)?))
         }

@@ -1,6 +1,8 @@
-//! Answers the queries of system catalogs without which psqlODBC and ADBC do not connect.
+//! Answers the queries of system catalogs without which psqlODBC and ADBC do not connect, and
+//! asyncpg cannot bind a list.
 //!
-//! A query is recognized by its whole text, so no other condition is ever ignored.
+//! A query is recognized by its whole text, so no other condition is ever ignored. That of asyncpg
+//! differs between its releases, and is recognized by the name of its recursive table.
 
 use vfq_core::table::Cell;
 use vfq_core::table::CellType::{Integer, Text};
@@ -16,6 +18,8 @@ pub(super) enum CatalogQuery {
     CompositeFields,
     /// ADBC's list of scalar types.
     ScalarTypes,
+    /// asyncpg's description of the types whose OIDs are in `$1`. It accepts further types.
+    ArrayTypes,
 }
 
 impl CatalogQuery {
@@ -41,6 +45,22 @@ impl CatalogQuery {
             Self::CompositeFields => Listing {
                 columns: &[("attrelid", Integer), ("attname", Text), ("atttypid", Integer)],
                 rows: Vec::new(),
+            },
+            Self::ArrayTypes => Listing {
+                columns: &[
+                    ("oid", Integer),
+                    ("ns", Text),
+                    ("name", Text),
+                    ("elemtype", Integer),
+                    ("elemdelim", Text),
+                    ("basetype", Integer),
+                    ("range_subtype", Integer),
+                    ("attrtypoids", Text),
+                ],
+                rows: WireType::list_types()
+                    .filter(|(wire_type, _)| wire_type.is_array)
+                    .map(|(array_type, array_oid)| describe_array(array_type.scalar, array_oid))
+                    .collect(),
             },
             Self::ScalarTypes => Listing {
                 columns: &[
@@ -70,5 +90,18 @@ fn describe_type(scalar: ScalarType, array_oid: u32) -> Vec<Cell> {
         Cell::Integer(0),
         Cell::Integer(0),
         Cell::Integer(array_oid.into()),
+    ]
+}
+
+fn describe_array(scalar: ScalarType, array_oid: u32) -> Vec<Cell> {
+    vec![
+        Cell::Integer(array_oid.into()),
+        Cell::text("pg_catalog"),
+        Cell::text(format!("_{}", WireType { scalar, is_array: false })),
+        Cell::Integer(scalar as i128),
+        Cell::text(","),
+        Cell::Null,
+        Cell::Null,
+        Cell::Null,
     ]
 }

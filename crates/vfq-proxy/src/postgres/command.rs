@@ -138,6 +138,13 @@ fn parse_show_target(words: &[&str]) -> Option<ShowTarget> {
             Some(ShowTarget::Name("transaction_isolation".to_owned()))
         }
         ["show", name @ ..] => Some(ShowTarget::Name(name.concat().to_ascii_lowercase())),
+        // asyncpg expects the error for an unknown setting from a server without this one.
+        ["select", "current_setting", "(", "jit", ")", ..] => {
+            Some(ShowTarget::Name("jit".to_owned()))
+        }
+        ["with", "recursive", "typeinfo_tree", ..] => {
+            Some(ShowTarget::Catalog(CatalogQuery::ArrayTypes))
+        }
         ["select", "pg_catalog", ".", value @ ..] | ["select", value @ ..] => {
             parse_constant(value).or_else(|| CatalogQuery::parse(value).map(ShowTarget::Catalog))
         }

@@ -16,12 +16,13 @@ use vfq_sql::{
     BoundSql, MAX_LITERALS, Parameter, ParameterType, Template, describe_query, split_statements,
 };
 
-use super::command::Command;
+use super::catalog::CatalogQuery;
+use super::command::{Command, ShowTarget};
 use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
 use super::parameters::{decode_parameter, shorten_double};
 use super::results::{Column, convert_columns, describe_columns};
-use super::types::{WireFormat, WireType};
+use super::types::{ScalarType, WireFormat, WireType};
 
 /// The most prepared statements of one connection. Drivers cache up to 512.
 const MAX_PREPARED_STATEMENTS: usize = 1_024;
@@ -84,7 +85,7 @@ impl Connection<'_> {
     fn build_statement(
         &self,
         source: String,
-        declared_oids: Vec<u32>,
+        mut declared_oids: Vec<u32>,
     ) -> Result<Arc<PreparedStatement>, PostgresError> {
         let spans = split_statements(&source)
             .map_err(|error| PostgresError::locate(error, &source, |offset| offset))?;
@@ -103,6 +104,10 @@ impl Connection<'_> {
                 let schema = state.catalog().attributes();
                 let description = describe_query(sql, schema).map_err(locate_error)?;
                 (convert_columns(&description.columns, schema)?, description.parameter_types)
+            }
+            Command::Show(target @ ShowTarget::Catalog(CatalogQuery::ArrayTypes)) => {
+                declared_oids = vec![WireType { scalar: ScalarType::Oid, is_array: true }.to_oid()];
+                (self.show_target(target)?.columns, Default::default())
             }
             _ if template.list_names().next().is_some() => {
                 return Err(PostgresError::new(

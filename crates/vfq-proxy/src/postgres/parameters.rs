@@ -46,6 +46,18 @@ pub(super) fn shorten_double(value: &Parameter) -> Option<Parameter> {
     parse_scalar(&text, ScalarType::Float8).filter(|_| is_double)
 }
 
+/// Returns the shortest form of a double if `text`, in scientific notation, is its exact value.
+/// asyncpg sends the double 10.1 as a `numeric` of 51 digits.
+fn parse_double_expansion(text: &str) -> Option<Parameter> {
+    // No double has more than 767 significant digits.
+    let expansion = format!("{:.767e}", text.parse::<f64>().ok()?);
+    let [digits, expected] = [text, &expansion].map(|number| {
+        let mantissa = number.split('e').next().unwrap_or_default();
+        mantissa.replace(['-', '.'], "").trim_matches('0').to_owned()
+    });
+    parse_scalar(text, ScalarType::Float8).filter(|_| digits == expected)
+}
+
 /// JDBC's `setDate` appends the client's offset, as in `2024-01-01 +05:30`. The date is local, so
 /// the offset does not change it.
 fn remove_time_zone(text: &str) -> &str {
@@ -62,10 +74,14 @@ fn decode_scalar(bytes: &[u8], scalar: ScalarType) -> Option<Parameter> {
         ScalarType::Bool => u8::from_be_bytes(bytes.try_into().ok()?).to_string(),
         ScalarType::Int2 => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
         ScalarType::Int4 => i32::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        ScalarType::Oid => u32::from_be_bytes(bytes.try_into().ok()?).to_string(),
         ScalarType::Int8 => i64::from_be_bytes(bytes.try_into().ok()?).to_string(),
         ScalarType::Float4 => f32::from_be_bytes(bytes.try_into().ok()?).to_string(),
         ScalarType::Float8 => f64::from_be_bytes(bytes.try_into().ok()?).to_string(),
-        ScalarType::Numeric => format_numeric(bytes)?,
+        ScalarType::Numeric => {
+            let text = format_numeric(bytes)?;
+            return parse_scalar(&text, scalar).or_else(|| parse_double_expansion(&text));
+        }
         ScalarType::Date => {
             let days = i32::from_be_bytes(bytes.try_into().ok()?);
             return Some(Parameter::Date(decode_date(EPOCH_DAYS + i64::from(days))));

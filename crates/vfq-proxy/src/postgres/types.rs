@@ -17,6 +17,7 @@ pub(super) enum ScalarType {
     Int2 = 21,
     Int4 = 23,
     Text = 25,
+    Oid = 26,
     Float4 = 700,
     Float8 = 701,
     Varchar = 1043,
@@ -38,7 +39,7 @@ pub(super) enum WireFormat {
     Binary = 1,
 }
 
-const ARRAY_OIDS: [(ScalarType, u32); 10] = [
+const ARRAY_OIDS: [(ScalarType, u32); 11] = [
     (ScalarType::Bool, 1000),
     (ScalarType::Int2, 1005),
     (ScalarType::Int4, 1007),
@@ -47,6 +48,7 @@ const ARRAY_OIDS: [(ScalarType, u32); 10] = [
     (ScalarType::Int8, 1016),
     (ScalarType::Float4, 1021),
     (ScalarType::Float8, 1022),
+    (ScalarType::Oid, 1028),
     (ScalarType::Date, 1182),
     (ScalarType::Numeric, 1231),
 ];

@@ -7,12 +7,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use sqlparser::ast::{self, BinaryOperator, Expr};
+use vfq_core::query::Term;
 use vfq_core::table::{CellType, ResultColumn};
 
 use super::condition::Test;
 use super::error::Translation;
 use super::literal::Literal;
-use super::scalar::Scope;
+use super::scalar::{Scope, strip_parentheses};
 
 /// The types in a statement that may have placeholders.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,10 +34,24 @@ pub struct ParameterType {
 }
 
 /// The types found so far.
-#[derive(Default)]
-pub(super) struct ParameterTypes(RefCell<BTreeMap<String, ParameterType>>);
+pub(super) struct ParameterTypes {
+    types: RefCell<BTreeMap<String, ParameterType>>,
+    /// The assumed number of fractional digits of a placeholder that is an operand of a formula.
+    operand_scale: u8,
+}
 
 impl ParameterTypes {
+    pub fn new(operand_scale: u8) -> Self {
+        Self { types: RefCell::default(), operand_scale }
+    }
+
+    /// Returns a number that stands for `syntax`, if that is a placeholder without a cast.
+    pub fn record_operand(&self, syntax: &Expr) -> Option<Term> {
+        let is_placeholder = matches!(strip_parentheses(syntax), Expr::Value(_))
+            && self.record_type(syntax, CellType::Decimal { scale: 0 });
+        is_placeholder.then_some(Term::Constant { unscaled: 1, scale: self.operand_scale })
+    }
+
     /// Records `cell_type` and returns true if `syntax` is a placeholder.
     pub fn record_type(&self, syntax: &Expr, cell_type: CellType) -> bool {
         self.update_type(syntax, |known| {
@@ -53,13 +68,13 @@ impl ParameterTypes {
     }
 
     pub fn into_map(self) -> BTreeMap<String, ParameterType> {
-        self.0.into_inner()
+        self.types.into_inner()
     }
 
     fn update_type(&self, syntax: &Expr, update: impl FnOnce(&mut ParameterType)) -> bool {
         let Some(name) = find_placeholder(syntax) else { return false };
         let text = ParameterType { cell_type: CellType::Text, is_list: false };
-        update(self.0.borrow_mut().entry(name.to_owned()).or_insert(text));
+        update(self.types.borrow_mut().entry(name.to_owned()).or_insert(text));
         true
     }
 }

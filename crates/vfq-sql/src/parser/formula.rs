@@ -151,7 +151,10 @@ impl GroupScope<'_> {
             )
         })?;
         // The cast fixes the type of a placeholder, which a description needs.
-        let operand = match self.names.parse_argument(operand, cell_type)? {
+        let is_placeholder =
+            self.names.parameter_types.is_some_and(|types| types.record_type(operand, cell_type));
+        let operand = match Literal::parse(operand)? {
+            _ if is_placeholder => build_constant(1.into()),
             Some(Literal::Number(number)) if self.names.is_legacy => build_constant(number),
             Some(literal @ Literal::Number(_)) => self.resolve_literal(operand, &literal)?,
             _ => self.resolve_number(operand)?,

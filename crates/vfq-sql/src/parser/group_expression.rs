@@ -51,10 +51,16 @@ impl Scope<'_> {
                     && let ("coalesce", &[Some(first), Some(second)]) =
                         (name.as_str(), &arguments[..]) =>
             {
-                vec![
-                    (self.translate_test(first, Test::IsNull, false)?, self.resolve_result(first)?),
-                    (Predicate::TRUE, self.resolve_result(second)?),
-                ]
+                let condition = self.translate_test(first, Test::IsNull, false)?;
+                let result = self.resolve_result(first)?;
+                let cell_type = result.get_cell_type(self.schema);
+                let default = match self.parameter_types {
+                    Some(types) if types.record_type(second, cell_type) => {
+                        GroupExpression::Constant(Value::Null, cell_type)
+                    }
+                    _ => self.resolve_result(second)?,
+                };
+                vec![(condition, result), (Predicate::TRUE, default)]
             }
             condition if is_condition(condition) => {
                 let build_branch = |truth| -> Translation<Branch> {

@@ -11,6 +11,7 @@ use vfq_core::value::{Value, encode_date};
 
 use super::date::Interval;
 use super::error::{Diagnostic, Translation};
+use super::scalar::strip_parentheses;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Literal {
@@ -71,6 +72,12 @@ impl Literal {
                 data_type: DataType::Date,
                 format: None,
             } => to_date(Self::parse(expr)?)?,
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type: DataType::Varchar(None) | DataType::Text,
+                format: None,
+            } => Self::parse(expr)?.filter(|literal| matches!(literal, Self::Text(_))),
             Expr::BinaryOp {
                 left,
                 op: op @ (BinaryOperator::Plus | BinaryOperator::Minus),
@@ -92,13 +99,45 @@ impl Literal {
         })
     }
 
-    /// Like [`Literal::parse`], but another kind of expression is an error.
+    /// Like [`Literal::parse`], but also accepts a whole number with a cast to a type that holds
+    /// it, as drivers write parameters. In a formula, such a cast is an operation instead.
+    pub fn parse_operand(syntax: &Expr) -> Translation<Option<Self>> {
+        let mut unsigned = strip_parentheses(syntax);
+        let mut sign = Decimal::ONE;
+        // `-1::INTEGER` negates the cast.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr } = unsigned {
+            (unsigned, sign) = (expr, Decimal::NEGATIVE_ONE);
+        }
+        let Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr,
+            data_type,
+            format: None,
+        } = unsigned
+        else {
+            return Self::parse(syntax);
+        };
+        let max: Decimal = match data_type {
+            DataType::SmallInt(None) => i16::MAX.into(),
+            DataType::Int(None) | DataType::Integer(None) => i32::MAX.into(),
+            DataType::BigInt(None) => i64::MAX.into(),
+            _ => return Self::parse(syntax),
+        };
+        Ok(match Self::parse(expr)? {
+            Some(Self::Number(number)) if number.is_integer() && number.abs() <= max => {
+                Some(Self::Number(sign * number.normalize()))
+            }
+            _ => None,
+        })
+    }
+
+    /// Like [`Literal::parse_operand`], but another kind of expression is an error.
     pub fn require(syntax: &Expr) -> Translation<Self> {
         let expected = match syntax {
             Expr::Identifier(_) => "a literal; text needs single quotes",
             _ => "a literal",
         };
-        Self::parse(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, expected))
+        Self::parse_operand(syntax)?.ok_or_else(|| Diagnostic::unsupported(syntax, expected))
     }
 
     /// Returns the stored value and its type, or `None` for a number with too many digits.

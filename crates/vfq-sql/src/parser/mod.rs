@@ -26,7 +26,7 @@ mod value_test;
 use sqlparser::ast::Statement;
 use sqlparser::dialect::DuckDbDialect;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::TokenWithSpan;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 use vfq_core::query::Query;
 use vfq_core::schema::Attribute;
 
@@ -43,6 +43,8 @@ use self::tokens::{estimate_stack_bytes, tokenize_statement};
 
 /// The deepest nesting of parentheses and prefix operators.
 const MAX_NESTING_DEPTH: usize = 200;
+/// More fractional digits than any attribute has.
+const FRACTIONAL_OPERAND_SCALE: u8 = 10;
 
 /// Translates `sql` to a query on `schema`.
 pub fn parse_query(sql: &str, schema: &[Attribute]) -> Result<Query, SqlError> {
@@ -73,9 +75,26 @@ pub(crate) fn parse_view_query(sql: &str, schema: &[Attribute]) -> Result<Query,
 
 /// Returns the types of the outputs and placeholders of `sql`. It may still be invalid once bound.
 pub fn describe_query(sql: &str, schema: &[Attribute]) -> Result<StatementTypes, SqlError> {
-    let types = ParameterTypes::default();
-    let query = translate_sql(sql, Scope { parameter_types: Some(&types), ..Scope::new(schema) })?;
-    Ok(StatementTypes { columns: query.list_columns(schema), parameter_types: types.into_map() })
+    let describe = |operand_scale| {
+        let types = ParameterTypes::new(operand_scale);
+        let names = Scope { parameter_types: Some(&types), ..Scope::new(schema) };
+        let columns = translate_sql(sql, names)?.list_columns(schema);
+        Ok(StatementTypes { columns, parameter_types: types.into_map() })
+    };
+    let description = describe(0)?;
+    if description.parameter_types.is_empty() {
+        return Ok(description);
+    }
+    let mut pairs = description.columns.iter().zip(describe(FRACTIONAL_OPERAND_SCALE)?.columns);
+    if let Some((column, _)) = pairs.find(|(left, right)| left.cell_type != right.cell_type) {
+        let message = format!(
+            "the type of the output {:.80} depends on a parameter's value: cast the parameter, as \
+             in $1::DOUBLE PRECISION",
+            column.name
+        );
+        return Err(SqlError { message, span: None });
+    }
+    Ok(description)
 }
 
 fn translate_sql(sql: &str, names: Scope) -> Result<Query, SqlError> {
@@ -90,7 +109,14 @@ fn translate_tokens(tokens: Vec<TokenWithSpan>, names: Scope) -> Translation<Que
     let mut parser = Parser::new(&DuckDbDialect {})
         .with_recursion_limit(MAX_NESTING_DEPTH)
         .with_tokens_with_locations(tokens);
-    match parser.parse_statements()?.as_slice() {
+    let statements = parser.parse_statements()?;
+    // `sqlparser` stops without an error at an `END` after a statement.
+    let next = parser.peek_token();
+    if next.token != Token::EOF && !names.is_legacy {
+        let message = format!("expected the end of the statement, found {next}");
+        return Err(Diagnostic::with_span(next.span, message));
+    }
+    match statements.as_slice() {
         [Statement::Query(query)] => select::translate_query(query, &parser.into_tokens(), names),
         [statement] => Err(Diagnostic::unsupported(statement, "SELECT")),
         statements => {

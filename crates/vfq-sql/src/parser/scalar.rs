@@ -214,7 +214,7 @@ impl<'a> Scope<'a> {
         cell_type: CellType,
     ) -> Translation<Option<Literal>> {
         if !self.parameter_types.is_some_and(|types| types.record_type(syntax, cell_type)) {
-            return Literal::parse(syntax);
+            return Literal::parse_operand(syntax);
         }
         Ok(Some(match cell_type {
             CellType::Text => Literal::Text("day".to_owned()),

@@ -14,6 +14,7 @@ use super::clauses::check_clauses;
 use super::condition::ConditionScope;
 use super::error::{Diagnostic, Translation};
 use super::heading::derive_heading;
+use super::literal::Literal;
 use super::owner_filter::translate_owner_filter;
 use super::scalar::{Alias, Scope, strip_parentheses};
 use super::term::{GroupScope, intern_item};
@@ -142,7 +143,8 @@ fn translate_groups(
         GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() => {
             let mut groups = Vec::new();
             for key in keys {
-                let group = match find_position(key, items.len())?.map(|index| &items[index]) {
+                let group = match find_position(key, items.len(), names)?.map(|index| &items[index])
+                {
                     Some(Item { expression: Some(expression), .. }) => expression.clone(),
                     item => names.resolve_group_expression(item.map_or(key, |item| item.syntax))?,
                 };
@@ -172,7 +174,8 @@ fn translate_order(order_by: &ast::OrderBy, scope: &GroupScope) -> Translation<V
             if order_by.interpolate.is_none() && keys.iter().all(|key| key.with_fill.is_none()) =>
         {
             let translate_key = |key: &ast::OrderByExpr| {
-                let output = find_position(&key.expr, outputs.len())?.map(|index| outputs[index]);
+                let output = find_position(&key.expr, outputs.len(), scope.names)?
+                    .map(|index| outputs[index]);
                 let output = output.or_else(|| scope.find_alias(&key.expr));
                 build_key(output.map_or_else(|| scope.resolve_term(&key.expr), Ok)?, &key.options)
             };
@@ -183,8 +186,16 @@ fn translate_order(order_by: &ast::OrderBy, scope: &GroupScope) -> Translation<V
 }
 
 /// Returns the index of the output that a `GROUP BY` or `ORDER BY` key names by its position.
-fn find_position(syntax: &Expr, output_count: usize) -> Translation<Option<usize>> {
-    let syntax @ Expr::Value(_) = strip_parentheses(syntax) else { return Ok(None) };
+fn find_position(syntax: &Expr, output_count: usize, names: &Scope) -> Translation<Option<usize>> {
+    let syntax = strip_parentheses(syntax);
+    if matches!(syntax, Expr::UnaryOp { .. })
+        && !names.is_legacy
+        && Literal::parse(syntax)?.is_some()
+    {
+        return Err(Diagnostic::unsupported(syntax, "a position without a sign"));
+    } else if !matches!(syntax, Expr::Value(_)) {
+        return Ok(None);
+    }
     match parse_count(syntax)? as usize {
         position if (1..=output_count).contains(&position) => Ok(Some(position - 1)),
         _ => Err(Diagnostic::at(
@@ -214,8 +225,9 @@ fn translate_limit(
 }
 
 fn parse_count(syntax: &Expr) -> Translation<u64> {
-    syntax
-        .to_string()
-        .parse()
-        .map_err(|_| Diagnostic::unsupported(syntax, "a non-negative whole number"))
+    let text = match (syntax, Literal::parse_operand(syntax)) {
+        (Expr::Cast { .. }, Ok(Some(Literal::Number(count)))) => count.to_string(),
+        _ => syntax.to_string(),
+    };
+    text.parse().map_err(|_| Diagnostic::unsupported(syntax, "a non-negative whole number"))
 }

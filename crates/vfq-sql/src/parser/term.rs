@@ -100,6 +100,11 @@ impl<'a> GroupScope<'a> {
 
     /// Resolves `syntax`, which must be a number.
     pub fn resolve_number(&self, syntax: &Expr) -> Translation<Term> {
+        if let Some(operand) =
+            self.names.parameter_types.and_then(|types| types.record_operand(syntax))
+        {
+            return Ok(operand);
+        }
         let term =
             Some(self.resolve_term(syntax)?).filter(|&term| self.get_cell_type(term).is_number());
         term.ok_or_else(|| Diagnostic::unsupported(syntax, "a number"))

@@ -99,3 +99,18 @@ fn splits_a_script_only_at_semicolon_tokens() {
         split_statements(script).unwrap().into_iter().map(|span| &script[span]).collect();
     assert_eq!(statements, ["SELECT ';' /* ; */ AS \";\"", "SHOW\nx"]);
 }
+
+#[test]
+fn describes_placeholders_in_a_rate_and_as_a_default() {
+    let describe = |outputs: &str| {
+        describe_query(&format!("SELECT {outputs} FROM records GROUP BY ALL"), &build_base_schema())
+    };
+    let description = describe("COALESCE(sex, $1), $2 * COUNT(age) / COUNT(*)").unwrap();
+    let column_types = Vec::from_iter(description.columns.iter().map(|column| column.cell_type));
+    assert_eq!(column_types, [CellType::Text, CellType::Float]);
+    let types = Vec::from_iter(description.parameter_types.values().map(|other| other.cell_type));
+    assert_eq!(types, [CellType::Text, CellType::Decimal { scale: 0 }]);
+    for outputs in ["$1 * COUNT(*)", "SUM(dispense_amount) + $1"] {
+        assert!(describe(outputs).unwrap_err().message.contains("cast"), "{outputs}");
+    }
+}

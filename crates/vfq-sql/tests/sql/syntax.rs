@@ -67,3 +67,37 @@ fn an_alias_does_not_require_the_attribute_of_its_name() {
         assert_eq!(parse_saved_query(sql, &schema, 2).unwrap().list_attributes().len(), 1);
     }
 }
+
+#[test]
+fn rejects_text_after_end_and_a_signed_position() {
+    let schema = build_base_schema();
+    for clauses in [
+        "END WHERE age > 64",
+        "WHERE age > 30 END AND sex = 'F'",
+        "GROUP BY CASE WHEN age > 64 THEN 1 END END HAVING COUNT(*) > 10",
+        "GROUP BY sex ORDER BY -1 LIMIT 1",
+        "GROUP BY sex ORDER BY +1 DESC",
+    ] {
+        let sql = format!("SELECT COUNT(*) FROM records {clauses}");
+        parse_query(&sql, &schema).expect_err(&sql);
+        parse_saved_query(&sql, &schema, 2).expect(&sql);
+    }
+    parse_query("SELECT COUNT(*) FROM records GROUP BY sex ORDER BY -COUNT(*);;", &schema).unwrap();
+}
+
+#[test]
+fn a_cast_that_keeps_the_value_of_a_literal_has_no_effect() {
+    let parse = |clauses: &str| {
+        parse_query(&format!("SELECT COUNT(*) FROM records {clauses}"), &build_base_schema())
+    };
+    assert_eq!(
+        parse(
+            "WHERE sex = 'F'::VARCHAR AND age > -1::INTEGER AND LEFT(drug_code, 3::INTEGER) LIKE \
+             CAST('A%' AS TEXT) LIMIT 5::INTEGER"
+        ),
+        Ok(parse("WHERE sex = 'F' AND age > -1 AND LEFT(drug_code, 3) LIKE 'A%' LIMIT 5").unwrap())
+    );
+    for condition in ["sex = 'FM'::VARCHAR(1)", "age > 1.5::INTEGER", "age < 40000::SMALLINT"] {
+        parse(&format!("WHERE {condition}")).expect_err(condition);
+    }
+}

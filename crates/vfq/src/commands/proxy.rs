@@ -19,7 +19,7 @@ pub struct ProxyCommand {
     /// with the extension .token]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// The address to listen on. Connections are not encrypted
+    /// The loopback address to listen on. Other machines need a tunnel, such as ssh -L
     #[arg(long, value_name = "IP", default_value_t = Ipv4Addr::LOCALHOST.into())]
     listen: IpAddr,
     /// The port for PostgreSQL clients. 0 takes a free one
@@ -39,17 +39,18 @@ pub struct ProxyCommand {
 impl ProxyCommand {
     pub fn run(self) -> CommandResult {
         let Self { listen, min_coverage, min_cell_count, .. } = self;
+        if !listen.is_loopback() {
+            return Err(Failure::usage(anyhow::anyhow!(
+                "--listen {listen} must be a loopback address: connections are not encrypted, so \
+                 the network could read the token and alter answers. Use a tunnel, such as ssh -L"
+            )));
+        }
         let default_settings = QuerySettings { min_coverage, min_cell_count, ..Default::default() };
         default_settings.to_options().map_err(Failure::usage)?;
         let config = ClientConfig::read(&self.config.path).map_err(Failure::usage)?;
         let token_file =
             self.token_file.unwrap_or_else(|| self.config.path.with_extension("token"));
         let token = Token::read_or_create(&token_file).map_err(Failure::usage)?;
-        if !listen.is_loopback() {
-            tracing::warn!(
-                "{listen} is not loopback: the network can read the token and alter answers"
-            );
-        }
         block_on(async {
             let proxy = Proxy::bind(
                 (listen, self.postgres_port).into(),

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use serde_json::Value;
 use vfq_registry::RegistryConfig;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, run_vfq, wait_until};
 
 /// Returns the status and body of `path` at the metrics address that process `name` logged last.
 fn fetch_endpoint(cluster: &TestCluster, name: &str, path: &str) -> (u16, String) {
@@ -77,6 +77,12 @@ fn logs_json_and_exits_successfully_on_sigterm() {
         assert_eq!(events.filter(|event| event["message"] == "shutting down").count(), 1);
         assert!(server.wait().unwrap().success(), "{role}");
     }
+}
+
+#[test]
+fn proxy_refuses_to_listen_beyond_loopback() {
+    let output = run_vfq(["proxy", "--config", "absent.toml", "--listen", "0.0.0.0"]);
+    output.assert_failure(2, "must be a loopback address");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::HashMap;
 
-use vfq_core::query::{GroupExpression, Query, Term};
+use vfq_core::query::{GroupExpression, Query, ScalarFunction, Term};
 use vfq_core::schema::{Attribute, ValueType};
 use vfq_core::table::{Cell, CellType};
 use vfq_report::ReportTable;
@@ -19,6 +19,8 @@ const MAX_CATEGORIES: usize = 50;
 pub(super) struct ChartData<'a> {
     /// The indexes of the key columns, starting with that of the axis.
     pub key_indexes: Vec<usize>,
+    /// The function of one column whose results are on the axis, if there is one.
+    pub axis_function: Option<ScalarFunction>,
     pub categories: Vec<Cell>,
     /// Whether `categories` are consecutive buckets, apart from a final NULL.
     pub is_continuous: bool,
@@ -65,8 +67,8 @@ pub(super) fn arrange_result<'a>(
 
     let mut categories = list_distinct(&table.rows, axis_index);
     let is_ranking = query.order.first().is_some_and(|key| !matches!(key.term, Term::Key(_)));
-    let buckets = find_group(axis_index)
-        .and_then(GroupExpression::as_scalar)
+    let axis_scalar = find_group(axis_index).and_then(GroupExpression::as_scalar);
+    let buckets = axis_scalar
         .filter(|group| !is_ranking && group.column.attribute().is_some())
         .and_then(|group| list_buckets(&categories, group.function));
     let is_continuous = buckets.is_some();
@@ -94,7 +96,15 @@ pub(super) fn arrange_result<'a>(
         pairs.map(|(left, right)| compare_cells(left, right)).fold(Ordering::Equal, Ordering::then)
     });
     let categories = buckets.unwrap_or(categories);
-    Ok(ChartData { key_indexes, categories, is_continuous, is_ranking, omitted_count, series })
+    Ok(ChartData {
+        key_indexes,
+        axis_function: axis_scalar.map(|scalar| scalar.function),
+        categories,
+        is_continuous,
+        is_ranking,
+        omitted_count,
+        series,
+    })
 }
 
 /// Returns a single key's index among the listed values of its `group`, or else a hash of `keys`.

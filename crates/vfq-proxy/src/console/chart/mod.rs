@@ -15,11 +15,12 @@ use charts_rs::{
 };
 use serde::Serialize;
 use vfq_client::CoverageScope;
+use vfq_core::level::Level;
+use vfq_core::query::{Query, ScalarFunction};
 use vfq_core::schema::Attribute;
 use vfq_core::table::{Cell, CellType};
 use vfq_report::Report;
 use vfq_report::{ReportTable, escape_for_terminal};
-use vfq_sql::{SqlError, parse_query};
 
 use self::axis::fit_value_axis;
 use self::data::{ChartData, MAX_SERIES, SeriesData, arrange_result};
@@ -54,8 +55,6 @@ pub(super) enum ChartError {
     MissingKey,
     #[error("A chart has at most {MAX_SERIES} series. Filter or remove a GROUP BY expression.")]
     TooManySeries,
-    #[error(transparent)]
-    Sql(#[from] SqlError),
     #[error("The chart cannot be drawn: {0}")]
     Drawing(#[from] charts_rs::Error),
 }
@@ -71,17 +70,18 @@ enum Shape {
 /// Charts the column at `measure_index` over all rows of `report`.
 pub(super) fn render_chart(
     report: &Report,
+    query: &Query,
     schema: &[Attribute],
     measure_index: usize,
 ) -> Result<Chart, ChartError> {
     let table = report.table.as_ref().filter(|table| measure_index < table.columns.len());
     let table = table.ok_or(ChartError::UnknownColumn)?;
-    let mut data = arrange_result(table, &parse_query(&report.sql, schema)?, schema)?;
-    let get_name = |index: &usize| format_text(&table.columns[*index].name);
+    let mut data = arrange_result(table, query, schema)?;
+    let get_name = |index: &usize| shorten_text(&format_text(&table.columns[*index].name));
     let (measure_name, axis_name) = (get_name(&measure_index), get_name(&data.key_indexes[0]));
     let key_names: Vec<_> = data.key_indexes.iter().map(get_name).collect();
 
-    let mut labels = format_categories(&data.categories);
+    let mut labels = format_categories(&data);
     let label_width = labels.iter().map(|label| label.chars().count() + 1).max().unwrap_or(0);
     let labels_fit = label_width * labels.len() <= MAX_AXIS_CHARACTERS;
     let is_date = table.columns[data.key_indexes[0]].cell_type == CellType::Date;
@@ -91,13 +91,20 @@ pub(super) fn render_chart(
         false if !labels_fit => Shape::HorizontalBars,
         _ => Shape::VerticalBars,
     };
-    let mut notes = list_notes(table, &data, measure_index, &axis_name);
+    let series_names = shorten_labels(
+        data.series.iter().map(|series| format_cells(series.keys.iter().copied())).collect(),
+    );
+    // The first note is directly below the legend.
+    let legend_title =
+        (key_names.len() > 1).then(|| format!("Legend: {}", key_names[1..].join(", ")));
+    let mut notes = Vec::from_iter(legend_title);
+    notes.extend(list_notes(table, &data, measure_index, &axis_name));
     // NULL is no point of a line, and a crowded axis skips labels, so a note gives its values.
     if (shape == Shape::Lines || data.is_continuous && !labels_fit)
         && data.categories.pop_if(|cell| *cell == Cell::Null).is_some()
     {
         labels.pop();
-        notes.extend(describe_null_category(&data, measure_index, &axis_name));
+        notes.extend(describe_null_category(&data, &series_names, measure_index, &axis_name));
     }
     let (status, size) = (Status::from(report).label, report.checkpoint.size);
     notes.push(format!("{status} · checkpoint {size} · {}", report.coverage));
@@ -116,7 +123,7 @@ pub(super) fn render_chart(
         let padding = build_padding(label_width);
         labels.iter_mut().for_each(|label| *label = format!("{padding}{label}{padding}"));
     }
-    let (series, tooltips) = build_series(&data, measure_index, shape);
+    let (series, tooltips) = build_series(&data, series_names, measure_index, shape);
     let title = format!("{measure_name} by {}", key_names.join(" and "));
     let svg = if shape == Shape::HorizontalBars {
         let height = 130.0 + labels.len() as f32 * (12.0 + 10.0 * series.len() as f32);
@@ -145,11 +152,12 @@ pub(super) fn render_chart(
 
 fn build_series(
     data: &ChartData,
+    series_names: Vec<String>,
     measure_index: usize,
     shape: Shape,
 ) -> (Vec<Series>, Vec<String>) {
     let mut tooltips = Vec::new();
-    let convert_series = |series: &SeriesData| {
+    let convert_series = |(series, mut name): (&SeriesData, String)| {
         let values = data.categories.iter().map(|category| {
             let row = series.find_row(category)?;
             let value = row[measure_index].to_float().filter(|value| value.is_finite())?;
@@ -157,14 +165,13 @@ fn build_series(
             tooltips.push(format!("{keys}: {}", row[measure_index]));
             Some(value as f32)
         });
-        let mut name = format_cells(series.keys.iter().copied());
         name += &build_padding(name.chars().count());
         Series {
             category: (shape == Shape::Lines).then_some(SeriesCategory::Line),
             ..Series::new_nullable(name, values.collect())
         }
     };
-    (data.series.iter().map(convert_series).collect(), tooltips)
+    (data.series.iter().zip(series_names).map(convert_series).collect(), tooltips)
 }
 
 fn list_notes(
@@ -194,16 +201,21 @@ fn list_notes(
 }
 
 /// Returns the lines of a note that gives each series' value for the NULL category.
-fn describe_null_category(data: &ChartData, measure_index: usize, axis_name: &str) -> Vec<String> {
+fn describe_null_category(
+    data: &ChartData,
+    series_names: &[String],
+    measure_index: usize,
+    axis_name: &str,
+) -> Vec<String> {
     let mut lines = vec![format!("Not drawn, because {axis_name} is NULL:")];
-    for series in &data.series {
+    for (series, name) in data.series.iter().zip(series_names) {
         let Some(row) = series.find_row(&Cell::Null) else { continue };
         let mut text = match &row[measure_index] {
             Cell::Null => "NULL or masked".to_owned(),
             value => value.to_string(),
         };
         if !series.keys.is_empty() {
-            text += &format!(" ({})", format_cells(series.keys.iter().copied()));
+            text += &format!(" ({name})");
         }
         match lines.last_mut().filter(|line| line.len() + text.len() < MAX_NOTE_CHARACTERS) {
             Some(line) => *line += &format!(" {text}"),
@@ -249,17 +261,35 @@ fn apply_style(
     chart.texts = texts.rev().collect();
 }
 
-/// Returns a label for each of `categories`. Dates that all start a year or a month are shortened.
-fn format_categories(categories: &[Cell]) -> Vec<String> {
-    let is_shared = |suffix: &&str| {
-        categories.iter().all(|cell| match cell {
-            Cell::Date(_) => cell.to_string().ends_with(suffix),
-            other => *other == Cell::Null,
-        })
+/// Returns a label for each category. A year, quarter or month is named without its first day.
+fn format_categories(data: &ChartData) -> Vec<String> {
+    let suffix = match data.axis_function {
+        Some(ScalarFunction::Truncate(Level::Year)) => "-01-01",
+        Some(ScalarFunction::Truncate(Level::Quarter | Level::Month)) => "-01",
+        _ => "",
     };
-    let suffix = ["-01-01", "-01"].into_iter().find(is_shared).unwrap_or_default();
-    let labels = categories.iter().map(|cell| format_cells([cell]));
-    labels.map(|label| label.strip_suffix(suffix).unwrap_or(&label).to_owned()).collect()
+    let labels = data.categories.iter().map(|cell| format_cells([cell]));
+    shorten_labels(
+        labels.map(|label| label.strip_suffix(suffix).unwrap_or(&label).to_owned()).collect(),
+    )
+}
+
+/// Shortens `labels`, and numbers them if some would then be equal.
+fn shorten_labels(labels: Vec<String>) -> Vec<String> {
+    let shortened = Vec::from_iter(labels.iter().map(|label| shorten_text(label)));
+    if HashSet::<_>::from_iter(&shortened).len() == labels.len() {
+        return shortened;
+    }
+    (1..).zip(shortened).map(|(number, label)| format!("{label} ({number})")).collect()
+}
+
+/// Omits the middle of a long `text`.
+fn shorten_text(text: &str) -> String {
+    let (length, part_length) = (text.chars().count(), MAX_LABEL_CHARACTERS / 2);
+    if length <= MAX_LABEL_CHARACTERS {
+        return text.to_owned();
+    }
+    format!("{text:.part_length$}…{}", String::from_iter(text.chars().skip(length - part_length)))
 }
 
 /// Returns spaces to put beside a label. The library measures text in its own font, and the
@@ -277,9 +307,7 @@ fn format_cells<'a>(cells: impl IntoIterator<Item = &'a Cell>) -> String {
     texts.collect::<Vec<_>>().join(", ")
 }
 
-/// Shortens `text`, and replaces the characters that reorder a line or that XML forbids.
+/// Replaces the characters that reorder a line or that XML forbids.
 fn format_text(text: &str) -> String {
-    let text = escape_for_terminal(text).replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}");
-    let ellipsis = if text.chars().count() > MAX_LABEL_CHARACTERS { "…" } else { "" };
-    format!("{text:.MAX_LABEL_CHARACTERS$}{ellipsis}")
+    escape_for_terminal(text).replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}")
 }
