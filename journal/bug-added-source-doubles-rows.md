@@ -8,3 +8,6 @@
 - **Test:** `rows_belong_to_every_source`, `refuses_a_new_source_that_repeats_records_without_a_source`.
 - **Cost:** A second system's rows can need `--repeated-rows keep` where they equal rows of 0.1.0. Renaming a named source still
   starts a new one.
+
+A model tester of owners found that the first fix took another table's rows for corrections if their keys coincided. Rows of 0.1.0
+now count only for a source that has all their columns (`source_with_other_columns_repeats_no_row`).

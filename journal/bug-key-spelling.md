@@ -4,11 +4,19 @@
 - **Symptom:** 120 records counted as 330 (`owner/date_key_spelling_doubles_rows`). JSON escapes did the same
   (`owner/json_escape_changes_key`).
 - **Cause:** The hash covered the raw bytes of timestamps and JSON strings.
-- **Fix:** New keys hash a canonical text. Each row is also hashed in the old way, and old loads are searched with both hashes. A
-  stored hash does not reveal its spelling, so if the key has a date or a noncanonical spelling, a row that has the date and
-  values of an unmatched old row is refused.
+- **Fix:** New keys hash a canonical text. Old loads are searched with the key as written, in its canonical form, and in ten common
+  spellings. A hash that matches is certain, so nothing is guessed.
 - **Test:** `timestamp_key_matches_in_every_spelling`, `json_key_matches_with_any_escapes_and_spacing`,
-  `keys_that_were_hashed_by_spelling_still_match`.
-- **Cost:** Load profiles have version 6, which older programs refuse. A key is hashed 2 to 8 times. A new record that equals an
-  old one of its date can need `--repeated-rows keep`. An old key without a date that was stored with escapes is still missed if
-  it returns without any.
+  `keys_that_were_hashed_by_spelling_still_match`, `keys_of_both_profile_versions_are_compared`,
+  `unmapped_timestamp_key_is_an_instant`.
+- **Cost:** Load profiles have version 6, which older programs refuse. A key with a date is hashed up to 16 times. An old key is
+  still missed if it returns in another spelling and its own was uncommon, or was stored by 0.1.0.
+
+## What a model tester of owners found in the first fix
+
+- It suspected every new key whose row had the date and values of an old one. That refused ordinary files after the upgrade, and
+  `--repeated-rows skip` dropped 100 new records. The ten spellings replace that guess.
+- Comparisons were merged by method although their scopes differed, so keys stored after the upgrade could be ignored: 300 rows
+  for 250 keys.
+- An unmapped timestamp was its written date plus its time in UTC, and a fraction after a comma was dropped. One instant was
+  stored twice, and two instants once. A mapped column still has the first fault on a day of 25 hours.

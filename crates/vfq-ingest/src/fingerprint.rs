@@ -16,7 +16,7 @@ use vfq_rows::RowBatch;
 
 use crate::error::Position;
 use crate::field::Field;
-use crate::key_text::{canonicalize_text, canonicalize_time};
+use crate::key_text::{SPELLING_COUNT, canonicalize_text, canonicalize_time, visit_spellings};
 use crate::mapping::normalize_name;
 use crate::number::is_scientific_integer;
 use crate::row_hash::hash_rows;
@@ -49,6 +49,8 @@ pub struct SourceBatch {
     /// The hashes with which earlier loads may have stored the keys: one entry for each result of
     /// [`KeyAttributes::list_subsets`], by value and by spelling. See [`Self::get_key_hashes`].
     pub(crate) earlier_key_hashes: Vec<[Vec<u64>; 2]>,
+    /// For each of [`visit_spellings`] that any key has, the hashes by spelling of the keys in it.
+    pub(crate) respelled_key_hashes: Vec<Vec<u64>>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
 }
@@ -81,6 +83,8 @@ pub(crate) struct FieldSums {
     pub unmapped: u64,
     key_by_value: KeySum,
     key_by_spelling: KeySum,
+    /// What `key_by_spelling` would gain if its fields were hashed in each of [`visit_spellings`].
+    spelling_terms: [u64; SPELLING_COUNT],
     /// All fields of the key, as release 0.1.0 hashed them.
     identifiers: u64,
     /// Whether a field of the key is not NULL.
@@ -204,6 +208,16 @@ impl FingerprintKey {
                 let (by_value, by_spelling) = hashes.unzip();
                 batch.earlier_key_hashes.push([by_value, by_spelling]);
             }
+            let value_hashes = hash_rows(&batch.rows, &attributes.0);
+            for index in 0..SPELLING_COUNT {
+                if sums.iter().any(|sums| sums.spelling_terms[index] != 0) {
+                    let hashes = sums.par_iter().zip(&value_hashes).map(|(sums, &hash)| {
+                        let sum = sums.key_by_spelling.sum.wrapping_add(sums.spelling_terms[index]);
+                        self.hash_words([hash, sum])
+                    });
+                    batch.respelled_key_hashes.push(hashes.collect());
+                }
+            }
             batch.key_hashes = std::mem::take(&mut batch.earlier_key_hashes[0][0]);
             batch.identifier_hashes =
                 sums.par_iter().map(|sums| self.hash_words([0, sums.identifiers])).collect();
@@ -228,9 +242,26 @@ impl FieldHasher {
         Self { name_hash: hash_names([column_name]), column_use, is_key, key_column: None }
     }
 
+    /// Adds `field` to `sums`. If the column belongs to the key, `decode_field` returns the field as
+    /// text, without the encoding of its file format.
+    #[inline]
+    pub fn add_field<T: AsRef<[u8]>>(
+        &self,
+        sums: &mut FieldSums,
+        field: &[u8],
+        decode_field: impl FnOnce() -> T,
+    ) {
+        let earlier_sum = sums.key_by_spelling.sum;
+        self.add_written_field(sums, field);
+        if let Some(column) = &self.key_column {
+            let written_term = sums.key_by_spelling.sum.wrapping_sub(earlier_sum);
+            self.add_key_value(sums, column, decode_field().as_ref(), written_term);
+        }
+    }
+
     /// Adds `field` to `sums` as it is written. An empty field hashes like a missing one.
     #[inline]
-    pub fn add_field(&self, sums: &mut FieldSums, field: &[u8]) {
+    fn add_written_field(&self, sums: &mut FieldSums, field: &[u8]) {
         let is_unmapped = match self.column_use {
             ColumnUse::Unmapped => true,
             ColumnUse::Date => field.contains(&b':'),
@@ -251,17 +282,16 @@ impl FieldHasher {
         }
     }
 
-    /// Adds the value of a field to the key in `sums`, if the column belongs to the key.
-    /// `decode_field` returns the field as text, without the encoding of its file format.
+    /// Adds the value of the decoded `field` to the key. Its spelling has added `written_term`.
     #[inline]
-    pub fn add_key_value<T: AsRef<[u8]>>(
+    fn add_key_value(
         &self,
         sums: &mut FieldSums,
-        decode_field: impl FnOnce() -> T,
+        column: &KeyColumn,
+        field: &[u8],
+        written_term: u64,
     ) {
-        let Some(column) = &self.key_column else { return };
-        let field = decode_field();
-        let Some(key) = trim_key(field.as_ref()) else { return };
+        let Some(key) = trim_key(field) else { return };
         let text_hash = self.hash_field(&canonicalize_text(key));
         let term = match column.column_use {
             ColumnUse::Unmapped => text_hash,
@@ -273,8 +303,19 @@ impl FieldHasher {
             }
         };
         sums.key_by_value.add_term(term, text_hash, column.late_index);
+        if column.column_use != ColumnUse::Mapped {
+            let is_date = column.column_use == ColumnUse::Date;
+            visit_spellings(
+                key,
+                is_date.then_some(column.date_format.as_deref()),
+                |index, text| {
+                    let sum = &mut sums.spelling_terms[index];
+                    *sum = sum.wrapping_add(self.hash_field(text).wrapping_sub(written_term));
+                },
+            );
+        }
         sums.has_key = true;
-        sums.has_rounded_key |= is_scientific_integer(key) || is_rounded_float(field.as_ref());
+        sums.has_rounded_key |= is_scientific_integer(key) || is_rounded_float(field);
     }
 
     /// Leading zeros are ignored, since spreadsheets and typed formats remove them.

@@ -4,20 +4,21 @@
 
 use std::borrow::Cow;
 
-use chrono::{NaiveTime, TimeDelta};
+use chrono::{NaiveDate, NaiveTime, TimeDelta};
 
+use crate::date::{parse_date, parse_date_with_format};
 use crate::time_zone::{UTC_NAMES, parse_format_fields, parse_offset_seconds, split_time};
 
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 const UUID_GROUP_SIZES: [usize; 5] = [8, 4, 4, 4, 12];
+const TIME_SUFFIXES: [&str; 4] = ["", ".000", "Z", ".000Z"];
+/// Each time suffix with two separators, and two spellings of other texts.
+pub(crate) const SPELLING_COUNT: usize = 2 * TIME_SUFFIXES.len() + 2;
 
 /// Returns the canonical text of an unmapped `field`. Only UUIDs and ISO timestamps change.
 #[inline]
 pub(crate) fn canonicalize_text(field: &[u8]) -> Cow<'_, [u8]> {
-    let is_uuid = field.len() == 36
-        && field.split(|&byte| byte == b'-').map(<[u8]>::len).eq(UUID_GROUP_SIZES)
-        && field.iter().all(|&byte| byte == b'-' || byte.is_ascii_hexdigit());
-    if is_uuid {
+    if is_uuid(field) {
         return field.to_ascii_lowercase().into();
     }
     canonicalize_timestamp(field).map_or(field.into(), |text| text.into_bytes().into())
@@ -57,15 +58,78 @@ pub(crate) fn format_binary_key(bytes: &[u8]) -> Cow<'_, [u8]> {
     text.into_bytes().into()
 }
 
-fn canonicalize_timestamp(field: &[u8]) -> Option<String> {
-    let [_, _, _, _, b'-', _, _, b'-', _, _, b' ' | b'T', time @ ..] = field else { return None };
-    let ([b'0'..=b'9', b':', ..] | [b'0'..=b'2', b'0'..=b'9', b':', ..]) = time else {
+/// Passes other common spellings of a key's `field` to `visit`, each with an index below
+/// [`SPELLING_COUNT`]. Profiles of version 5 hashed keys as they were written.
+///
+/// `date_format` is `Some` for a mapped date, and holds its strftime format if one is declared.
+pub(crate) fn visit_spellings(
+    field: &[u8],
+    date_format: Option<Option<&str>>,
+    mut visit: impl FnMut(usize, &[u8]),
+) {
+    let Ok(text) = str::from_utf8(field) else { return };
+    let date = match date_format {
+        Some(Some(format)) => parse_date_with_format(text, format).ok().map(|parsed| parsed.date),
+        Some(None) => parse_date(text, None).ok().map(|parsed| parsed.date),
+        None => parse_iso_date(text),
+    };
+    if let Some(date) = date {
+        let mut spelling =
+            format!("{date} {}", split_time(text).unwrap_or_default().0).into_bytes();
+        let size = spelling.len();
+        for (index, suffix) in TIME_SUFFIXES.iter().enumerate() {
+            spelling.truncate(size);
+            spelling.extend(suffix.bytes());
+            for (offset, separator) in [b' ', b'T'].into_iter().enumerate() {
+                spelling[ISO_DATE_SIZE_BYTES] = separator;
+                visit(2 * index + offset, &spelling);
+            }
+        }
+    } else if is_uuid(field) {
+        visit(SPELLING_COUNT - 1, &field.to_ascii_uppercase());
+    } else if !text.is_ascii() || text.contains('/') {
+        let escape_unit = |unit: u16| match u8::try_from(unit) {
+            Ok(byte @ ..0x80) => char::from(byte).to_string(),
+            _ => format!("\\u{unit:04x}"),
+        };
+        let escaped = String::from_iter(text.encode_utf16().map(escape_unit));
+        visit(SPELLING_COUNT - 2, escaped.as_bytes());
+        visit(SPELLING_COUNT - 1, escaped.replace('/', "\\/").as_bytes());
+    }
+}
+
+fn is_uuid(field: &[u8]) -> bool {
+    field.len() == 36
+        && field.split(|&byte| byte == b'-').map(<[u8]>::len).eq(UUID_GROUP_SIZES)
+        && field.iter().all(|&byte| byte == b'-' || byte.is_ascii_hexdigit())
+}
+
+/// Parses the `YYYY-MM-DD` with which `text` starts, if nothing or a time follows.
+fn parse_iso_date(text: &str) -> Option<NaiveDate> {
+    let [_, _, _, _, b'-', _, _, b'-', _, _, suffix @ ..] = text.as_bytes() else { return None };
+    let ([]
+    | [b' ' | b'T', b'0'..=b'9', b':', ..]
+    | [b' ' | b'T', b'0'..=b'2', b'0'..=b'9', b':', ..]) = suffix
+    else {
         return None;
     };
+    text[..ISO_DATE_SIZE_BYTES].parse().ok()
+}
+
+/// Returns the instant of an ISO timestamp in UTC, whose midnight is the bare date.
+fn canonicalize_timestamp(field: &[u8]) -> Option<String> {
     let text = str::from_utf8(field).ok()?;
-    let (_, suffix) = split_time(text)?;
-    // Any other suffix, such as `-0001`, may be a sequence number.
-    let is_offset = matches!(suffix.as_bytes(), [b'+', _, _] | [b'+' | b'-', _, _, b':', _, _]);
-    (suffix.is_empty() || is_offset || UTC_NAMES.contains(&suffix))
-        .then(|| [&text[..ISO_DATE_SIZE_BYTES], &canonicalize_time(text, None)].concat())
+    let (date, (time, suffix)) = (parse_iso_date(text)?, split_time(text)?);
+    let offset_seconds = match suffix.as_bytes() {
+        [b'+', _, _] | [b'+' | b'-', _, _, b':', _, _] => parse_offset_seconds(suffix)?,
+        _ if suffix.is_empty() || UTC_NAMES.contains(&suffix) => 0,
+        // Any other suffix, such as `-0001`, may be a sequence number.
+        _ => return None,
+    };
+    let instant = date.and_time(time) - TimeDelta::seconds(offset_seconds.into());
+    Some(if instant.time() == NaiveTime::MIN {
+        instant.date().to_string()
+    } else {
+        instant.to_string()
+    })
 }

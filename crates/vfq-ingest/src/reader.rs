@@ -43,6 +43,7 @@ pub struct RowReader<'a> {
     /// The mapped part of the key, if one is declared.
     key_attributes: Option<KeyAttributes>,
     has_noncanonical_key: bool,
+    has_respelled_key: bool,
     filled_attributes: BTreeSet<AttributeId>,
     /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
     unmapped_sums: (u64, u64, usize),
@@ -79,8 +80,8 @@ pub(crate) struct KeyColumns {
     pub legacy_names_hash: u64,
     /// Whether any key hashes differently by value and by spelling.
     pub has_noncanonical_key: bool,
-    /// Whether a column is mapped to a date.
-    pub has_date: bool,
+    /// Whether any key has other common spellings.
+    pub has_respelled_key: bool,
 }
 
 impl KeyColumns {
@@ -134,10 +135,7 @@ impl<'a> RowReader<'a> {
                 subset_hashes: attributes.list_subsets().map(hash_subset).collect(),
                 legacy_names_hash,
                 has_noncanonical_key: self.has_noncanonical_key,
-                has_date: self.columns.iter().any(|column| {
-                    column.attribute.value_type == ValueType::Date
-                        && attributes.0.contains(&column.attribute_id)
-                }),
+                has_respelled_key: self.has_respelled_key,
             }
         });
         let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
@@ -218,6 +216,7 @@ impl<'a> RowReader<'a> {
             key_attributes: (!options.id_columns.is_empty())
                 .then(|| mapping.list_key_attributes(source.column_names())),
             has_noncanonical_key: false,
+            has_respelled_key: false,
             filled_attributes: BTreeSet::new(),
             unmapped_sums: (u64::MAX, 0, 0),
             shapes: ShapeChecker::new(
@@ -282,6 +281,7 @@ impl<'a> RowReader<'a> {
         let batch =
             self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
         self.has_noncanonical_key |= batch.has_noncanonical_key();
+        self.has_respelled_key |= !batch.respelled_key_hashes.is_empty();
         Ok(Some(batch))
     }
 

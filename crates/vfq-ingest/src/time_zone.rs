@@ -83,9 +83,15 @@ pub(crate) fn split_time(text: &str) -> Option<(NaiveTime, &str)> {
         let mut formats = TIME_FORMATS.iter();
         formats.find_map(|format| NaiveTime::parse_and_remainder(&text[start..], format).ok())
     })?;
-    let remainder = (remainder.strip_prefix([',', ':']))
-        .map_or(remainder, |fraction| fraction.trim_start_matches(char::is_numeric))
-        .trim_start();
+    let (time, remainder) = match remainder.strip_prefix([',', ':']) {
+        Some(text) => {
+            let suffix = text.trim_start_matches(char::is_numeric);
+            let nanosecond =
+                format!("{:0<9.9}", &text[..text.len() - suffix.len()]).parse().ok()?;
+            (time.with_nanosecond(time.nanosecond().max(nanosecond))?, suffix.trim_start())
+        }
+        None => (time, remainder.trim_start()),
+    };
     for (suffix, first_hour) in [("AM", 0), ("A.M.", 0), ("PM", 12), ("P.M.", 12)] {
         if let Some((start, end)) = remainder.split_at_checked(suffix.len())
             && start.eq_ignore_ascii_case(suffix)

@@ -256,8 +256,7 @@ impl ChunkBuilder {
         }
         let sums = self.chunk.sums.push_mut(FieldSums::default());
         for &(index, ref hasher) in &layout.hashers {
-            hasher.add_field(sums, get_text(&spans[index]));
-            hasher.add_key_value(sums, || decode_key(&spans[index]));
+            hasher.add_field(sums, get_text(&spans[index]), || decode_key(&spans[index]));
         }
         for (column, field_index) in self.columns.iter_mut().zip(&layout.field_indexes) {
             column.push(field_index.map_or(0..0, |index| spans[index].clone()));

@@ -38,6 +38,8 @@ pub enum MatchKind {
     AdditionalValues,
     /// They have equal values, their keys cannot be compared, and no flag decides about this file.
     UnknownKey,
+    /// They have equal values, apart from columns that are empty in the whole file.
+    MissingValues,
     /// They have different values, but the same date and unmapped fields, unlike any other stored row.
     SameFields,
 }
@@ -55,6 +57,8 @@ pub struct NewFile {
     pub key: FingerprintKey,
     /// See [`super::Declarations::is_action_saved`].
     pub is_action_saved: bool,
+    /// Whether a declared action tells the NULL of a column without values from a stored value.
+    pub compares_empty_columns: bool,
     pub row_count: usize,
     pub first_position: Option<Position>,
     /// The number of first rows that are known to be stored.
@@ -75,8 +79,8 @@ pub struct Comparison<'a> {
     /// Whether unequal fingerprints show that rows differ, and not just that columns do.
     has_same_columns: bool,
     legacy_pair_count: usize,
-    /// Whether this only seeks rows that a comparison by key has missed because of their spelling.
-    pub seeks_respelled_keys: bool,
+    /// Whether this seeks, among rows with equal values, a key that was stored in another spelling.
+    seeks_respelled_keys: bool,
     pub stored_rows: StoredRows,
 }
 
@@ -93,6 +97,20 @@ enum Method {
     Fields,
 }
 
+impl NewFile {
+    /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
+    /// its rows count for each named source that has all their columns.
+    fn list_layouts<'a>(
+        &self,
+        index: &'a HistoryIndex,
+        source: &str,
+    ) -> impl Iterator<Item = &'a Layout> {
+        index.list_layouts(source).into_iter().filter(move |layout| {
+            layout.source == source || layout.attributes.is_subset(&self.columns.mapped_attributes)
+        })
+    }
+}
+
 impl<'a> Comparison<'a> {
     /// Returns the comparisons that have stored rows, those by key first.
     pub async fn prepare_all<L: FileLoad>(
@@ -101,14 +119,19 @@ impl<'a> Comparison<'a> {
         source: &str,
         file: &'a NewFile,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
-        let layouts = index.list_layouts(source);
-        let mut comparisons = Vec::from_iter(layouts.iter().map(|layout| Self::new(file, layout)));
+        let layouts = file.list_layouts(index, source);
+        let mut comparisons = Vec::from_iter(layouts.map(|layout| Self::new(file, layout)));
         let respellings = Vec::from_iter(comparisons.iter().flat_map(Self::list_respellings));
         comparisons.extend(respellings);
         comparisons
             .retain(|entry| entry.method != Method::Values || !entry.shared_attributes.is_empty());
         comparisons.sort_by_key(|entry| (entry.method, usize::MAX - entry.shared_attributes.len()));
-        comparisons.dedup_by(|later, earlier| later.is_by_key() && later.method == earlier.method);
+        // One comparison by key covers all layouts of its scope.
+        let mut key_scopes = BTreeSet::new();
+        comparisons.retain(|entry| {
+            let scope = Scope::of_rows(entry.layout).to_token();
+            !entry.is_by_key() || key_scopes.insert((entry.method, scope))
+        });
         // If other comparisons have rows, a row of the prefix must find its own by key, or else it
         // could take one of theirs.
         let mut first_row = file.prefix_row_count;
@@ -135,7 +158,7 @@ impl<'a> Comparison<'a> {
         is_unmatched: impl Fn(usize) -> bool,
     ) -> Result<Vec<Self>, LoadError<L::Error>> {
         let mut comparisons = Vec::new();
-        for layout in index.list_layouts(source) {
+        for layout in file.list_layouts(index, source) {
             let mut comparison = Self { method: Method::Fields, ..Self::new(file, layout) };
             // Without dates, every row number or name that recurs would match.
             if matches!(layout.stored_hash, StoredHash::Fields { .. })
@@ -155,15 +178,14 @@ impl<'a> Comparison<'a> {
         if self.method == Method::LegacyKeys {
             self.stored_rows.sort_by_date();
         }
-        !self.is_by_key() && !self.stored_rows.is_empty()
+        !self.is_by_key() && !self.seeks_respelled_keys && !self.stored_rows.is_empty()
     }
 
     /// Whether either side has a key, and an unmatched stored row may still be a record of the file.
     pub fn has_unchecked_keys(&self) -> bool {
         let has_key = self.file.columns.key.is_some()
             || matches!(self.layout.stored_hash, StoredHash::Key { .. });
-        has_key && self.method == Method::Values && !self.seeks_respelled_keys
-            || self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT
+        has_key && self.method == Method::Values || self.legacy_pair_count > MAX_LEGACY_PAIR_COUNT
     }
 
     /// Whether only rows of the same date are compared.
@@ -182,15 +204,24 @@ impl<'a> Comparison<'a> {
         if (pass, self.method) == (Pass::Remaining, Method::LegacyKeys) {
             return self.match_changed_legacy_rows(batch, indexes);
         }
-        if pass == Pass::Exact && self.seeks_respelled_keys {
-            return Vec::new();
-        }
         let lookup_hashes = self.compute_lookup_hashes(batch);
         let hashes =
             if self.layout.is_legacy() { &batch.fingerprints } else { &batch.field_hashes };
         let detail_hashes = self.compute_detail_hashes(&batch.rows, hashes);
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
+        if self.seeks_respelled_keys {
+            let match_row = |&index: &usize| {
+                let (start_index, lookup_hash) = (start_indexes[index], lookup_hashes[index]);
+                let row = batch.respelled_key_hashes.iter().find_map(|hashes| {
+                    self.stored_rows.take_row(start_index, lookup_hash, Some(hashes[index]))
+                })?;
+                let is_same = value_hashes[index] == lookup_hash && !self.ignores_columns();
+                let kind = if is_same { MatchKind::SameRecord } else { MatchKind::ChangedRecord };
+                Some((index, kind, row.row_index))
+            };
+            return indexes.iter().filter_map(match_row).collect();
+        }
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.
             for (index, &start_index) in start_indexes.iter().enumerate() {
@@ -206,9 +237,8 @@ impl<'a> Comparison<'a> {
         // Identical rows have the same key, but 16 bits of a fingerprint are too few to decide.
         let implies_key =
             self.file.columns.key.is_some() && self.get_fingerprint_mask() == u64::MAX;
-        let has_other_key = self.seeks_respelled_keys
-            || self.file.columns.key.is_some()
-                && matches!(self.layout.stored_hash, StoredHash::Key { .. });
+        let has_other_key = self.file.columns.key.is_some()
+            && matches!(self.layout.stored_hash, StoredHash::Key { .. });
         let match_row = |&index: &usize| {
             let (lookup_hash, detail_hash) = (lookup_hashes[index], detail_hashes[index]);
             let required_detail = requires_detail.then_some(detail_hash);
@@ -220,6 +250,7 @@ impl<'a> Comparison<'a> {
                 Method::Fields => MatchKind::SameFields,
                 _ if requires_detail && implies_key => MatchKind::SameRecord,
                 _ if requires_detail => MatchKind::Identical,
+                _ if self.ignores_columns() => MatchKind::MissingValues,
                 _ if has_other_key && self.file.is_action_saved => MatchKind::UnknownKey,
                 _ if value_hashes[index] != lookup_hash => MatchKind::AdditionalValues,
                 _ if self.has_same_columns => MatchKind::DifferentFields,
@@ -231,7 +262,11 @@ impl<'a> Comparison<'a> {
     }
 
     fn new(file: &'a NewFile, layout: &'a Layout) -> Self {
-        let FileColumns { key, stated_attributes, unmapped_names_hash, .. } = &file.columns;
+        let FileColumns { key, unmapped_names_hash, .. } = &file.columns;
+        let attributes = match file.compares_empty_columns {
+            true => &file.columns.stated_attributes,
+            false => &file.columns.filled_attributes,
+        };
         let method = match (layout.stored_hash, key) {
             (StoredHash::Key { names_hash }, Some(key))
                 if let Some(encoding) = key.find_encoding(names_hash) =>
@@ -249,7 +284,7 @@ impl<'a> Comparison<'a> {
             file,
             layout,
             method,
-            shared_attributes: stated_attributes & &layout.attributes,
+            shared_attributes: attributes & &layout.attributes,
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
                 && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
             legacy_pair_count: 0,
@@ -262,26 +297,24 @@ impl<'a> Comparison<'a> {
         matches!(self.method, Method::Keys(_))
     }
 
+    /// Whether the layout has values in a column that is empty in the file, and so is not compared.
+    fn ignores_columns(&self) -> bool {
+        &self.file.columns.stated_attributes & &self.layout.attributes != self.shared_attributes
+    }
+
     /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: one
-    /// with the canonical spelling, and one of the values of rows that no key has matched.
+    /// with the canonical spelling, and one with other common ones.
     fn list_respellings(&self) -> Vec<Self> {
+        let (Some(key), Method::Keys(encoding @ KeyEncoding { is_by_spelling: true, .. })) =
+            (&self.file.columns.key, self.method)
+        else {
+            return Vec::new();
+        };
         let create_comparison = |method| Self { method, ..Self::new(self.file, self.layout) };
-        let mut comparisons = Vec::new();
-        let Some(key) = &self.file.columns.key else { return comparisons };
-        match self.method {
-            Method::Keys(encoding) if encoding.is_by_spelling => {
-                let method = Method::Keys(KeyEncoding { is_by_spelling: false, ..encoding });
-                comparisons.extend(key.has_noncanonical_key.then(|| create_comparison(method)));
-            }
-            Method::LegacyKeys => {}
-            _ => return comparisons,
-        }
+        let method = Method::Keys(KeyEncoding { is_by_spelling: false, ..encoding });
         let by_values = Self { seeks_respelled_keys: true, ..create_comparison(Method::Values) };
-        // Without dates, new records would equal stored ones forever.
-        if key.has_date || key.has_noncanonical_key && by_values.compares_dates() {
-            comparisons.push(by_values);
-        }
-        comparisons
+        let canonical = key.has_noncanonical_key.then(|| create_comparison(method));
+        canonical.into_iter().chain(key.has_respelled_key.then_some(by_values)).collect()
     }
 
     /// Reads the stored rows that the rows of the file for which `is_selected` holds can match.
@@ -446,6 +479,7 @@ impl<'a> Comparison<'a> {
                 hash_rows(rows, &self.file.columns.mapped_attributes)
             }
             Method::Fields => hash_rows(rows, &self.shared_attributes),
+            Method::Values if self.seeks_respelled_keys => row_hashes.into(),
             Method::Values => {
                 let mask = self.get_fingerprint_mask();
                 let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();

@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use vfq_core::base_schema::SERVICE_DATE;
 
 use super::comparison::{Comparison, MatchKind, NewFile, Pass};
@@ -46,8 +46,6 @@ struct Matches<'a> {
     match_summaries: BTreeMap<MatchKind, MatchSummary>,
     /// For each date, the number of unmatched rows after the prefix and the first one's position.
     unmatched_dates: FxHashMap<i32, (usize, Position)>,
-    /// The indexes of the matched stored rows, if a comparison seeks respelled keys.
-    matched_stored_rows: FxHashSet<u32>,
 }
 
 /// A summary of rows of the file, each of which is related to a stored row.
@@ -164,6 +162,10 @@ async fn read_new_file<L: FileLoad>(
         columns,
         key,
         is_action_saved,
+        compares_empty_columns: !matches!(
+            declarations.options.repeated_rows,
+            None | Some(RepeatedRows::Skip)
+        ),
         row_count,
         first_position,
         prefix_row_count,
@@ -185,7 +187,6 @@ impl<'a> Matches<'a> {
             kinds: vec![None; file.row_count],
             match_summaries: BTreeMap::new(),
             unmatched_dates: FxHashMap::default(),
-            matched_stored_rows: FxHashSet::default(),
         };
         if let Some((prefix, first_position)) = prefix.zip(file.first_position) {
             matches.add_prefix(load, prefix, first_position).await?;
@@ -263,9 +264,6 @@ impl<'a> Matches<'a> {
         comparisons: &mut Vec<Comparison<'_>>,
     ) -> Result<(), L::Error> {
         self.run_pass(load, Pass::Exact, comparisons).await?;
-        for comparison in comparisons.iter_mut().filter(|entry| entry.seeks_respelled_keys) {
-            comparison.stored_rows.remove_rows(&self.matched_stored_rows);
-        }
         comparisons.retain_mut(Comparison::prepare_remaining_pass);
         self.run_pass(load, Pass::Remaining, comparisons).await
     }
@@ -296,12 +294,10 @@ impl<'a> Matches<'a> {
     ) {
         let kinds = &mut self.kinds[first_row..][..batch.rows.row_count];
         let prefix_end = self.file.prefix_row_count.saturating_sub(first_row);
-        let seeks_respelled_keys = comparisons.iter().any(|entry| entry.seeks_respelled_keys);
         for comparison in comparisons {
             let indexes = Vec::from_iter((0..kinds.len()).filter(|&index| kinds[index].is_none()));
             for (index, kind, stored_row) in comparison.match_rows(pass, batch, &indexes) {
                 kinds[index] = Some(kind);
-                self.matched_stored_rows.extend(seeks_respelled_keys.then_some(stored_row));
                 if index >= prefix_end {
                     let (first_position, latest_stored_row) =
                         (batch.positions[index], stored_row.into());
@@ -434,6 +430,7 @@ fn decide_omission(
             return Err(|evidence, _| Refusal::PossibleCorrections(evidence));
         }
         (SameFields, _) => false,
+        (MissingValues, _) => return Err(|evidence, _| Refusal::MissingValues(evidence)),
         (_, None) | (UnknownKey, _) => {
             return Err(|evidence, _| Refusal::PossibleRepeats(evidence));
         }
@@ -462,8 +459,9 @@ fn describe_decision(kind: MatchKind, is_omitted: bool) -> Option<&'static str> 
         MatchKind::ChangedRecord | MatchKind::AdditionalValues => {
             Some("changed rows skipped, whose stored values remain")
         }
-        MatchKind::DifferentFields | MatchKind::UnknownFields | MatchKind::UnknownKey => {
-            Some("rows skipped for their values alone")
-        }
+        MatchKind::DifferentFields
+        | MatchKind::UnknownFields
+        | MatchKind::UnknownKey
+        | MatchKind::MissingValues => Some("rows skipped for their values alone"),
     }
 }

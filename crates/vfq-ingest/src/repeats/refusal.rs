@@ -45,6 +45,12 @@ pub enum Refusal {
     )]
     UnknownFields(Evidence),
     #[error(
+        "{0} have the values of stored rows, apart from columns that are empty in this file, so \
+         they may be repeats. If they are, name only its filled columns with --map, and pass \
+         --repeated-rows skip. If they are new records, pass --repeated-rows keep or skip-equal"
+    )]
+    MissingValues(Evidence),
+    #[error(
         "{0} have the date and the unmapped columns of a stored row but other values, so they may \
          be corrections, which would count twice. {RESET_HINT}. If they are new records, pass \
          --repeated-rows keep, or skip-identical to omit the file's repeats"

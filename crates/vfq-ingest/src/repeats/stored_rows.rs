@@ -1,7 +1,7 @@
 //! The stored rows that a file may repeat, as a multiset from which each match removes one.
 
 use rayon::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 /// Replaces the `row_index` of a row that has been matched.
 const MATCHED: u32 = u32::MAX;
@@ -67,10 +67,6 @@ impl StoredRows {
         let groups = self.0.chunk_by_mut(|left, right| left.lookup_hash == right.lookup_hash);
         groups.filter(|group| group.len() > 1).flatten().for_each(|row| _ = mark_matched(row));
         self.remove_matched_rows();
-    }
-
-    pub fn remove_rows(&mut self, row_indexes: &FxHashSet<u32>) {
-        self.0.retain(|row| !row_indexes.contains(&row.row_index));
     }
 
     pub fn remove_matched_rows(&mut self) {

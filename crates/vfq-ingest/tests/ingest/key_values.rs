@@ -39,18 +39,24 @@ fn timestamp_key_matches_in_every_spelling() {
             write_record::<Int64Type>(&format!("int64 {column} (TIMESTAMP({kind}))"), value)
         };
         let mut groups = [
-            &[" 00:00:00", "", "T00:00:00.000Z", " 12:00 AM", "T00:00:00+01:00"][..],
+            &[" 00:00:00", "", "T00:00:00.000Z", " 12:00 AM"][..],
             &[" 13:00", "T13:00:00", " 1:00:00 PM", "T13:00:00Z", " 14:00:00+01", " 13:00 UTC"],
             &[" 13:00:00.5", "T13:00:00,500"],
-            &[" 01:00+01:00"],
+            &[" 13:00:00,25", " 13:00:00:250"],
             &[" 01:30 CDT"],
             &[" 01:30 CST"],
         ]
         .map(|times| Vec::from_iter(times.iter().copied().map(write_text)));
+        // A mapped date is the written one, and any other column holds an instant.
+        let [midnight, utc_midnight] = ["T00:00:00+01:00", " 01:00+01:00"].map(write_text);
+        let (date, other) =
+            if column == "filled" { (utc_midnight, midnight) } else { (midnight, utc_midnight) };
+        groups[0].push(date);
         groups[0].push(write_typed("MILLIS,false", 1_741_046_400_000));
         groups[0].push(write_record::<Int32Type>(&format!("int32 {column} (DATE)"), 20_151));
         groups[1].push(write_typed("MICROS,false", 1_741_093_200_000_000));
         groups[2].push(write_typed("NANOS,false", 1_741_093_200_500_000_000));
+        let groups = [&groups[..], &[vec![other]]].concat();
         assert_record_groups(&groups, &format!("--id-column age --id-column {column}"));
     }
     let mut owner = MemoryOwner::with_file("service_date,age\n2025-03-04 13:00,7\n", DATE_KEY);
@@ -142,8 +148,52 @@ fn keys_that_were_hashed_by_spelling_still_match() {
     owner.is_action_saved = true;
     let input = [third, &second.replace("2/a", "4/a"), &second.replace("04", "04T00:00"), first];
     assert_eq!(owner.load_file(input.join("\n"), SPELLED_KEY), Ok(1));
-    for action in ["", "--repeated-rows keep", "--repeated-rows skip-equal"] {
-        let flags = format!("{SPELLED_KEY} {action}");
-        owner.assert_refusal(first.replace(" 00:00:00", ""), &flags, &["may be repeats"]);
+    for action in ["", "--repeated-rows keep", "--repeated-rows skip"] {
+        let (mut owner, flags) =
+            (create_owner_with_spelled_keys(), format!("{SPELLED_KEY} {action}"));
+        assert_eq!(owner.load_file(first.replace('\\', ""), &flags), Ok(0), "{action}");
+        let respelled = first.replace(" 00:00:00", "");
+        assert_eq!(owner.load_file(&respelled, &flags), Ok(0), "{action}");
+        assert_eq!(owner.load_file(respelled.replace("\"1", "\"5"), &flags), Ok(1), "{action}");
     }
+}
+
+#[test]
+fn keys_of_both_profile_versions_are_compared() {
+    let mut owner = create_owner_with_spelled_keys();
+    let format_record = |rx| format!("{{\"rx\":{rx},\"service_date\":\"2025-03-05T08:00\"}}\n");
+    assert_eq!(owner.load_file(format_record(7), SPELLED_KEY), Ok(1));
+    let input = format_record(8).replace('}', ",\"age\":1}") + &format_record(7);
+    assert_eq!(owner.load_file(input, SPELLED_KEY), Ok(1));
+}
+
+#[test]
+fn unmapped_timestamp_key_is_an_instant() {
+    let groups = [
+        ["2025-03-01T20:30:00-05:00", "2025-03-02T01:30:00Z"],
+        ["2025-11-02T00:30:00-04:00", "2025-11-02 04:30"],
+        ["2025-11-02T23:30:00-05:00", "2025-11-03 04:30"],
+    ];
+    let format_file = |time| format!("given_at,age\n{time},7\n").into_bytes();
+    assert_record_groups(
+        &groups.map(|times| times.map(format_file).into()),
+        "--id-column given_at",
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a mapped timestamp key repeats on a day of 25 hours")]
+fn known_issue_mapped_timestamp_keys_differ_on_a_day_of_25_hours() {
+    let format_file = |time| format!("service_date,age\n2025-11-02T{time},7\n");
+    let mut owner = MemoryOwner::with_file(format_file("00:30:00-04:00"), DATE_KEY);
+    let result = owner.load_file(format_file("23:30:00-05:00"), DATE_KEY);
+    assert_ne!(result, Ok(0), "known issue: a mapped timestamp key repeats on a day of 25 hours");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a key of d04b6dd is missed in an uncommon spelling")]
+fn known_issue_key_that_was_hashed_in_an_uncommon_spelling_matches() {
+    let input = SPELLED_RECORDS[2].replace("08:00", "08:00:00");
+    let result = create_owner_with_spelled_keys().load_file(input, SPELLED_KEY);
+    assert_ne!(result, Ok(1), "known issue: a key of d04b6dd is missed in an uncommon spelling");
 }

@@ -124,3 +124,9 @@ fn rows_belong_to_every_source() {
         assert_eq!(owner.load_file(&ages, "--source census"), Ok(1));
     }
 }
+
+#[test]
+fn source_with_other_columns_repeats_no_row() {
+    let input = "claim_id,service_date,drug_code\nK2,2026-03-02,A10BA02\n";
+    assert_eq!(open_owner().load_file(input, &format!("{KEY} --source pharmacy")), Ok(1));
+}

@@ -47,6 +47,8 @@ fn compares_the_attributes_that_both_files_have() {
     let mut owner = MemoryOwner::with_file("service_date,age,sex\n2026-03-02,40,F\n", "");
     for input in [
         "age\n40\n",
+        "service_date,age,sex\n2026-03-02,40,\n",
+        "{\"service_date\":\"2026-03-02\",\"age\":40}\n",
         "service_date,age,payer\n2026-03-02,40,other\n",
         "service_date,age,sex\n2026-03-02 08:00,40,F\n",
     ] {
@@ -160,6 +162,7 @@ fn random_files_are_refused_or_skipped_exactly_as_multisets() {
 fn null_in_every_row_of_a_file_differs_from_a_stored_value() {
     for input in ["age,sex\n40,\n50,\n", "{\"age\":40}\n{\"age\":50}\n"] {
         let mut owner = MemoryOwner::with_file("age,sex\n40,F\n50,\n", "");
+        owner.assert_refusal(input, "--repeated-rows skip", &["columns that are empty"]);
         assert_eq!(owner.load_file(input, "--repeated-rows skip-equal"), Ok(1), "{input}");
     }
 }

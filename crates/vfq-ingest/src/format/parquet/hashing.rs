@@ -85,13 +85,11 @@ pub fn hash_field(
     match is_typed.then(|| column_type.decode_field(bytes)) {
         Some(Ok(field)) => {
             let text = field.to_string();
-            hasher.add_field(sums, text.as_bytes());
-            hasher.add_key_value(sums, || text);
+            hasher.add_field(sums, text.as_bytes(), || &text);
             sums.has_rounded_key |= hasher.key_column.is_some() && field.is_rounded_integer();
         }
         _ => {
-            hasher.add_field(sums, bytes);
-            hasher.add_key_value(sums, || encoding.decode_key(bytes));
+            hasher.add_field(sums, bytes, || encoding.decode_key(bytes));
             sums.has_rounded_key |=
                 hasher.key_column.is_some() && bytes.len() > MAX_FIELD_SIZE_BYTES;
         }
