@@ -34,7 +34,7 @@ use self::throttle::Throttle;
 const MAX_CONCURRENT_AUDITS: usize = 16;
 /// The least time between the starts of two sweeps over all owners.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
-/// The delay between samples of other analysts' rounds.
+/// The least time between the starts of two samples of other analysts' rounds.
 const ROUND_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 const CHALLENGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -122,8 +122,11 @@ impl Auditor {
             owners.shuffle(&mut rand::rng());
             Some((stream::iter(owners), Instant::now() + MIN_SWEEP_INTERVAL))
         });
-        let rounds = stream::repeat(()).filter_map(move |()| async move {
-            sleep(ROUND_SAMPLE_INTERVAL).await;
+        let ticks = stream::unfold(Instant::now(), |last_time| async move {
+            sleep_until(last_time + ROUND_SAMPLE_INTERVAL).await;
+            Some(((), Instant::now()))
+        });
+        let rounds = ticks.filter_map(move |()| async move {
             self.session.is_auditor().then(|| self.audit_next_round())?.await.transpose()
         });
         stream::select(self.audit_owners(sweeps.flatten()), rounds)
