@@ -23,6 +23,8 @@ pub enum QueryError {
     InvalidRequest(AnswerError),
     #[error("the statement is too large for a row proof: {0}")]
     ProofLimit(String),
+    #[error("the statement is too large: {0}")]
+    SizeLimit(String),
     #[error("{}", .summary.describe_refusal())]
     Refused { summary: Box<AnswerSummary>, stats: Box<AnswerStats> },
     #[error("verification failed: {0}")]
@@ -90,6 +92,7 @@ impl QueryError {
             | Self::Planning(_)
             | Self::InvalidRequest(_)
             | Self::ProofLimit(_)
+            | Self::SizeLimit(_)
             | Self::Input(_) => ErrorKind::Usage,
             Self::Refused { .. } => ErrorKind::Refused,
             Self::InvalidAnswer(_)

@@ -62,8 +62,10 @@ pub const ASSUMED_UPLINK_BYTES_PER_MS: u64 = 1250;
 pub const MAX_LATE_AGE: Duration = Duration::from_secs(1);
 /// The least age of an unanswered request at which its owner is stalled.
 pub const MIN_STALL_AGE: Duration = Duration::from_millis(1500);
-/// The age of an unanswered request at which any owner is stalled.
+/// The age of an unanswered request at which any silent owner is stalled.
 pub const MAX_STALL_AGE: Duration = Duration::from_secs(4);
+/// The same while parts of the reply are arriving. No later result can be logged in its round.
+pub const MAX_TRANSFER_AGE: Duration = Duration::from_secs(9);
 
 /// The silence about a row-proof task after which its owner is stalled.
 pub const ROW_PROOF_REPORT_TIMEOUT: Duration = Duration::from_secs(5);

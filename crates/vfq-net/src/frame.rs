@@ -70,6 +70,15 @@ impl FrameReader {
 
     /// Reads the next frame, or fails as soon as its header exceeds `max_bytes`. Cancel safe.
     pub async fn read_frame(&mut self, max_bytes: usize) -> Result<Bytes, FrameError> {
+        loop {
+            if let Some(frame) = self.read_frame_part(max_bytes).await? {
+                return Ok(frame);
+            }
+        }
+    }
+
+    /// Like [`Self::read_frame`], but returns `None` after a read that leaves the body incomplete.
+    pub async fn read_frame_part(&mut self, max_bytes: usize) -> Result<Option<Bytes>, FrameError> {
         while self.header_length < HEADER_BYTES {
             match self.stream.read(&mut self.header[self.header_length..]).await? {
                 0 => return Err(FrameError::Closed),
@@ -80,7 +89,7 @@ impl FrameReader {
         if size_bytes > max_bytes {
             return Err(FrameError::TooLarge { size_bytes, max_bytes });
         }
-        while self.body.len() < size_bytes {
+        if self.body.len() < size_bytes {
             let missing_bytes = size_bytes - self.body.len();
             self.body.reserve(missing_bytes.min(MAX_PREALLOCATION_BYTES));
             if self.stream.read_buf(&mut (&mut self.body).limit(missing_bytes)).await? == 0 {
@@ -88,8 +97,11 @@ impl FrameReader {
             }
             self.has_progress = true;
         }
+        if self.body.len() < size_bytes {
+            return Ok(None);
+        }
         self.header_length = 0;
-        Ok(std::mem::take(&mut self.body).into())
+        Ok(Some(std::mem::take(&mut self.body).into()))
     }
 
     /// Reads and decodes the next frame. Cancel safe.

@@ -50,12 +50,14 @@ pub enum OwnerMessage {
     Outcomes(Bytes),
     /// The same for the oldest unanswered requests of one lane.
     LaneOutcomes(Lane, Bytes),
+    /// Leading bytes of the lane's next [`Self::LaneOutcomes`]. Other messages pass between parts.
+    LaneOutcomesPart(Lane, Bytes),
 }
 
 /// A message from the server.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum ServerMessage {
-    /// Answers a [`ClientMessage::Ping`].
+    /// Answers a [`ClientMessage::Ping`], or shows that a large frame is still arriving.
     Pong,
     /// One of the responses that precede a request's result.
     Partial(RequestId, Response),

@@ -16,11 +16,13 @@ use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
+use vfq_core::encoding::decode;
 
 use crate::connection::Connection;
 use crate::frame::{FrameError, FrameWriter, encode_frame};
 use crate::limits::{
-    MAX_CLIENT_FRAME_BYTES, MAX_OPEN_REQUESTS, MAX_UNSENT_BYTES, SERVER_IDLE_TIMEOUT,
+    BUSY_PING_INTERVAL, MAX_CLIENT_FRAME_BYTES, MAX_OPEN_REQUESTS, MAX_UNSENT_BYTES,
+    SERVER_IDLE_TIMEOUT,
 };
 use crate::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
@@ -106,6 +108,8 @@ async fn run_connection<S: Service>(
     let mut assembler = RequestAssembler::default();
     let mut results = FuturesUnordered::new();
     let mut idle_timer = std::pin::pin!(sleep(SERVER_IDLE_TIMEOUT));
+    // When the incomplete frame began to arrive, or was last acknowledged.
+    let mut acknowledgement_time = None;
     loop {
         if !writer.needs_flush() {
             queue.fill_writer(&mut writer);
@@ -129,41 +133,53 @@ async fn run_connection<S: Service>(
             message = poll_fn(|context| service.poll_message(context)), if !writer.needs_flush() => {
                 writer.queue_message(&message);
             }
-            message = reader.read_message(MAX_CLIENT_FRAME_BYTES) => match message? {
-                ClientMessage::Ping => {
-                    queue.push(QueuedFrame::new(&ServerMessage::Pong, Arc::default()))?;
-                }
-                ClientMessage::Request(id, _) if open_requests.contains_key(&id) => {
-                    return Err(FrameError::ProtocolViolation("the request id is in use"));
-                }
-                ClientMessage::Request(id, _) if open_requests.len() >= S::MAX_OPEN_REQUESTS => {
-                    let reason = format!("the connection has {} open requests", open_requests.len());
-                    let refusal = ServerMessage::Final(id, Err(RequestError::Overloaded(reason)));
-                    queue.push(QueuedFrame::new(&refusal, Arc::default()))?;
-                }
-                ClientMessage::Request(id, request) => {
-                    let request = match assembler.complete_request(request) {
-                        Ok(Some(request)) => request,
-                        result => {
-                            let reply = ServerMessage::Final(id, result.map(|_| Response::Done));
-                            queue.push(QueuedFrame::new(&reply, Arc::default()))?;
-                            continue;
-                        }
-                    };
-                    let responder =
-                        Responder { id, progress: Arc::default(), frames: frame_sender.clone() };
-                    let future = service.handle_request(request, responder.clone());
-                    let (future, abort_handle) = abortable(future.map(move |result| (id, result)));
-                    open_requests.insert(id, (abort_handle, responder));
-                    results.push(future);
-                }
-                ClientMessage::Cancel(id) => {
-                    if let Some((abort_handle, _)) = open_requests.remove(&id) {
-                        abort_handle.abort();
+            frame = reader.read_frame_part(MAX_CLIENT_FRAME_BYTES) => {
+                let Some(frame) = frame? else {
+                    // The peer's pings wait behind this frame, so it gets replies without them.
+                    let silence = acknowledgement_time.get_or_insert_with(Instant::now).elapsed();
+                    if silence >= BUSY_PING_INTERVAL {
+                        acknowledgement_time = Some(Instant::now());
+                        queue.push(QueuedFrame::new(&ServerMessage::Pong, Arc::default()))?;
                     }
+                    continue;
+                };
+                acknowledgement_time = None;
+                match decode(&frame)? {
+                    ClientMessage::Ping => {
+                        queue.push(QueuedFrame::new(&ServerMessage::Pong, Arc::default()))?;
+                    }
+                    ClientMessage::Request(id, _) if open_requests.contains_key(&id) => {
+                        return Err(FrameError::ProtocolViolation("the request id is in use"));
+                    }
+                    ClientMessage::Request(id, _) if open_requests.len() >= S::MAX_OPEN_REQUESTS => {
+                        let reason = format!("the connection has {} open requests", open_requests.len());
+                        let refusal = ServerMessage::Final(id, Err(RequestError::Overloaded(reason)));
+                        queue.push(QueuedFrame::new(&refusal, Arc::default()))?;
+                    }
+                    ClientMessage::Request(id, request) => {
+                        let request = match assembler.complete_request(request) {
+                            Ok(Some(request)) => request,
+                            result => {
+                                let reply = ServerMessage::Final(id, result.map(|_| Response::Done));
+                                queue.push(QueuedFrame::new(&reply, Arc::default()))?;
+                                continue;
+                            }
+                        };
+                        let responder =
+                            Responder { id, progress: Arc::default(), frames: frame_sender.clone() };
+                        let future = service.handle_request(request, responder.clone());
+                        let (future, abort_handle) = abortable(future.map(move |result| (id, result)));
+                        open_requests.insert(id, (abort_handle, responder));
+                        results.push(future);
+                    }
+                    ClientMessage::Cancel(id) => {
+                        if let Some((abort_handle, _)) = open_requests.remove(&id) {
+                            abort_handle.abort();
+                        }
+                    }
+                    ClientMessage::Owner(message) => service.handle_owner_message(message)?,
                 }
-                ClientMessage::Owner(message) => service.handle_owner_message(message)?,
-            },
+            }
             () = &mut idle_timer => {
                 if !reader.take_progress() {
                     return Err(FrameError::Unresponsive);

@@ -21,7 +21,7 @@ use vfq_net::limits::{
     MAX_CONCURRENT_HANDSHAKES, MAX_OPEN_REQUESTS, MAX_SERVER_FRAME_BYTES, MAX_UNREAD_BYTES,
     MAX_UNSENT_BYTES,
 };
-use vfq_net::proofs::{MissingReason, ProofChunk, ProofRequest};
+use vfq_net::proofs::{MissingReason, Outcome, ProofChunk, ProofRequest, ProveRequest};
 use vfq_net::protocol::{
     ClientMessage, OwnerMessage, Request, RequestError, RequestId, Response, ServerMessage,
 };
@@ -323,4 +323,42 @@ async fn slow_evaluation_in_the_fast_lane_blocks_no_other_request() {
     prover.is_released.store(true, Ordering::Relaxed);
     let message = read_owner_message(&mut reader).await;
     assert!(matches!(message, OwnerMessage::LaneOutcomes(Lane::Fast, _)));
+}
+
+#[tokio::test]
+async fn other_replies_pass_between_the_parts_of_a_large_result() {
+    const REPLY_BYTES: usize = 4_000_000;
+    let prover = Arc::new(BlockingProver { is_released: true.into() });
+    let (_link, mut reader, mut writer) = connect_prover(prover).await;
+    writer.write_message(&build_lane_request(Lane::Slow, REPLY_BYTES as u64)).await.unwrap();
+    let (mut outcomes, mut has_other_reply) = (Vec::new(), false);
+    loop {
+        match read_owner_message(&mut reader).await {
+            OwnerMessage::LaneOutcomesPart(_, part) => {
+                if outcomes.is_empty() {
+                    writer.write_message(&build_proof_request()).await.unwrap();
+                }
+                outcomes.extend(part);
+            }
+            OwnerMessage::LaneOutcomes(_, part) => break outcomes.extend(part),
+            _ => has_other_reply = true,
+        }
+    }
+    assert!(has_other_reply && outcomes == encode(&Outcome::Proof(&vec![0; REPLY_BYTES])));
+}
+
+#[tokio::test]
+async fn both_ends_notice_a_frame_that_arrives_slowly() {
+    const SIZE_BYTES: usize = 600_000;
+    // The request takes 4.8 s, which exceeds the time that the link waits for a pong.
+    let shape = Some(LinkShape::new(Duration::ZERO, Some(1_000_000), Some(8_000_000)));
+    let (mut listener, endpoint) = start_listener();
+    let link = Link::new(endpoint, build_key(CLIENT), LinkOptions { shape, prover: None });
+    let handle_request = |_, _| async { Ok(build_chunk(SIZE_BYTES)) };
+    tokio::spawn(serve_requests(listener.accept().await.0, handle_request));
+    assert_eq!(link.get_transfer_time(), None);
+    let (scan, targets) = (vec![0; SIZE_BYTES].into(), Vec::new());
+    let request = ProveRequest { scan, targets, expected_proof_bytes: 0, max_proof_bytes: 0 };
+    link.call(Request::Prove(request)).await.unwrap();
+    assert!(link.get_transfer_time().is_some());
 }

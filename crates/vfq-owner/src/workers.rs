@@ -18,7 +18,7 @@ const BACKGROUND_NICENESS: i32 = 3;
 /// Niceness of the slow lane's threads, which get a sixth of a core that they share with the fast
 /// lane. When they fall behind, the leader admits fewer slow scans.
 const SLOW_LANE_NICENESS: i32 = 7;
-/// Niceness of the threads for row proofs that no live answer waits for.
+/// Niceness of the threads for row proofs that no query waits for, and that have no deadline.
 const BULK_PROOF_NICENESS: i32 = 10;
 /// The proofs of one queue that may run at once, unless the pool has more threads. It covers all
 /// proving slots of one owner.
@@ -37,6 +37,7 @@ pub struct WorkerPool {
     disk: BlockingThreads,
     slow_lane: BlockingThreads,
     interactive_proof: ProofQueue,
+    save_proof: ProofQueue,
     bulk_proof: ProofQueue,
     challenge_proof: ProofQueue,
 }
@@ -52,6 +53,9 @@ pub(crate) enum Queue {
     Disk,
     /// Row proofs for the default rule.
     InteractiveProof,
+    /// Row proofs for answers in which every owner must prove. They have a deadline too, so they get
+    /// the same share of a processor.
+    SaveProof,
     /// Other row proofs, at the lowest scheduling priority.
     BulkProof,
     /// The row proofs that answer challenges. No request of an analyst occupies these threads.
@@ -70,6 +74,7 @@ impl WorkerPool {
             foreground,
             background,
             interactive_proof: ProofQueue::new("owner-proof", thread_count, enter_background),
+            save_proof: ProofQueue::new("owner-save", thread_count, enter_background),
             bulk_proof: ProofQueue::new("owner-bulk", thread_count, || {
                 lower_thread_priority(BULK_PROOF_NICENESS)
             }),
@@ -103,6 +108,7 @@ impl WorkerPool {
                 return result.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             }
             Queue::InteractiveProof => self.interactive_proof.acquire_threads().await,
+            Queue::SaveProof => self.save_proof.acquire_threads().await,
             Queue::BulkProof => self.bulk_proof.acquire_threads().await,
             Queue::ChallengeProof => self.challenge_proof.acquire_threads().await,
         };

@@ -204,6 +204,10 @@ impl Fetch<'_> {
                 self.verify_received();
             }
             self.pacer.report_activity(&mut self.scatter, now);
+            self.scatter.record_transfers(self.limits.bound_transfer_bytes(), |coordinator| {
+                let link = &self.table.peers[usize::from(coordinator)].link;
+                link.get_transfer_time()?.checked_duration_since(self.start)
+            });
             let time = match self.scatter.poll(now, || self.verifier.is_coverage_met(|_| false)) {
                 Step::WaitUntil(time) => time,
                 Step::CheckRefusals if self.is_coverage_possible() => continue,

@@ -9,6 +9,8 @@ use vfq_verify::answer::AnswerVerifier;
 const PROOF_SIZE_TOLERANCE: usize = 64;
 /// and may always have this size.
 const MIN_PROOF_LIMIT_BYTES: usize = 256 << 10;
+/// A transfer is awaited for as long as proofs of this multiple of the estimate take.
+const TRANSFER_SIZE_TOLERANCE: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct FetchLimits {
@@ -32,5 +34,13 @@ impl FetchLimits {
         let max_proof_bytes =
             (mean_bytes * PROOF_SIZE_TOLERANCE).clamp(MIN_PROOF_LIMIT_BYTES, MAX_PROOF_BYTES);
         Self { grace_period, expected_proof_bytes: mean_bytes, max_proof_bytes }
+    }
+
+    /// Returns the bytes of each proof for whose arrival timeouts are postponed.
+    pub fn bound_transfer_bytes(&self) -> usize {
+        match self.max_proof_bytes {
+            MAX_PROOF_BYTES => MAX_PROOF_BYTES,
+            _ => self.expected_proof_bytes * TRANSFER_SIZE_TOLERANCE,
+        }
     }
 }

@@ -10,6 +10,7 @@ mod planning;
 mod replies;
 mod round_request;
 mod scatter;
+mod size_limits;
 
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
@@ -32,6 +33,10 @@ use self::planning::{
     PlannedQuery, RefinedPlans, parse_statement, plan_statements, replace_view_plans,
 };
 use self::round_request::{estimate_result_bytes, has_requested_all, has_same_routes, list_scans};
+use self::size_limits::{
+    check_evaluation_time, check_group_limit, check_round_request_size, check_view_scan_sizes,
+    find_size_failure,
+};
 use crate::clock::measure_cpu_time;
 use crate::proof_cache::ProofCache;
 use crate::rounds::RoundContext;
@@ -91,6 +96,7 @@ impl Session {
             let (committed, snapshot) =
                 self.fetch_commitments(sqls, &mut refined_plans, options, &mut stats).await?;
             stats.committed_after = start.elapsed();
+            let initial_cpu_time = stats.verify_cpu_time;
             let committed = committed.require_proofs(options.max_unproved_share);
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             refinement_counts
@@ -128,6 +134,9 @@ impl Session {
                     Err(error) => Err(QueryError::InvalidRequest(error)),
                 };
             }
+            if stats.row_proof_count == 0 {
+                check_evaluation_time(stats.verify_cpu_time - initial_cpu_time)?;
+            }
             row_proofs.record_expired_attempt()?;
         }
     }
@@ -154,13 +163,23 @@ impl Session {
                 |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
             let mut verifier =
                 build_verifier(&snapshot.state).map_err(QueryError::InvalidRequest)?;
+            let has_rounds = snapshot.state.catalog().format_version() > FormatVersion::V1;
+            let can_replace_views = has_rounds && !options.standing_only;
+            if let Err(error) = check_view_scan_sizes(&verifier) {
+                if !can_replace_views {
+                    return Err(error);
+                }
+                replace_view_plans(statements, refined_plans);
+                continue;
+            }
             let (mut round_context, mut reservation) = (None, None);
             if !verifier.round_scans().is_empty() {
+                let scans = list_scans(&verifier, &snapshot.state);
+                check_round_request_size(&scans)?;
                 let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
                 estimated_bytes += result_bytes;
                 let join_start = Instant::now();
                 reservation = Some(self.reserve_results(result_bytes).await);
-                let scans = list_scans(&verifier, &snapshot.state);
                 let round = round_context.insert(self.join_round(scans.clone()).await?);
                 stats.round_count += 1;
                 stats.join_time += join_start.elapsed();
@@ -213,21 +232,29 @@ impl Session {
             }
             measure_cpu_time(&mut stats.cache_cpu_time, || cache.store_proofs(verifier.scans()));
 
-            let has_rounds = snapshot.state.catalog().format_version() > FormatVersion::V1;
-            if has_rounds && !options.standing_only && verifier.has_view_failure() {
+            if can_replace_views && verifier.has_view_failure() {
                 replace_view_plans(statements, refined_plans);
                 continue;
             }
+            // A threshold of 0 asks for an answer over any owners that fit the limit.
+            if options.min_coverage > 0.0 {
+                check_group_limit(&verifier)?;
+            }
+            let size_error = match find_size_failure(&verifier, round, limits.max_proof_bytes) {
+                Some(failure) if !failure.is_transient => return Err(failure.error),
+                failure => failure.map(|failure| failure.error),
+            };
             let failure = find_coordinator_failure(&verifier, &late_owners);
             let is_coverage_met = verifier.is_coverage_met(|_| false);
             let mut refetch_delay = None;
             if has_lost_results
+                || size_error.is_some()
                 || !is_coverage_met && verifier.is_coverage_met(is_transient)
                 || is_coverage_met && matches!(failure, Some(QueryError::Unavailable(_)))
             {
                 refetch_delay = refetch_delays.split_off_first();
             }
-            if let (None, Some(error)) = (refetch_delay, failure) {
+            if let (None, Some(error)) = (refetch_delay, size_error.or(failure)) {
                 return Err(error);
             }
             if refetch_delay.is_some() || !is_fresh() {

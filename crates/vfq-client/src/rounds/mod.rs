@@ -31,6 +31,9 @@ pub(crate) use self::window::ResultWindow;
 
 /// The time without a round after which a second coordinator gets the same request.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// Both timeouts grow by this for each byte of the scans (4 Mbit/s), since a second copy of a large
+/// request would only divide the analyst's uplink.
+const UPLOAD_BYTE_TIME: Duration = Duration::from_micros(2);
 /// A refusal carries no proof, so it counts once one in this many coordinators, and two, report it.
 const REFUSAL_DIVISOR: usize = 8;
 
@@ -94,9 +97,11 @@ impl Session {
             round.verify_request(&body).map_err(report_invalid_round)?;
             Ok((Snapshot { state: round.state().clone(), sealed_after }, round))
         };
+        let size_bytes: usize = scans.iter().map(|(scan, _)| scan.len()).sum();
+        let upload_time = UPLOAD_BYTE_TIME * size_bytes as u32;
         let timeouts = Timeouts {
-            hedge_delay: HEDGE_DELAY,
-            total: synchronizer.timeout,
+            hedge_delay: HEDGE_DELAY + upload_time,
+            total: synchronizer.timeout + 2 * upload_time,
             is_exhaustive: false,
         };
         let (snapshot, round) = ask_any_coordinator(&table, "no round", timeouts, attempt).await?;

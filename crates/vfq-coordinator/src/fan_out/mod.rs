@@ -81,7 +81,7 @@ impl FanOut {
 
         let availability = Arc::<AvailabilityTable>::default();
         let queueing_delay = QueueingDelay::default();
-        let backlogs: Vec<_> = (0..shard_count).map(|_| Backlog::default()).collect();
+        let backlogs = Backlog::for_shards(shard_count);
         let build_router = |index: usize| {
             Router::new(availability.clone(), queueing_delay.clone(), backlogs[index].clone())
         };

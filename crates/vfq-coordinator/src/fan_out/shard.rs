@@ -238,6 +238,9 @@ impl Service for OwnerService {
             OwnerMessage::LaneOutcomes(lane, batch) => {
                 shard.lane_routers[lane.index()].handle_outcomes(self.id, &batch, now)?;
             }
+            OwnerMessage::LaneOutcomesPart(lane, part) => {
+                shard.lane_routers[lane.index()].handle_outcomes_part(self.id, &part, now)?;
+            }
             OwnerMessage::Outcomes(batch) => shard.router.handle_outcomes(self.id, &batch, now)?,
         }
         Ok(())

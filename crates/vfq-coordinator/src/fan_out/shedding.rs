@@ -4,11 +4,13 @@
 //! be refused somewhere and retried elsewhere. So all coordinators order the analysts in the same
 //! way, and each admits those at the front. The order rotates, so refusals are spread evenly.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use vfq_core::ids::MemberId;
 use vfq_net::protocol::RequestError;
 
@@ -25,32 +27,68 @@ const SMOOTHING_SAMPLE_COUNT: u32 = 8;
 /// coverage can omit, so owners cause refusals only if queries would fail without them.
 const OUTLIER_DIVISOR: usize = 16;
 
-/// A small shard ignores up to this many connections, but at most a quarter.
+/// A small coordinator ignores up to this many connections, but at most a quarter.
 const SMALL_SHARD_OUTLIER_COUNT: usize = 16;
 
-/// The time for which requests queue at the owners of one shard. Clones share the value.
+/// The time for which requests queue at the owners of all shards, as one shard has averaged it.
+/// Clones share the value.
 #[derive(Clone, Default)]
 pub struct Backlog {
     mean_microseconds: Arc<AtomicU64>,
+    shard_index: usize,
+    /// The latest report of each shard, by index. One shard has too few connections to tell outliers.
+    reports: Arc<Mutex<BTreeMap<usize, ShardReport>>>,
+}
+
+struct ShardReport {
+    connection_count: usize,
+    nonzero_backlogs: Vec<Duration>,
 }
 
 impl Backlog {
+    /// Returns one for each shard of a coordinator.
+    pub fn for_shards(shard_count: usize) -> Vec<Self> {
+        let reports = Arc::default();
+        let create_backlog = |shard_index| Self {
+            mean_microseconds: Arc::default(),
+            shard_index,
+            reports: Arc::clone(&reports),
+        };
+        (0..shard_count).map(create_backlog).collect()
+    }
+
+    /// Records the `backlogs` of the shard's connections, and adds a sample over all shards.
+    pub fn report_connections(
+        &self,
+        connection_count: usize,
+        backlogs: impl IntoIterator<Item = Duration>,
+    ) {
+        let nonzero_backlogs = backlogs.into_iter().filter(|time| !time.is_zero()).collect();
+        let mut reports = self.reports.lock();
+        reports.insert(self.shard_index, ShardReport { connection_count, nonzero_backlogs });
+        let total_count = reports.values().map(|report| report.connection_count).sum();
+        let backlogs = reports.values().flat_map(|report| &report.nonzero_backlogs);
+        let backlogs = Vec::from_iter(backlogs.copied());
+        drop(reports);
+        self.add_sample(find_trimmed_max(backlogs, total_count));
+    }
+
     pub fn get(&self) -> Duration {
         Duration::from_micros(self.mean_microseconds.load(Relaxed))
     }
 
-    pub fn add_sample(&self, sample: Duration) {
+    fn add_sample(&self, sample: Duration) {
         let mean = (self.get() * (SMOOTHING_SAMPLE_COUNT - 1) + sample) / SMOOTHING_SAMPLE_COUNT;
         self.mean_microseconds.store(mean.as_micros() as u64, Relaxed);
     }
 }
 
-/// Returns the greatest of `values`, which has one item for each connection, apart from outliers.
-pub fn find_trimmed_max<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
-    let mut values: Vec<_> = values.collect();
-    let length = values.len();
-    let outlier_count = SMALL_SHARD_OUTLIER_COUNT.clamp(length / OUTLIER_DIVISOR, length / 4);
-    let index = length.checked_sub(outlier_count + 1);
+/// Returns the greatest backlog of `connection_count` connections, apart from outliers. `values`
+/// may omit the zeros.
+fn find_trimmed_max(mut values: Vec<Duration>, connection_count: usize) -> Duration {
+    let outlier_count =
+        SMALL_SHARD_OUTLIER_COUNT.clamp(connection_count / OUTLIER_DIVISOR, connection_count / 4);
+    let index = values.len().checked_sub(outlier_count + 1);
     index.map(|index| *values.select_nth_unstable(index).1).unwrap_or_default()
 }
 
@@ -114,6 +152,19 @@ mod tests {
     }
 
     #[test]
+    fn outliers_are_a_share_of_all_shards() {
+        for (slow_shard_count, expected_ms) in [(2, 0), (3, 1_000)] {
+            let backlogs = Backlog::for_shards(8);
+            for (index, backlog) in backlogs.iter().enumerate().cycle().take(800) {
+                let slow_count = if index < slow_shard_count { 3 } else { 0 };
+                backlog.report_connections(3, vec![MAX_BACKLOG; slow_count]);
+            }
+            let actual = backlogs.iter().map(Backlog::get).max().unwrap();
+            assert!(actual.as_millis().abs_diff(expected_ms) <= 1, "{actual:?}");
+        }
+    }
+
+    #[test]
     fn backlog_ignores_a_bounded_share_of_slow_connections() {
         let backlog = Backlog::default();
         for (count, slow_count, expected_ms) in
@@ -121,8 +172,7 @@ mod tests {
         {
             let get_backlog =
                 |index| Duration::from_millis(if index < slow_count { 500 } else { 0 });
-            (0..100)
-                .for_each(|_| backlog.add_sample(find_trimmed_max((0..count).map(get_backlog))));
+            (0..100).for_each(|_| backlog.report_connections(count, (0..count).map(get_backlog)));
             assert!(backlog.get().as_millis().abs_diff(expected_ms) <= 1, "{:?}", backlog.get());
         }
     }

@@ -191,6 +191,8 @@ impl Delivery {
         for (index, &position) in positions.iter().enumerate() {
             if self.is_audit() || self.readable_owners[index].contains(owner) {
                 opening.extend_from_slice(result.get_leaf(position));
+            } else if hashes[index] == Hash::ZERO {
+                append_item(opening, &ResultLeaf::Absent);
             } else {
                 append_item(opening, &ResultLeaf::Withheld(hashes[index], Refusal::NotAsked));
             }

@@ -37,7 +37,7 @@ pub fn compute_proving_time(priority: Priority, estimated_cost: Duration) -> Opt
     match priority {
         // The factor allows for a processor without AVX-512, and for the upload.
         Priority::DefaultRule => Some(Duration::from_secs(2) + estimated_cost * 6),
-        // These proofs also yield to any other work on the owner's machine.
+        // These proofs share the owner's processor with those of the default rule.
         Priority::Save => Some(Duration::from_secs(15) + estimated_cost * 10),
         Priority::Background => None,
     }

@@ -20,13 +20,16 @@ use crate::protocol::{ClientMessage, OwnerMessage};
 const OUTCOME_FRAME_BYTES: usize = 16 << 10;
 
 /// An owner stops proving while more than this waits for the socket.
-pub const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
+const MAX_UNSENT_OUTCOME_BYTES: usize = 512 << 10;
 
 /// A coordinator stops sending to an owner long before this much waits for evaluation.
 const MAX_LANE_QUEUE_BYTES: usize = 64 << 20;
 
+/// A larger reply to a lane is sent in parts of this size.
+const REPLY_PART_BYTES: usize = 32 << 10;
+
 /// The time after its arrival at which the evaluation of a lane is cancelled. A coordinator waits
-/// at most 4 s for the reply, and the second one, which shares the evaluation, starts 1 s later.
+/// at most 4 s for the reply to start, and the second one, which shares the evaluation, starts 1 s later.
 const LANE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The time after which an evaluation of the fast lane leaves the link's task, and restarts on a
@@ -40,6 +43,8 @@ pub struct LaneQueue {
     batches: VecDeque<(Bytes, Instant)>,
     /// The evaluation of the first request of the first batch.
     evaluation: Option<JoinHandle<Result<LaneAnswer, FrameError>>>,
+    /// The remainder of a reply whose first parts have been sent.
+    unsent_outcome: Bytes,
 }
 
 /// The answer to the first request of a batch.
@@ -51,7 +56,7 @@ struct LaneAnswer {
 
 impl LaneQueue {
     pub fn new(lane: Lane) -> Self {
-        Self { lane, batches: VecDeque::new(), evaluation: None }
+        Self { lane, batches: VecDeque::new(), evaluation: None, unsent_outcome: Bytes::new() }
     }
 
     pub fn push_batch(&mut self, batch: Bytes) -> Result<(), FrameError> {
@@ -63,19 +68,34 @@ impl LaneQueue {
         Ok(())
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.batches.is_empty()
+    /// Returns whether [`Self::answer_next`] has a message for `writer`. A further part of a reply
+    /// waits until `writer` is empty, so that other messages wait behind one part at most.
+    pub fn is_ready(&self, writer: &FrameWriter) -> bool {
+        if self.unsent_outcome.is_empty() {
+            !self.batches.is_empty() && writer.queued_bytes() <= MAX_UNSENT_OUTCOME_BYTES
+        } else {
+            !writer.needs_flush()
+        }
     }
 
-    /// Returns the answer to the oldest request. The lane must not be idle. Cancel safe.
+    /// Returns the next part of the answer to the oldest request. The lane must be ready. Cancel safe.
     pub async fn answer_next(
         &mut self,
         prover: Option<&Arc<dyn Prover>>,
     ) -> Result<ClientMessage, FrameError> {
-        let answer = self.evaluate_next(require_prover(prover)?).await?;
-        self.batches[0].0 = answer.remaining_requests;
-        self.batches.pop_front_if(|(batch, _)| batch.is_empty());
-        Ok(ClientMessage::Owner(OwnerMessage::LaneOutcomes(self.lane, answer.outcome)))
+        if self.unsent_outcome.is_empty() {
+            let answer = self.evaluate_next(require_prover(prover)?).await?;
+            (self.batches[0].0, self.unsent_outcome) = (answer.remaining_requests, answer.outcome);
+            self.batches.pop_front_if(|(batch, _)| batch.is_empty());
+        }
+        Ok(ClientMessage::Owner(if self.unsent_outcome.len() > REPLY_PART_BYTES {
+            OwnerMessage::LaneOutcomesPart(
+                self.lane,
+                self.unsent_outcome.split_to(REPLY_PART_BYTES),
+            )
+        } else {
+            OwnerMessage::LaneOutcomes(self.lane, std::mem::take(&mut self.unsent_outcome))
+        }))
     }
 
     async fn evaluate_next(&mut self, prover: &Arc<dyn Prover>) -> Result<LaneAnswer, FrameError> {

@@ -11,7 +11,7 @@ use vfq_core::encoding::decode;
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_core::round::Lane;
 
-use super::answers::{LaneQueue, MAX_UNSENT_OUTCOME_BYTES, answer_batch, require_prover};
+use super::answers::{LaneQueue, answer_batch, require_prover};
 use super::stream::ResponseSink;
 use super::{LinkError, LinkOptions, LinkStatus};
 use crate::connection::{ConnectError, Connection, Endpoint, connect_to_any_key};
@@ -21,6 +21,9 @@ use crate::limits::{
     MAX_RECONNECT_DELAY, MAX_SERVER_FRAME_BYTES, MIN_RECONNECT_DELAY, PING_TIMEOUT,
 };
 use crate::protocol::{ClientMessage, OwnerMessage, Request, RequestId, ServerMessage};
+
+/// A frame that arrives within this time does not count as a slow transfer.
+const MIN_TRANSFER_TIME: Duration = Duration::from_millis(10);
 
 pub enum Command {
     Start(RequestId, Box<Request>, ResponseSink, OwnedSemaphorePermit),
@@ -33,6 +36,7 @@ pub struct Driver {
     pub state_changes: watch::Sender<u64>,
     pub additional_keys: watch::Sender<Vec<PublicKey>>,
     pub is_receiving: watch::Sender<bool>,
+    pub transfer_time: watch::Sender<Option<Instant>>,
     endpoint: Endpoint,
     options: LinkOptions,
     commands: mpsc::UnboundedReceiver<Command>,
@@ -55,6 +59,7 @@ impl Driver {
             state_changes: watch::Sender::new(0),
             additional_keys: watch::Sender::default(),
             is_receiving: watch::Sender::default(),
+            transfer_time: watch::Sender::default(),
             endpoint,
             options,
             commands,
@@ -153,12 +158,13 @@ impl Driver {
         self.status.send_replace(LinkStatus::Connected);
         self.state_changes.send_replace(u64::MAX);
         let mut heartbeat = Heartbeat::default();
+        let mut frame_start_time = None;
         let mut timer = pin!(sleep(BUSY_PING_INTERVAL));
         loop {
             // Leaving commands queued keeps their slots, which refuses further requests.
             let accepts_commands = writer.queued_bytes() < MAX_PROOF_BYTES;
-            let [evaluates_fast_lane, evaluates_slow_lane] = [&self.fast_lane, &self.slow_lane]
-                .map(|lane| !lane.is_idle() && writer.queued_bytes() <= MAX_UNSENT_OUTCOME_BYTES);
+            let [evaluates_fast_lane, evaluates_slow_lane] =
+                [&self.fast_lane, &self.slow_lane].map(|lane| lane.is_ready(&writer));
             tokio::select! {
                 biased;
                 Some(command) = self.commands.recv(), if accepts_commands => {
@@ -183,8 +189,13 @@ impl Driver {
                 answer = self.slow_lane.answer_next(self.options.prover.as_ref()), if evaluates_slow_lane => {
                     writer.queue_message(&answer?);
                 }
-                frame = reader.read_frame(MAX_SERVER_FRAME_BYTES) => {
-                    self.handle_frame(&frame?, &mut writer).await?;
+                frame = reader.read_frame_part(MAX_SERVER_FRAME_BYTES) => {
+                    if let Some(frame) = frame? {
+                        frame_start_time = None;
+                        self.handle_frame(&frame, &mut writer).await?;
+                    } else if frame_start_time.get_or_insert_with(Instant::now).elapsed() >= MIN_TRANSFER_TIME {
+                        self.transfer_time.send_replace(Some(Instant::now()));
+                    }
                 }
             }
         }

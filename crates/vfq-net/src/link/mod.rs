@@ -114,6 +114,7 @@ struct Shared {
     state_changes: watch::Sender<u64>,
     additional_keys: watch::Sender<Vec<PublicKey>>,
     is_receiving: watch::Receiver<bool>,
+    transfer_time: watch::Receiver<Option<tokio::time::Instant>>,
     #[cfg_attr(not(feature = "simulation"), expect(dead_code, reason = "its drop ends the task"))]
     is_stalled: watch::Sender<bool>,
     _driver: AbortOnDropHandle<()>,
@@ -134,6 +135,7 @@ impl Link {
             state_changes: driver.state_changes.clone(),
             additional_keys: driver.additional_keys.clone(),
             is_receiving: driver.is_receiving.subscribe(),
+            transfer_time: driver.transfer_time.subscribe(),
             is_stalled,
             _driver: AbortOnDropHandle::new(tokio::spawn(driver.run(key, stall_receiver))),
         }))
@@ -152,6 +154,11 @@ impl Link {
     /// Returns whether bytes of an incomplete frame were arriving at the latest heartbeat.
     pub fn is_receiving(&self) -> bool {
         *self.0.is_receiving.borrow()
+    }
+
+    /// Returns when bytes of a slowly arriving frame were last received.
+    pub fn get_transfer_time(&self) -> Option<tokio::time::Instant> {
+        *self.0.transfer_time.borrow()
     }
 
     /// Returns a receiver of the connection's state.

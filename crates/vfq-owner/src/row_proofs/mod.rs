@@ -122,15 +122,10 @@ impl RowProofService {
             slot = slot => slot.ok().filter(|_| job.claim_start()),
         };
         if let Some(slot) = slot {
-            let queue = if task.priority == Priority::DefaultRule {
-                Queue::InteractiveProof
-            } else {
-                Queue::BulkProof
-            };
             let (version, scans, cancellation) =
                 (task.version, scans.clone(), job.cancellation.clone());
             let memory = self.memory.clone();
-            let proof = context.run_job(queue, move |context| {
+            let proof = context.run_job(select_queue(task.priority), move |context| {
                 prove_version(context, &state, version, &scans, &cancellation, &memory)
             });
             let (jobs, job) = (self.jobs.clone(), Arc::downgrade(&job));
@@ -156,6 +151,14 @@ impl RowProofService {
                 determines_scan(view, scan, schema) && policy.allows_view(view, schema)
             });
         is_allowed.then_some(()).ok_or(MissingReason::Declined)
+    }
+}
+
+fn select_queue(priority: Priority) -> Queue {
+    match priority {
+        Priority::DefaultRule => Queue::InteractiveProof,
+        Priority::Save => Queue::SaveProof,
+        Priority::Background => Queue::BulkProof,
     }
 }
 
@@ -242,5 +245,20 @@ fn report_failure(error: &OwnerError) -> MissingReason {
             tracing::warn!(%error, "cannot create a row proof");
             MissingReason::DataLost
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use crate::workers::WorkerPool;
+
+    #[tokio::test]
+    async fn proofs_with_a_deadline_have_the_same_scheduling_priority() {
+        let workers = WorkerPool::new(1);
+        let get_niceness = |priority| {
+            workers.run_job(select_queue(priority), || rustix::process::nice(0).unwrap())
+        };
+        assert_eq!(get_niceness(Priority::Save).await, get_niceness(Priority::DefaultRule).await);
     }
 }

@@ -112,7 +112,12 @@ impl From<QueryError> for PostgresError {
         let state = match (&error, error.kind()) {
             (QueryError::Planning(PlanningError::Disclosure(_)), _) => SqlState::Disclosure,
             (QueryError::Planning(PlanningError::TooLarge { .. }), _)
-            | (QueryError::InvalidRequest(_), _) => SqlState::LimitExceeded,
+            | (
+                QueryError::InvalidRequest(_)
+                | QueryError::ProofLimit(_)
+                | QueryError::SizeLimit(_),
+                _,
+            ) => SqlState::LimitExceeded,
             (_, ErrorKind::Usage) => SqlState::NotSupported,
             (_, ErrorKind::Refused) => SqlState::Refused,
             (_, ErrorKind::Verification) => SqlState::Verification,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use vfq_client::Session;
+use vfq_client::{ErrorKind, Session};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::base_schema::{DISPENSE_AMOUNT, build_base_schema};
 use vfq_core::ids::OwnerId;
@@ -13,6 +13,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
+use vfq_net::rounds::MAX_CELL_BYTES;
 use vfq_owner::{Interceptor, OwnerOptions};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
 use vfq_sim::hooks::Hooks;
@@ -50,6 +51,13 @@ async fn start_network(
     (cluster, session)
 }
 
+fn build_amount_codec() -> CellCodec {
+    let groups =
+        vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
+    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
+    CellCodec::new(&scan, &build_base_schema()).unwrap()
+}
+
 /// Returns a statement with one grouped scan for each of `ages`.
 fn build_statement(ages: std::ops::Range<u32>) -> String {
     let counts = Vec::from_iter(ages.map(|age| format!("COUNT(*) FILTER (WHERE age > {age})")));
@@ -81,14 +89,24 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "known issue: a costly lane excludes its owners")]
+async fn known_issue_owner_that_is_evaluating_a_costly_lane_is_excluded() {
+    let sleep = |_, _: &mut Vec<u8>| std::thread::sleep(Duration::from_millis(700));
+    let (_cluster, session) = start_network(ClusterSettings::for_tests(1), sleep).await;
+    // An attempt can also fail for want of a round, on a loaded machine.
+    for _ in 0..3 {
+        if let Ok(answer) = session.query(&build_statement(0..32), &require_coverage(0.0)).await {
+            assert!(answer.excluded().is_empty(), "known issue: a costly lane excludes its owners");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn the_group_limit_drops_the_owner_with_the_most_cells_not_bytes() {
     let mut settings = ClusterSettings::for_tests(2);
     let row_count = vfq_verify::proof::MAX_SCAN_GROUPS as u64;
     (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
-    let groups =
-        vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
-    let scan = RowScan { filter: Predicate::TRUE, groups, measures: Vec::new() };
-    let codec = CellCodec::new(&scan, &build_base_schema()).unwrap();
+    let codec = build_amount_codec();
     let encode_cells = |cell_count: u64, max_step: u64| {
         let cells = (0..cell_count).map(|index| {
             let offset = index * index % 101 % max_step;
@@ -103,6 +121,77 @@ async fn the_group_limit_drops_the_owner_with_the_most_cells_not_bytes() {
         start_network(settings, move |owner, cells| cells.clone_from(&results[owner.index()]))
             .await;
     let sql = "SELECT dispense_amount, COUNT(*) FROM records GROUP BY 1 LIMIT 1";
-    let answer = session.query(sql, &require_coverage(0.5)).await.unwrap();
+    let answer = session.query(sql, &require_coverage(0.0)).await.unwrap();
     assert_eq!(list_exclusions(&answer), ["0 too_many_groups"]);
+    let error = session.query(sql, &require_coverage(0.5)).await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
+}
+
+const AMOUNT_SQL: &str = "SELECT dispense_amount, COUNT(*) FROM records \
+                          WHERE diagnosis_code = 'A00.0' GROUP BY 1 LIMIT 1";
+
+fn build_settings(row_count: u64) -> ClusterSettings {
+    let mut settings = ClusterSettings::for_tests(1);
+    (settings.dataset.min_rows, settings.dataset.max_rows) = (row_count, row_count);
+    settings
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_result_far_above_its_estimate_is_included() {
+    const ROW_COUNT: u64 = 300_000;
+    let cells = (0..ROW_COUNT as i64).map(|index| {
+        let amount = index * 32 + index * index % 31;
+        (vec![amount.into()], Aggregate { count: 1, ..Aggregate::zero(0) })
+    });
+    let encoded = build_amount_codec().encode_cells(&cells.collect());
+    assert!(encoded.len() > 256 << 10);
+    let (_cluster, session) =
+        start_network(build_settings(ROW_COUNT), move |_, cells| cells.clone_from(&encoded)).await;
+    let answer = session.query(AMOUNT_SQL, &require_coverage(0.0)).await.unwrap();
+    assert_eq!(list_exclusions(&answer), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn results_above_the_reply_limit_exclude_only_an_owner_with_too_few_rows_for_them() {
+    for (row_count, expected) in
+        [(200_000, Err(ErrorKind::Usage)), (1_000, Ok(vec!["0 proof_too_large".to_owned()]))]
+    {
+        let resize_cells = |_, cells: &mut Vec<u8>| cells.resize(MAX_CELL_BYTES + 1, 0);
+        let (_cluster, session) = start_network(build_settings(row_count), resize_cells).await;
+        let result = session.query(AMOUNT_SQL, &require_coverage(0.0)).await;
+        let result = result.as_ref().map(list_exclusions).map_err(|error| error.kind());
+        assert_eq!(result, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn scans_above_the_request_limit_are_a_usage_error() {
+    let (_cluster, session) = start_network(ClusterSettings::for_tests(1), |_, _| ()).await;
+    let codes = (0..10_000).map(|index| format!("'E{:02}.{:02}'", index / 100, index % 100));
+    let codes = Vec::from_iter(codes).join(", ");
+    // The first request exceeds the limit of the registry, and the second that of a frame.
+    for filter_count in [16, 32] {
+        let counts = (0..filter_count).map(|age| format!("COUNT(*) FILTER (WHERE age > {age})"));
+        let counts = Vec::from_iter(counts).join(", ");
+        let sql = format!("SELECT {counts} FROM records WHERE diagnosis_code IN ({codes})");
+        let error = session.query(&sql, &require_coverage(1.0)).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
+    const OWNER_COUNT: u32 = 16;
+    let (_cluster, session) =
+        start_network(ClusterSettings::for_tests(OWNER_COUNT), |_, _| ()).await;
+    let classes = (0..OWNER_COUNT).map(|owner| format!("(owner_id = {owner} AND age > {owner})"));
+    let counts =
+        (0..15).map(|amount| format!("COUNT(*) FILTER (WHERE dispense_amount >= {amount})"));
+    let (counts, classes) =
+        (Vec::from_iter(counts).join(", "), Vec::from_iter(classes).join(" OR "));
+    let sql = format!("SELECT {counts} FROM records WHERE days_supply > 2 AND ({classes})");
+    let answer = session.query(&sql, &require_coverage(1.0)).await.unwrap();
+    let results = answer.list_round_scans().flat_map(|scan| scan.results());
+    let max_bytes = results.map(|result| result.count_bytes()).max().unwrap();
+    assert!(max_bytes < 2_000, "{max_bytes} bytes for 15 of 240 scans");
 }

@@ -284,8 +284,9 @@ async fn a_result_above_the_group_limit_is_dropped_before_it_is_decoded() {
     .await;
     let sql = "SELECT dispense_amount, COUNT(*) FROM records WHERE age >= 18 GROUP BY 1";
     let result = fixture.network.session.query(sql, &require_coverage(1.0)).await;
-    let Err(QueryError::Refused { summary, .. }) = result else { panic!("expected a refusal") };
-    assert_eq!(summary.statements[0].owners.excluded[0].reason.to_string(), "too_many_groups");
+    assert!(matches!(result, Err(QueryError::SizeLimit(_))));
+    let result = fixture.network.session.query(sql, &require_coverage(0.0)).await;
+    assert_eq!(result.unwrap().excluded()[0].reason.to_string(), "too_many_groups");
 }
 
 /// Opens a session that learns of changes only from its rounds.

@@ -45,6 +45,8 @@ pub(super) struct Share {
 struct Request {
     share: Share,
     sent_at: Duration,
+    /// The time until which arriving bytes postpone the request's timeouts.
+    transfer_end: Duration,
     is_retry: bool,
     /// Whether 90% of the proofs are verified.
     is_served: bool,
@@ -339,6 +341,7 @@ impl<'a> Scatter<'a> {
             pending_count: share.owners.len(),
             share,
             sent_at: now,
+            transfer_end: Duration::ZERO,
             is_retry,
             is_served: false,
             is_hedged: false,

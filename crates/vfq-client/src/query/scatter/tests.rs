@@ -345,3 +345,36 @@ fn many_late_owners_share_a_wait_that_each_of_their_proofs_restarts() {
     assert_eq!(scatter.poll(ms(580), || true), Step::WaitUntil(ms(1_070)));
     assert_eq!(scatter.poll(ms(1_070), || false), Step::WaitUntil(ms(570) + COVERAGE_TIMEOUT));
 }
+
+#[test]
+fn arriving_bytes_postpone_a_hedge_by_a_time_that_the_expected_size_bounds() {
+    let routes = build_routes(2);
+    for (contribution_bytes, last_byte_ms, expected_ms) in [
+        (4 << 20, 4_700, 5_200),
+        (4 << 20, 60_000, 8_000),
+        (250_000, 60_000, 2_000),
+        (1, 60_000, 200),
+    ] {
+        let (mut scatter, [_, odd]) = start_fetch(&routes);
+        deliver_except(&mut scatter, odd, &[], ms(100));
+        let hedge_time = (1..100).map(|step| ms(100) * step).find(|&now| {
+            scatter.record_transfers(contribution_bytes, |_| Some(now.min(ms(last_byte_ms))));
+            assert_ne!(scatter.poll(now, || true), Step::Finish);
+            scatter.pop_retry(now).is_some()
+        });
+        assert_eq!(hedge_time, Some(ms(expected_ms)));
+    }
+}
+
+#[test]
+fn fetch_with_coverage_waits_for_a_retry_whose_bytes_are_arriving() {
+    let routes = build_routes(400);
+    let (mut scatter, [even, odd]) = start_fetch(&routes);
+    deliver_except(&mut scatter, even, &[0], ms(80));
+    deliver_except(&mut scatter, odd, &[], ms(80));
+    scatter.record_failure(even, OwnerId(0), Offline);
+    scatter.pop_retry(ms(80)).unwrap();
+    scatter.record_transfers(4 << 20, |_| Some(ms(3_000)));
+    assert_eq!(scatter.poll(ms(3_000), || true), Step::WaitUntil(ms(3_500)));
+    assert_eq!(scatter.poll(ms(3_500), || true), Step::Finish);
+}

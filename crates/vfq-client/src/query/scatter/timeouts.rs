@@ -26,6 +26,12 @@ const WAIT_PER_FRACTION: Duration = Duration::from_secs(60);
 /// However many owners are late, they get at most this long to deliver the next proof, unless one
 /// of them alone would get more. Owners that are all silent for longer share an outage.
 const MAX_SHARED_LATE_WAIT: Duration = Duration::from_millis(500);
+/// A request whose coordinator's bytes are arriving is awaited for this long after the last ones,
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// at most for as long as its contributions take at 1 Mbit/s,
+const TRANSFER_BYTE_TIME: Duration = Duration::from_micros(8);
+/// and at most until this age of the fetch, at which a hedge can still be fresh.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(8);
 /// How long nothing is sent after a coordinator reports overload. Overloaded coordinators refuse
 /// the same queries, so the other refusals arrive meanwhile and the retries are never sent.
 pub(super) const REFUSAL_PAUSE: Duration = Duration::from_millis(25);
@@ -84,7 +90,9 @@ impl Scatter<'_> {
         } else if self.count_planned() > 0 {
             return Step::WaitUntil(now + IDLE_HEDGE_DELAY);
         }
-        let covered_deadline = self.compute_covered_deadline();
+        let pending = self.requests.iter().filter(|request| request.pending_count > 0);
+        let transfer_end = pending.map(|request| request.transfer_end).max().unwrap_or_default();
+        let covered_deadline = self.compute_covered_deadline().max(transfer_end);
         let uncovered_deadline = self.last_progress + COVERAGE_TIMEOUT;
         if now < covered_deadline {
             Step::WaitUntil(covered_deadline)
@@ -99,6 +107,24 @@ impl Scatter<'_> {
     /// them, and a hedge would only lengthen that queue.
     pub fn record_link_activity(&mut self, now: Duration) {
         self.last_link_activity = now;
+    }
+
+    /// Postpones the timeouts of the requests whose replies may be arriving. `get_transfer_time`
+    /// returns when a coordinator last sent bytes of a slow frame. They are not verified, so they
+    /// count for at most `max_contribution_bytes` for each owner of a request.
+    pub fn record_transfers(
+        &mut self,
+        max_contribution_bytes: usize,
+        get_transfer_time: impl Fn(u16) -> Option<Duration>,
+    ) {
+        for request in self.requests.iter_mut().filter(|request| request.pending_count > 0) {
+            let time = get_transfer_time(request.share.coordinator);
+            let Some(time) = time.filter(|&time| time > request.sent_at) else { continue };
+            let max_bytes = request.share.owners.len().saturating_mul(max_contribution_bytes);
+            let max_time = TRANSFER_BYTE_TIME * u32::try_from(max_bytes).unwrap_or(u32::MAX);
+            request.transfer_end =
+                (time + TRANSFER_TIMEOUT).min(request.sent_at + max_time).min(MAX_TRANSFER_TIME);
+        }
     }
 
     /// Returns when the fetch ends if coverage is met. It waits longer if it was slow for everyone,
@@ -155,7 +181,9 @@ impl Scatter<'_> {
         let median = self.latencies[request.share.scan_index].median;
         let delay = median.map_or(MAX_HEDGE_DELAY, |median| median + median.max(MIN_HEDGE_DELAY));
         let idle_since = self.last_progress.max(self.last_link_activity);
-        (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY)
+        let time =
+            (request.sent_at + delay.min(MAX_HEDGE_DELAY)).min(idle_since + IDLE_HEDGE_DELAY);
+        time.max(request.transfer_end)
     }
 
     fn hedge_request(&mut self, id: RequestId) {

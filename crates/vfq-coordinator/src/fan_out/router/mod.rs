@@ -18,17 +18,20 @@ use slab::Slab;
 use smallvec::SmallVec;
 use vfq_core::ids::OwnerId;
 use vfq_net::frame::FrameError;
+use vfq_net::limits::MAX_CLIENT_FRAME_BYTES;
 use vfq_net::proofs::{MissingReason, Outcome, ProofTarget, decode_items};
 use vfq_net::protocol::ServerMessage;
 
 use super::availability::AvailabilityTable;
 use super::collector::Collector;
 use super::query::{Job, Query};
-use super::shedding::{Backlog, find_trimmed_max};
+use super::shedding::Backlog;
 use super::timing::{
     QueueingDelay, RoundTripEstimate, compute_stall_age, estimate_transmission_time,
 };
-use crate::limits::{MAX_BATCH_BYTES, MAX_LATE_AGE, MIN_BACKLOG_REQUESTS};
+use crate::limits::{
+    MAX_BATCH_BYTES, MAX_LATE_AGE, MAX_TRANSFER_AGE, MIN_BACKLOG_REQUESTS, MIN_STALL_AGE,
+};
 
 /// If more than one in this many connections become overdue together, the cause is taken to be
 /// congestion. Retrying those owners elsewhere would add to it, so they get the longest timeouts.
@@ -80,6 +83,9 @@ struct OwnerConnection {
     /// The unanswered requests that were reported as stalled. The owner is stalled until it has
     /// answered all of them.
     abandoned_count: usize,
+    /// The leading parts of the next batch of outcomes.
+    partial_outcomes: Vec<u8>,
+    last_part_time: Option<Duration>,
     min_round_trip: Duration,
     round_trip: Option<RoundTripEstimate>,
 }
@@ -120,6 +126,8 @@ impl<J: Job> Router<J> {
             pending: VecDeque::new(),
             is_late: false,
             abandoned_count: 0,
+            partial_outcomes: Vec::new(),
+            last_part_time: None,
             min_round_trip: Duration::MAX,
             round_trip: None,
         }));
@@ -219,6 +227,24 @@ impl<J: Job> Router<J> {
         }
     }
 
+    /// Keeps a leading `part` of the connection's next batch of outcomes. After an error, the
+    /// connection must be removed.
+    pub fn handle_outcomes_part(
+        &mut self,
+        id: ConnectionId,
+        part: &[u8],
+        now: Duration,
+    ) -> Result<(), FrameError> {
+        let connection = &mut self.connections[id.0];
+        let size_bytes = connection.partial_outcomes.len() + part.len();
+        if size_bytes > MAX_CLIENT_FRAME_BYTES {
+            return Err(FrameError::TooLarge { size_bytes, max_bytes: MAX_CLIENT_FRAME_BYTES });
+        }
+        connection.partial_outcomes.extend_from_slice(part);
+        connection.last_part_time = Some(now);
+        Ok(())
+    }
+
     /// Matches a batch of `outcomes` to the connection's oldest requests. After an error, the
     /// connection must be removed.
     pub fn handle_outcomes(
@@ -231,6 +257,13 @@ impl<J: Job> Router<J> {
             return Err(FrameError::ProtocolViolation("the batch of outcomes is empty"));
         }
         let connection = &mut self.connections[id.0];
+        let mut assembled = take(&mut connection.partial_outcomes);
+        let outcomes = if assembled.is_empty() {
+            outcomes
+        } else {
+            assembled.extend_from_slice(outcomes);
+            &assembled
+        };
         let (owner, was_stalled) = (connection.owner, connection.abandoned_count > 0);
         if let Some(oldest) = connection.pending.front() {
             let sample = now - oldest.sent_at;
@@ -266,10 +299,10 @@ impl<J: Job> Router<J> {
     /// Reports late and stalled owners, and sends the chunks that have waited long enough.
     pub fn sweep(&mut self, now: Duration) {
         if self.collectors.0.is_empty() {
-            return self.backlog.add_sample(Duration::ZERO);
+            return self.backlog.report_connections(self.connections.len(), []);
         }
         let backlogs = self.connections.iter().map(|(_, other)| other.measure_backlog(now));
-        self.backlog.add_sample(find_trimmed_max(backlogs));
+        self.backlog.report_connections(self.connections.len(), backlogs);
         let queueing_delay = self.queueing_delay.get();
         let find_overdue = |(index, connection): (usize, &OwnerConnection)| {
             let oldest = connection.pending.front()?;
@@ -289,7 +322,9 @@ impl<J: Job> Router<J> {
             let late_age = if is_congested { MAX_LATE_AGE } else { own_late_age };
             let connection = &mut self.connections[index];
             let owner = connection.owner;
-            if age > compute_stall_age(late_age) {
+            let is_transferring = age < MAX_TRANSFER_AGE
+                && connection.last_part_time.is_some_and(|time| now < time + MIN_STALL_AGE);
+            if age > compute_stall_age(late_age) && !is_transferring {
                 connection.abandoned_count = connection.pending.len();
                 // The owner is marked first, so that an analyst's next query already sees it.
                 self.select_connection(owner);

@@ -248,3 +248,27 @@ fn every_target_gets_one_final_outcome_of_its_own_query_under_random_events() {
         );
     }
 }
+
+#[test]
+fn owner_whose_reply_is_arriving_is_late_but_stalled_only_at_the_transfer_age() {
+    let mut simulation = Simulation::new(|_| 10);
+    let query = simulation.start_query(b"scan");
+    (2..8).for_each(|index| simulation.answer_requests(index));
+    let mut outcomes = Vec::new();
+    append_item(&mut outcomes, &Outcome::Proof(b"12345678"));
+    for byte in outcomes.drain(..8) {
+        for &id in &simulation.ids[..2] {
+            simulation.router.handle_outcomes_part(id, &[byte], simulation.now).unwrap();
+        }
+        simulation.advance_time(1_000);
+    }
+    assert_eq!((query.list_late_owners(), query.list_stalled_owners()), (vec![0, 1], vec![]));
+    let (router, now) = (&mut simulation.router, simulation.now);
+    router.handle_outcomes(simulation.ids[0], &outcomes, now).unwrap();
+    router.handle_outcomes_part(simulation.ids[1], &[0], now).unwrap();
+    simulation.advance_time(1_000);
+    assert_eq!(query.list_owners(|outcome| outcome == Outcome::Proof(b"12345678")), [0]);
+    assert_eq!(query.list_stalled_owners(), [1]);
+    let excess = vec![0; MAX_CLIENT_FRAME_BYTES];
+    assert!(simulation.router.handle_outcomes_part(simulation.ids[1], &excess, now).is_err());
+}
