@@ -192,6 +192,7 @@ impl FieldError {
             ValueError::InvalidNumber
             | ValueError::InvalidBoolean
             | ValueError::PossibleNullMarker
+            | ValueError::DeclaredWithZeros
             | ValueError::PossibleSentinelDate
             | ValueError::AmbiguousCentury { .. }
             | ValueError::OutsideDomain(_) => format!("; {declaration}"),
@@ -238,6 +239,8 @@ pub enum ValueError {
     AmbiguousCentury { year: i32 },
     #[error("it is an ATC code, and not an ICD-10 code")]
     DrugAsDiagnosis,
+    #[error("--null or --value declares this number, but with leading zeros")]
+    DeclaredWithZeros,
     #[error("programs write this text for a missing value")]
     PossibleNullMarker,
     #[error(transparent)]

@@ -44,9 +44,9 @@ pub(crate) fn canonicalize_time(text: &str, format: Option<&str>) -> String {
     }
 }
 
-/// Returns `bytes` if they are plain text, and otherwise a UUID or hexadecimal digits.
+/// Returns `bytes` if they are plain text with any padding after it, and otherwise a UUID or hexadecimal digits.
 pub(crate) fn format_binary_key(bytes: &[u8]) -> Cow<'_, [u8]> {
-    let is_plain = |text: &str| !text.contains(char::is_control) && text.trim_ascii() == text;
+    let is_plain = |text: &str| !text.contains(char::is_control) && !text.starts_with(' ');
     if str::from_utf8(bytes).is_ok_and(is_plain) {
         return bytes.into();
     }

@@ -37,8 +37,9 @@ pub(crate) struct ValueParser {
     value_type: ValueType,
     /// The declared value of each text. An empty value is NULL.
     replacements: HashMap<String, String>,
-    /// The same for each text that is a number or a date, by [`Self::interpret_field`].
-    typed_replacements: HashMap<Decimal, String>,
+    /// The same for each text that is a number or a date, by [`Self::interpret_field`]. A number
+    /// with leading zeros has `None`, since it may be meant to differ from the plain one.
+    typed_replacements: HashMap<Decimal, Option<String>>,
     rounding: Option<Rounding>,
     date_format: Option<String>,
     zone: Option<TimeZone>,
@@ -90,7 +91,10 @@ impl ValueParser {
         for (text, value) in replacements {
             // A declared time of day does not stand for its whole date.
             if canonicalize_time(&text, parser.date_format.as_deref()).is_empty() {
+                let is_padded = parser.value_type != ValueType::Date
+                    && matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
                 let meaning = parser.interpret_field(&Field::Text(text.into()));
+                let value = (!is_padded).then_some(value);
                 parser.typed_replacements.extend(meaning.zip(Some(value)));
             }
         }
@@ -140,11 +144,10 @@ impl ValueParser {
     /// Converts `field`. The column's notation and date format apply only to untyped text.
     pub fn parse_field(&self, field: &Field<'_>) -> Result<ParsedValue, ValueError> {
         if !self.replacements.is_empty()
-            && let Some(text) = self
-                .replacements
-                .get(field.to_string().trim())
-                .or_else(|| self.find_typed_replacement(field))
+            && let Some(text) = (self.replacements.get(field.to_string().trim()).map(Some))
+                .or_else(|| self.find_typed_replacement(field).map(Option::as_ref))
         {
+            let text = text.ok_or(ValueError::DeclaredWithZeros)?;
             return Ok((self.parse_replacement(text)?, Some(Conversion::Replacement)));
         }
         match (field, self.value_type.numeric_scale()) {
@@ -175,7 +178,7 @@ impl ValueParser {
         }
     }
 
-    fn find_typed_replacement(&self, field: &Field<'_>) -> Option<&String> {
+    fn find_typed_replacement(&self, field: &Field<'_>) -> Option<&Option<String>> {
         let replacements = Some(&self.typed_replacements).filter(|entries| !entries.is_empty())?;
         replacements.get(&self.interpret_field(field)?)
     }

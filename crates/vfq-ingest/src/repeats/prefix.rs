@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 
+use chrono::format::{Item, Numeric, StrftimeItems};
 use rayon::prelude::*;
 
 use super::index::{HistoryIndex, Scope};
@@ -75,6 +76,12 @@ impl<'a> PrefixFinder<'a> {
         let has_digests =
             |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
         let mut prefix = find_longest(load, source, candidates.by_digests, has_digests).await?;
+        if let Some(file) = &prefix
+            && declarations.options.date_format.as_deref().is_some_and(has_unhashed_time)
+            && !file.is_byte_prefix(load).await?
+        {
+            prefix = None;
+        }
 
         let mut replaced_file = None;
         // Files of release 0.1.0 are indexed without a source.
@@ -90,10 +97,9 @@ impl<'a> PrefixFinder<'a> {
             find_longest(load, source, candidates.by_legacy_values, has_values).await?;
         for file in [replaced_file, legacy_file].into_iter().flatten().filter(is_usable) {
             let row_count = file.row_count();
-            let line_counts = row_count..2 * row_count + MAX_EXTRA_LINE_COUNT;
             if row_count > prefix.as_ref().map_or(0, Prefix::row_count)
                 && row_count <= digests.row_count
-                && load.starts_with_file(&file.load, line_counts).await?
+                && file.is_byte_prefix(load).await?
             {
                 prefix = Some(Prefix { has_same_digests: false, ..file });
             }
@@ -139,6 +145,21 @@ impl Prefix {
     pub fn row_count(&self) -> u64 {
         self.profile.digests.row_count
     }
+
+    /// Whether the file of `load` starts with the bytes of this one.
+    async fn is_byte_prefix<L: FileLoad>(&self, load: &mut L) -> Result<bool, L::Error> {
+        let line_counts = self.row_count()..2 * self.row_count() + MAX_EXTRA_LINE_COUNT;
+        load.starts_with_file(&self.load, line_counts).await
+    }
+}
+
+/// Whether `date_format` has a time of day that fingerprints omit, because it has no colon.
+fn has_unhashed_time(date_format: &str) -> bool {
+    let is_hour = |item| {
+        matches!(item, Item::Numeric(Numeric::Hour | Numeric::Hour12 | Numeric::Timestamp, _))
+    };
+    let has_colon = |item| matches!(item, Item::Literal(text) if text.contains(':'));
+    StrftimeItems::new(date_format).any(is_hour) && !StrftimeItems::new(date_format).any(has_colon)
 }
 
 fn look_up_prefixes(

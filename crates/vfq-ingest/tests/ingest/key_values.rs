@@ -65,6 +65,23 @@ fn timestamp_key_matches_in_every_spelling() {
 }
 
 #[test]
+fn times_without_a_colon_distinguish_files() {
+    for (format, times) in
+        [("%Y%m%d%H%M", [202503040800_u64, 202503042000]), ("%s", [1741075200, 1741118400])]
+    {
+        let files = times.map(|time| vec![format!("service_date,age\n{time},7\n").into_bytes(); 2]);
+        assert_record_groups(&files, &format!("{DATE_KEY} --date-format {format}"));
+    }
+}
+
+#[test]
+fn padded_binary_key_matches_its_text() {
+    let bytes = ByteArray::from("K17   ");
+    let padded = write_record::<FixedLenByteArrayType>("fixed_len_byte_array(6) id", bytes.into());
+    assert_record_groups(&[vec![padded, "id,age\nK17,7\n".into()]], "--id-column id");
+}
+
+#[test]
 fn json_key_matches_with_any_escapes_and_spacing() {
     let groups = [
         [r#""2025\/17""#, r#""2025/17""#],

@@ -96,3 +96,12 @@ fn known_issue_distinguishes_files_that_differ_only_in_a_parquet_list() {
     let result = MemoryOwner::with_file(earlier, "").load_file(input, "");
     assert_ne!(result, Ok(0), "known issue: fingerprints omit Parquet lists");
 }
+
+#[test]
+#[should_panic(expected = "known issue: fingerprints omit a time without a colon")]
+fn known_issue_rows_that_differ_in_a_time_without_a_colon_are_not_identical() {
+    let flags = "--date-format %Y%m%d%H%M --repeated-rows skip-identical";
+    let mut owner = MemoryOwner::with_file("service_date,age\n202503040800,7\n", flags);
+    let result = owner.load_file("service_date,age\n202503042000,7\n", flags);
+    assert_ne!(result, Ok(0), "known issue: fingerprints omit a time without a colon");
+}

@@ -139,6 +139,13 @@ fn declared_number_or_date_matches_in_any_spelling() {
 }
 
 #[test]
+fn declared_number_with_leading_zeros_does_not_decide_about_the_plain_number() {
+    let input = "sex,age\nF,000\nM,0\n";
+    assert!(load_values(input, "--null age=000").unwrap_err().contains("leading zeros"));
+    assert_eq!(load_values(input, "--null age=000 --value age=0=0").unwrap(), ["F", "0|M"]);
+}
+
+#[test]
 fn refuses_codes_that_may_have_lost_digits_or_belong_to_another_system() {
     for message in [
         convert_value::<DoubleType>("double ndc", 3.9e16, ""),
