@@ -7,3 +7,4 @@
   the NumPy array.
 - **Test:** `test_odbc_double_selects_equal_rows`, `test_python_float32_selects_equal_rows` in `tests/test_proxy_consistency.py`.
 - **Cost:** An untyped exact decimal that equals a double's 17-digit form is shortened too.
+- **Found again** by a model tester of the fix, for a categorical float32 column. The Python test covers it.

@@ -6,3 +6,5 @@
 - **Fix:** Each execution compares the types, and fails with `0A000` as PostgreSQL does.
 - **Test:** `test_prepared_statement_fails_after_its_column_type_changes` in `tests/test_proxy_consistency.py`.
 - **Cost:** A driver that does not prepare again reports an error.
+- **Found again** by a model tester of the fix: asyncpg truncated 2.5 to a parameter's earlier type, and counted 40 instead of 10.
+  Each execution with parameters now describes the statement again. The same test covers it.

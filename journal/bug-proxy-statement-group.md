@@ -8,3 +8,7 @@
   `tests/test_proxy_consistency.py`.
 - **Cost:** A pipeline cannot be told from a JDBC string, so its queries also share owners and fail together, 64 at a time. A
   changed query setting or a `COPY` between queries is refused.
+- **Found again** by a model tester of the fix, with JDBC: a `SHOW vfq.excluded` failed in the look-ahead and ended the group, and from
+  the sixth execution of a prepared string the driver sent a `Sync` before each query. The look-ahead now skips `SHOW`, and its
+  other errors fail the group. JDBC, recognized by its startup message, is told that text and decimals have a bounded size, so it
+  sends no such `Sync`. Test: `test_jdbc_queries_of_one_string_always_share_owners`.

@@ -130,3 +130,36 @@ def test_jdbc_binds_and_reads_dates(proxy, tmp_path, time_zone):
     flags = ["--class-path", JDBC_DRIVER, f"-Duser.timezone={time_zone}"]
     result = run_program("java", *flags, source, url, proxy.token, sql)
     assert result.stdout.splitlines() == ["1999-12-31 0.30"] * 7
+
+
+@pytest.mark.parametrize("separator", [";", "; SHOW vfq.excluded;"])
+def test_jdbc_queries_of_one_string_always_share_owners(proxy, tmp_path, separator):
+    source = tmp_path / "Group.java"
+    source.write_text("""
+        import java.sql.*;
+
+        class Group {
+            public static void main(String[] arguments) throws SQLException {
+                var connection = DriverManager.getConnection(arguments[0], "analyst", arguments[1]);
+                connection.createStatement().execute("SET vfq.holders_only = on");
+                var statement = connection.prepareStatement(arguments[2]);
+                // From the fifth execution, the driver estimates the size of each result.
+                for (int index = 0; index < 8; index++) {
+                    statement.setDate(1, Date.valueOf("1999-01-01"));
+                    statement.setDate(2, Date.valueOf("1999-01-01"));
+                    statement.execute();
+                    do {
+                        var rows = statement.getResultSet();
+                        while (rows.next() && rows.getMetaData().getColumnCount() == 2) {
+                            System.out.println(rows.getString(1) + " " + rows.getLong(2));
+                        }
+                    } while (statement.getMoreResults());
+                }
+            }
+        }
+    """)
+    count = "SELECT owner_kind, COUNT(*) FROM records WHERE service_date >= ? {} GROUP BY 1"
+    sql = count.format("AND urgent") + separator + count.format("")
+    url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq"
+    result = run_program("java", "--class-path", JDBC_DRIVER, source, url, proxy.token, sql)
+    assert result.stdout.splitlines() == ["clinic 2", "clinic 3"] * 8

@@ -84,10 +84,12 @@ def test_odbc_double_selects_equal_rows(proxy):
             connection.execute(sql, Decimal("0.1000000000000001"))
 
 
-def test_python_float32_selects_equal_rows(cluster):
+@pytest.mark.parametrize("dtype", ["float32", "category"])
+def test_python_float32_selects_equal_rows(cluster, dtype):
+    amounts = pd.Series([0.1], dtype="float32").astype(dtype)
     sql = f"SELECT COUNT(*) {AT_CLINIC} AND dispense_amount = ANY($1)"
     with vfq.connect(cluster.config) as session:
-        assert session.query(sql, [pd.Series([0.1], dtype="float32")]).to_scalar() == 1
+        assert session.query(sql, [amounts]).to_scalar() == 1
 
 
 def test_python_parameter_cannot_select_a_sort_column(cluster):
@@ -148,11 +150,15 @@ def test_prepared_statement_fails_after_its_column_type_changes(private_cluster,
 
         load_dose("2", "--type=integer")
         assert connection.execute(sql, prepare=True).fetchone() == (2,)
+        connection.pgconn.prepare(b"count", f"{COUNT} WHERE dose >= $1".encode())
+        assert connection.pgconn.exec_prepared(b"count", [b"2"]).ntuples == 1
         steward_config = cluster.directory / "steward.toml"
         run_program(VFQ, "steward", "retire", "--config", steward_config, "dose")
         load_dose("2.5", "--type=decimal", "--scale=1")
         with pytest.raises(psycopg.NotSupportedError, match="columns have changed"):
             connection.execute(sql, prepare=True)
+        # A driver would truncate 2.5 to the parameter's earlier type.
+        assert b"have changed" in connection.pgconn.exec_prepared(b"count", [b"2"]).error_message
 
 
 def test_console_mask_ignores_the_wheel(page):

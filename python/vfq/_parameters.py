@@ -27,7 +27,9 @@ def _normalize_parameter(name: str, value: Parameter) -> object:
     if getattr(value, "ndim", 1) != 1:
         raise TypeError(f"parameter ${name} must have one dimension")
     # Iterating over a pandas float32 column would widen 19.99 to 19.989999771118164.
-    if getattr(getattr(value, "dtype", None), "kind", None) == "f" and hasattr(value, "to_numpy"):
+    dtype = getattr(value, "dtype", None)
+    item_dtype = getattr(getattr(dtype, "categories", None), "dtype", dtype)
+    if getattr(item_dtype, "kind", None) == "f" and hasattr(value, "to_numpy"):
         return [_normalize_scalar(name, item) for item in value.to_numpy()]
     return [_normalize_scalar(name, item) for item in value]
 

@@ -23,6 +23,8 @@ pub const SINGLE_AGE: u8 = 2;
 /// The most set boundaries that expanding one filter may visit. Its alternatives can be
 /// exponentially many, so beyond this a scan that could narrow is taken to do so.
 const MAX_EXPANSION_STEPS: usize = 1 << 18;
+/// Further steps for each boundary of the filter. A test of the weekday has tens of thousands.
+const EXPANSION_STEPS_PER_BOUNDARY: usize = 16;
 
 /// The values that an alternative admits, for each attribute with a flag that it tests.
 type Alternative = BTreeMap<AttributeId, ValueSet>;
@@ -44,6 +46,9 @@ pub fn narrows_to(scan: &RowScan, schema: &[Attribute], flags: u8) -> bool {
         return false;
     }
     let mut remaining_steps = MAX_EXPANSION_STEPS;
+    scan.filter.visit_sets(&mut |_, set| {
+        remaining_steps += EXPANSION_STEPS_PER_BOUNDARY * set.boundaries().len();
+    });
     list_alternatives(&scan.filter, &candidates, &mut remaining_steps).is_none_or(|alternatives| {
         alternatives.iter().any(|alternative| {
             let narrow = alternative.iter().filter(|&(&id, set)| is_narrow(id, set, scan, schema));
@@ -112,6 +117,9 @@ fn list_alternatives(
         Predicate::And(operands) => {
             for operand in operands {
                 let factors = list_alternatives(operand, attributes, remaining_steps)?;
+                if factors.len() == 1 && factors.contains(&Alternative::new()) {
+                    continue;
+                }
                 for left in std::mem::take(&mut alternatives) {
                     for right in &factors {
                         let sizes =

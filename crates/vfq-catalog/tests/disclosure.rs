@@ -145,6 +145,23 @@ fn exponentially_many_alternatives_are_refused_only_if_they_could_narrow() {
 }
 
 #[test]
+fn a_weekday_filter_with_further_conditions_is_not_narrow() {
+    let days = (-25_000..47_000).filter(|day: &i64| matches!(day.rem_euclid(7), 0 | 2 | 4));
+    let weekdays = Predicate::In(SERVICE_DATE, days.map(Value::from).collect());
+    let female = Predicate::In(SEX, ValueSet::single("F".into()));
+    let periods = (0..8).map(|index| {
+        let start = 19_000 + 100 * index;
+        let period = ValueSet::range(start.into(), Some((start + 50).into()));
+        Predicate::And(vec![Predicate::In(SERVICE_DATE, period), female.clone()])
+    });
+    for conditions in [vec![female.clone(); 100], vec![Predicate::Or(periods.collect())]] {
+        let filter = Predicate::And([vec![weekdays.clone()], conditions].concat());
+        let scan = RowScan { filter, groups: Vec::new(), measures: Vec::new() };
+        assert!(!narrows_to(&scan, &build_base_schema(), SINGLE_DAY));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the band of ages from 110 is a single age")]
 fn known_issue_last_age_band_counts_as_a_single_age() {
     let groups =

@@ -188,8 +188,11 @@ impl BoundPlan {
         if coarse_ranges.iter().all(BTreeSet::is_empty) {
             return Ok(results);
         }
-        let resolutions = (histograms.iter().zip(&coarse_ranges))
-            .map(|(histogram, ranges)| histogram.resolution.refine(ranges));
+        let resolutions = (histograms.iter().zip(&coarse_ranges)).map(|(histogram, ranges)| {
+            histogram
+                .resolution
+                .refine(ranges, &self.schema[histogram.attribute.index()].value_type)
+        });
         Err((EvaluationError::NeedsRefinement(Plan::Refined(resolutions.collect())), coarse_groups))
     }
 

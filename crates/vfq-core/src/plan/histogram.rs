@@ -25,7 +25,7 @@ const MIN_PARTS_PER_RANGE: usize = 8;
 const MAX_PARTS_PER_RANGE: usize = 64;
 /// The most parts that one refinement adds in order to end a search within four refinements. Four
 /// times as many, and the first boundaries, fit in [`MAX_HISTOGRAM_BOUNDARIES`].
-const MAX_PARTS_PER_REFINEMENT: usize = 960;
+const MAX_PARTS_PER_REFINEMENT: usize = 980;
 
 /// How finely a histogram divides the values of its attribute.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,8 +78,18 @@ impl Resolution {
     }
 
     /// Divides `ranges`. No boundary is removed, so the search ends even while the rows change.
-    pub(super) fn refine(&self, ranges: &BTreeSet<ValueRange>) -> Self {
-        let Self::Ranges(boundaries) = self else { return Self::Exact };
+    pub(super) fn refine(&self, ranges: &BTreeSet<ValueRange>, value_type: &ValueType) -> Self {
+        let (Self::Ranges(boundaries), Self::Ranges(initial), Domain::Integers { max, .. }) =
+            (self, Self::new(value_type), value_type.domain())
+        else {
+            return Self::Exact;
+        };
+        // With this many parts, four refinements reduce the initial range around a value to it.
+        let count_required_parts = |&(first, last): &ValueRange| {
+            let start = initial.range(..=first).next_back().map_or(first, |&start| start);
+            let end = initial.range(last + 1..).next().map_or(max + 1, |&end| end);
+            start.abs_diff(end).isqrt().isqrt() as usize + 1
+        };
         let part_count = (PARTS_PER_REFINEMENT / ranges.len().max(1))
             .clamp(MIN_PARTS_PER_RANGE, MAX_PARTS_PER_RANGE);
         let fits =
@@ -119,13 +129,6 @@ impl Histogram {
         }
         Ok(start)
     }
-}
-
-/// Returns the number of parts with which four refinements reduce the first range around a value
-/// to that value. A logarithmic range is at most 1.5 times as wide as any of its values is large.
-fn count_required_parts(&(first, last): &ValueRange) -> usize {
-    let magnitude = first.unsigned_abs().max(last.unsigned_abs());
-    (magnitude + magnitude / 2).isqrt().isqrt() as usize + 1
 }
 
 /// Returns the starts of at most `part_count` equal parts of a range.

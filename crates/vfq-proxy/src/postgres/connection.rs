@@ -211,7 +211,7 @@ impl<'a> Connection<'a> {
         ResultSet { columns, rows }: ResultSet,
     ) -> Result<(), PostgresError> {
         let tag = format!("SELECT {}", rows.len());
-        self.transport.queue_message(describe_columns(&columns));
+        self.transport.queue_message(describe_columns(&columns, self.login.is_jdbc));
         self.queue_rows(&columns, rows)?;
         self.queue_completion(tag);
         Ok(())

@@ -154,12 +154,13 @@ impl Connection<'_> {
                 let oids = statement.parameter_types.iter().map(|wire_type| wire_type.to_oid());
                 let parameters = ParameterDescription::new(oids.collect());
                 self.transport.queue_message(Reply::ParameterDescription(parameters));
-                describe_columns(&statement.columns)
+                describe_columns(&statement.columns, self.login.is_jdbc)
             }
             TARGET_TYPE_BYTE_PORTAL => {
                 let name = describe.name.unwrap_or_default();
                 describe_columns(
                     &self.portals.get(&name).ok_or_else(|| report_unknown_portal(&name))?.columns,
+                    self.login.is_jdbc,
                 )
             }
             other => return Err(PgWireError::InvalidTargetType(other).into()),
@@ -193,7 +194,9 @@ impl Connection<'_> {
                 let result = self.take_result(&bound.sql)?;
                 // The names can differ, because a default name includes the bound values.
                 let get_type = |column: &Column| column.cell_type;
-                if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type)) {
+                if !result.columns.iter().map(get_type).eq(columns.iter().map(get_type))
+                    || self.has_stale_parameter_types(statement)?
+                {
                     return Err(report_changed_columns());
                 }
                 result.rows.into_iter()
@@ -210,12 +213,26 @@ impl Connection<'_> {
         Ok(())
     }
 
+    /// Returns whether the client has encoded a parameter in a type that the schema no longer gives
+    /// it, which can have truncated the value.
+    fn has_stale_parameter_types(
+        &self,
+        statement: &PreparedStatement,
+    ) -> Result<bool, PostgresError> {
+        let PreparedStatement { source, declared_oids, parameter_types, .. } = statement;
+        Ok(!parameter_types.is_empty()
+            && self.build_statement(source.clone(), declared_oids.clone())?.parameter_types
+                != *parameter_types)
+    }
+
     /// Answers `first` together with the queries that the client sends before it waits for a reply.
     /// JDBC sends the queries of one string in that way.
     async fn answer_pipeline(&mut self, first: BoundStatement) -> Result<(), PostgresError> {
         let requests = self.transport.peek_pipeline().await?;
         let mut queries = vec![first];
-        queries.extend(self.list_executed_queries(requests).take(MAX_GROUP_QUERIES - 1));
+        for query in self.list_executed_queries(requests).take(MAX_GROUP_QUERIES - 1) {
+            queries.push(query?);
+        }
         let sqls: Vec<_> = queries.iter().map(|(_, bound)| bound.sql.as_str()).collect();
         let locate_error = |index: usize, error| {
             let (statement, bound) = &queries[index];
@@ -225,37 +242,47 @@ impl Connection<'_> {
         self.answer_group(&sqls, locate_error).await
     }
 
-    /// Iterates over the queries that `requests` will run, up to the first request that will fail.
+    /// Iterates over the queries that `requests` will run. A request that fails now is an error
+    /// instead of the group's end, because it could succeed once the group has been answered.
     fn list_executed_queries(
         &self,
         requests: Vec<Request>,
-    ) -> impl Iterator<Item = BoundStatement> {
+    ) -> impl Iterator<Item = Result<BoundStatement, PostgresError>> {
         let mut statements = self.statements.clone();
         let mut portals: HashMap<_, _> = (self.portals.iter())
             .filter(|(_, portal)| portal.rows.is_none())
             .map(|(name, portal)| (name.clone(), (portal.statement.clone(), portal.bound.clone())))
             .collect();
-        let executions = requests.into_iter().map_while(move |request| {
+        let mut apply_request = move |request| {
             match request {
                 Request::Parse(parse) => {
-                    let statement = self.build_statement(parse.query, parse.type_oids).ok()?;
-                    statements.insert(parse.name.unwrap_or_default(), statement);
+                    let name = parse.name.unwrap_or_default();
+                    statements.remove(&name);
+                    // A `SHOW` can depend on the group's answer.
+                    if !matches!(Command::parse(&parse.query), Ok(Command::Show(_))) {
+                        statements
+                            .insert(name, self.build_statement(parse.query, parse.type_oids)?);
+                    }
                 }
                 Request::Bind(bind) => {
-                    let statement =
-                        statements.get(bind.statement_name.as_deref().unwrap_or_default())?;
-                    let bound = statement.bind_parameters(&bind).ok()?;
-                    portals
-                        .insert(bind.portal_name.unwrap_or_default(), (statement.clone(), bound));
+                    let name = bind.portal_name.clone().unwrap_or_default();
+                    portals.remove(&name);
+                    if let Some(statement) =
+                        statements.get(bind.statement_name.as_deref().unwrap_or_default())
+                    {
+                        portals
+                            .insert(name, (statement.clone(), statement.bind_parameters(&bind)?));
+                    }
                 }
                 Request::Execute(execute) => {
-                    return Some(portals.remove(&execute.name.unwrap_or_default()));
+                    let portal = portals.remove(&execute.name.unwrap_or_default());
+                    return Ok(portal.filter(|(statement, _)| statement.command == Command::Select));
                 }
                 _ => {}
             }
-            Some(None)
-        });
-        executions.flatten().filter(|(statement, _)| statement.command == Command::Select)
+            Ok(None)
+        };
+        requests.into_iter().filter_map(move |request| apply_request(request).transpose())
     }
 
     pub fn close_target(&mut self, close: Close) -> Result<(), PostgresError> {
@@ -361,7 +388,8 @@ fn insert_within_limit<T>(
 }
 
 fn report_changed_columns() -> PostgresError {
-    let message = "the result's columns have changed: prepare the statement again";
+    let message =
+        "the parameters' types or the result's columns have changed: prepare the statement again";
     PostgresError::new(SqlState::ChangedColumns, message)
 }
 

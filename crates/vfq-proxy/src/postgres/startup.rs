@@ -17,6 +17,7 @@ use super::{CancelKey, PostgresServer};
 pub(super) struct Login {
     pub settings: Settings,
     pub cancel_key: CancelKey,
+    pub is_jdbc: bool,
 }
 
 impl PostgresServer {
@@ -50,7 +51,10 @@ impl PostgresServer {
         let cancel_key @ (process_id, secret) = (rand::random_range(1..i32::MAX), rand::random());
         let key_data = BackendKeyData::new(process_id, SecretKey::I32(secret));
         transport.queue_message(Reply::BackendKeyData(key_data));
-        Ok(Some(Login { settings, cancel_key }))
+        // Only that driver sends both in this spelling, and its application name can be changed.
+        let is_jdbc =
+            ["DateStyle", "TimeZone"].iter().all(|&name| startup.parameters.contains_key(name));
+        Ok(Some(Login { settings, cancel_key, is_jdbc }))
     }
 
     async fn read_startup(

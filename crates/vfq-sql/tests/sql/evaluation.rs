@@ -115,6 +115,10 @@ fn count_median_plans(group_count: i64) -> usize {
 #[test]
 fn finds_the_medians_of_20_groups_in_five_requests() {
     assert!(count_median_plans(20) <= 5);
+    // A group of two rows needs two values.
+    let amounts = (0..40).map(|index| (index / 2, (25_000 << (index / 6)) + 977 * index));
+    let sql = "SELECT age, MEDIAN(dispense_amount) FROM records GROUP BY age";
+    assert!(Owner::new(amounts).search_result(sql, Plan::OnDemand).1 <= 5);
 }
 
 #[test]
