@@ -7,5 +7,5 @@
   coordinators were asked.
 - **Fix:** It restores upgrades, resets and retirements first, and asks the coordinators that the log names. A network error no
   longer counts as a lost checkpoint.
-- **Test:** Only the reproductions; there is no Rust test.
+- **Test:** `lost_writes.rs`, and `recovers_with_a_backup_that_lacks_every_coordinator`
 - **Cost:** One more download of the state.

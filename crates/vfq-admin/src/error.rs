@@ -35,6 +35,22 @@ pub enum AdminError {
     #[error("the file is older than the one that this directory last joined with")]
     OutdatedNetworkFile,
     #[error(
+        "the file would undo registry key set {0}, so the steward wrote it from an old backup; it \
+         must continue from the latest network.vfq, such as this directory's"
+    )]
+    RevertedKeySet(u32),
+    #[error(
+        "registry node {0:?} has moved since the steward's network.vfq was written; replace that \
+         file with the latest one, which the parties hold, or run `vfq steward rotate` with the \
+         node's current row"
+    )]
+    OutdatedAddress(String),
+    #[error(
+        "only {ready_count} of the nodes that keep their keys are up to date, and the registry \
+         would stop with fewer than {required_count}; start or replace the others first"
+    )]
+    TooFewReadyNodes { ready_count: usize, required_count: usize },
+    #[error(
         "the file does not list public key {0}; ask the steward for one written after the enrollment"
     )]
     NotEnrolled(PublicKey),

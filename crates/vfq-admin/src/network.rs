@@ -10,6 +10,7 @@ use vfq_core::checkpoint::{MAX_REGISTRY_KEYS, RegistryKeySet, VerifierKey};
 use vfq_core::entry::{Genesis, Write};
 use vfq_core::ids::NetworkId;
 use vfq_core::keys::{SecretKey, Signable, Signed};
+use vfq_core::state::RegistryState;
 use vfq_files::{FileError, FileFormat};
 use vfq_replica::Replica;
 use vfq_verify::Trust;
@@ -126,7 +127,7 @@ impl Network {
     }
 
     /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
-    pub(crate) fn adopt_state(&mut self, state: &Replica) {
+    pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
@@ -143,14 +144,6 @@ impl Network {
             });
         Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
         self.membership.adopt_enrollments(state);
-    }
-
-    /// Extends the range of a replaced key set to `size`, so that answers at checkpoints that the
-    /// log has lost stay verifiable.
-    pub(crate) fn accept_abandoned_checkpoints(&mut self, sequence: u32, size: u64) {
-        if let Some(end_index) = self.key_set_end_indexes.get_mut(sequence as usize) {
-            *end_index = size.max(*end_index);
-        }
     }
 
     /// Returns the sequence of the key set at `checkpoint_size`.

@@ -188,6 +188,13 @@ fn check_succession(
     if previous.is_some_and(|previous| next.revision < previous.revision) {
         return Err(AdminError::OutdatedNetworkFile);
     }
+    if let Some(Network { key_set, .. }) = previous
+        && *key_set != next.key_set
+        && (next.key_set.body.sequence <= key_set.body.sequence
+            || next.key_set.body.epoch < key_set.body.epoch)
+    {
+        return Err(AdminError::RevertedKeySet(key_set.body.sequence));
+    }
     Ok(())
 }
 

@@ -3,8 +3,11 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
@@ -30,12 +33,19 @@ pub(crate) struct RegistrySession {
     trust: Trust,
     /// The size of the latest checkpoint that the steward has seen.
     known_size: u64,
+    /// The sequence of the key set in the network file.
+    key_set_sequence: u32,
 }
 
 impl RegistrySession {
     pub fn new(network: &Network, steward_key: &SecretKey) -> Self {
         let client = RegistryClient::new(&network.membership.list_registry_nodes(), steward_key);
-        Self { client, trust: network.build_trust(), known_size: network.checkpoint_size }
+        Self {
+            client,
+            trust: network.build_trust(),
+            known_size: network.checkpoint_size,
+            key_set_sequence: network.key_set.body.sequence,
+        }
     }
 
     /// Accepts a log that is shorter than the steward has seen it.
@@ -57,11 +67,61 @@ impl RegistrySession {
     /// Returns a verified state that was sealed after this call began.
     pub async fn fetch_state(&self) -> Result<Replica, AdminError> {
         let deadline = Instant::now() + STATE_TIMEOUT;
+        let mut has_node_keys = false;
         loop {
             match self.request_state().await {
+                Err(_) if !has_node_keys && self.fetch_node_keys().await => has_node_keys = true,
                 Err(_) if Instant::now() < deadline => sleep(RETRY_DELAY).await,
                 result => return result,
             }
+        }
+    }
+
+    /// Returns how many of the nodes with `node_indexes` serve a log of at least `tree_size` leaves.
+    /// It returns once there are `required_count`, or after a timeout.
+    pub async fn count_ready_nodes(
+        &self,
+        node_indexes: impl Iterator<Item = usize>,
+        tree_size: u64,
+        required_count: usize,
+    ) -> usize {
+        let wait_for_node = async |index: usize| {
+            let request = Request::ProveConsistency { old_size: tree_size, new_size: tree_size };
+            while self.client.links()[index].call(request.clone()).await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let ready_nodes = FuturesUnordered::from_iter(node_indexes.map(wait_for_node));
+        ready_nodes.take(required_count).take_until(sleep(STATE_TIMEOUT)).count().await
+    }
+
+    /// Accepts the key set of the first node that answers, and returns whether one did. A network
+    /// file from a backup can lack the leader's key.
+    async fn fetch_node_keys(&self) -> bool {
+        let fetch_key_set = async |link: &Link| {
+            let mut feed = link.send_request(Request::Follow);
+            let response = tokio::select! {
+                response = feed.receive_response() => response.ok()?,
+                () = wait_for_timeout(link) => return None,
+            };
+            let Response::Snapshot { checkpoint, .. } = response else { return None };
+            VerifiedCheckpoint::verify(&self.trust, &checkpoint.signed).ok()?;
+            Some(checkpoint.signed.key_set.body)
+        };
+        let mut results =
+            FuturesUnordered::from_iter(self.client.links().iter().map(fetch_key_set));
+        while let Some(result) = results.next().await {
+            if let Some(key_set) = result {
+                self.accept_later_key_set(&key_set);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn accept_later_key_set(&self, key_set: &RegistryKeySet) {
+        if key_set.sequence > self.key_set_sequence {
+            self.client.accept_key_set(key_set);
         }
     }
 
@@ -104,8 +164,10 @@ impl RegistrySession {
                 return Err(build_unavailable_error("the leader has signed no new checkpoint"));
             }
         };
-        let size = state.tree_size();
-        if size < self.known_size {
+        let (size, key_set) = (state.tree_size(), &state.catalog().key_set().body);
+        self.accept_later_key_set(key_set);
+        // A later epoch has accepted the loss of the checkpoints in the network file.
+        if size < self.known_size && key_set.epoch.number <= self.trust.epoch {
             return Err(AdminError::RolledBack { size, known_size: self.known_size });
         }
         Ok(state)
@@ -127,7 +189,6 @@ impl RegistrySession {
         loop {
             let (leaves, checkpoint) = match feed.receive_response().await {
                 Ok(Response::Entries { leaves, checkpoint }) => (leaves, checkpoint),
-                Ok(Response::RoundContent(_)) => continue,
                 // A node ends the feed after a large snapshot.
                 Err(LinkError::Request(RequestError::Overloaded(_))) => {
                     feed = link.send_request(Request::FollowFrom(frontier.size()));

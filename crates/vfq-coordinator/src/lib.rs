@@ -28,6 +28,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_files::{FileError, read_secret_key, read_toml};
 use vfq_net::{Listener, RegistryClient};
 
@@ -45,6 +46,8 @@ use crate::nonces::NonceBatcher;
 pub struct CoordinatorOptions {
     /// The socket to use instead of binding `listen_address`.
     pub listener: Option<TcpListener>,
+    /// Verified keys that registry nodes may have, besides those in `registry_nodes`.
+    pub registry_key_set: Option<RegistryKeySet>,
     /// The source of injected faults.
     #[cfg(feature = "simulation")]
     pub fault_hook: Option<Arc<dyn FaultHook>>,
@@ -110,6 +113,7 @@ impl Coordinator {
 
         let mut tasks = JoinSet::new();
         let registry = RegistryClient::new(&config.registry_nodes, &key);
+        options.registry_key_set.inspect(|key_set| registry.accept_key_set(key_set));
         tasks.spawn(mirror::follow_registry(mirror.clone(), registry.clone(), trust));
         tasks.spawn(mirror::follow_key_set(mirror.clone(), registry.clone()));
         let backend = Arc::new(Backend {
@@ -141,9 +145,10 @@ impl Coordinator {
     }
 
     /// Waits until a new epoch has abandoned the history that the coordinator follows. It serves
-    /// nobody from then on, and the caller must start another in its place.
-    pub async fn wait_for_new_epoch(&self) {
-        self.backend.mirror.abandonment.cancelled().await;
+    /// nobody from then on, and the caller must start another in its place, with the returned
+    /// [`CoordinatorOptions::registry_key_set`].
+    pub async fn wait_for_new_epoch(&self) -> RegistryKeySet {
+        self.backend.mirror.next_epoch_key_set.wait().await.clone()
     }
 
     /// Returns the coordinator's current condition.

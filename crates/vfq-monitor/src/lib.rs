@@ -11,6 +11,9 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
+use vfq_core::encoding::decode;
+use vfq_core::entry::{Entry, EntryDecoder};
+use vfq_core::merkle::{LogHasher, TreeHasher, prove_inclusion, verify_inclusion};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{ReplayError, Replica};
 use vfq_verify::{CheckpointError, ForkEvidence, Trust, VerifiedCheckpoint};
@@ -33,6 +36,19 @@ pub struct Monitor {
 pub struct Progress {
     checkpoint: SignedCheckpoint,
     replay: Replay,
+    max_timestamp_ms: u64,
+}
+
+/// The [`Progress`] of earlier programs.
+#[derive(Debug, Deserialize)]
+pub struct ProgressV1(SignedCheckpoint, Replay);
+
+impl From<ProgressV1> for Progress {
+    fn from(ProgressV1(checkpoint, replay): ProgressV1) -> Self {
+        let catalog = replay.state.as_ref().map(|state| state.catalog().clone());
+        let max_timestamp_ms = catalog.map_or(0, |mut catalog| catalog.counters_mut().timestamp_ms);
+        Self { checkpoint, replay, max_timestamp_ms }
+    }
 }
 
 /// Misbehaviour that a quorum of the registry has signed.
@@ -41,6 +57,11 @@ pub struct Progress {
 pub enum Violation {
     #[error("the registry has forked: {0}")]
     Fork(Box<ForkEvidence>),
+    #[error(
+        "the registry has rewritten its log: the checkpoint of size {size} ends in a seal that is \
+         newer than every seal of the {replayed_size} replayed leaves"
+    )]
+    Rewrite { size: u64, replayed_size: u64 },
     #[error("the registry signed an invalid leaf at log index {index}: {error}")]
     InvalidLeaf { index: u64, error: ReplayError },
     #[error("the registry signed a checkpoint of size {size} that does not end on a seal")]
@@ -71,7 +92,9 @@ impl Monitor {
             return Ok(Self::new(trust));
         }
         let checkpoint = Some(VerifiedCheckpoint::verify(&trust, &progress.checkpoint)?);
-        Ok(Self { trust, checkpoint, replay: progress.replay })
+        let mut replay = progress.replay;
+        replay.max_timestamp_ms = progress.max_timestamp_ms;
+        Ok(Self { trust, checkpoint, replay })
     }
 
     /// Returns what [`Self::resume`] needs, or `None` before the first replay.
@@ -79,6 +102,7 @@ impl Monitor {
         Some(Progress {
             checkpoint: self.checkpoint()?.signed().clone(),
             replay: self.replay.clone(),
+            max_timestamp_ms: self.replay.max_timestamp_ms,
         })
     }
 
@@ -108,12 +132,19 @@ impl Monitor {
         let note =
             String::from_utf8(source.read_file("checkpoint")?).map_err(build_source_error)?;
         let tree_size = Checkpoint::parse_note(&note).map_err(build_source_error)?.size;
-        if tree_size > self.replay.frontier.size() {
-            self.replay_leaves(&note, &Tiles { source, tree_size })?;
+        let tiles = Tiles { source, tree_size };
+        let result = if tree_size > self.replay.frontier.size() {
+            self.replay_leaves(&note, &tiles)
         } else {
-            self.check_checkpoint(&self.verify_note(&note, tree_size, &self.replay)?, all_sources)?;
+            (self.verify_note(&note, tree_size, &self.replay).map_err(MonitorError::from))
+                .and_then(|checkpoint| self.check_checkpoint(&checkpoint, all_sources))
+        };
+        if let Err(MonitorError::Source(_)) = result
+            && let Err(violation @ MonitorError::Violation(_)) = self.detect_rewrite(&note, &tiles)
+        {
+            return Err(violation);
         }
-        Ok(tree_size)
+        result.map(|()| tree_size)
     }
 
     /// Checks that `checkpoint`, such as a saved answer's, is a prefix of the replayed log.
@@ -167,6 +198,42 @@ impl Monitor {
         }
         (self.checkpoint, self.replay) = (Some(checkpoint), replay);
         Ok(())
+    }
+
+    /// Compares the checkpoint in `note` with the replayed one, although no source may serve the
+    /// replayed log any more, and although that log may lack the key set of `note`.
+    fn detect_rewrite(&self, note: &str, tiles: &Tiles) -> Result<(), MonitorError> {
+        let (size, replayed_size) = (tiles.tree_size, self.replay.frontier.size());
+        let (Some(replayed), Some(key_set)) = (&self.checkpoint, self.replay.get_key_set(size))
+        else {
+            return Ok(());
+        };
+        let checkpoint = self.verify_note(note, size, &self.replay).or_else(|_| {
+            let served = decode(&tiles.source.read_file("key-set")?).map_err(build_source_error)?;
+            let signed = SignedCheckpoint::parse_note(note, served).map_err(build_source_error)?;
+            VerifiedCheckpoint::verify(&self.trust, &signed).map_err(build_source_error)
+        })?;
+        // Replaced keys and abandoned epochs say nothing about the registry.
+        if checkpoint.signed().key_set.body.sequence < key_set.body.sequence
+            || checkpoint.signed().epoch_number() < self.trust.epoch
+        {
+            return Ok(());
+        }
+        if size >= replayed_size {
+            return compare_checkpoints(replayed, &checkpoint, tiles.source);
+        }
+        // A verified checkpoint has at least one leaf.
+        let leaf = tiles.read_leaves(size - 1)?.remove(0);
+        let (leaf_hash, proof) =
+            (LogHasher::hash_leaf(&leaf), prove_inclusion(tiles, size - 1, size)?);
+        verify_inclusion::<LogHasher>(&leaf_hash, size - 1, size, &proof, &checkpoint.root())
+            .map_err(build_source_error)?;
+        match EntryDecoder::default().push_leaf(&leaf) {
+            Ok(Some(Entry::Seal(seal))) if seal.timestamp_ms > self.replay.max_timestamp_ms => {
+                Err(Violation::Rewrite { size, replayed_size }.into())
+            }
+            _ => Ok(()),
+        }
     }
 
     fn verify_note(

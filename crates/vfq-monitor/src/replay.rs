@@ -16,6 +16,9 @@ pub(crate) struct Replay {
     pub seal_count: u64,
     /// The tree size after the latest seal.
     pub sealed_size: u64,
+    /// No replayed seal has a later timestamp. [`Progress`](crate::Progress) stores it.
+    #[serde(skip)]
+    pub max_timestamp_ms: u64,
     /// The first invalid leaf. Later leaves are only hashed, to learn whether it was signed.
     #[serde(skip)]
     pub violation: Option<(u64, ReplayError)>,
@@ -65,7 +68,8 @@ impl Replay {
         if self.key_sets.last().is_none_or(|(_, latest)| latest != key_set) {
             self.key_sets.push((index, key_set.clone()));
         }
-        if let Entry::Seal(_) = entry {
+        if let Entry::Seal(seal) = entry {
+            self.max_timestamp_ms = self.max_timestamp_ms.max(seal.timestamp_ms);
             self.seal_count += 1;
             self.sealed_size = index + 1;
         }

@@ -40,6 +40,7 @@ impl LogSource for MemorySource {
             ["tile", level, index, width] => {
                 (level, index.strip_suffix(".p").unwrap(), width.parse().unwrap())
             }
+            ["key-set"] => return Ok(encode(&self.checkpoint.key_set)),
             _ => return Ok(self.checkpoint.to_note().into()),
         };
         let mut bytes = Vec::new();
@@ -70,6 +71,17 @@ fn extend_log(registry: &TestRegistry, row_count: u64, seal_count: u64) -> TestR
     registry
 }
 
+fn replace_keys(registry: &mut TestRegistry) {
+    let mut key_set = registry.state().catalog().key_set().body.clone();
+    key_set.sequence = 1;
+    for (index, key) in (0..).zip(&mut key_set.keys) {
+        key.public_key = derive_key("new", index).public_key();
+        registry.node_keys.push(derive_key("new", index));
+    }
+    let key_set = Signed::sign(key_set, registry.state().network(), &derive_key("steward", 0));
+    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+}
+
 fn check_single_source(monitor: &mut Monitor, source: &MemorySource) -> Result<u64, MonitorError> {
     monitor.check_source(source, std::slice::from_ref(source))
 }
@@ -88,14 +100,7 @@ fn follows_log_across_restart_and_key_replacement_and_accepts_lagging_node() {
     let lagging = MemorySource::new(&registry);
     check_single_source(&mut monitor, &lagging).unwrap();
 
-    let mut key_set = registry.state().catalog().key_set().body.clone();
-    key_set.sequence = 1;
-    for (index, key) in (0..).zip(&mut key_set.keys) {
-        key.public_key = derive_key("new", index).public_key();
-        registry.node_keys.push(derive_key("new", index));
-    }
-    let key_set = Signed::sign(key_set, monitor.trust.network(), &derive_key("steward", 0));
-    registry.submit(&Write::InstallKeySet(key_set)).unwrap();
+    replace_keys(&mut registry);
     let registry = extend_log(&registry, 2, 300);
 
     let progress = decode(&encode(&monitor.get_progress().unwrap())).unwrap();
@@ -123,6 +128,30 @@ fn reports_fork_between_nodes_and_against_saved_checkpoint() {
             Err(MonitorError::Source(_)) if seal_counts[1] > seal_counts[0] => {}
             result => assert_fork(result, &monitor.trust),
         }
+    }
+}
+
+#[test]
+fn reports_a_rewrite_although_no_source_serves_the_replayed_log() {
+    for (seal_count, has_new_keys) in [(400, false), (400, true), (900, true)] {
+        let (mut registry, mut monitor) = start_monitor();
+        let lagging = MemorySource::new(&extend_log(&registry, 1, 200));
+        let mut replayed = extend_log(&registry, 1, 300);
+        (0..300).for_each(|_| replayed.advance_clock(1));
+        check_single_source(&mut monitor, &MemorySource::new(&replayed)).unwrap();
+        let progress = decode(&encode(&monitor.get_progress().unwrap())).unwrap();
+        let mut monitor = Monitor::resume(monitor.trust, progress).unwrap();
+        assert!(matches!(
+            check_single_source(&mut monitor, &lagging),
+            Err(MonitorError::Source(_))
+        ));
+
+        if has_new_keys {
+            replace_keys(&mut registry);
+        }
+        let rewritten = MemorySource::new(&extend_log(&registry, 2, seal_count));
+        let result = check_single_source(&mut monitor, &rewritten);
+        assert!(matches!(result, Err(MonitorError::Violation(_))), "{seal_count}: {result:?}");
     }
 }
 

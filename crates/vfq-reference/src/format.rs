@@ -229,6 +229,7 @@ pub enum RootStatus {
     Usable,
     Reset,
     LacksRowCommitment,
+    Incomplete { is_reset: bool, row_count: u64 },
 }
 
 /// Verification reads only the status of each challenge.

@@ -60,7 +60,9 @@ impl<'a> Registry<'a> {
     }
 
     pub fn count_rows(&self, owner: OwnerId) -> u64 {
-        self.get_root(owner).map_or(0, |root| root.row_count)
+        let record = self.state.owners.get(owner.index());
+        (record.and_then(|(.., record)| record.get_lost_row_count()))
+            .unwrap_or_else(|| self.get_root(owner).map_or(0, |root| root.row_count))
     }
 }
 
@@ -126,7 +128,17 @@ impl Owner {
     /// Returns the root, unless the owner has logged none since its enrollment or reset.
     pub fn get_root(&self) -> Option<&Root> {
         let (Extensible::Plain(root) | Extensible::Extended(root, _)) = &self.root.as_ref()?.body;
-        (self.root_status != RootStatus::Reset).then_some(root)
+        let is_reset = matches!(
+            self.root_status,
+            RootStatus::Reset | RootStatus::Incomplete { is_reset: true, .. }
+        );
+        (!is_reset).then_some(root)
+    }
+
+    /// Returns the `row_count` of a root that the log has lost, until the owner reaches it again.
+    pub fn get_lost_row_count(&self) -> Option<u64> {
+        let RootStatus::Incomplete { row_count, .. } = self.root_status else { return None };
+        Some(row_count)
     }
 
     pub fn compute_root_digest(&self, network: Hash) -> Option<Hash> {

@@ -29,7 +29,11 @@ impl Replica {
         check_text("kind", &body.kind, MAX_TEXT_BYTES)?;
         check_text("region", &body.region, MAX_TEXT_BYTES)?;
         check_limit("max_rows", body.max_rows, MAX_ROW_COUNT)?;
-        check_limit("logged row_count", existing.map_or(0, OwnerRecord::row_count), body.max_rows)?;
+        check_limit(
+            "logged row_count",
+            existing.map_or(0, OwnerRecord::get_confirmed_row_count),
+            body.max_rows,
+        )?;
         self.check_key_available(&body.public_key, KeyHolder::Owner(body.owner))?;
 
         let record = match existing.cloned() {

@@ -16,6 +16,7 @@ mod enrollment_rules;
 mod error;
 mod owner_rules;
 mod request_rules;
+mod restoration_rules;
 mod round_rules;
 mod snapshot;
 #[cfg(any(test, feature = "testing"))]

@@ -24,7 +24,7 @@ impl Replica {
     pub(crate) fn update_root(&mut self, update: &RootUpdate) -> Result<Admission, Rejection> {
         let root = &update.root.body;
         let record = self.require_owner(root.owner)?;
-        if record.root.as_ref() == Some(&update.root) && record.root_state != RootState::Reset {
+        if record.root.as_ref() == Some(&update.root) && !record.root_state.is_reset() {
             return Ok(Admission::Repeated(record.root_index));
         }
         authorize_owner(record, &update.public_key)?;
@@ -53,11 +53,16 @@ impl Replica {
         )
         .map_err(|_| Rejection::InconsistentRowLog { logged_row_count, row_count })?;
 
+        let mut root_state = self.check_row_commitment(update, &next)?;
+        if row_count < record.get_confirmed_row_count() {
+            let row_count = record.get_confirmed_row_count();
+            root_state = RootState::Incomplete { is_reset: false, row_count };
+        }
         let mut record = OwnerRecord {
             root: Some(update.root.clone()),
             root_index: self.tree_size(),
             root_enrollment: None,
-            root_state: self.check_row_commitment(update, &next)?,
+            root_state,
             ..record.clone()
         };
         for uncommitted in &mut record.attributes[root.attribute_count as usize..] {
@@ -149,11 +154,7 @@ impl Replica {
 
     pub(crate) fn reset_owner(&mut self, owner: OwnerId) -> Result<(), Rejection> {
         let mut record = self.require_owner(owner)?.clone();
-        record.reset_count += 1;
-        record.root_state = RootState::Reset;
-        record.withdrawn_views.clear();
-        record.challenges = Challenges::None;
-        record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
+        reset_record(&mut record);
         self.state.set_owner(record);
         Ok(())
     }
@@ -161,6 +162,14 @@ impl Replica {
     pub(crate) fn require_owner(&self, owner: OwnerId) -> Result<&OwnerRecord, Rejection> {
         self.get_owner(owner).ok_or(Rejection::UnknownOwner(owner))
     }
+}
+
+pub(crate) fn reset_record(record: &mut OwnerRecord) {
+    record.reset_count = record.reset_count.saturating_add(1);
+    record.root_state = RootState::Reset;
+    record.withdrawn_views.clear();
+    record.challenges = Challenges::None;
+    record.attributes.iter_mut().for_each(|announced| announced.first_row_index = 0);
 }
 
 pub(crate) fn authorize_owner(

@@ -14,6 +14,7 @@ use crate::catalog_rules::{
     declare_on_demand_view, declare_standing_view, require_view, retire_attributes,
 };
 use crate::error::check_sequence;
+use crate::restoration_rules::restore_attribute;
 use crate::{Admission, Rejection, Replica};
 
 /// The time for which a request is valid, and the period of the quotas.
@@ -117,6 +118,8 @@ impl Replica {
             Action::Upgrade(version) => self.upgrade_format(*version)?,
             Action::RetireAttributes(ids) => retire_attributes(catalog, ids)?,
             Action::ResetOwner(owner) => self.reset_owner(*owner)?,
+            Action::RestoreAttribute(id, attribute) => restore_attribute(catalog, *id, attribute)?,
+            Action::RestoreOwner(lost) => self.restore_owner(lost)?,
             Action::ChallengeV1 { owner, view, keys } => {
                 self.challenge_owner_v1(*owner, *view, keys)?
             }
@@ -140,7 +143,9 @@ fn get_required_version(action: &Action) -> Option<FormatVersion> {
         Action::Challenge(_) | Action::ReportFraud { .. } | Action::RetireAttributes(_) => {
             Some(FormatVersion::V2)
         }
-        Action::ReportDetachedFraud(_) => Some(FormatVersion::V3),
+        Action::ReportDetachedFraud(_) | Action::RestoreAttribute(..) | Action::RestoreOwner(_) => {
+            Some(FormatVersion::V3)
+        }
         _ => None,
     }
 }
@@ -151,6 +156,8 @@ fn requires_steward(action: &Action) -> bool {
         | Action::RetireView(_)
         | Action::ResetOwner(_)
         | Action::RetireAttributes(_)
+        | Action::RestoreAttribute(..)
+        | Action::RestoreOwner(_)
         | Action::Upgrade(_) => true,
         Action::DeclareView { .. }
         | Action::RenewView(_)

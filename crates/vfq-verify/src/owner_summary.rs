@@ -13,7 +13,7 @@ pub struct OwnerSummary {
     pub status: OwnerStatus,
     /// The version of the current root, or 0.
     pub version: u64,
-    /// The `row_count` of the current root, or 0.
+    /// [`OwnerRecord::get_confirmed_row_count`], which for an active owner is that of its root.
     pub row_count: u64,
     /// The digest of the latest root.
     pub root_digest: Option<Hash>,
@@ -24,7 +24,7 @@ impl OwnerSummary {
         Self {
             status: record.get_status(),
             version: record.current_root().map_or(0, |root| root.version),
-            row_count: record.row_count(),
+            row_count: record.get_confirmed_row_count(),
             root_digest,
         }
     }

@@ -93,7 +93,9 @@ fn classify_admin_error(error: &AdminError) -> FailureKind {
         AdminError::WrongNetwork(_)
         | AdminError::RolledBack { .. }
         | AdminError::LostEnrollment(_) => FailureKind::Verification,
-        AdminError::Unavailable(_) => FailureKind::Unavailable,
+        AdminError::Unavailable(_) | AdminError::TooFewReadyNodes { .. } => {
+            FailureKind::Unavailable
+        }
         _ => FailureKind::Usage,
     }
 }

@@ -1,6 +1,8 @@
 //! Applies the steward's changes to the log and to the network file.
 
 mod recovery;
+mod recovery_plan;
+mod registry_nodes;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -10,14 +12,13 @@ use vfq_client::ClientConfig;
 use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
-use vfq_core::keys::{SecretKey, Signed};
+use vfq_core::keys::SecretKey;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
-use vfq_registry::sign_next_key_set;
 use vfq_replica::Replica;
 
 use crate::configuration::update_config_file;
 use crate::registry_session::RegistrySession;
-use crate::{AdminError, Change, ChangeKind, NETWORK_FILE, Network, Problem, Problems};
+use crate::{AdminError, Change, NETWORK_FILE, Network, Problem, Problems};
 
 /// The steward's key and network file. Only one exists at a time for each key file.
 pub struct Steward {
@@ -86,7 +87,8 @@ impl Steward {
     /// set themselves.
     pub async fn apply_changes(mut self, changes: &[Change]) -> Result<Network, AdminError> {
         let writes = self.sign_writes(changes)?;
-        self.change_registry_nodes(changes)?;
+        self.check_node_addresses(changes)?;
+        self.change_registry_nodes(changes).await?;
         // A key set is stored before it is sent, so that no other is signed with its sequence.
         self.store_network()?;
         if let Some((mut session, state)) = self.registry.take() {
@@ -96,7 +98,7 @@ impl Steward {
                     .await?;
             }
             session.submit_writes(&writes).await?;
-            self.network.adopt_state(&session.fetch_state().await?);
+            self.network.adopt_state(&*session.fetch_state().await?);
             self.store_network()?;
         }
         Ok(self.network)
@@ -160,46 +162,11 @@ impl Steward {
         Ok(problems.into_result(writes)?)
     }
 
-    fn change_registry_nodes(&mut self, changes: &[Change]) -> Result<(), AdminError> {
-        let is_logged = self.network.key_set.body.sequence == self.network.get_logged_sequence();
-        let Network { genesis, key_set, checkpoint_size, membership, .. } = &mut self.network;
-        let mut new_keys = Vec::new();
-        for Change { kind, enrollment } in changes {
-            if enrollment.is_registry_node() {
-                membership.insert(enrollment.clone());
-                let new_key = (enrollment.id as usize, enrollment.party.public_key);
-                new_keys.extend((*kind == ChangeKind::Rotate).then_some(new_key));
-            }
-        }
-        if new_keys.is_empty() {
-            return Ok(());
-        }
-        if let Some((_, state)) = &self.registry {
-            if key_set != state.catalog().key_set() {
-                return Err(AdminError::KeySetNotLogged);
-            }
-            if new_keys.len() >= key_set.body.quorum_size() {
-                return Err(AdminError::MajorityReplaced(new_keys.len()));
-            }
-        }
-        *key_set =
-            sign_next_key_set(&genesis.body, key_set, &new_keys, *checkpoint_size, &self.key)?;
-        // If a majority is new, the survivors' log can be of any length and lack any enrollment.
-        if new_keys.len() >= key_set.body.quorum_size()
-            || !is_logged
-            || key_set.body.epoch.is_closed
-        {
-            let mut closed = key_set.body.clone();
-            (closed.first_index, closed.epoch.is_closed) = (0, true);
-            *key_set = Signed::sign(closed, genesis.body.network(), &self.key);
-        }
-        Ok(())
-    }
-
     fn store_network(&mut self) -> Result<(), FileError> {
         self.network.advance_revision();
         let (previous, next) = (Some(&self.stored_network), &self.network);
-        update_config_file(&self.trust_file, previous, next, Network::build_trust)?;
+        // The trust file can be from an older backup than the network file.
+        update_config_file(&self.trust_file, None, next, Network::build_trust)?;
         update_config_file(&self.config_file, previous, next, Network::build_client_config)?;
         next.write(&self.get_network_file(), &self.key)?;
         self.stored_network = next.clone();

@@ -176,7 +176,8 @@ async fn check_history(
         }
     }
     if checkpoint.epoch_number() > known.signed().epoch_number() {
-        mirror.abandonment.cancel();
+        // Another feed may have reported the epoch already.
+        let _ = mirror.next_epoch_key_set.set(checkpoint.key_set.body.clone());
         return Err(SyncError::NewEpoch(checkpoint.epoch_number()).into());
     }
     let Some(evidence) = evidence else { return Ok(()) };

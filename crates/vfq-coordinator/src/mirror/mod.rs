@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, broadcast, mpsc, watch};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::{Notify, SetOnce, broadcast, mpsc, watch};
+use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::hash::Hash;
 use vfq_core::merkle::{Frontier, LogHasher, MerkleWindow};
 use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
@@ -29,8 +29,8 @@ pub struct Mirror {
     updated_at: Mutex<Instant>,
     log: RwLock<MerkleWindow<LogHasher>>,
     lag_reports: Notify,
-    /// Cancelled when a new epoch has abandoned the mirror's history.
-    pub abandonment: CancellationToken,
+    /// The key set of a new epoch that has abandoned the mirror's history.
+    pub next_epoch_key_set: SetOnce<RegistryKeySet>,
     round_events: mpsc::UnboundedSender<RoundEvents>,
 }
 
@@ -65,7 +65,7 @@ impl Mirror {
             updated_at: Mutex::new(Instant::now()),
             log: RwLock::default(),
             lag_reports: Notify::new(),
-            abandonment: CancellationToken::new(),
+            next_epoch_key_set: SetOnce::new(),
             round_events,
         };
         (Arc::new(mirror), receiver)

@@ -6,6 +6,7 @@
 mod enrollment;
 mod evidence;
 mod genesis;
+mod restoration;
 mod write;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use crate::round::ResultRoots;
 pub use enrollment::{MemberEnrollment, OwnerEnrollment, Role};
 pub use evidence::{ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, EvidenceSubject};
 pub use genesis::{DisclosureLimit, Genesis, Limits};
+pub use restoration::OwnerRestoration;
 pub use write::{Action, Announcement, Request, RootUpdate, RowTransition, Write};
 
 /// The version of the leaf format. The network's format version selects the admission rules.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ChallengeAnswer, ChallengeAnswerV1, ChallengeRequest, Entry, EvidenceSubject, MemberEnrollment,
-    OwnerEnrollment,
+    OwnerEnrollment, OwnerRestoration,
 };
 use crate::checkpoint::RegistryKeySet;
 use crate::format_version::{Extended, Extensible, FormatVersion};
@@ -151,6 +151,10 @@ pub enum Action {
     RetireAttributes(Vec<AttributeId>),
     /// From format version 3 on: like [`Self::ReportFraud`], for a fraud proof that exceeds a write.
     ReportDetachedFraud(EvidenceSubject),
+    /// Steward only, from format version 3 on: defines a lost attribute under its identifier.
+    RestoreAttribute(AttributeId, Attribute),
+    /// Steward only, from format version 3 on: restores what the log has lost about an owner.
+    RestoreOwner(OwnerRestoration),
 }
 
 impl Write {

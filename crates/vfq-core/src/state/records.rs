@@ -72,6 +72,13 @@ pub enum RootState {
     Reset,
     /// The root lacks the row commitment that the network's format version requires.
     LacksRowCommitment,
+    /// A disaster has cost the log a root with more rows, which the owner has yet to publish again.
+    Incomplete {
+        /// Whether the steward has also reset the owner since the root.
+        is_reset: bool,
+        /// The `row_count` of the lost root.
+        row_count: u64,
+    },
 }
 
 /// An attribute that an owner has announced.
@@ -100,7 +107,8 @@ pub struct Suspension {
 pub enum OwnerStatus {
     /// The owner has a usable root.
     Active,
-    /// The owner has published no root since its enrollment or its last reset.
+    /// The owner has published no root since its enrollment or its last reset, or none with the
+    /// rows of a lost root.
     NoRoot,
     /// The owner has ignored a challenge.
     ChallengeOverdue,
@@ -125,6 +133,13 @@ pub struct NextRoot {
     pub base_row_log_root: Hash,
     /// The row commitment to extend.
     pub base_row_commitment: Option<RowCommitment>,
+}
+
+impl RootState {
+    /// Returns whether the steward has reset the owner since the root.
+    pub fn is_reset(self) -> bool {
+        matches!(self, Self::Reset | Self::Incomplete { is_reset: true, .. })
+    }
 }
 
 impl NextRoot {
@@ -176,7 +191,9 @@ impl OwnerRecord {
             OwnerStatus::Suspended
         } else if self.challenges.is_overdue() {
             OwnerStatus::ChallengeOverdue
-        } else if self.current_root().is_none() {
+        } else if self.current_root().is_none()
+            || matches!(self.root_state, RootState::Incomplete { .. })
+        {
             OwnerStatus::NoRoot
         } else if self.root_state == RootState::LacksRowCommitment {
             OwnerStatus::NoRowCommitment
@@ -187,7 +204,7 @@ impl OwnerRecord {
 
     /// Returns the latest root, unless a reset has discarded it.
     pub fn current_root(&self) -> Option<&OwnerRoot> {
-        self.root.as_ref().filter(|_| self.root_state != RootState::Reset).map(|root| &root.body)
+        self.root.as_ref().filter(|_| !self.root_state.is_reset()).map(|root| &root.body)
     }
 
     /// Returns the root that answers use, if the owner is [`OwnerStatus::Active`].
@@ -198,6 +215,14 @@ impl OwnerRecord {
     /// Returns the `row_count` of the current root, or 0.
     pub fn row_count(&self) -> u64 {
         self.current_root().map_or(0, |root| root.row_count)
+    }
+
+    /// Returns the `row_count` of a lost root that has more rows, or else [`Self::row_count`].
+    pub fn get_confirmed_row_count(&self) -> u64 {
+        match self.root_state {
+            RootState::Incomplete { row_count, .. } => row_count,
+            _ => self.row_count(),
+        }
     }
 
     /// Returns whether the current root holds `attribute`.

@@ -16,7 +16,6 @@ mod store;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +37,7 @@ use crate::key_set::check_key_set;
 use crate::state_machine::SealedLog;
 use crate::status::{NodeRole, NodeStatus};
 use crate::storage::directory::Directory;
+use crate::storage::usage_marker::UsageMarker;
 
 /// The interval at which the driver calls [`Node::tick`]. It must skip ticks that it misses, so
 /// that a stall of this node does not look like the silence of its peers.
@@ -75,8 +75,7 @@ pub(crate) struct NodeSettings {
     pub data_directory: Directory,
     pub mark_directory: Directory,
     pub mark_name: String,
-    /// A file outside `data_directory` that exists once this key has stored a log.
-    pub usage_marker: Option<PathBuf>,
+    pub usage_marker: Option<UsageMarker>,
 }
 
 pub(crate) struct Node {

@@ -18,6 +18,7 @@ use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 
 /// The pause before the write-ahead log is read back, after it was rewritten or read back.
 const SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
+const USAGE_MARKER_INTERVAL_TICKS: u64 = count_ticks(1_000);
 
 /// What a node knows about its disk when it starts.
 pub(super) enum DiskCondition {
@@ -42,6 +43,7 @@ pub(super) struct Store {
     snapshot_index: u64,
     wal: WalWriter,
     ticks_until_scrub: u64,
+    tick_count: u64,
 }
 
 impl Store {
@@ -51,17 +53,18 @@ impl Store {
         settings: Arc<NodeSettings>,
     ) -> Result<(Self, RaftLog, DiskCondition), IncarnationError> {
         let contents = load_wal(&settings.data_directory)?;
-        let is_wal_lost = match &settings.usage_marker {
-            Some(path) if contents.snapshot.is_none() => path.try_exists()?,
-            _ => false,
+        let committed_id = match &settings.usage_marker {
+            Some(marker) => marker.read_committed_id()?,
+            None => None,
         };
+        let is_wal_lost = committed_id.is_some() && contents.snapshot.is_none();
         let condition = match RestartMark::read(&settings.mark_directory, &settings.mark_name) {
             Some(mark) if mark.matches_wal(&contents) => DiskCondition::Current,
             Some(mark) => DiskCondition::Unproved { lost_id: mark.last_id },
             None if contents.is_damaged || is_wal_lost => {
                 DiskCondition::Unproved { lost_id: LogId::MAX }
             }
-            None => DiskCondition::Unproved { lost_id: LogId::default() },
+            None => DiskCondition::Unproved { lost_id: committed_id.unwrap_or_default() },
         };
         let blocks = Arc::new(BlockStore::new(settings.data_directory.clone()));
         blocks.load_cold_blocks()?;
@@ -84,6 +87,7 @@ impl Store {
             snapshot_index: 0,
             wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,
+            tick_count: 0,
         };
         Ok((store, log, condition))
     }
@@ -101,10 +105,10 @@ impl Store {
         let (state, applied_id) = (self.machine.get_snapshot_content(), self.machine.applied_id);
         self.wal.replace_file(&self.settings.data_directory, &state, applied_id, log)?;
         // A key can be on a read-only mount, which must not stop the node.
-        if let Some(path) = self.settings.usage_marker.as_ref().filter(|path| !path.exists())
-            && let Err(error) = vfq_files::write_atomically(path, &[])
+        if let Some(marker) = &self.settings.usage_marker
+            && let Err(error) = marker.create_file()
         {
-            tracing::warn!(%error, "after a reboot, this node cannot notice a lost data_directory");
+            tracing::warn!(%error, "after a reboot, this node cannot notice a lost or old data_directory");
         }
         self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
@@ -137,7 +141,15 @@ impl Store {
     }
 
     /// Reads the write-ahead log back at intervals, and rewrites it from memory if it is damaged.
+    /// Also updates the usage marker.
     pub fn tick(&mut self, log: &RaftLog) -> io::Result<()> {
+        self.tick_count += 1;
+        if let Some(marker) = &self.settings.usage_marker
+            && self.tick_count.is_multiple_of(USAGE_MARKER_INTERVAL_TICKS)
+        {
+            // `rewrite_wal` warns of a key directory that is not writable.
+            let _ = marker.write_committed_id(self.machine.applied_id);
+        }
         if self.ticks_until_scrub > 1 {
             self.ticks_until_scrub -= 1;
             return Ok(());

@@ -101,8 +101,8 @@ async fn serve_client(
         Request::ProveResultRoots { round, root, owners } => {
             ready(rounds.prove_roots(round, &root, &owners)).boxed()
         }
-        Request::Follow => send_feed(&driver, None, responder).boxed(),
-        Request::FollowFrom(size) => send_feed(&driver, Some(size), responder).boxed(),
+        Request::Follow => send_feed(&driver, client_key, None, responder).boxed(),
+        Request::FollowFrom(size) => send_feed(&driver, client_key, Some(size), responder).boxed(),
         Request::ProveConsistency { old_size, new_size } => {
             ready(prove_consistency(&driver, old_size, new_size)).boxed()
         }
@@ -198,11 +198,14 @@ fn prove_consistency(driver: &DriverHandle, old_size: u64, new_size: u64) -> Req
 /// its unsent responses.
 async fn send_feed(
     driver: &DriverHandle,
+    client_key: PublicKey,
     known_size: Option<u64>,
     responder: Responder,
 ) -> RequestResult {
     let mut checkpoints = driver.checkpoints.subscribe();
     let mut log = driver.get_latest_log().ok_or_else(build_out_of_service_error)?;
+    // Only coordinators need the scans, which can exceed the rate of the steward's link.
+    let needs_rounds = client_key != *log.sealed.state.catalog().steward_key();
     let is_recent = |&size: &u64| {
         log.archive.count_bytes_after(size).is_ok_and(|count| count <= MAX_RESUMED_BYTES)
     };
@@ -217,8 +220,10 @@ async fn send_feed(
     while responder.unsent_bytes() < MAX_FEED_LAG_BYTES {
         if log.get_size() > sent_size {
             let bundle = log.archive.read_bundle(sent_size..log.get_size())?;
-            for round in log.rounds.list_from(RoundId(sent_size)) {
-                responder.send(Response::RoundContent(round.content.clone()));
+            if needs_rounds {
+                for round in log.rounds.list_from(RoundId(sent_size)) {
+                    responder.send(Response::RoundContent(round.content.clone()));
+                }
             }
             responder.send(Response::Entries {
                 leaves: split_bundle(&bundle).map(<[u8]>::to_vec).collect(),

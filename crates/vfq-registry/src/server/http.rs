@@ -1,11 +1,13 @@
 //! Serves the log as specified in C2SP `tlog-tiles`, and the node's status, without authentication.
 //!
-//! The paths are `/checkpoint`, `/tile/L/N[.p/W]`, `/tile/entries/N[.p/W]` and `/status`. A node
-//! answers 503 for a tile that it lacks, and for all but `/status` while it is out of service.
+//! The paths are `/checkpoint`, its `/key-set`, `/tile/L/N[.p/W]`, `/tile/entries/N[.p/W]` and
+//! `/status`. A node answers 503 for a tile that it lacks, and for all but `/status` while it is out
+//! of service.
 
 use std::ops::Range;
 
 use tokio::net::TcpListener;
+use vfq_core::encoding::encode;
 use vfq_http::{
     Response, StatusCode, TEXT_TYPE, build_immutable_response, build_message_response,
     build_response, serve_http,
@@ -41,10 +43,13 @@ async fn answer_request(driver: &DriverHandle, path: String) -> Response {
     if path == "/checkpoint" {
         return build_response(TEXT_TYPE, log.get_checkpoint().to_note());
     }
+    if path == "/key-set" {
+        return build_response("application/octet-stream", encode(&log.get_checkpoint().key_set));
+    }
     let Some(tile) = parse_tile_path(&path) else {
         return build_message_response(
             StatusCode::NOT_FOUND,
-            "the path must be /status, /checkpoint or a tile",
+            "the path must be /status, /checkpoint, /key-set or a tile",
         );
     };
     match tokio::task::spawn_blocking(move || read_tile(&log.archive, tile)).await {

@@ -21,6 +21,7 @@ use crate::node::{Node, NodeSettings, STALL_TIMEOUT_MS, TICK_INTERVAL};
 use crate::storage::directory::Directory;
 use crate::storage::fault::FaultyDisk;
 use crate::storage::memory_disk::MemoryDisk;
+use crate::storage::usage_marker::UsageMarker;
 
 /// Service must resume within this time after the last fault.
 const LIVENESS_TIMEOUT_MS: u64 = 10_000;
@@ -104,7 +105,8 @@ impl Cluster {
             compaction_size_bytes: 1 << self.rng.random_range(12..17),
             data_directory: add_faults(&host.disk),
             mark_directory: add_faults(&host.mark_disk),
-            usage_marker: None,
+            usage_marker: (host.key_disk.as_ref().map(|disk| disk.to_directory()))
+                .map(|Directory { disk, path }| UsageMarker { disk, path: path.join("used") }),
             mark_name: MARK_NAME.to_owned(),
         };
         host.stalled_tick_count = 0;

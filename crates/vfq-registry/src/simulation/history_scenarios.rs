@@ -204,19 +204,37 @@ fn known_issue_node_with_a_short_log_rejoins_although_no_node_has_the_tiles() {
     assert!(is_serving, "known issue: a node with a short log waits for a lost tile");
 }
 
-#[test]
-#[should_panic(expected = "known issue: nodes that reboot on old disks sign a fork")]
-fn known_issue_nodes_that_all_reboot_on_old_disks_sign_no_fork() {
+/// Reboots all nodes on backups of their data directories, and of their key directories if
+/// `restores_key_directory`. Returns whether they all wait for an operator.
+fn reboot_on_old_disks(restores_key_directory: bool) -> bool {
     let mut cluster = Cluster::start(18, 3).unwrap();
+    for index in 0..3 {
+        cluster.kill_node(index);
+        cluster.hosts[index].key_disk = Some(Default::default());
+    }
+    cluster.end_faults();
     let backups: Vec<_> = cluster.hosts.iter().map(|host| host.disk.copy_files()).collect();
     extend_history(&mut cluster).unwrap();
     for (index, backup) in backups.into_iter().enumerate() {
         cluster.cut_power(index);
         cluster.hosts[index].disk.restore_files(backup);
+        if restores_key_directory {
+            cluster.hosts[index].key_disk = Some(Default::default());
+        }
     }
     cluster.workload = None;
     cluster.end_faults();
     let result = cluster.run_for(STALL_TIMEOUT_MS);
-    let is_refused = result.is_ok() && cluster.hosts.iter().all(|host| host.latest_log.is_none());
-    assert!(is_refused, "known issue: nodes that reboot on old disks sign a fork");
+    result.is_ok() && cluster.hosts.iter().all(|host| host.latest_log.is_none())
+}
+
+#[test]
+fn nodes_that_all_reboot_on_old_data_directories_sign_no_fork() {
+    assert!(reboot_on_old_disks(false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: nodes that reboot on old disks sign a fork")]
+fn known_issue_nodes_that_all_reboot_on_old_disks_sign_no_fork() {
+    assert!(reboot_on_old_disks(true), "known issue: nodes that reboot on old disks sign a fork");
 }

@@ -22,6 +22,8 @@ pub(super) struct Host {
     pub key_set: Signed<RegistryKeySet>,
     pub disk: Arc<MemoryDisk>,
     pub mark_disk: Arc<MemoryDisk>,
+    /// Holds the usage marker. With `None`, the key directory is not writable.
+    pub key_disk: Option<Arc<MemoryDisk>>,
     pub backup: Files,
     pub write_fault: Arc<DelayedFault>,
     pub clock_offset_ms: i64,
@@ -53,6 +55,7 @@ impl Host {
             key_set,
             disk: Arc::default(),
             mark_disk: Arc::default(),
+            key_disk: None,
             backup: Files::new(),
             write_fault: Arc::default(),
             clock_offset_ms: 0,

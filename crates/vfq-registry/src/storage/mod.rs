@@ -7,4 +7,5 @@ pub(crate) mod mark;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod memory_disk;
 pub(crate) mod raft_log;
+pub(crate) mod usage_marker;
 pub(crate) mod wal;

@@ -4,6 +4,7 @@ mod challenges_v1;
 mod enrollments;
 mod known_issues;
 mod replay;
+mod restorations;
 mod roots;
 mod rounds;
 mod upgrade;

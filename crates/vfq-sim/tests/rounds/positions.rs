@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use vfq_client::AuditedRound;
+use vfq_client::{AuditedRound, QueryOptions};
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::base_schema::AGE;
 use vfq_core::encoding::encode;
@@ -31,7 +31,7 @@ use vfq_net::{Listener, RegistryClient};
 use vfq_replica::Rejection;
 use vfq_sim::cluster::ClusterSettings;
 
-use crate::{Network, OWNER_COUNT};
+use crate::{Network, OWNER_COUNT, SQL};
 
 /// Replaces the primary coordinator of [`TARGET_OWNER`], so nobody else asks that owner first.
 struct ByzantineCoordinator {
@@ -214,4 +214,29 @@ async fn a_coordinator_cannot_ask_in_the_name_of_an_analyst() {
     request.body.scans.pop();
     let error = coordinator.registry.call(Request::QueueScans(request)).await.unwrap_err();
     assert_eq!(error, RequestError::Rejected(Rejection::InvalidSignature));
+}
+
+/// The scans of all analysts can exceed the rate of the steward's link.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn feed_of_the_steward_has_no_scans() {
+    let network = Network::start(ClusterSettings {
+        registry_node_count: 1,
+        ..ClusterSettings::for_tests(OWNER_COUNT)
+    })
+    .await;
+    let directory = &network.cluster.directory;
+    let config = CoordinatorConfig::load(&directory.get_config_file("coordinator-0")).unwrap();
+    let key = read_secret_key(&directory.get_steward_config().key_file).unwrap();
+    let registry = RegistryClient::new(&config.registry_nodes, &key);
+    let mut feed = registry.links()[0].send_request(Request::Follow);
+    assert!(matches!(feed.receive_response().await, Ok(Response::Snapshot { .. })));
+
+    network.session.query(SQL, &QueryOptions::default()).await.unwrap();
+    let size = network.session.sync().await.unwrap().tree_size();
+    loop {
+        match feed.receive_response().await.unwrap() {
+            Response::Entries { checkpoint, .. } if checkpoint.body.size >= size => break,
+            response => assert!(matches!(response, Response::Entries { .. }), "{response:?}"),
+        }
+    }
 }

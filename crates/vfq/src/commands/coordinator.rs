@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use vfq_coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, CoordinatorOptions};
+use vfq_core::checkpoint::RegistryKeySet;
 
 use crate::exit::{CommandResult, Failure};
 use crate::process::block_on;
@@ -28,20 +29,27 @@ impl CoordinatorCommand {
 
 async fn run_coordinator(config: CoordinatorConfig) -> CommandResult {
     let monitoring = Monitoring::bind(config.metrics_listen_address.as_deref()).await?;
-    while serve_epoch(config.clone(), &monitoring).await? {}
+    let mut key_set = None;
+    while serve_epoch(config.clone(), &mut key_set, &monitoring).await? {}
     Ok(())
 }
 
-/// Returns whether a new epoch, and not a signal, has stopped the coordinator.
-async fn serve_epoch(config: CoordinatorConfig, monitoring: &Monitoring) -> CommandResult<bool> {
-    let result = Coordinator::start(config, CoordinatorOptions::default()).await;
+/// Returns whether a new epoch, and not a signal, has stopped the coordinator. `key_set` carries the
+/// registry's keys into that epoch, because those of `config` may all be replaced.
+async fn serve_epoch(
+    config: CoordinatorConfig,
+    key_set: &mut Option<RegistryKeySet>,
+    monitoring: &Monitoring,
+) -> CommandResult<bool> {
+    let options = CoordinatorOptions { registry_key_set: key_set.take(), ..Default::default() };
+    let result = Coordinator::start(config, options).await;
     let coordinator = result.map_err(|error| match error {
         CoordinatorError::File(_) | CoordinatorError::NoRegistryNodes => Failure::usage(error),
         CoordinatorError::Listen(..) | CoordinatorError::Thread(_) => error.into(),
     })?;
     tracing::info!(address = %coordinator.local_address(), "coordinator is listening");
-    let has_new_epoch =
-        monitoring.serve_until_new_epoch(&coordinator, coordinator.wait_for_new_epoch()).await?;
+    let new_epoch = async { *key_set = Some(coordinator.wait_for_new_epoch().await) };
+    let has_new_epoch = monitoring.serve_until_new_epoch(&coordinator, new_epoch).await?;
     if !has_new_epoch {
         coordinator.drain_requests().await;
     }

@@ -1,19 +1,22 @@
 //! `vfq monitor`: replays the registry log, and compares the checkpoints of nodes and saved answers.
 
 use std::io::{Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use vfq_client::verify_saved_answer;
-use vfq_files::{FileFormat, read_toml};
-use vfq_monitor::{HttpSource, LogSource, Monitor, MonitorError, SourceError, Violation};
+use vfq_files::{FileError, FileFormat, read_toml};
+use vfq_monitor::{
+    HttpSource, LogSource, Monitor, MonitorError, Progress, ProgressV1, SourceError, Violation,
+};
 use vfq_verify::Trust;
 
 use super::evidence::save_fork_evidence;
 use crate::exit::{CommandResult, Failure, FailureKind};
 
-const PROGRESS_FORMAT: FileFormat = FileFormat { magic: b"vfq-monitor\n", version: 1 };
+const PROGRESS_FORMAT: FileFormat = FileFormat { magic: b"vfq-monitor\n", version: 2 };
+const PROGRESS_FORMAT_V1: FileFormat = FileFormat { version: 1, ..PROGRESS_FORMAT };
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -52,7 +55,7 @@ impl MonitorCommand {
             checkpoints.dedup_by_key(|checkpoint| checkpoint.root());
             answers.extend(checkpoints.into_iter().map(|other| (path.display(), other.clone())));
         }
-        let mut monitor = match self.state_file.as_deref().map(|path| PROGRESS_FORMAT.read(path)) {
+        let mut monitor = match self.state_file.as_deref().map(read_progress) {
             Some(Ok(progress)) => Monitor::resume(trust, progress).map_err(Failure::usage)?,
             Some(Err(error)) if !error.is_not_found() => return Err(Failure::usage(error)),
             _ => Monitor::new(trust),
@@ -126,4 +129,10 @@ impl MonitorCommand {
         }
         Err(Failure::new(FailureKind::Verification, anyhow!(message)))
     }
+}
+
+fn read_progress(path: &Path) -> Result<Progress, FileError> {
+    PROGRESS_FORMAT.read(path).or_else(|error| {
+        PROGRESS_FORMAT_V1.read::<ProgressV1>(path).map(Progress::from).map_err(|_| error)
+    })
 }

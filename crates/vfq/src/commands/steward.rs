@@ -198,7 +198,9 @@ impl ChangeArguments {
         let mut steward = Steward::open(&self.config)?;
         let network_file = steward.get_network_file();
         let changes = block_on(async {
-            if !is_offline {
+            if is_offline {
+                steward.adopt_mirrored_key_set().await;
+            } else {
                 steward.connect().await?;
             }
             let changes = plan(&steward.network().membership).map_err(Failure::usage)?;

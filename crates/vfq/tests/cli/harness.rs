@@ -30,16 +30,21 @@ pub struct TestCluster {
 
 /// Runs `vfq` with `arguments`.
 pub fn run_vfq(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
-    let output = Command::new(env!("CARGO_BIN_EXE_vfq")).args(arguments).output().unwrap();
-    let [stdout, stderr] =
-        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    Output { exit_code: output.status.code(), stdout, stderr }
+    Command::new(env!("CARGO_BIN_EXE_vfq")).args(arguments).output().unwrap().into()
 }
 
 /// Blocks until `condition` holds.
 #[track_caller]
 pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
     assert!(vfq_sim::time::wait_until(CONDITION_TIMEOUT, condition), "timed out: {description}");
+}
+
+impl From<std::process::Output> for Output {
+    fn from(output: std::process::Output) -> Self {
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        Self { exit_code: output.status.code(), stdout, stderr }
+    }
 }
 
 impl Output {

@@ -1,8 +1,10 @@
 //! The commands that replace registry nodes and recover from their loss.
 
+use vfq_core::format_version::FormatVersion;
 use vfq_files::write_toml;
 use vfq_registry::{RegistryConfig, read_genesis_file};
 
+use crate::deployment::{Deployment, STEWARD};
 use crate::examples::run_page;
 use crate::harness::{TestCluster, wait_until};
 
@@ -65,6 +67,23 @@ fn recovers_on_command_without_a_node_that_is_missing_after_power_loss() {
     wait_until("the node accepts the command", || run_recover().exit_code == Some(0));
     wait_until("a query succeeds", || cluster.run_query(&[], SQL).exit_code == Some(0));
     assert_eq!(cluster.query_rows(SQL), expected);
+}
+
+#[test]
+fn rotates_no_node_key_while_the_other_nodes_are_no_majority() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.kill_server("r2");
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.write_roster("r0", "party rotate-key --dir r0");
+    let membership = deployment.read_network().membership;
+    wait_until("the steward refuses", || {
+        let output = deployment.run_command(&format!("steward rotate {STEWARD} r0.csv"));
+        assert_eq!(deployment.read_network().membership, membership);
+        output.assert_exit_code(5).stderr.contains("only 1 of the nodes")
+    });
+    deployment.ingest_text("clinic", "age\n2\n");
+    deployment.join_and_start(&["r2"]);
+    deployment.rotate_node_key("r0");
 }
 
 #[test]

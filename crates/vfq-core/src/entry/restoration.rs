@@ -1,0 +1,36 @@
+//! What the steward logs again after a disaster has cost the log its newest entries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{AttributeId, OwnerId};
+use crate::state::OwnerRecord;
+
+/// The part of an owner's record in an abandoned history that its next root cannot restore.
+///
+/// It only adds to the logged record, so applying it again changes nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerRestoration {
+    /// The owner.
+    pub owner: OwnerId,
+    /// [`OwnerRecord::reset_count`]. If it exceeds the logged one, the owner is reset.
+    pub reset_count: u32,
+    /// The `reset_count` of each suspension.
+    pub suspended_reset_counts: Vec<u32>,
+    /// The attributes that the owner has announced, in that order.
+    pub attributes: Vec<AttributeId>,
+    /// Answers exclude the owner until a root has this many rows, or the steward resets it again.
+    pub row_count: u64,
+}
+
+impl From<&OwnerRecord> for OwnerRestoration {
+    fn from(record: &OwnerRecord) -> Self {
+        let suspensions = record.suspensions.iter();
+        Self {
+            owner: record.id(),
+            reset_count: record.reset_count,
+            suspended_reset_counts: suspensions.map(|suspension| suspension.reset_count).collect(),
+            attributes: record.attributes.iter().map(|announced| announced.attribute).collect(),
+            row_count: record.get_confirmed_row_count(),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The admission rules for what the steward logs again after a disaster.
+
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
+use vfq_core::entry::OwnerRestoration;
+use vfq_core::ids::AttributeId;
+use vfq_core::schema::{Attribute, find_attribute};
+use vfq_core::state::{AnnouncedAttribute, Catalog, Challenges, RootState, Suspension};
+
+use crate::catalog_rules::adopt_attribute;
+use crate::error::{check_limit, check_sequence};
+use crate::owner_rules::reset_record;
+use crate::{Rejection, Replica};
+
+impl Replica {
+    pub(crate) fn restore_owner(&mut self, lost: &OwnerRestoration) -> Result<(), Rejection> {
+        let mut record = self.require_owner(lost.owner)?.clone();
+        if record.reset_count < lost.reset_count {
+            reset_record(&mut record);
+            record.reset_count = lost.reset_count;
+        }
+        for &reset_count in &lost.suspended_reset_counts {
+            check_limit("a suspension's reset_count", reset_count.into(), lost.reset_count.into())?;
+            if record.find_suspension(reset_count).is_none() {
+                record.suspensions.push(Suspension { entry_index: self.tree_size(), reset_count });
+                if reset_count == record.reset_count {
+                    record.challenges = Challenges::None;
+                }
+            }
+        }
+        for &attribute in &lost.attributes {
+            let announced_ids = BASE_ATTRIBUTE_COUNT..self.catalog().attributes().len();
+            if !announced_ids.contains(&attribute.index()) {
+                return Err(Rejection::Malformed(format!(
+                    "attribute id {attribute} is not that of an announced attribute"
+                )));
+            }
+            if record.attributes.iter().all(|announced| announced.attribute != attribute) {
+                // No entry is a receipt for the owner's announcement, so the owner can repeat it.
+                let (first_row_index, entry_index) = (record.row_count(), 0);
+                let announced = AnnouncedAttribute { attribute, first_row_index, entry_index };
+                record.attributes.push(announced);
+            }
+        }
+        if record.reset_count == lost.reset_count
+            && record.get_confirmed_row_count() < lost.row_count
+        {
+            check_limit("row_count", lost.row_count, record.enrollment.body.max_rows)?;
+            let is_reset = record.root_state.is_reset();
+            record.root_state = RootState::Incomplete { is_reset, row_count: lost.row_count };
+        }
+        self.state.set_owner(record);
+        Ok(())
+    }
+}
+
+/// Defines `attribute` like an announcement, but only if it gets the identifier `id`.
+pub(crate) fn restore_attribute(
+    catalog: &mut Catalog,
+    id: AttributeId,
+    attribute: &Attribute,
+) -> Result<(), Rejection> {
+    let existing_id = find_attribute(catalog.attributes(), &attribute.name);
+    let next_index = existing_id.map_or(catalog.attributes().len(), AttributeId::index);
+    check_sequence("attribute id", id.0.into(), next_index as u64)?;
+    adopt_attribute(catalog, attribute).map(drop)
+}

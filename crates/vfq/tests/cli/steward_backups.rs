@@ -1,0 +1,122 @@
+//! A steward that continues from an old backup of its directory.
+
+use std::fs;
+
+use serde_json::json;
+use vfq_core::format_version::FormatVersion;
+
+use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
+use crate::harness::wait_until;
+
+const SQL: &str = "SELECT COUNT(*) FROM records";
+
+/// Returns a function that restores the steward's current files.
+fn back_up_steward(deployment: &Deployment) -> impl Fn() + use<> {
+    let files = ["network.vfq", "trust.toml", "steward.toml"].map(|name| {
+        let path = deployment.get_path("steward").join(name);
+        (fs::read(&path).unwrap(), path)
+    });
+    move || files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+}
+
+/// Returns a network in epoch 1, whose steward has restored a backup from the abandoned history.
+fn start_with_backup_before_epoch() -> Deployment {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.enroll_party("analyst", "bob");
+    let restore_backup = back_up_steward(&deployment);
+    deployment.query_rows("--save answer", SQL);
+    deployment.replace_lost_majority();
+    deployment.recover_network();
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+    restore_backup();
+    deployment
+}
+
+#[test]
+fn keeps_an_epoch_and_its_saved_answers_while_a_new_node_leads() {
+    let mut deployment = start_with_backup_before_epoch();
+    deployment.kill_server("r0");
+    deployment.ingest_text("clinic", "age\n2\n");
+    deployment.start_server("r0");
+    deployment.repeat_command(&format!("steward revoke {STEWARD} bob"));
+    assert_eq!(deployment.read_network().build_trust().epoch, 1);
+    deployment.join_network("alice").assert_success();
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+}
+
+#[test]
+fn recovers_from_a_second_disaster() {
+    let mut deployment = start_with_backup_before_epoch();
+    deployment.wait_until_all_nodes_are_current();
+    deployment.replace_lost_majority();
+    assert!(deployment.recover_network().contains("Started epoch 2."));
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+}
+
+#[test]
+fn party_refuses_a_file_that_undoes_an_epoch() {
+    let mut deployment = start_with_backup_before_epoch();
+    for name in ["c0", "c1", "r2"] {
+        deployment.kill_server(name);
+    }
+    fs::remove_dir_all(deployment.get_path("r2")).unwrap();
+    deployment.initialize_party("registry", "r2");
+    deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
+    deployment.join_network("alice").assert_failure(2, "would undo registry key set 2");
+}
+
+#[test]
+fn does_not_revert_the_address_of_a_node() {
+    for (command, has_new_key) in [("rotate", true), ("enroll", false)] {
+        let mut deployment = Deployment::start(FormatVersion::CURRENT);
+        let restore_backup = back_up_steward(&deployment);
+        deployment.kill_server("r2");
+        if has_new_key {
+            fs::remove_dir_all(deployment.get_path("r2")).unwrap();
+        }
+        deployment.forget_ports("r2");
+        deployment.initialize_party("registry", "r2");
+        deployment.repeat_command(&format!("steward {command} {STEWARD} r2.csv"));
+        let list_nodes = || {
+            let membership = deployment.read_network().membership;
+            Vec::from_iter(membership.iter().take(NODES.len()).map(|node| node.party.clone()))
+        };
+        let expected = list_nodes();
+
+        restore_backup();
+        wait_until("the steward refuses", || {
+            let output = deployment.run_command(&format!("steward revoke {STEWARD} alice"));
+            assert_ne!(output.exit_code, Some(0));
+            output.stderr.contains("registry node \"r2\" has moved")
+        });
+        deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
+        deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
+        assert_eq!(list_nodes(), expected);
+    }
+}
+
+#[test]
+fn recovers_with_a_backup_that_lacks_every_coordinator() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    deployment.enroll_party("coordinator", "c2");
+    deployment.join_and_start(&["c2"]);
+    for name in COORDINATORS {
+        deployment.repeat_command(&format!("steward revoke {STEWARD} {name}"));
+        deployment.kill_server(name);
+    }
+    deployment.enroll_party("analyst", "bob");
+    deployment.wait_until_all_nodes_are_current();
+    deployment.kill_server("r0");
+    deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
+    // This waits for a checkpoint that c2 has, and that follows the revocation.
+    deployment.repeat_command("owners --config bob/analyst.toml");
+    restore_backup();
+    deployment.replace_lost_majority();
+    let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
+    assert!(report.contains("Restored: the revocation of analyst \"alice\"."), "{report}");
+}
