@@ -106,6 +106,7 @@ impl Session {
                 continue;
             }
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
+            let mut refinements = committed.list_refinements();
             let result = result
                 .and_then(|()| measure_cpu_time(&mut stats.verify_cpu_time, || committed.finish()));
             if let Err(AnswerError::Evaluation {
@@ -113,9 +114,12 @@ impl Session {
                 error: EvaluationError::NeedsRefinement(plan),
             }) = result
             {
-                *refinement_counts.entry(sql.clone()).or_default() += 1;
-                let query = parse_statement(&sql, &snapshot.state)?;
-                refined_plans.insert(sql, (query, plan));
+                refinements.insert(sql, plan);
+                for (sql, plan) in refinements {
+                    *refinement_counts.entry(sql.clone()).or_default() += 1;
+                    let query = parse_statement(&sql, &snapshot.state)?;
+                    refined_plans.insert(sql, (query, plan));
+                }
                 continue;
             }
             // This is the moment of acceptance, unless every owner is proved: that certifies the

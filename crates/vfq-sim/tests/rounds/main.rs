@@ -5,6 +5,7 @@ mod forks;
 mod limits;
 mod owners;
 mod positions;
+mod quantiles;
 
 use std::sync::Arc;
 use std::time::Duration;

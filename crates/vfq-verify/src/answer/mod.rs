@@ -11,6 +11,7 @@ mod committed;
 mod coverage;
 mod exclusion;
 mod proof_rule;
+mod refinements;
 mod scan_proofs;
 mod scan_results;
 mod scan_summary;
