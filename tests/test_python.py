@@ -231,3 +231,26 @@ def test_works_from_threads_and_forked_processes(session, cluster, rows_by_sex):
         )
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as executor:
         assert executor.submit(fetch_rows, cluster.config).result(TIMEOUT_SECONDS) == rows_by_sex
+
+
+def count_verified_statements(path, trust):
+    return len(vfq.verify(path, trust))
+
+
+def test_verifies_several_batches_of_row_proofs_in_a_forked_process(session, cluster, tmp_path):
+    statements = [f"SELECT COUNT(*) FROM records WHERE age >= {age}" for age in (20, 40, 60)]
+    path = tmp_path / "answer.vfq"
+    session.query_group(statements)[0].save(path, include_group=True)
+    assert count_verified_statements(path, cluster.trust) == 3
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        result = pool.apply_async(count_verified_statements, (path, cluster.trust))
+        assert result.get(TIMEOUT_SECONDS) == 3
+
+
+def test_warns_about_a_damaged_session_file(cluster, capfd):
+    config = cluster.directory / "damaged.toml"
+    config.write_text(cluster.config.read_text().replace("analyst.session", "damaged.session"))
+    vfq.connect(config).close()
+    (cluster.directory / "damaged.session").write_bytes(b"damaged")
+    vfq.connect(config).close()
+    assert "downloading the state again" in capfd.readouterr().err

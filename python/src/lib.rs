@@ -14,4 +14,17 @@ mod native {
     use crate::error::Failure;
     #[pymodule_export]
     use crate::session::Session;
+
+    /// Prints the client's warnings. Its threads must not call the interpreter, so `logging` cannot.
+    #[pymodule_init]
+    fn initialize_logging(_module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        let subscriber = tracing_subscriber::fmt()
+            .with_max_level(tracing_subscriber::filter::LevelFilter::WARN)
+            .with_writer(std::io::stderr)
+            .with_ansi(false)
+            .log_internal_errors(false);
+        // A second import finds the subscriber already set.
+        subscriber.try_init().ok();
+        Ok(())
+    }
 }

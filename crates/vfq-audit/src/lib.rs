@@ -93,7 +93,7 @@ pub enum AuditOutcome {
     Checked(Finding),
     /// The owner gave no row proof, but answered the challenge at this log index.
     ChallengeAnswered(u64),
-    /// The owner made no claim.
+    /// The owner made no claim, or went offline before its row proof.
     Unreachable,
     /// Answers already exclude the owner.
     Excluded(OwnerStatus),
@@ -169,6 +169,7 @@ impl Auditor {
         self.throttle.charge_cost(cost + stats.verify_cpu_time, downloaded_bytes);
         let outcome = match finding {
             Finding::Withheld(Ok(index)) => self.wait_for_challenge(owner, index).await?,
+            Finding::Unreachable => AuditOutcome::Unreachable,
             finding => AuditOutcome::Checked(finding),
         };
         Ok(AuditReport { owner, outcome, downloaded_bytes })

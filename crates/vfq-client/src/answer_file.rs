@@ -22,7 +22,7 @@ use vfq_verify::row_proof::{RowProof, RowProofInput, verify_row_proofs};
 use vfq_verify::{Trust, VerifiedState};
 
 use crate::answer::Origin;
-use crate::clock::measure_cpu_time;
+use crate::clock::{measure_cpu_time, measure_in_pool};
 use crate::row_proofs::ROW_PROOF_BATCH_SIZE;
 use crate::{Answer, AnswerStats, QueryError};
 
@@ -201,6 +201,9 @@ impl SavedAnswer {
         };
         let statements = statements.into_iter().map(parse_statement).collect::<Result<_, _>>()?;
         let committed = AnswerVerifier::new(&state, policy, statements).and_then(|mut verifier| {
+            if format_version == ANSWER_FORMAT_V2.version {
+                verifier.ignore_reset_roots();
+            }
             verifier.add_saved_exclusions(&exclusions);
             verifier.add_saved_contributions(scans)?;
             verifier.add_saved_results(trust, round_scans)?;
@@ -250,7 +253,8 @@ fn check_signature(
     })
 }
 
-/// Verifies the `row_proofs` of each statement on all cores, and returns the CPU time that took.
+/// Verifies the `row_proofs` of each statement on all cores, and returns the CPU time of the
+/// other threads.
 fn add_row_proofs(
     answer: &mut CommittedAnswer,
     row_proofs: Vec<BTreeMap<OwnerId, RowProof>>,
@@ -265,23 +269,24 @@ fn add_row_proofs(
             }));
         }
     }
-    let verify_batch = |batch: &[RowProofInput]| {
-        let mut cpu_time = Duration::ZERO;
-        (
-            measure_cpu_time(&mut cpu_time, || {
-                verify_row_proofs(answer.state(), batch.to_vec(), 1)
-            }),
-            cpu_time,
-        )
+    let verify_batch =
+        |batch: &[RowProofInput]| verify_row_proofs(answer.state(), batch.to_vec(), 1);
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = core_count.min(inputs.len().div_ceil(ROW_PROOF_BATCH_SIZE));
+    let verify_batches = |task_count| match task_count {
+        1 => inputs.chunks(ROW_PROOF_BATCH_SIZE).map(verify_batch).collect(),
+        _ => inputs.par_chunks(ROW_PROOF_BATCH_SIZE).map(verify_batch).collect(),
     };
-    let (results, cpu_times): (Vec<_>, Vec<_>) =
-        inputs.par_chunks(ROW_PROOF_BATCH_SIZE).map(verify_batch).unzip();
+    // The global pool has no threads in a forked child.
+    let mut own_time = Duration::ZERO;
+    let (results, cpu_time): (Vec<_>, _) =
+        measure_cpu_time(&mut own_time, || measure_in_pool(thread_count, verify_batches));
     for (RowProofInput { owner, .. }, result) in inputs.iter().zip(results.into_iter().flatten()) {
         let report_error =
             |error| report_invalid(format!("the row proof of owner {owner} is rejected: {error}"));
         answer.add_row_proof(&result.map_err(report_error)?);
     }
-    Ok(cpu_times.into_iter().sum())
+    Ok(cpu_time.saturating_sub(own_time))
 }
 
 fn report_invalid(error: impl ToString) -> QueryError {

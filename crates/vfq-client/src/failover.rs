@@ -25,15 +25,16 @@ pub(crate) struct Timeouts {
     /// The time after which the request fails. One attempt gets half of it.
     pub total: Duration,
     /// Whether each hedge doubles the attempts while no reply is arriving, so that the request
-    /// reaches every coordinator in time even if nearly all are silent.
+    /// reaches every coordinator in time even if nearly all are silent. At its timeout, a denial by
+    /// half of them then counts.
     pub is_exhaustive: bool,
 }
 
 /// Runs `attempt` on coordinators, healthy ones first, until it succeeds on one.
 ///
 /// [`QueryError::Unavailable`] is retried. A denial or a rejection carries no proof. So a denial
-/// is returned only if every coordinator gives it, and a rejection ends the request only when a
-/// second coordinator confirms it or every other one has failed. Any other error ends it at once.
+/// ends the request only if every coordinator gives it, and a rejection only when a second
+/// coordinator confirms it or every other one has failed. Any other error ends it at once.
 pub(crate) async fn ask_any_coordinator<T, F: Future<Output = Result<T, QueryError>>>(
     table: &RoutingTable,
     operation: &str,
@@ -100,15 +101,17 @@ pub(crate) async fn run_attempts<T, F: Future<Output = Result<T, QueryError>>>(
         }
     }
 
+    // A revoked analyst cannot learn the new keys of coordinators, so it never reaches them all.
+    let denials = errors.iter().filter(|error| matches!(error, Some(QueryError::Denied(_))));
+    let has_denial_quorum = timeouts.is_exhaustive && 2 * denials.count() >= errors.len();
     let is_denied = is_denied_by_all(&errors);
     let mut message = format!("{operation} within {} ms", timeouts.total.as_millis());
     let failures = table.peers.iter().zip(errors).filter_map(|(peer, error)| Some((peer, error?)));
     for (position, (peer, error)) in failures.enumerate() {
         let reason = match error {
             QueryError::Unavailable(reason) => reason,
-            QueryError::Denied(reason) | QueryError::UntrustedNetwork(reason) if !is_denied => {
-                reason
-            }
+            QueryError::Denied(reason) if !is_denied && !has_denial_quorum => reason,
+            QueryError::UntrustedNetwork(reason) if !is_denied => reason,
             error => return Err(error),
         };
         if position < MAX_CONCURRENT_ATTEMPTS {
@@ -169,6 +172,7 @@ mod tests {
     use vfq_replica::testing::derive_key;
 
     use super::*;
+    use crate::ErrorKind;
 
     const TIMEOUTS: Timeouts = Timeouts {
         hedge_delay: Duration::from_millis(1500),
@@ -213,6 +217,24 @@ mod tests {
         assert_eq!(time_request(TIMEOUTS, 56, |_| false).await, None);
         assert_eq!(time_request(exhaustive, 56, |_| false).await, Some(9_000));
         assert_eq!(time_request(exhaustive, 56, |_| true).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn denial_by_half_of_the_coordinators_is_returned_at_the_timeout() {
+        let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+        for (peer_count, expected) in [(2, ErrorKind::Other), (3, ErrorKind::Unavailable)] {
+            let table = RoutingTable::connect_silent_peers(&socket, peer_count);
+            table.peers.iter().for_each(|peer| peer.link.set_stalled(true));
+            let attempt = async |link: Link| -> Result<(), _> {
+                Err(match link.endpoint() == table.peers[0].link.endpoint() {
+                    true => QueryError::Denied(String::new()),
+                    false => QueryError::Unavailable("the peer has another key".into()),
+                })
+            };
+            let (start, timeouts) = (Instant::now(), Timeouts { is_exhaustive: true, ..TIMEOUTS });
+            let error = ask_any_coordinator(&table, "test", timeouts, attempt).await.unwrap_err();
+            assert_eq!((error.kind(), start.elapsed() >= TIMEOUTS.total), (expected, true));
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use crate::binding::{Statement, bind_statement};
 use crate::cells::{MAX_SCAN_GROUPS, decode_cells};
 use crate::checkpoint::Trust;
 use crate::format::ReportedReason::OtherStatement;
-use crate::format::{Reports, RootStatus, RowProof, SavedAnswer, decode_file};
+use crate::format::{Extensible, Reports, Root, RootStatus, RowProof, SavedAnswer, decode_file};
 use crate::proof_rule::{Groups, list_required_owners};
 use crate::round::verify_round_results;
 use crate::row_proof::verify_row_proof;
@@ -71,7 +71,7 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
     let statements = statements.collect::<Result<_>>()?;
 
     let (excluded, proved) = Default::default();
-    let mut verifier = Verifier { saved, registry, statements, excluded, proved };
+    let mut verifier = Verifier { saved, version, registry, statements, excluded, proved };
     verifier.exclude_by_state();
     verifier.verify_contributions()?;
     for (index, proofs) in saved.row_proofs.iter().enumerate() {
@@ -101,6 +101,8 @@ pub fn verify_answer(file: &[u8], trust: &Trust) -> Result<Answer> {
 
 struct Verifier<'a> {
     saved: &'a SavedAnswer,
+    /// The format version of the file.
+    version: u8,
     registry: &'a Registry<'a>,
     statements: Vec<Statement<'a>>,
     /// The first reason to exclude each owner. It applies to all statements.
@@ -128,11 +130,24 @@ impl Verifier<'_> {
         }
     }
 
+    /// Returns the root that gives `owner` its rows and attributes in the denominators of coverage.
+    fn get_counted_root(&self, owner: OwnerId) -> Option<&Root> {
+        let record = self.registry.get_owner(owner);
+        let (Extensible::Plain(last) | Extensible::Extended(last, _)) = &record.root.as_ref()?.body;
+        if self.version == 2 { record.get_root() } else { Some(last) }
+    }
+
+    /// A reset owner has `no_root` first, so the counted root also decides `missing_attribute`.
     fn lacks_attribute(&self, owner: OwnerId) -> bool {
         let plans = self.statements.iter().map(|statement| &statement.plan);
         let plans = plans.filter(|plan| plan.selected_owners.contains(&owner));
         let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
-        attributes.any(|&attribute| !self.registry.get_owner(owner).holds_attribute(attribute))
+        let (record, root) = (self.registry.get_owner(owner), self.get_counted_root(owner));
+        let attribute_count = root.map_or(0, |root| root.attribute_count);
+        let committed = record.announced.iter().take(attribute_count as usize);
+        attributes.any(|&attribute| {
+            !record.holds_attribute(attribute) && committed.clone().all(|&(id, ..)| id != attribute)
+        })
     }
 
     fn lacks_view(&self, owner: OwnerId) -> bool {
@@ -220,8 +235,13 @@ impl Verifier<'_> {
         }
         let mut counted = selected.to_vec();
         counted.retain(|&owner| !(self.saved.counts_only_holders && self.lacks_attribute(owner)));
-        let count_rows =
-            |owners: &[OwnerId]| owners.iter().map(|&owner| self.registry.count_rows(owner)).sum();
+        let count_rows = |owners: &[OwnerId]| {
+            owners
+                .iter()
+                .filter_map(|&owner| self.get_counted_root(owner))
+                .map(|root| root.row_count)
+                .sum()
+        };
         let divide =
             |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
         let owner_share = divide(included.len() as u64, counted.len() as u64);

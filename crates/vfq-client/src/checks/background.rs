@@ -12,11 +12,12 @@ use vfq_core::ids::OwnerId;
 use vfq_replica::{CHALLENGES_PER_MINUTE, Rejection};
 use vfq_row_proof::estimate_proving_cost_us;
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::{AcceptedStatement, CommittedAnswer};
+use vfq_verify::answer::CommittedAnswer;
 use vfq_verify::fraud::Claim;
 
 use super::Finding;
 use super::FraudReport::{Challenge, Suspension};
+use super::stored_schedule::StoredSchedule;
 use super::unreported_fraud::UnreportedFraud;
 use crate::{AnswerStats, QueryError, Session};
 
@@ -29,6 +30,10 @@ pub(super) const MAX_CHECKED_OWNERS: usize = CHALLENGES_PER_MINUTE as usize;
 pub(crate) struct BackgroundChecks {
     /// The least mean delay between random checks, and the time of the next.
     schedule: Option<(Duration, Mutex<Instant>)>,
+    /// Only the session's first answer reads it.
+    stored_schedule: Mutex<Option<StoredSchedule>>,
+    /// The owners that were offline during one check.
+    disconnected_owners: Mutex<BTreeSet<OwnerId>>,
     /// The owners with an unfinished check or challenge.
     checked_owners: Arc<Mutex<BTreeSet<OwnerId>>>,
     pub(super) unreported_fraud: UnreportedFraud,
@@ -36,12 +41,36 @@ pub(crate) struct BackgroundChecks {
 
 impl BackgroundChecks {
     pub fn new(interval: Option<Duration>, session_file: Option<&Path>) -> Self {
-        let schedule = interval.map(|interval| (interval, draw_time(interval).into()));
+        let schedule =
+            interval.map(|interval| (interval, (Instant::now() + draw_delay(interval)).into()));
         Self {
             schedule,
+            stored_schedule: Mutex::new(session_file.map(StoredSchedule::new)),
+            disconnected_owners: Mutex::default(),
             checked_owners: Arc::default(),
             unreported_fraud: UnreportedFraud::load(session_file),
         }
+    }
+
+    /// Records that `owner` was offline during a check, and returns `false` every second time.
+    /// Otherwise an owner could evade all checks by disconnecting.
+    pub fn excuse_disconnection(&self, owner: OwnerId) -> bool {
+        let mut owners = self.disconnected_owners.lock();
+        !owners.remove(&owner) && owners.insert(owner)
+    }
+
+    /// Returns a random unproved claim of `answer`, if the session file's schedule has a check due.
+    /// The caller must check it before it returns, since the process may then exit.
+    pub async fn take_due_claim(&self, answer: &CommittedAnswer) -> Option<Claim> {
+        let &(interval, _) = self.schedule.as_ref()?;
+        let stored_schedule = self.stored_schedule.lock().take()?;
+        let Some(is_due) = stored_schedule.is_check_due().await else {
+            stored_schedule.store_delay(draw_delay(interval)).await;
+            return None;
+        };
+        let claim = is_due.then(|| choose_unproved_claim(answer))??;
+        stored_schedule.store_delay(draw_delay_after(&claim, interval)).await;
+        Some(claim)
     }
 }
 
@@ -51,12 +80,9 @@ impl Session {
         let Some((interval, next_time)) = &self.background_checks().schedule else { return };
         let mut next_time = next_time.lock();
         if *next_time <= Instant::now()
-            && let Some(statement) = answer.statements().choose(&mut rand::rng())
-            && let Some(claim) = choose_unproved_claim(answer, statement)
+            && let Some(claim) = choose_unproved_claim(answer)
         {
-            let (scans, row_count) = ([claim.scan().clone()], claim.root.signed.body.row_count);
-            let cost = Duration::from_micros(estimate_proving_cost_us(&scans, row_count));
-            *next_time = draw_time((cost * CHECK_COST_FACTOR).max(*interval));
+            *next_time = Instant::now() + draw_delay_after(&claim, *interval);
             self.start_check(answer.state(), claim);
         }
     }
@@ -88,21 +114,29 @@ impl Session {
     }
 }
 
-fn choose_unproved_claim(answer: &CommittedAnswer, statement: &AcceptedStatement) -> Option<Claim> {
+fn choose_unproved_claim(answer: &CommittedAnswer) -> Option<Claim> {
     let rng = &mut rand::rng();
+    let statement = answer.statements().choose(rng)?;
     let unproved = statement.plan().selected_owners.iter().filter(|&&owner| {
         answer.get_exclusion(owner).is_none() && !statement.row_proofs().contains_key(&owner)
     });
     statement.list_claims(*unproved.choose(rng)?).into_iter().choose(rng)
 }
 
-fn draw_time(mean_delay: Duration) -> Instant {
-    Instant::now() + mean_delay.mul_f64(rand::random_range(0.5..1.5))
+fn draw_delay(mean_delay: Duration) -> Duration {
+    mean_delay.mul_f64(rand::random_range(0.5..1.5))
+}
+
+/// Returns the delay between the check of `claim` and the next one.
+fn draw_delay_after(claim: &Claim, interval: Duration) -> Duration {
+    let (scans, row_count) = ([claim.scan().clone()], claim.root.signed.body.row_count);
+    let cost = Duration::from_micros(estimate_proving_cost_us(&scans, row_count));
+    draw_delay((cost * CHECK_COST_FACTOR).max(interval))
 }
 
 pub(super) fn log_finding(owner: OwnerId, finding: Finding) {
     match finding {
-        Finding::Proved => {}
+        Finding::Proved | Finding::Unreachable => {}
         Finding::Fraud { report: Ok(Suspension(log_index) | Challenge(log_index)), .. } => {
             tracing::info!(%owner, log_index, "reported a contribution that a row proof contradicts");
         }

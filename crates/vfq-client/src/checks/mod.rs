@@ -2,6 +2,7 @@
 
 mod background;
 mod query_reports;
+mod stored_schedule;
 mod unreported_fraud;
 
 use std::sync::Arc;
@@ -22,7 +23,7 @@ pub(crate) use self::background::BackgroundChecks;
 use self::background::log_finding;
 pub(crate) use self::query_reports::{PendingProofs, QueryReports, list_claims};
 use crate::clock::measure_cpu_time;
-use crate::row_proofs::ProofFetch;
+use crate::row_proofs::{FetchedProofs, ProofFetch};
 use crate::{AnswerStats, QueryError, Session};
 
 /// The largest fraud proof whose report fits a write.
@@ -44,6 +45,8 @@ pub enum Finding {
     },
     /// The owner gave no row proof. This is the log index of the challenge, or why there is none.
     Withheld(Result<u64, QueryError>),
+    /// The owner or its coordinators were offline when the row proof was requested.
+    Unreachable,
 }
 
 /// The log entry that reports a fraud.
@@ -105,11 +108,12 @@ impl Session {
         for proof in self.background_checks().unreported_fraud.take_proofs() {
             log_finding(proof.claim.owner(), self.record_fraud(state, proof).await);
         }
-        let mut proofs = self.fetch_claim_proofs(state, claims.chunks(claims.len()), stats).await;
-        if proofs.is_empty() && claims.len() > 1 {
+        let mut fetched = self.fetch_claim_proofs(state, claims.chunks(claims.len()), stats).await;
+        if fetched.proofs.is_empty() && claims.len() > 1 {
             // A challenge names one claim, so it must be one that the owner does not prove.
-            proofs = self.fetch_claim_proofs(state, claims.chunks(1), stats).await;
+            fetched = self.fetch_claim_proofs(state, claims.chunks(1), stats).await;
         }
+        let proofs = &fetched.proofs;
         let find_fraud = |proof| self.find_fraud(state, claims, proof);
         let fraud =
             measure_cpu_time(&mut stats.verify_cpu_time, || proofs.iter().find_map(find_fraud));
@@ -120,6 +124,10 @@ impl Session {
         let unproved =
             Vec::from_iter(claims.iter().filter(|claim| !proved_scans.contains(&claim.scan())));
         let Some(&claim) = unproved.choose(&mut rand::rng()) else { return Finding::Proved };
+        if fetched.is_disconnected() && self.background_checks().excuse_disconnection(claim.owner())
+        {
+            return Finding::Unreachable;
+        }
         Finding::Withheld(self.challenge_claim(claim.clone()).await)
     }
 
@@ -135,19 +143,19 @@ impl Session {
         Finding::Fraud { proof: Box::new(proof), state: state.clone(), report }
     }
 
-    /// Returns the valid proofs among those of each of the `groups` of claims.
+    /// Asks for one proof of each of the `groups` of claims.
     async fn fetch_claim_proofs(
         &self,
         state: &VerifiedState,
         groups: std::slice::Chunks<'_, Claim>,
         stats: &mut AnswerStats,
-    ) -> Vec<VerifiedRowProof> {
+    ) -> FetchedProofs {
         let missing = groups.map(|claims| {
             let scans: Arc<[RowScan]> = claims.iter().map(|claim| claim.scan().clone()).collect();
             MissingProofs { scans, owners: vec![claims[0].owner()] }
         });
         let fetch = ProofFetch::new(self, state, missing.collect(), Priority::Background);
-        fetch.run(stats, drop, |_| ()).await.proofs
+        fetch.run(stats, drop, |_| ()).await
     }
 
     /// Returns the fraud proof for the first of `claims` that `proof`, of the same root, contradicts.

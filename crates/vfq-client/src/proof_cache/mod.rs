@@ -88,6 +88,11 @@ impl ProofCache {
         }
     }
 
+    /// Removes all proofs, so that the next queries ask every owner.
+    pub fn clear(&self) {
+        self.scans.lock().clear();
+    }
+
     /// Returns the cached run of `scan`, if there is one, and the latest other scans of its view.
     fn list_candidates(&self, scan: &Scan) -> Vec<Arc<CachedScan>> {
         let scans = self.scans.lock();

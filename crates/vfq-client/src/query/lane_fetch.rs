@@ -100,6 +100,7 @@ impl LaneFetch {
         for (owner, outcome) in chunk.outcomes.iter().map_while(Result::ok) {
             match outcome {
                 Outcome::Late => scatter.record_late(request, owner, now),
+                Outcome::Missing(MissingReason::NotInRound) => scatter.record_loss(request, owner),
                 Outcome::Missing(reason) => {
                     scatter.record_failure(request, owner, convert_reason(reason));
                 }

@@ -8,7 +8,7 @@ use vfq_sql::{
     MAX_ANSWER_BYTES, PlanOptions, PlanningError, check_on_demand_plan, parse_query, plan_query,
 };
 use vfq_verify::VerifiedState;
-use vfq_verify::answer::Statement;
+use vfq_verify::answer::{AnswerError, Statement};
 
 use super::QueryOptions;
 use crate::QueryError;
@@ -57,8 +57,19 @@ pub(super) fn plan_statements(
     Ok(query)
 }
 
-/// Parses `sql` with the attribute names of `state`.
+/// Parses `sql` with the attribute names of `state`. Fails if it selects only revoked owners, whose
+/// records would count as 0 at full coverage.
 pub(super) fn parse_statement(sql: &str, state: &VerifiedState) -> Result<Query, QueryError> {
-    parse_query(sql, state.catalog().attributes())
-        .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })
+    let query = parse_query(sql, state.catalog().attributes())
+        .map_err(|error| QueryError::Sql { sql: sql.to_owned(), error })?;
+    let selected = state.list_owner_values().filter(|&owner| {
+        query.owner_filter.evaluate(&|column, set| set.contains(&column.get_value(owner)))
+    });
+    if selected.clone().all(|owner| owner.is_revoked)
+        && let Some(owner) = selected.clone().next()
+    {
+        return Err(QueryError::InvalidRequest(AnswerError::OnlyRevokedOwners(owner.id)));
+    }
+    drop(selected);
+    Ok(query)
 }

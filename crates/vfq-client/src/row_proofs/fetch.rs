@@ -45,6 +45,14 @@ pub(crate) struct FetchedProofs {
     pub(super) failures: BTreeMap<TaskKey, TaskFailure>,
 }
 
+impl FetchedProofs {
+    /// Returns whether tasks have failed, and all of them through a lost connection.
+    pub fn is_disconnected(&self) -> bool {
+        !self.failures.is_empty()
+            && self.failures.values().all(|failure| failure.is_disconnection())
+    }
+}
+
 /// The requests for the row proofs that one answer needs.
 pub(crate) struct ProofFetch<'a> {
     session: &'a Session,

@@ -9,16 +9,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use vfq_core::ids::OwnerId;
 use vfq_core::state::Principal;
 use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::Priority;
-use vfq_verify::answer::{AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, ReportedReason};
+use vfq_verify::answer::{
+    AnswerError, CommittedAnswer, MissingProofs, PROVE_ALL, PROVE_NONE, ReportedReason,
+};
 use vfq_verify::row_proof::VerifiedRowProof;
 
-pub(crate) use self::fetch::ProofFetch;
 use self::fetch::TaskKey;
+pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
 use self::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 use self::task::TaskFailure;
 pub(crate) use self::window::ProofWindow;
@@ -33,6 +35,11 @@ pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
 /// A query fails once valid proofs have outlasted the checkpoints of this many attempts.
 const MAX_EXPIRED_ATTEMPTS: usize = 3;
 
+/// The longest time for which a query waits for the row proof of a random check.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A query with a shorter timeout waits for no random check, which could make it fail.
+const MIN_SAMPLING_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// What the attempts of one query have learned, so that a later attempt need not wait for it again.
 pub(crate) struct RowProofs<'a> {
     session: &'a Session,
@@ -44,6 +51,10 @@ pub(crate) struct RowProofs<'a> {
     /// The owners that gave no proof.
     missing_owners: BTreeSet<OwnerId>,
     expired_attempt_count: usize,
+    /// The number of proofs that the current attempt has requested.
+    requested_count: usize,
+    /// The least `requested_count` of an expired attempt.
+    min_requested_count: Option<usize>,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
 }
@@ -62,12 +73,22 @@ impl<'a> RowProofs<'a> {
             reports: QueryReports::new(session),
             missing_owners: BTreeSet::new(),
             expired_attempt_count: 0,
+            requested_count: 0,
+            min_requested_count: None,
             reservation: None,
         }
     }
 
     /// Records that the last attempt's checkpoint was no longer fresh after its proofs.
     pub fn record_expired_attempt(&mut self) -> Result<(), QueryError> {
+        // Each attempt proves only the roots that have changed since the previous one. With every
+        // owner to prove, it takes several attempts until they are few enough.
+        let is_converging = self.options.max_unproved_share == PROVE_ALL
+            && self.min_requested_count.is_none_or(|count| self.requested_count < count);
+        if is_converging {
+            self.min_requested_count = Some(self.requested_count);
+            return Ok(());
+        }
         self.expired_attempt_count += 1;
         if self.expired_attempt_count < MAX_EXPIRED_ATTEMPTS {
             return Ok(());
@@ -116,6 +137,7 @@ impl<'a> RowProofs<'a> {
             Priority::DefaultRule
         };
         let state = answer.state().clone();
+        self.requested_count = 0;
         measure_cpu_time(&mut stats.verify_cpu_time, || {
             self.verified.iter().for_each(|proof| self.reports.add_row_proof(answer, proof));
         });
@@ -138,11 +160,15 @@ impl<'a> RowProofs<'a> {
             }
             let proof_count = missing.iter().map(|missing| missing.owners.len()).sum();
             if proof_count == 0 {
+                if self.find_false_sample(answer, stats).await {
+                    continue;
+                }
                 session.sample_contribution(answer);
                 return Ok(Ok(()));
             }
             missing.iter().try_for_each(|missing| check_request_size(&missing.scans))?;
             stats.row_proof_count += proof_count;
+            self.requested_count += proof_count;
             let report_progress = |finished_count| {
                 let progress =
                     *last_progress.lock().insert(Progress { finished_count, proof_count });
@@ -162,6 +188,50 @@ impl<'a> RowProofs<'a> {
         }
     }
 
+    /// Makes the random check that the session file's schedule has due, and returns whether that
+    /// has excluded an owner from `answer`. A missing proof is only challenged.
+    async fn find_false_sample(
+        &mut self,
+        answer: &mut CommittedAnswer,
+        stats: &mut AnswerStats,
+    ) -> bool {
+        if self.options.max_unproved_share == PROVE_NONE
+            || self.options.timeout < MIN_SAMPLING_TIMEOUT
+        {
+            return false;
+        }
+        let Some(claim) = self.session.background_checks().take_due_claim(answer).await else {
+            return false;
+        };
+        let mut groups = answer
+            .statements()
+            .iter()
+            .flat_map(|statement| statement.group_owners([claim.owner()]));
+        let Some((scans, owners)) = groups.find(|(scans, _)| scans.contains(claim.scan())) else {
+            return false;
+        };
+        let missing = vec![MissingProofs { scans: scans.clone(), owners }];
+        let fetch = ProofFetch::new(self.session, answer.state(), missing, Priority::DefaultRule);
+        let fetched = timeout(SAMPLE_TIMEOUT, fetch.run(stats, drop, |_| ())).await;
+        let mut fetched = fetched.unwrap_or_default();
+        let Some(proof) = fetched.proofs.pop() else {
+            if !fetched.is_disconnected() {
+                self.reports.challenge_owners(answer, [(claim.owner(), scans)].into());
+                self.reports.wait_for_receipts().await;
+            }
+            return false;
+        };
+        // A true sample leaves the answer unchanged.
+        let mut checked = answer.clone();
+        self.reports.add_row_proof(&mut checked, &proof);
+        let is_false = checked.get_exclusion(claim.owner()).is_some();
+        if is_false {
+            *answer = checked;
+            self.verified.push(proof);
+        }
+        is_false
+    }
+
     /// Records the owners that have failed themselves. Any other failure ends the query.
     async fn handle_failures(
         &mut self,
@@ -175,12 +245,7 @@ impl<'a> RowProofs<'a> {
             }
         }
         // Overload excuses no claim, or a false one could block queries forever.
-        let unexcused = failures.iter().filter(|(_, failure)| {
-            !matches!(
-                failure,
-                TaskFailure::Unreachable | TaskFailure::Owner(MissingReason::Offline)
-            )
-        });
+        let unexcused = failures.iter().filter(|(_, failure)| !failure.is_disconnection());
         let scans = unexcused.map(|(&(index, owner), _)| (owner, missing[index].scans.clone()));
         self.reports.challenge_owners(answer, scans.collect());
         for ((index, owner), failure) in failures {
@@ -244,6 +309,8 @@ impl Session {
         let failures: BTreeSet<_> =
             included.filter_map(|&owner| Some((owner, committed.get_exclusion(owner)?))).collect();
         if !failures.is_empty() {
+            // Otherwise a repeated query would include the owners that have gone offline again.
+            self.proof_cache().clear();
             return Err(QueryError::Unproved(failures.into_iter().collect()));
         }
         let verified =

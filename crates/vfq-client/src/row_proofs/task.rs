@@ -72,6 +72,13 @@ pub(super) enum TaskFailure {
     Unreachable,
 }
 
+impl TaskFailure {
+    /// Returns whether the request may not have reached the owner, or the owner may have crashed.
+    pub fn is_disconnection(self) -> bool {
+        matches!(self, Self::Unreachable | Self::Owner(MissingReason::Offline))
+    }
+}
+
 impl Attempt {
     pub fn schedule_retry(now: Instant) -> Self {
         Self::SendAt(now + RETRY_DELAY)

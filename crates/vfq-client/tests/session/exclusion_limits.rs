@@ -21,20 +21,6 @@ async fn known_issue_one_coordinator_hides_owners_while_the_other_is_late() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a cached offline owner blocks saving")]
-async fn known_issue_repeated_query_cannot_be_saved_while_a_cached_owner_is_offline() {
-    let (network, options) = (MockNetwork::start(), require_coverage(0.1));
-    let (session, sql) =
-        (network.connect_with_cache(1 << 20).await, format!("{COUNT_ALL} WHERE owner_id < 2"));
-    let answer = session.query(&sql, &options).await.unwrap();
-    network.lock().owners[1].is_offline = true;
-    session.certify_answer(&answer, &options).await.unwrap_err();
-    let repeated = session.query(&sql, &options).await.unwrap();
-    let result = session.certify_answer(&repeated, &options).await;
-    assert!(result.is_ok(), "known issue: a cached offline owner blocks saving");
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: a colluding coordinator delays every query")]
 async fn known_issue_each_query_waits_for_an_owner_that_colludes_with_a_coordinator() {
     let network = MockNetwork::start();

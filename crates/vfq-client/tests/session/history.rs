@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use vfq_client::{ErrorKind, FORK_EVIDENCE_FORMAT, MAX_CHECKPOINT_AGE, QueryError};
-use vfq_core::entry::Action;
+use vfq_core::checkpoint::{Epoch, RegistryKeySet};
+use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
 use vfq_files::write_toml;
 use vfq_replica::testing::{ORIGIN, derive_key};
 use vfq_verify::{ForkEvidence, Trust};
@@ -208,4 +210,22 @@ async fn later_syncs_store_their_checkpoint_without_rewriting_the_state() {
     drop(session);
     let restarted = network.connect_within(Duration::from_secs(60)).await;
     assert!(matches!(restarted, Err(QueryError::Fork { .. })));
+}
+
+#[tokio::test]
+async fn answers_nothing_from_a_state_that_a_new_epoch_has_lost() {
+    let network = MockNetwork::start();
+    let session = fork_around(&network, network.connect()).await;
+    let state = network.lock().registry.state().clone();
+    let key_set = RegistryKeySet {
+        sequence: 1,
+        first_index: state.tree_size(),
+        epoch: Epoch { number: 1, is_closed: false },
+        ..state.catalog().key_set().body.clone()
+    };
+    let signed = Signed::sign(key_set, state.network(), &derive_key("steward", 0));
+    network.lock().registry.submit(&Write::InstallKeySet(signed)).unwrap();
+    assert!(matches!(session.sync().await, Err(QueryError::NewEpoch(1))));
+    let result = session.query(COUNT_ALL, &require_coverage(1.0)).await;
+    assert!(matches!(result, Err(QueryError::NewEpoch(1))), "{:?}", result.map(drop));
 }

@@ -1,6 +1,7 @@
 //! Runs real sessions over TLS against mock coordinators, which can misbehave.
 
 mod answers;
+mod coverage;
 mod exclusion_limits;
 mod faults;
 mod history;

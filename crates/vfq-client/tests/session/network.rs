@@ -118,6 +118,8 @@ pub struct Backend {
     pub before_next_row_proof: Option<BackendHook>,
     /// Runs once, when the next request for a state update arrives.
     pub before_next_sync: Option<Box<dyn FnOnce() + Send>>,
+    /// Runs once, when the next state update has been built.
+    pub after_next_sync: Option<BackendHook>,
     pub sync_count: usize,
     /// Whether both coordinators refuse to submit writes.
     pub refuses_writes: bool,
@@ -163,6 +165,7 @@ impl MockNetwork {
             before_next_proof: None,
             before_next_row_proof: None,
             before_next_sync: None,
+            after_next_sync: None,
             sync_count: 0,
             refuses_writes: false,
             challenge_count: 0,
@@ -213,7 +216,7 @@ impl MockNetwork {
         .unwrap()
     }
 
-    async fn connect_with(&self, options: SessionOptions) -> Result<Session, QueryError> {
+    pub async fn connect_with(&self, options: SessionOptions) -> Result<Session, QueryError> {
         let clock = self.lock().clock.clone();
         let options = SessionOptions { sync_interval: None, clock, ..options };
         Session::connect_with(&self.config, options).await
@@ -271,6 +274,9 @@ impl Backend {
         }
         if behavior == Behavior::NamesOtherOrigin {
             update.checkpoint.signed.body.origin.push('x');
+        }
+        if let Some(hook) = self.after_next_sync.take() {
+            hook(self);
         }
         Response::State(Box::new(update))
     }

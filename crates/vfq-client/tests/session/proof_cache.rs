@@ -128,3 +128,17 @@ async fn evicts_the_scan_that_ran_longest_ago() {
         assert_eq!(answer.stats.cached_proof_count, expected_count, "{year}");
     }
 }
+
+#[tokio::test]
+async fn repeated_query_can_be_saved_after_a_cached_owner_was_found_offline() {
+    let (network, options) = (MockNetwork::start(), require_coverage(0.1));
+    let (session, sql) =
+        (network.connect_with_cache(1 << 20).await, format!("{COUNT_ALL} WHERE owner_id < 3"));
+    let answer = session.query(&sql, &options).await.unwrap();
+    network.lock().owners[1].is_offline = true;
+    session.certify_answer(&answer, &options).await.unwrap_err();
+    network.lock().owners[2].is_offline = true;
+    let repeated = session.query(&sql, &options).await.unwrap();
+    let certified = session.certify_answer(&repeated, &options).await.unwrap();
+    assert_eq!(list_exclusions(&certified), ["1 offline", "2 offline"]);
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 use vfq_client::{
-    ANSWER_FORMAT, Answer, Assurance, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE,
-    QueryOptions, SavedAnswer, verify_answer_file,
+    ANSWER_FORMAT, Answer, AnswerStats, Assurance, ErrorKind, MAX_CHECKPOINT_AGE, PROVE_ALL,
+    PROVE_NONE, QueryOptions, SavedAnswer, SessionOptions, verify_answer_file,
 };
 use vfq_core::base_schema::{DAYS_SUPPLY, DIAGNOSIS_CODE, build_base_schema};
 use vfq_core::ids::{AttributeId, OwnerId};
@@ -520,4 +520,44 @@ async fn backlog_refuses_the_query_and_challenges_the_claim() {
     let error = session.query(&sql, &options).await.unwrap_err();
     assert_eq!(error.to_string(), "overloaded: owner 1 has a backlog of row proofs");
     assert!(network.lock().challenge_count > 0);
+}
+
+#[tokio::test]
+async fn first_query_of_a_process_makes_the_random_check_that_is_due() {
+    let network = MockNetwork::start().with_session_file();
+    for owner in 0..OWNER_COUNT {
+        let rows = alter_rows(ROW_COUNT, DIAGNOSIS_CODE, "A00.0".into(), 1);
+        network.lock().owners[owner as usize].false_rows = Some(rows);
+        network.lock().set_rows(owner, ROW_COUNT);
+    }
+    let options = SessionOptions { check_interval: Some(Duration::ZERO), ..Default::default() };
+    let earlier = network.connect_with(options).await.unwrap();
+    earlier.query(COUNT_ALL, &require_share(SHARE)).await.unwrap();
+
+    let options =
+        SessionOptions { check_interval: Some(Duration::from_secs(3600)), ..Default::default() };
+    let mut exclusion_counts = Vec::new();
+    for _ in 0..2 {
+        let session = network.connect_with(options.clone()).await.unwrap();
+        let answer = session.query(COUNT_CHOLERA, &require_share(SHARE)).await.unwrap();
+        exclusion_counts.push(answer.excluded().len());
+    }
+    let suspended_count = (0..OWNER_COUNT).filter(|&owner| is_suspended(&network, owner)).count();
+    // On a slow machine, the check can end in a challenge instead.
+    if network.lock().challenge_count == 0 {
+        assert_eq!((exclusion_counts, suspended_count), (vec![1, 1], 1));
+    }
+}
+
+#[tokio::test]
+async fn check_challenges_an_offline_owner_only_the_second_time() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let answer = session.query(COUNT_ALL, &require_coverage(1.0)).await.unwrap();
+    let claims = answer.statements()[0].list_claims(OwnerId(1));
+    network.lock().owners[1].is_offline = true;
+    for expected in [false, true] {
+        session.check_claims(&answer.summary().state, &claims, &mut AnswerStats::default()).await;
+        assert_eq!(network.lock().challenge_count > 0, expected);
+    }
 }

@@ -211,6 +211,10 @@ impl Collector {
                 self.silent_owners.remove(&owner);
                 let outcome = match outcome {
                     Outcome::Late => OwnerOutcome::Late,
+                    // Clients exclude no owner for this reason, so an owner could block answers with it.
+                    Outcome::Missing(MissingReason::NotInRound) => {
+                        OwnerOutcome::Missing(MissingReason::InvalidResult)
+                    }
                     Outcome::Missing(reason) => OwnerOutcome::Missing(reason),
                     Outcome::Proof(reply) => match self.parse_reply(owner, &chunk.0, reply) {
                         Ok((result, root, digest)) => {

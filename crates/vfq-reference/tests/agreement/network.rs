@@ -89,7 +89,7 @@ pub struct Owner {
 }
 
 impl Network {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (steward, mut genesis) = (derive_key("steward", 0), build_genesis(OWNER_COUNT));
         let mut coordinator = genesis.members[3].body.clone();
         coordinator.member = MemberId(4);

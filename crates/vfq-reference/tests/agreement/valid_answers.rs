@@ -159,3 +159,15 @@ fn version_2_answer_fixture_verifies() {
     assert_eq!(answer.statements[0].excluded[0], (OwnerId(5), "cross_check_failed".into()));
     assert_eq!(answer.statements[1].proved, [0, 1, 2, 3].map(OwnerId));
 }
+
+#[test]
+fn reset_holder_stays_in_the_scope_of_holders() {
+    let mut network = Network::new();
+    let reset = Action::ResetOwner(LARGE_OWNER);
+    network.registry.submit_action(reset, &derive_key("steward", 0)).unwrap();
+    let statement = network.plan_statement("SELECT COUNT(*) FROM records WHERE is_urgent");
+    let mut saved = network.collect_answer(vec![statement]);
+    saved.policy.scope = CoverageScope::Holders;
+    let [owners, rows] = compare_verifiers(&saved, "reset").unwrap().statements[0].coverage;
+    assert!(owners == 7.0 / 8.0 && rows < 0.5, "owners {owners}, rows {rows}");
+}

@@ -121,3 +121,39 @@ async fn results_without_a_path_are_not_accepted_but_requested_in_a_new_round() 
     let answer = session.query(SQL, &require_coverage(0.0)).await.unwrap();
     assert_eq!((answer.stats.round_count, answer.included().count()), (2, 3));
 }
+
+/// Makes the leader give no valid path for any result.
+struct UnknownEntries;
+
+impl FaultHook for UnknownEntries {
+    fn intercept_request(&self, _: &mut Request) -> Interception {
+        Interception::Forward
+    }
+
+    fn alter_response(&self, _: &mut Response) {}
+
+    fn alter_registry_request(&self, request: &mut Request) {
+        if let Request::ProveResultRoots { root, .. } = request {
+            root.0[0] ^= 1;
+        }
+    }
+}
+
+impl Hooks for UnknownEntries {
+    fn configure_coordinator(&self, _: &str, options: &mut CoordinatorOptions) {
+        options.fault_hook = Some(Arc::new(Self));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn results_that_every_round_loses_exclude_no_owner() {
+    let (settings, hooks) = (ClusterSettings::for_tests(3), Arc::new(UnknownEntries));
+    let cluster = InProcessCluster::start_with(settings, Default::default(), hooks).await.unwrap();
+    let session = cluster.connect_analyst(0).await.unwrap();
+    let result = session.query(SQL, &require_coverage(0.0)).await;
+    assert!(
+        matches!(result, Err(vfq_client::QueryError::Unavailable(_))),
+        "{:?}",
+        result.map(drop)
+    );
+}

@@ -6,7 +6,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::row_scan::RowScan;
 
 use super::accepted_statement::Outcome;
-use super::coverage::{Participant, exclude_owner};
+use super::coverage::{Participant, exclude_owner, is_holder};
 use super::{
     AcceptedStatement, AnswerError, AnswerSummary, Basis, CoveragePolicy, CoverageReport,
     ExclusionReason, PROVE_ALL, PROVE_NONE, ReportedReason, StatementSummary, VerifiedAnswer,
@@ -63,7 +63,7 @@ impl CommittedAnswer {
         for (record, participant) in self.state.owners().zip(&mut self.participants) {
             let mut attributes = statement.plan.required_attributes.iter();
             if let Some(participant) = participant {
-                participant.is_in_scope |= attributes.all(|&id| record.has_attribute(id));
+                participant.is_in_scope |= attributes.all(|&id| is_holder(record, id));
             }
         }
         let coverage =

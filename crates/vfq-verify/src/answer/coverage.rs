@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use vfq_core::entry::OwnerEnrollment;
 use vfq_core::ids::{AttributeId, OwnerId};
-use vfq_core::state::RegistryState;
+use vfq_core::state::{OwnerRecord, RegistryState};
 
 use super::{Exclusion, ExclusionReason};
 
@@ -70,6 +70,7 @@ pub struct CoverageReport {
 pub(super) struct Participant {
     /// The version of the current root, or 0 if there is none.
     pub version: u64,
+    /// The `row_count` of the last logged root, even if a reset has discarded it.
     pub row_count: u64,
     pub exclusion: Option<ExclusionReason>,
     pub is_in_scope: bool,
@@ -156,13 +157,15 @@ impl CoverageReport {
         state: &RegistryState,
         get_key: impl Fn(&OwnerEnrollment) -> &str,
     ) -> BTreeMap<String, Coverage> {
-        let included = self.included.iter().map(|&owner| (owner, true));
+        let included = self.included.iter().map(|&owner| (owner, None));
         let excluded = self.excluded.iter().filter(|exclusion| exclusion.is_in_scope);
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (owner, is_included) in included.chain(excluded.map(|other| (other.owner, false))) {
+        let excluded = excluded.map(|exclusion| (exclusion.owner, Some(exclusion.row_count)));
+        for (owner, excluded_row_count) in included.chain(excluded) {
             if let Some(record) = state.get_owner(owner) {
                 let group = groups.entry(get_key(&record.enrollment.body)).or_default();
-                group.push((record.row_count(), is_included));
+                let row_count = excluded_row_count.unwrap_or(record.row_count());
+                group.push((row_count, excluded_row_count.is_none()));
             }
         }
         groups
@@ -177,6 +180,13 @@ impl Participant {
     pub fn exclude(&mut self, reason: ExclusionReason) {
         self.exclusion = Some(self.exclusion.map_or(reason, |earlier| earlier.min(reason)));
     }
+}
+
+/// Returns whether the last logged root holds `attribute`, even if a reset has discarded that root.
+pub(super) fn is_holder(record: &OwnerRecord, attribute: AttributeId) -> bool {
+    let attribute_count = record.root.as_ref().map_or(0, |root| root.body.attribute_count);
+    let mut committed = record.attributes.iter().take(attribute_count as usize);
+    record.has_attribute(attribute) || committed.any(|announced| announced.attribute == attribute)
 }
 
 /// Excludes `owner` if it is among `participants`, which are indexed by owner id.

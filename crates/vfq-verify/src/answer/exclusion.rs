@@ -12,7 +12,7 @@ pub struct Exclusion {
     pub owner: OwnerId,
     /// Why the owner is excluded. That it is excluded is always verified.
     pub reason: ExclusionReason,
-    /// The `row_count` of the owner's logged root, or 0 if it has none.
+    /// The `row_count` of the owner's last logged root, even after a reset, or 0 if it has none.
     pub row_count: u64,
     /// Whether the owner counts against coverage.
     pub is_in_scope: bool,
@@ -91,9 +91,12 @@ impl ExclusionReason {
 
 impl ReportedReason {
     /// Returns the reason to report where two coordinators disagree. That is never `InvalidProof`,
-    /// so one coordinator cannot make an owner look dishonest.
+    /// so one coordinator cannot make an owner look dishonest. Otherwise it concerns the owner if
+    /// either does.
     pub fn combine(self, other: Self) -> Self {
-        std::cmp::min_by_key(self, other, |&reason| (reason == Self::InvalidProof, reason))
+        std::cmp::min_by_key(self, other, |&reason| {
+            (reason == Self::InvalidProof, reason.is_coordinator_failure(), reason)
+        })
     }
 
     /// Returns whether the reason concerns the coordinators and says nothing about the owner.

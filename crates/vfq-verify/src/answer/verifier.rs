@@ -8,11 +8,11 @@ use vfq_core::query::Query;
 use vfq_core::round::LogOrder;
 use vfq_core::row_scan::RowScanError;
 use vfq_core::scan::ScanError;
-use vfq_core::state::OwnerStatus;
+use vfq_core::state::{OwnerRecord, OwnerStatus, RootState};
 use vfq_core::table::ResultTable;
 
 use super::bound_statement::{BoundStatement, ScanList};
-use super::coverage::{Participant, exclude_owner};
+use super::coverage::{Participant, exclude_owner, is_holder};
 use super::scan_summary::ScanSummary;
 use super::{
     AcceptedStatement, AnswerSummary, CommittedAnswer, ContributionError, CoveragePolicy,
@@ -39,6 +39,8 @@ pub enum AnswerError {
     MissingRowProof(OwnerId),
     #[error("there are {0} statements, expected 1 to {MAX_STATEMENTS}")]
     StatementCount(usize),
+    #[error("the statement selects only revoked owners, such as owner {0}")]
+    OnlyRevokedOwners(OwnerId),
     #[error("the statements need more than {MAX_SCANS} scans")]
     TooManyScans,
     #[error("the plan does not compute the statement: {0}")]
@@ -312,6 +314,21 @@ impl AnswerVerifier {
         }
     }
 
+    /// Applies the rule of saved answers before version 3: a reset owner has no rows, and holds no
+    /// announced attribute.
+    pub fn ignore_reset_roots(&mut self) {
+        for (record, participant) in self.state.owners().zip(&mut self.participants) {
+            if let (RootState::Reset, Some(participant)) = (record.root_state, participant) {
+                let plans = self.statements.iter().map(|statement| &statement.plan);
+                let plans = plans.filter(|plan| plan.selected_owners.contains(&record.id()));
+                let mut attributes = plans.flat_map(|plan| &plan.required_attributes);
+                participant.row_count = 0;
+                participant.is_in_scope = self.policy.scope == CoverageScope::All
+                    || attributes.all(|&attribute| record.has_attribute(attribute));
+            }
+        }
+    }
+
     /// Excludes `owner` whatever it has contributed.
     pub(super) fn exclude_owner(&mut self, owner: OwnerId, reason: ExclusionReason) {
         exclude_owner(&mut self.participants, owner, reason);
@@ -362,7 +379,8 @@ fn assess_owners(
     scans: &ScanList,
 ) -> Vec<Option<Participant>> {
     let get_record = |owner| state.get_owner(owner).expect("a plan selects only enrolled owners");
-    let mut participants = Vec::from_iter(state.owner_summaries().iter().map(assess_status));
+    let mut participants =
+        Vec::from_iter(state.owner_summaries().iter().zip(state.owners()).map(assess_status));
     for BoundStatement { plan, .. } in statements {
         let attributes = plan.required_attributes.iter();
         for &attribute in attributes.filter(|id| id.index() >= BASE_ATTRIBUTE_COUNT) {
@@ -371,7 +389,8 @@ fn assess_owners(
                     && !get_record(owner).has_attribute(attribute)
                 {
                     participant.exclude(ExclusionReason::MissingAttribute);
-                    participant.is_in_scope = scope == CoverageScope::All;
+                    participant.is_in_scope &=
+                        scope == CoverageScope::All || is_holder(get_record(owner), attribute);
                 }
             }
         }
@@ -386,8 +405,12 @@ fn assess_owners(
     participants
 }
 
-fn assess_status(summary: &OwnerSummary) -> Option<Participant> {
-    let &OwnerSummary { status, version, row_count, .. } = summary;
+fn assess_status((summary, record): (&OwnerSummary, &OwnerRecord)) -> Option<Participant> {
+    let &OwnerSummary { status, version, mut row_count, .. } = summary;
+    // The rows of a reset owner still exist, and the answer lacks them.
+    if row_count == 0 {
+        row_count = record.root.as_ref().map_or(0, |root| root.body.row_count);
+    }
     let exclusion = match status {
         OwnerStatus::Active => None,
         OwnerStatus::NoRowCommitment => Some(ExclusionReason::NoRowCommitment),

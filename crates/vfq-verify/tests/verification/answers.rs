@@ -110,11 +110,23 @@ fn counts_only_active_owners_and_leaves_revoked_ones_out_of_coverage() {
     }
     registry.advance_clock(11 * registry.state().catalog().limits().challenge_timeout_ms);
 
-    let mut verifier = create_verifier(&registry, 0.25);
+    let mut verifier = create_verifier(&registry, 0.125);
     let rejections = verifier.add_contributions(0, proofs);
     assert_eq!(Vec::from_iter(rejections.iter().map(|(owner, _)| owner.0)), [1, 2, 3]);
     let answer = verifier.finish().unwrap();
     assert_eq!(list_exclusions(&answer), ["2 challenge_overdue", "3 no_root"]);
-    assert_eq!((answer.coverage().owners, answer.coverage().rows), (1.0 / 3.0, 0.25));
+    assert_eq!((answer.coverage().owners, answer.coverage().rows), (1.0 / 3.0, 0.125));
     assert_eq!(Vec::from_iter(answer.table().rows.iter().map(|row| row.record_counts[0])), [1]);
+}
+
+#[test]
+fn report_on_the_owner_prevails_over_a_failure_of_the_other_coordinator() {
+    use vfq_verify::answer::ReportedReason::{
+        Offline, Overloaded, RateLimit, Timeout, Unreachable,
+    };
+    for failure in [Timeout, Unreachable, Overloaded] {
+        for reason in [Offline, RateLimit] {
+            assert_eq!([reason.combine(failure), failure.combine(reason)], [reason; 2]);
+        }
+    }
 }

@@ -215,7 +215,7 @@ fn describe_outcome(
         ChallengeAnswered(index) => {
             format!("gave no row proof, but answered the challenge at log index {index}")
         }
-        Unreachable => "unreachable".into(),
+        Unreachable | Checked(Finding::Unreachable) => "unreachable".into(),
         Excluded(status) => format!("already excluded ({status:?})"),
     })
 }

@@ -251,6 +251,11 @@ impl<'a> Scatter<'a> {
         }
     }
 
+    /// Records that the coordinator of request `id` has lost the contribution of `owner`.
+    pub fn record_loss(&mut self, id: RequestId, owner: OwnerId) {
+        self.retry_after(id, owner, Attempt::Failed(ReportedReason::Unreachable));
+    }
+
     /// Records the end of request `id`. Owners that it still owes fail with `reason`.
     pub fn close_request(&mut self, id: RequestId, reason: ReportedReason, now: Duration) {
         for index in 0..self.get_request(id).owners.len() {

@@ -210,7 +210,7 @@ fn check_answer_coverage(
     listed.sort_unstable();
     let selected = select_owners(&query.request.sql, state)?;
     ensure!(
-        selected.iter().map(|record| (record.id(), record.row_count())).eq(listed),
+        selected.iter().map(|record| (record.id(), count_logged_rows(record))).eq(listed),
         "it does not list each of the {} owners once with its logged row_count",
         selected.len()
     );
@@ -231,6 +231,11 @@ fn check_answer_coverage(
     Ok(())
 }
 
+/// Returns the `row_count` of the last logged root, which a reset does not remove from coverage.
+fn count_logged_rows(record: &OwnerRecord) -> u64 {
+    record.root.as_ref().map_or(0, |root| root.body.row_count)
+}
+
 /// Returns the share of `selected` that owners with these `row_counts` make up.
 pub(super) fn compute_coverage(
     selected: &[&OwnerRecord],
@@ -239,7 +244,10 @@ pub(super) fn compute_coverage(
     let divide = |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
     CoverageRecord {
         owners: divide(row_counts.clone().count() as u64, selected.len() as u64),
-        rows: divide(row_counts.sum(), selected.iter().map(|record| record.row_count()).sum()),
+        rows: divide(
+            row_counts.sum(),
+            selected.iter().map(|record| count_logged_rows(record)).sum(),
+        ),
     }
 }
 

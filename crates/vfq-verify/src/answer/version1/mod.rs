@@ -84,6 +84,7 @@ pub fn verify_answer(
         .map(|(statement, query)| bind_statement(statement, query, state, &mut scans))
         .collect::<Result<_, _>>()?;
     let mut verifier = AnswerVerifier::with_scans(state, policy, statements, scans)?;
+    verifier.ignore_reset_roots();
     verifier.add_saved_contributions(contributions)?;
     let mut bases = Vec::new();
     for checks in &checks {
