@@ -9,7 +9,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Join, join};
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Link;
+use crate::limits::{EVIDENCE_BYTE_TIME, MAX_SERVER_FRAME_BYTES};
 
 /// Time limits are this many times longer while a reply is arriving. The whole state takes seconds
 /// on a slow link, and a hedged or repeated request would only divide that link.
@@ -110,6 +113,19 @@ impl TransferTimer {
             let length = self.remaining.saturating_mul(factor).min(TRANSFER_POLL_INTERVAL);
             sleep_until(start + length).await;
             *self = Self::new(self.remaining.saturating_sub(start.elapsed() / factor));
+        }
+    }
+}
+
+/// Waits until no frame has been arriving on `link` for a total of `idle_timeout`, or for as long as
+/// the largest state takes at 1 Mbit/s. It counts polls, so that decoding a state does not count.
+pub async fn wait_for_state_timeout(link: &Link, idle_timeout: Duration) {
+    let deadline = Instant::now() + EVIDENCE_BYTE_TIME * MAX_SERVER_FRAME_BYTES as u32;
+    let mut idle_time = Duration::ZERO;
+    while idle_time < idle_timeout && Instant::now() < deadline {
+        sleep(TRANSFER_POLL_INTERVAL).await;
+        if !link.is_receiving() {
+            idle_time += TRANSFER_POLL_INTERVAL;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use vfq_core::ids::{MemberId, OwnerId};
@@ -75,6 +76,12 @@ pub struct OwnerOptions {
     pub max_replay_cost: u64,
     /// Without this, the owner saves 7 bytes of disk a row, and seals its rows for each row proof.
     pub stores_segments: bool,
+    /// The most segments in a root, and at most the registry's limit.
+    pub max_segment_count: usize,
+    /// The largest transition proof of a root, and at most the registry's limit.
+    pub max_transition_proof_bytes: usize,
+    /// The time between two checks of every checksum in the `rows` file.
+    pub scrub_interval: Duration,
 }
 
 /// Simulates outages of an owner's connections.
@@ -195,6 +202,9 @@ impl Default for OwnerOptions {
             disk: Arc::new(LocalDisk),
             max_replay_cost: 2_000_000_000,
             stores_segments: true,
+            max_segment_count: vfq_core::root::MAX_SEGMENT_COUNT,
+            max_transition_proof_bytes: vfq_row_proof::MAX_TRANSITION_PROOF_BYTES,
+            scrub_interval: Duration::from_hours(24),
         }
     }
 }

@@ -56,6 +56,8 @@ pub struct Context {
     pub load_lock: Arc<tokio::sync::Mutex<()>>,
     /// Wakes the publisher after a load.
     pub rows_changed: Notify,
+    /// Starts a scrub, after a read has found damage.
+    pub scrub_request: Notify,
     pub progress: watch::Sender<Progress>,
     pub cancellation: CancellationToken,
     pub workers: Arc<WorkerPool>,
@@ -116,6 +118,7 @@ impl Context {
             small_segments: Mutex::default(),
             load_lock: Arc::default(),
             rows_changed: Notify::new(),
+            scrub_request: Notify::new(),
             progress: watch::Sender::new(progress),
             cancellation: CancellationToken::new(),
             row_store: Mutex::new(row_store),

@@ -10,12 +10,13 @@ use futures::future::{join_all, pending};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use vfq_core::assignment::select_coordinators;
 use vfq_core::entry::Write;
 use vfq_core::sync::{Nonce, Receipt, SyncScope};
-use vfq_net::hedge::{HedgeEvent, HedgedAttempts};
+use vfq_net::hedge::{HedgeEvent, HedgedAttempts, wait_for_state_timeout};
 use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Endpoint, Link, LinkError, LinkOptions, LinkStatus};
@@ -49,14 +50,20 @@ const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum CallError {
     #[error("the owner is not connected to a coordinator")]
     NotConnected,
-    #[error("the coordinator did not respond within {REQUEST_TIMEOUT:?}")]
-    Timeout(#[from] tokio::time::error::Elapsed),
+    #[error("the coordinator did not respond in time")]
+    Timeout,
     #[error(transparent)]
     Link(#[from] LinkError),
     #[error("the coordinator sent an invalid state: {0}")]
     InvalidState(#[from] SyncError),
     #[error("the coordinator sent an invalid receipt: {0}")]
     InvalidReceipt(#[from] ReceiptError),
+}
+
+impl From<Elapsed> for CallError {
+    fn from(_: Elapsed) -> Self {
+        Self::Timeout
+    }
 }
 
 impl CallError {
@@ -259,6 +266,17 @@ impl Coordinators {
         evidence: &Bytes,
     ) -> Result<Receipt, CallError> {
         let upload_time = EVIDENCE_BYTE_TIME * evidence.len() as u32;
+        self.submit_within(write, evidence.clone(), upload_time).await
+    }
+
+    /// Like [`Self::submit_with_evidence`], for a request that should take `upload_time` to send.
+    pub async fn submit_within(
+        &self,
+        write: &Write,
+        evidence: Bytes,
+        upload_time: Duration,
+    ) -> Result<Receipt, CallError> {
+        let evidence = &evidence;
         let submit_through = move |link: Link| async move {
             let submission = link.submit_with_evidence(write.clone(), evidence.clone());
             let receipt = timeout(REQUEST_TIMEOUT + 4 * upload_time, submission).await??;
@@ -361,7 +379,10 @@ impl Coordinators {
             known_size: get_checkpoint_size(previous),
             nonce,
         };
-        let (update, _) = timeout(REQUEST_TIMEOUT, link.sync(request)).await??;
+        let (update, _) = tokio::select! {
+            result = link.sync(request) => result?,
+            () = wait_for_state_timeout(link, REQUEST_TIMEOUT) => return Err(CallError::Timeout),
+        };
         // The owner also acts on receipts, so a new epoch can abandon more than `previous`.
         let get_epoch = |state: &VerifiedOwnerState| state.checkpoint().signed().epoch_number();
         let state = match VerifiedOwnerState::advance(trust, *owner_id, previous.as_ref(), &update)

@@ -73,6 +73,12 @@ pub enum OwnerError {
          journal lacks it; start the owner, and repeat the audit once it is ready"
     )]
     VersionNotJournaled { version: u64 },
+    #[error(
+        "the next root would exceed the limit on its segments or on its transition proof, and no \
+         merge makes room; ask the steward to reset this owner, which then publishes all stored \
+         rows in few segments"
+    )]
+    RootTooLarge,
 }
 
 /// How the stored rows fall short of those that the registry has logged. The owner answers no query

@@ -23,6 +23,7 @@ use crate::load::{Load, LoadId, LoadStart, fetch_current_version, wait_until_pub
 use crate::publisher::Publisher;
 use crate::query_log::write_query_log;
 use crate::row_proofs::serve_row_proofs;
+use crate::scrub::scrub_periodically;
 use crate::status::{Publication, Status};
 use crate::workers::{Queue, WorkerPool};
 
@@ -53,6 +54,7 @@ pub async fn start_owner(
     context.spawn_task(follow_coordinators(context.clone()));
     context.spawn_task(Publisher::run(context.clone()));
     context.spawn_task(serve_row_proofs(context.clone()));
+    context.spawn_task(scrub_periodically(context.clone()));
     context.spawn_task(answer_challenges(context.clone()));
     context.spawn_task(answer_challenges_v1(context.clone()));
     context.spawn_to_completion(write_query_log(context.clone()));

@@ -39,6 +39,7 @@ mod rounds;
 mod row_index;
 mod row_log;
 mod row_proofs;
+mod scrub;
 mod segments;
 mod status;
 mod storage;

@@ -60,6 +60,11 @@ impl PendingAttributes {
         self.first_rows.iter().any(Option::is_some)
     }
 
+    /// Returns the value for a root that can add no row, and therefore no attribute.
+    pub fn without_new_rows(&self) -> Self {
+        Self { stored_row_count: self.committed_row_count, first_rows: Vec::new(), ..*self }
+    }
+
     fn count_announced(&self) -> u32 {
         self.committed_count + self.first_rows.len() as u32
     }
@@ -98,6 +103,9 @@ impl Publisher {
                     Ok(_) => "the owner is announcing it again".to_owned(),
                     Err(error) => format!("the owner is announcing it again, but {error}"),
                 }
+            } else if !has_values && is_name_free && schema.len() < id.index() {
+                // Announced now, it would take the identifier that another owner's rows need.
+                continue;
             } else if !has_values {
                 let job = context.run_job(Queue::Disk, move |context| {
                     Ok(context.access_rows(|store| store.remove_attribute(id))?)

@@ -15,6 +15,7 @@ mod throttle;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -23,18 +24,19 @@ use vfq_core::entry::{RootUpdate, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::keys::Signable;
 use vfq_core::state::{NextRoot, OwnerRecord, OwnerStatus};
+use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_tree::ViewMap;
 use vfq_verify::VerifiedOwnerState;
 
 use self::held_attributes::PendingAttributes;
 use self::next_version::create_version;
 use self::restart::Restart;
-use self::row_commitment::{MergeSchedule, record_commitment};
+use self::row_commitment::{MergeSchedule, count_segments, is_admissible, record_commitment};
 use self::snapshots::SnapshotSchedule;
 use self::throttle::VersionThrottle;
 use crate::backfill::{Backfill, find_pending_age, run_backfill, schedule_backfill};
 use crate::context::Context;
-use crate::coordinators::sleep_before_retry;
+use crate::coordinators::{CallError, sleep_before_retry};
 use crate::error::OwnerError;
 use crate::status::Publication;
 use crate::storage::row_store::RowStore;
@@ -48,6 +50,10 @@ const REJECTION_DELAY: Duration = Duration::from_secs(2);
 /// The delay before the owner replaces a root that another process published with its key. It
 /// bounds the rate at which two such processes displace each other.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+/// The delay before the owner seeks a merge again, after it has found none that makes room.
+const MERGE_SEARCH_DELAY: Duration = Duration::from_secs(5);
+/// The greatest factor by which timeouts lengthen the time that is allowed for uploading a root.
+const MAX_UPLOAD_SLOWDOWN: u32 = 64;
 /// The longest time for which a challenge delays new roots, which would invalidate its answer.
 const CHALLENGE_DELAY: Duration = Duration::from_secs(2);
 
@@ -57,6 +63,8 @@ pub struct Publisher {
     /// What a new root must continue from, by the latest verified state or receipt.
     next_root: NextRoot,
     head: Option<Head>,
+    /// The rows that a checkpoint has included. After a disaster or a reset, the log has fewer.
+    confirmed_row_count: u64,
     restart: Restart,
     /// No version is created before this time.
     earliest_version_time: Instant,
@@ -91,6 +99,7 @@ impl Publisher {
             throttle: VersionThrottle::new(context.config.limits.superseded_version_bytes),
             context,
             head: None,
+            confirmed_row_count: 0,
             restart: Restart::Pending,
             earliest_version_time: Instant::now(),
             last_backfill_time: None,
@@ -220,9 +229,12 @@ impl Publisher {
                 return Ok(None);
             }
             store.reconcile(base_row_count, base_row_log_root)?;
-            Ok(store.loss().is_none().then(|| store.row_count()))
+            Ok(store.loss().is_none().then(|| (store.row_count(), store.count_confirmed_rows())))
         };
-        self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile)).await
+        let job = self.context.run_job(Queue::Disk, move |context| context.access_rows(reconcile));
+        let (row_count, confirmed_row_count) = job.await?.unzip();
+        self.confirmed_row_count = confirmed_row_count.unwrap_or(0);
+        Ok(row_count)
     }
 
     /// Returns whether `update` holds the logged root, or can still become its successor.
@@ -319,19 +331,39 @@ impl Publisher {
         pending: &PendingAttributes,
     ) -> Result<(), OwnerError> {
         let previous = self.head.as_ref().map(|head| head.version.clone());
+        let (context, max_segment_count) = (&self.context, self.context.options.max_segment_count);
+        let max_row_count = pending.compute_row_count(pending.compute_max_count());
+        let has_room =
+            |merge| count_segments(&self.next_root, merge, max_row_count) <= max_segment_count;
+        let merge = match has_room(None) {
+            true => self.merges.take_merge().await?,
+            false => self.merges.wait_for_merge(context, state.catalog(), &self.next_root).await?,
+        };
+        let adds_rows = has_room(None) || has_room(merge.as_ref());
+        let pending = if adds_rows { pending } else { &pending.without_new_rows() };
         let max_count = pending.compute_max_count();
         let is_due = |backfill: &mut Backfill| backfill.attribute_count <= max_count;
         let backfill = self.head.as_mut().map(|head| {
             (head.backfill.take_if(is_due))
                 .unwrap_or_else(|| Backfill::empty(&self.context, head.version.root()))
         });
+        let has_no_new_view = |(backfill, previous): (&Backfill, &Arc<Version>)| {
+            backfill.trees.is_empty() && backfill.view_count == previous.root().view_count
+        };
+        if !adds_rows
+            && merge.is_none()
+            && backfill.as_ref().zip(previous.as_ref()).is_some_and(has_no_new_view)
+        {
+            self.delay_next_version(MERGE_SEARCH_DELAY);
+            return Err(OwnerError::RootTooLarge);
+        }
         let attribute_count =
             backfill.as_ref().map_or(max_count, |backfill| backfill.attribute_count);
         let row_count = pending.compute_row_count(attribute_count);
         if previous.is_none() {
             self.snapshots.restart().await;
         }
-        let merge = self.merges.take_merge().await?;
+        let clock_ms = state.catalog().clock_ms();
         let (state, next_root) = (state.clone(), self.next_root.clone());
         let job = self.context.run_job(Queue::Foreground, move |context| {
             let build_all_views = || {
@@ -352,12 +384,16 @@ impl Publisher {
             Ok((record, version, replaced_bytes))
         });
         let (record, version, replaced_bytes) = job.await?;
+        if !is_admissible(&self.context.options, &record.update) {
+            return Err(OwnerError::RootTooLarge);
+        }
         self.snapshots.add_record(&record, &version);
         let has_predecessor = self.head.is_some();
         let job = self.context.run_job(Queue::Disk, move |context| {
             let mut journal = context.journal.lock();
             if has_predecessor { journal.append(&record) } else { journal.restart(&record) }?;
-            record_commitment(context, &record).unwrap_or_else(|error| context.report_error(error));
+            record_commitment(context, &record, clock_ms)
+                .unwrap_or_else(|error| context.report_error(error));
             Ok(())
         });
         job.await?;
@@ -372,8 +408,11 @@ impl Publisher {
     fn set_head(&mut self, version: Arc<Version>) {
         let altered = (self.context.alter_views(&version.views))
             .map(|views| Arc::new(Version { views, ..Version::clone(&version) }));
-        self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
-        self.context.coordinators.set_serving(true);
+        // An answer must list the owner as excluded, and not count a part of its confirmed rows.
+        if version.root().row_count >= self.confirmed_row_count {
+            self.context.handler.served.write().insert(altered.unwrap_or_else(|| version.clone()));
+            self.context.coordinators.set_serving(true);
+        }
         self.snapshots.write_snapshot_if_due(&self.context, &version);
         let submission = submit_root(self.context.clone(), version.update.clone()).boxed().fuse();
         self.head = Some(match self.head.take() {
@@ -431,13 +470,19 @@ impl Publisher {
 /// verified state can make the publisher abandon the root.
 async fn submit_root(context: Arc<Context>, update: RootUpdate) -> Publication {
     let write = Write::UpdateRoot(Box::new(update.clone()));
+    let mut upload_time = EVIDENCE_BYTE_TIME * update.row_transition.proof.len() as u32;
+    let max_upload_time = upload_time * MAX_UPLOAD_SLOWDOWN;
     loop {
-        let error = match context.coordinators.submit_write(&write).await {
+        let submission = context.coordinators.submit_within(&write, Bytes::new(), upload_time);
+        let error = match submission.await {
             Ok(receipt) => return Publication { update, receipt },
             Err(error) => error,
         };
         let version = update.root.body.version;
         context.report_error(format_args!("cannot publish version {version}: {error}"));
+        if let CallError::Timeout = error {
+            upload_time = max_upload_time.min(2 * upload_time);
+        }
         if error.as_rejection().is_some() {
             context.set_publication_error(Some(error.to_string()));
             sleep(REJECTION_DELAY).await;

@@ -13,6 +13,7 @@ use vfq_index::RowIndex;
 use vfq_verify::VerifiedOwnerState;
 
 use super::Publisher;
+use super::row_commitment::is_admissible;
 use crate::backfill::list_declined_views;
 use crate::clock::read_wall_clock_ms;
 use crate::context::Context;
@@ -21,6 +22,7 @@ use crate::replay::{Replay, RestoredViews};
 use crate::row_index::build_indexes;
 use crate::storage::commitment_history::add_missing_commitments;
 use crate::storage::journal::{VersionRecord, read_journal};
+use crate::storage::snapshot::StoredView;
 use crate::version::Version;
 use crate::workers::Queue;
 
@@ -77,15 +79,18 @@ impl Publisher {
         let read_records = move |context: &Context| {
             let directory = &context.config.data_directory;
             let (records, _) = read_journal(directory)?;
-            add_missing_commitments(&*context.options.disk, directory, &records, &owner)
+            add_missing_commitments(&*context.options.disk, directory, &records, Some(&owner))
                 .unwrap_or_else(|error| context.report_error(error));
             Ok(records)
         };
         let records = self.context.run_job(Queue::Disk, read_records).await?;
         let is_usable = |newest: &VersionRecord| {
             self.can_continue_from(&newest.update, newest.reset_count, state.record())
+                && is_admissible(&self.context.options, &newest.update)
+                && is_defined_by(newest, state)
         };
-        if !records.last().is_some_and(is_usable) {
+        let has_lost_root = self.next_root.base_row_count < self.confirmed_row_count;
+        if has_lost_root || !records.last().is_some_and(is_usable) {
             return Ok(Restart::Complete);
         }
         let version_count = NEWEST_VERSION_COUNT + count_predecessors(&records);
@@ -121,6 +126,16 @@ impl Publisher {
         let job = self.context.spawn_to_completion(job);
         Ok(Restart::RestoringPredecessors { restored_version, job: AbortOnDropHandle::new(job) })
     }
+}
+
+/// Returns whether `state` has the views and the attributes of `record`. A disaster can lose them.
+fn is_defined_by(record: &VersionRecord, state: &VerifiedOwnerState) -> bool {
+    record.root().view_count <= state.catalog().view_count()
+        && record.root().attribute_count as usize <= state.record().attributes.len()
+        && record.added_views.iter().all(|(view, _)| {
+            let logged = state.catalog().get_view(view.id);
+            logged.is_none_or(|logged| StoredView::new(&logged.view) == *view)
+        })
 }
 
 async fn restore_predecessors(

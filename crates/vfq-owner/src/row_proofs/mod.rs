@@ -126,7 +126,12 @@ impl RowProofService {
                 (task.version, scans.clone(), job.cancellation.clone());
             let memory = self.memory.clone();
             let proof = context.run_job(select_queue(task.priority), move |context| {
-                prove_version(context, &state, version, &scans, &cancellation, &memory)
+                let result =
+                    prove_version(context, &state, version, &scans, &cancellation, &memory);
+                if let Err(OwnerError::InvalidFile(_)) = result {
+                    context.scrub_request.notify_one();
+                }
+                result
             });
             let (jobs, job) = (self.jobs.clone(), Arc::downgrade(&job));
             context.spawn_task(async move {
@@ -243,7 +248,9 @@ fn report_failure(error: &OwnerError) -> MissingReason {
         OwnerError::InvalidInput(_) => MissingReason::InvalidScan,
         _ => {
             tracing::warn!(%error, "cannot create a row proof");
-            MissingReason::DataLost
+            // An error of the operating system, such as too many open files, may be transient.
+            let is_transient = matches!(error, OwnerError::Io(_));
+            if is_transient { MissingReason::Offline } else { MissingReason::DataLost }
         }
     }
 }

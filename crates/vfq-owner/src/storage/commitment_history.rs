@@ -1,8 +1,8 @@
 //! The `commitments` files: the row commitment of each recent version, for row proofs at versions
 //! that the journal no longer holds.
 //!
-//! Records are not synced, since the journal keeps each version for at least a minute, and a start
-//! adds those that are missing.
+//! An append is not synced. A start adds the records that are missing and syncs the files, and so
+//! does the journal before it drops a version.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -17,24 +17,27 @@ use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordReader, read_file_length, scan_records, write_record_at};
 
 use super::journal::{VersionRecord, read_journal};
-use crate::clock::read_wall_clock_ms;
 
 /// The least time for which a superseded version stays in the history.
 const RETENTION: Duration = Duration::from_hours(24);
+const UNKNOWN_TIME: u64 = u64::MAX;
 
 /// The row commitment of one version.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct HistoryRecord {
     version: u64,
     reset_count: u32,
+    /// The registry's clock, which cannot jump. A time in its future is unknown: earlier programs
+    /// stored the wall clock.
     created_at_ms: u64,
     commitment: RowCommitment,
 }
 
 impl HistoryRecord {
     /// Returns `None` if the root of `record` has no row commitment.
-    pub fn new(record: &VersionRecord) -> Option<Self> {
-        let (root, &VersionRecord { reset_count, created_at_ms, .. }) = (record.root(), record);
+    pub fn new(record: &VersionRecord, clock_ms: Option<u64>) -> Option<Self> {
+        let (root, reset_count) = (record.root(), record.reset_count);
+        let created_at_ms = clock_ms.unwrap_or(UNKNOWN_TIME);
         let commitment = root.row_commitment.clone()?;
         Some(Self { version: root.version, reset_count, created_at_ms, commitment })
     }
@@ -48,21 +51,10 @@ pub fn append_commitment(
     record: &HistoryRecord,
 ) -> Result<(), FileError> {
     let [old_path, path] = list_paths(directory);
-    let mut first_record = RecordReader::open(&path).ok().and_then(|reader| {
-        reader.read_record(reader.locate_first_record()?, |payload| decode(payload).ok()).ok()
-    });
     let mut length = read_file_length(&path)?;
-    let is_expired = |first: HistoryRecord| {
-        Duration::from_millis(first.created_at_ms.abs_diff(record.created_at_ms)) > RETENTION
-    };
-    if first_record.is_none() {
-        // A failed read or a damaged record says nothing about the age of the file.
-        scan_records(&path, |_, payload| {
-            first_record = first_record.take().or_else(|| decode(payload).ok());
-            Ok(())
-        })?;
-    }
-    if first_record.is_some_and(is_expired) {
+    if record.created_at_ms != UNKNOWN_TIME
+        && read_file_age(&path, record.created_at_ms)?.is_some_and(|age| age > RETENTION)
+    {
         disk.rename(&path, &old_path).map_err(FileError::with_path(&old_path))?;
         length = 0;
     }
@@ -71,23 +63,41 @@ pub fn append_commitment(
         .map_err(FileError::with_path(&path))
 }
 
-/// Adds the versions of `journal` and the root of `owner` that a crash or a restore has cost the
-/// history.
+/// Returns the age at `clock_ms` of the first record whose time is known.
+fn read_file_age(path: &Path, clock_ms: u64) -> Result<Option<Duration>, FileError> {
+    let decode_age =
+        |payload: &[u8]| clock_ms.checked_sub(decode::<HistoryRecord>(payload).ok()?.created_at_ms);
+    let mut age_ms = (RecordReader::open(path).ok())
+        .and_then(|reader| reader.read_record(reader.locate_first_record()?, decode_age).ok());
+    if age_ms.is_none() {
+        // A failed read or a damaged record says nothing about the age of the file.
+        scan_records(path, |_, payload| {
+            age_ms = age_ms.or_else(|| decode_age(payload));
+            Ok(())
+        })?;
+    }
+    Ok(age_ms.map(Duration::from_millis))
+}
+
+/// Adds the versions of `journal` and the root of `owner` that a failure or a restore has cost the
+/// history, and makes the history durable.
 pub fn add_missing_commitments(
     disk: &dyn Disk,
     directory: &Path,
     journal: &[VersionRecord],
-    owner: &OwnerRecord,
+    owner: Option<&OwnerRecord>,
 ) -> Result<(), FileError> {
-    let logged = owner.current_root().and_then(|root| {
+    let logged = owner.and_then(|owner| {
+        let root = owner.current_root()?;
         Some(HistoryRecord {
             version: root.version,
             reset_count: owner.reset_count,
-            created_at_ms: read_wall_clock_ms(),
+            created_at_ms: UNKNOWN_TIME,
             commitment: root.row_commitment.clone()?,
         })
     });
-    let records = journal.iter().filter_map(HistoryRecord::new).chain(logged);
+    let records =
+        journal.iter().filter_map(|record| HistoryRecord::new(record, None)).chain(logged);
     let mut expected = BTreeMap::from_iter(records.map(|record| (record.version, (record, false))));
     for path in list_paths(directory) {
         scan_records(&path, |_, payload| {
@@ -101,7 +111,13 @@ pub fn add_missing_commitments(
         })?;
     }
     let mut missing = expected.values().filter(|(_, is_stored)| !is_stored);
-    missing.try_for_each(|(record, _)| append_commitment(disk, directory, record))
+    missing.try_for_each(|(record, _)| append_commitment(disk, directory, record))?;
+    for path in list_paths(directory) {
+        if read_file_length(&path)? > 0 {
+            disk.sync(&path).map_err(FileError::with_path(&path))?;
+        }
+    }
+    disk.sync(directory).map_err(FileError::with_path(directory))
 }
 
 /// Returns the commitment of `version`, if it was created after `reset_count` resets.
@@ -114,7 +130,7 @@ pub fn find_commitment(
     let mut found = journal
         .iter()
         .rfind(|record| record.root().version == version)
-        .and_then(HistoryRecord::new);
+        .and_then(|record| HistoryRecord::new(record, None));
     // A version that was never logged is replaced by a later record with its number.
     for path in list_paths(directory).iter().rev() {
         if found.is_none() {
@@ -159,6 +175,21 @@ mod tests {
             assert_eq!(find(oldest, 0), Some(build_commitment(oldest)), "at version {version}");
         }
         assert_eq!([find(48, 0), find(99, 1)], [None, None]);
+    }
+
+    #[test]
+    fn time_in_the_future_does_not_drop_the_older_file() {
+        let directory = tempfile::tempdir().unwrap();
+        for (version, hour) in [(1, 500_000), (2, 500_025), (3, 1), (4, 25)] {
+            let commitment = RowCommitment {
+                hash: hash_value("test", &version),
+                segment_row_counts: [1].into(),
+            };
+            let created_at_ms = hour * 3_600_000;
+            let record = HistoryRecord { version, reset_count: 0, created_at_ms, commitment };
+            append_commitment(&LocalDisk, directory.path(), &record).unwrap();
+        }
+        assert!(find_commitment(directory.path(), 1, 0).unwrap().is_some());
     }
 
     #[test]

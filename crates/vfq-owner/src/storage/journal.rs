@@ -14,6 +14,7 @@ use vfq_files::FileError;
 use vfq_files::disk::Disk;
 use vfq_files::record_log::{RecordWriter, scan_records};
 
+use super::commitment_history::add_missing_commitments;
 use super::snapshot::{StoredView, get_snapshot_path, list_snapshots};
 
 const FILE_NAME: &str = "versions";
@@ -80,6 +81,13 @@ impl Journal {
     /// Replaces all records with `record`, which has no predecessor.
     pub fn restart(&mut self, record: &VersionRecord) -> Result<(), FileError> {
         self.remove_snapshots(u64::MAX)?;
+        // The disk may have no space until the records are gone.
+        let (disk, directory) = (&*self.disk, &self.directory);
+        if let Err(error) = read_journal(directory)
+            .and_then(|(records, _)| add_missing_commitments(disk, directory, &records, None))
+        {
+            tracing::warn!(%error, "cannot keep the commitments of the replaced versions");
+        }
         self.writer = Some(self.open_writer(FILE_NAME, 0)?);
         self.append(record)
     }
@@ -90,6 +98,7 @@ impl Journal {
         if let Some(index @ 1..) =
             records.iter().position(|record| record.root().version == snapshot_version)
         {
+            add_missing_commitments(&*self.disk, &self.directory, &records, None)?;
             let mut writer = self.open_writer(TEMPORARY_FILE_NAME, 0)?;
             for record in &records[index..] {
                 writer.append(&encode(record))?;

@@ -136,6 +136,11 @@ impl RowStore {
         self.index.row_count()
     }
 
+    /// Returns the number of rows before the first one that no checkpoint is known to include.
+    pub fn count_confirmed_rows(&self) -> u64 {
+        self.index.unconfirmed.first().copied().unwrap_or(u64::MAX).min(self.row_count())
+    }
+
     /// Returns the result of the last comparison with the logged row log.
     pub fn loss(&self) -> Option<&RowLoss> {
         self.loss.as_ref()

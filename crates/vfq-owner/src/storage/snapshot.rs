@@ -24,7 +24,7 @@ const FILE_NAME_PREFIX: &str = "snapshot-";
 pub const TEMPORARY_FILE_NAME: &str = "snapshot.tmp";
 
 /// A view's definition. It is stored because a version keeps views that the catalog has dropped.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct StoredView {
     /// The registry's identifier.
     pub id: ViewId,

@@ -398,6 +398,15 @@ impl StoredRows {
         Ok(Self { path, history, loads })
     }
 
+    /// Returns whether the file still has each of these loads, with every checksum intact.
+    pub(crate) fn is_intact(&self) -> Result<bool, FileError> {
+        let loads = LoadIndex::read(&self.path)?.loads;
+        let is_stored = |entry: &LoadEntry| {
+            loads.get(&entry.rows.start).is_some_and(|stored| stored.extent == entry.extent)
+        };
+        Ok(self.loads.iter().all(is_stored))
+    }
+
     /// [`RowSource::scan_rows`], with [`FileError::Invalid`] for damaged or missing rows.
     pub(crate) fn read_rows(
         &self,

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -45,6 +47,8 @@ pub enum WriteHandling {
 pub struct Coordinators {
     pub write_handling: Mutex<[WriteHandling; 2]>,
     pub submission_count: AtomicUsize,
+    /// Stands for the time in which a write is uploaded.
+    pub receipt_delay: Mutex<Duration>,
     registry: Mutex<TestRegistry>,
     notices: watch::Sender<u64>,
     connections: Mutex<Vec<Arc<OwnerConnection>>>,
@@ -63,6 +67,7 @@ impl Coordinators {
         Arc::new(Self {
             write_handling: Mutex::new([WriteHandling::Forward; 2]),
             submission_count: AtomicUsize::new(0),
+            receipt_delay: Mutex::default(),
             registry: Mutex::new(registry),
             notices: watch::Sender::new(0),
             connections: Mutex::default(),
@@ -154,12 +159,13 @@ impl Coordinators {
         let mut notices = self.notices.subscribe();
         let mut reply_senders = VecDeque::new();
         let (command_sender, mut commands) = mpsc::unbounded_channel();
-        let mut subscription = None;
+        let (mut subscription, mut delayed_messages) = (None, JoinSet::new());
         loop {
             let message = tokio::select! {
                 Some((id, command)) = commands.recv() => {
                     ServerMessage::Partial(subscription.unwrap(), Response::RowProofCommand(id, command))
                 }
+                Some(message) = delayed_messages.join_next() => message.unwrap(),
                 _ = notices.changed() => ServerMessage::StateChanged(*notices.borrow()),
                 Some((request, reply_sender)) = requests.recv() => {
                     reply_senders.push_back(reply_sender);
@@ -173,6 +179,11 @@ impl Coordinators {
                         continue;
                     }
                     ClientMessage::Request(id, request) => match self.handle_request(index, request) {
+                        Some(result @ Ok(Response::Receipt(_))) if !self.receipt_delay.lock().is_zero() => {
+                            let delay = tokio::time::sleep(*self.receipt_delay.lock());
+                            delayed_messages.spawn(delay.map(move |()| ServerMessage::Final(id, result)));
+                            continue;
+                        }
                         Some(result) => ServerMessage::Final(id, result),
                         None => continue,
                     },

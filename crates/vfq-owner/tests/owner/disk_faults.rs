@@ -8,7 +8,8 @@ use std::{fs, io};
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use vfq_core::base_schema::AGE;
+use vfq_core::base_schema::{AGE, DIAGNOSIS_CODE, SEX};
+use vfq_net::proofs::MissingReason;
 use vfq_owner::{Disk, LocalDisk, OwnerError, OwnerHandle, OwnerOptions, start_owner};
 use vfq_rows::RowBatch;
 
@@ -280,4 +281,29 @@ async fn failed_commit_without_a_rollback_has_an_unknown_outcome_and_shows_in_th
     load_batch(&owner, &batches[1]).await.unwrap();
     assert_eq!(owner.get_status().publication_error, None);
     network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn version_that_has_left_the_journal_stays_provable_after_a_power_loss() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let (fault, state) = (Fault::PowerLoss, Mutex::default());
+    let disk = Arc::new(FaultyDisk { fault, fault_index: usize::MAX, state });
+    let options = OwnerOptions { disk: disk.clone(), ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    let root = load_batch(&owner, &batches[0]).await.unwrap().root().clone();
+    load_batch(&owner, &generate_batch(1)).await.unwrap();
+    // The version after a repair replaces the journal.
+    flip_bit(&network.get_path("rows"), 20);
+    network.declare_view(define_view(&[DIAGNOSIS_CODE, SEX]));
+    wait_until(|| owner.get_status().row_loss.is_some()).await;
+    await_with_timeout(async {
+        while network.coordinators.request_proof(0, &[]).await != Err(MissingReason::Offline) {}
+    })
+    .await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    owner.shutdown().await;
+    disk.discard_unsynced_data();
+
+    let _owner = network.start_loaded_owner(&[]).await;
+    network.assert_proved_rows(&root, &batches).await;
 }

@@ -3,12 +3,14 @@
 mod catalog;
 mod coordinator;
 mod disk_faults;
+mod epochs;
 mod fixture;
 mod harness;
 mod limits;
 mod loads;
 mod network_faults;
 mod oversight;
+mod publication_limits;
 mod recovery;
 mod restore;
 mod row_proofs;

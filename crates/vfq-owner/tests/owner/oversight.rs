@@ -171,3 +171,18 @@ async fn query_log_keeps_the_newest_requests_within_its_limit() {
     assert!(queries.len() >= 100 && queries.iter().all(|query| query.view.is_some()));
     assert!(queries.iter().map(|query| query.version).eq(400 - queries.len() as u64..400));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a crash loses answered queries")]
+async fn known_issue_query_is_logged_before_it_is_answered() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    for request_count in 1..=20 {
+        network
+            .request_cells(&network.get_view(SEX_VIEW), network.get_root().version)
+            .await
+            .unwrap();
+        let logged_count = list_queries(&network).len();
+        assert_eq!(logged_count, request_count, "known issue: a crash loses answered queries");
+    }
+}

@@ -7,7 +7,9 @@ use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT};
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::AttributeId;
 use vfq_core::schema::{Attribute, ValueType};
-use vfq_owner::{Availability, ControlClient, LoadId, OwnerError, OwnerHandle, RowLoss};
+use vfq_owner::{
+    Availability, ControlClient, LoadId, OwnerError, OwnerHandle, OwnerOptions, RowLoss,
+};
 use vfq_replica::testing::derive_key;
 use vfq_rows::{Column, RowBatch};
 
@@ -299,14 +301,15 @@ async fn wide_sparse_rows_are_read_in_responses_that_fit_a_frame() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an idle owner does not scrub its rows")]
-async fn known_issue_idle_owner_reports_damaged_rows() {
-    let network = Network::start();
-    let owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+async fn idle_owner_reports_damaged_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<1>());
+    let options = OwnerOptions { scrub_interval: Duration::from_millis(20), ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
     flip_bit(&network.get_path("rows"), 20);
-    let detection = wait_until(|| owner.get_status().row_loss.is_some());
-    let result = tokio::time::timeout(Duration::from_secs(2), detection).await;
-    assert!(result.is_ok(), "known issue: an idle owner does not scrub its rows");
+    wait_until(|| owner.get_status().row_loss.is_some()).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    network.assert_committed_rows(&batches).await;
 }
 
 #[tokio::test]

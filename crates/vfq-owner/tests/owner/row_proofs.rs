@@ -17,7 +17,7 @@ use vfq_core::value_set::ValueSet;
 use vfq_core::view::{Dimension, ViewDefinition};
 use vfq_net::proofs::MissingReason;
 use vfq_net::row_proofs::{Priority, ProvedCells, RowProofTask, TaskReport};
-use vfq_owner::{OwnerHandle, audit_owner};
+use vfq_owner::{OwnerHandle, OwnerOptions, audit_owner};
 use vfq_row_proof::{ScanClaim, verify_scans};
 use vfq_rows::RowBatch;
 use vfq_verify::build_root_context;
@@ -223,4 +223,36 @@ async fn flood_is_refused_only_to_its_analyst_and_equal_requests_share_a_proof()
     // Proofs are randomized, so equal ones come from one job.
     assert_eq!(first.unwrap(), second.unwrap());
     assert_eq!(request_ages(1, 100).await.unwrap(), request_ages(2, 100).await.unwrap());
+}
+
+#[tokio::test]
+async fn only_damage_is_reported_as_lost_data_and_shows_in_the_status() {
+    let (network, batches) = (Network::start(), [generate_batch(LARGE_ROW_COUNT)]);
+    // Without a stored segment, each proof reads the rows.
+    let options = OwnerOptions { stores_segments: false, ..build_options() };
+    let owner = network.start_owner_with(options).await;
+    load_batch(&owner, &batches[0]).await.unwrap();
+    let request_ages = async |min_age| {
+        let scans = [build_scan(SEX, select_ages_from(min_age))];
+        network.request_row_proof(ANALYST, network.get_root().version, &scans).await.err()
+    };
+    let [path, moved_path] = ["rows", "moved"].map(|name| network.get_path(name));
+    fs::rename(&path, &moved_path).unwrap();
+    assert_eq!(request_ages(1).await, Some(TaskReport::Missing(MissingReason::Offline)));
+    flip_bit(&moved_path, 20);
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(request_ages(2).await, Some(TaskReport::Missing(MissingReason::DataLost)));
+    wait_until(|| owner.get_status().row_loss.is_some()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: rows alone restore no superseded version")]
+async fn known_issue_superseded_version_stays_provable_after_a_restore_of_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches).await;
+    let version = network.get_root().version - 1;
+    let _owner = network.restore_owner(owner, &["rows"]).await;
+    let result =
+        network.request_row_proof(ANALYST, version, &[build_scan(SEX, Predicate::TRUE)]).await;
+    assert!(result.is_ok(), "known issue: rows alone restore no superseded version");
 }

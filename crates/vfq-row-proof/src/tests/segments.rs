@@ -154,6 +154,38 @@ fn text_thresholds_are_the_least_admitted_texts_at_or_above_them() {
     }
 }
 
+/// Returns the number of appends of 257 rows with `group_count` groups that a root can hold, or
+/// `max_count` if that is lower.
+fn count_admitted_appends(group_count: u32, max_count: usize) -> usize {
+    let (mut layout, max_segment_count) = (Layout::default(), 64);
+    let create_segment = |row_count| SegmentSummary {
+        row_count,
+        column_groups: (0..group_count).collect(),
+        digest: Hash::ZERO,
+    };
+    let append_rows = |_: &usize| {
+        if let Some(replaced) = layout.find_limited_merge(u64::MAX, max_segment_count) {
+            let row_count = layout::count_rows(&layout.segments[replaced.clone()]);
+            layout.segments.splice(replaced, [create_segment(row_count)]);
+        }
+        layout.segments.push(create_segment(257));
+        layout.segments.len() <= max_segment_count
+    };
+    (0..max_count).take_while(append_rows).count()
+}
+
+#[test]
+fn long_layout_merges_fewer_segments_than_a_short_one() {
+    assert_eq!(count_admitted_appends(205, 256), 256);
+}
+
+#[test]
+#[should_panic(expected = "known issue: wide appends exhaust the segments")]
+fn known_issue_merges_keep_room_for_any_number_of_wide_appends() {
+    let append_count = count_admitted_appends(205, 1_000);
+    assert_eq!(append_count, 1_000, "known issue: wide appends exhaust the segments");
+}
+
 #[test]
 fn merge_policy_keeps_layouts_short_and_rewrites_rows_rarely() {
     // The greatest append, the number of column groups, and the expected limits on the number of

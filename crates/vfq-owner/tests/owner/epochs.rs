@@ -1,0 +1,79 @@
+//! An owner whose registry has lost its last writes, as after a disaster.
+
+use vfq_core::base_schema::{AGE, BASE_ATTRIBUTE_COUNT, DIAGNOSIS_CODE, SEX};
+use vfq_core::entry::{OwnerEnrollment, Write};
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_net::proofs::MissingReason;
+use vfq_owner::OwnerHandle;
+use vfq_replica::testing::{TestRegistry, derive_key};
+
+use crate::coordinator::WriteHandling;
+use crate::harness::*;
+use crate::restore::{announce_integer, define_integer};
+
+/// Stops `owner`, and replaces the registry with its `earlier` state.
+async fn lose_writes(network: &Network, owner: OwnerHandle, earlier: TestRegistry) {
+    owner.shutdown().await;
+    network.coordinators.update_registry(|registry| *registry = earlier);
+}
+
+#[tokio::test]
+async fn owner_publishes_after_a_view_of_its_last_root_was_lost() {
+    for declares_other_view in [false, true] {
+        let (network, batches) = (Network::start(), generate_batches::<2>());
+        let owner = network.start_loaded_owner(&batches[..1]).await;
+        let earlier = network.coordinators.read_registry(Clone::clone);
+        network.wait_for_view(&network.declare_view(define_view(&[AGE]))).await;
+        lose_writes(&network, owner, earlier).await;
+        if declares_other_view {
+            network.declare_view(define_view(&[DIAGNOSIS_CODE, SEX]));
+        }
+        let _owner = network.start_loaded_owner(&batches).await;
+        network.assert_committed_rows(&batches).await;
+    }
+}
+
+#[tokio::test]
+async fn owner_does_not_answer_at_a_root_that_lacks_confirmed_rows() {
+    let (network, batches) = (Network::start(), generate_batches::<2>());
+    let owner = network.start_loaded_owner(&batches[..1]).await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    load_batch(&owner, &batches[1]).await.unwrap();
+    lose_writes(&network, owner, earlier).await;
+    network.set_write_handling(WriteHandling::Drop);
+
+    let _owner = network.start_owner().await;
+    let result =
+        network.request_cells(&network.get_view(SEX_VIEW), network.get_root().version).await;
+    assert_eq!(result.err(), Some(MissingReason::UnknownVersion));
+    network.set_write_handling(WriteHandling::Forward);
+    wait_until(|| network.get_root().row_count == count_rows(&batches)).await;
+    network.assert_committed_rows(&batches).await;
+}
+
+#[tokio::test]
+async fn attribute_without_values_is_announced_again_once_its_identifier_is_the_next() {
+    let network = Network::start();
+    let define_other_attribute = || {
+        let (other_owner, key) = (OwnerId(1), derive_key("owner", 1).public_key());
+        let enrollment = OwnerEnrollment::new(other_owner, key, "clinic", "west", 1);
+        let network_id = network.get_catalog().network();
+        let enrollment = Signed::sign(enrollment, network_id, &derive_key("steward", 0));
+        network.coordinators.update_registry(|registry| {
+            registry.submit(&Write::EnrollOwner(enrollment)).unwrap();
+            registry.announce_attribute(other_owner, define_integer("height")).unwrap();
+        });
+    };
+    let owner = network.start_loaded_owner(&[]).await;
+    let earlier = network.coordinators.read_registry(Clone::clone);
+    define_other_attribute();
+    let id = announce_integer(&owner, "weight").await;
+    lose_writes(&network, owner, earlier).await;
+
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    assert_eq!(network.get_catalog().attributes().len(), BASE_ATTRIBUTE_COUNT);
+    define_other_attribute();
+    wait_until(|| network.get_record().has_attribute(id)).await;
+    assert_eq!(network.get_record().count_predating_rows(id), Some(100));
+}
