@@ -235,13 +235,11 @@ impl Verifier<'_> {
         }
         let mut counted = selected.to_vec();
         counted.retain(|&owner| !(self.saved.counts_only_holders && self.lacks_attribute(owner)));
-        let count_rows = |owners: &[OwnerId]| {
-            owners
-                .iter()
-                .filter_map(|&owner| self.get_counted_root(owner))
-                .map(|root| root.row_count)
-                .sum()
+        let get_row_count = |&owner: &OwnerId| match self.registry.count_rows(owner) {
+            0 => self.get_counted_root(owner).map_or(0, |root| root.row_count),
+            row_count => row_count,
         };
+        let count_rows = |owners: &[OwnerId]| owners.iter().map(get_row_count).sum();
         let divide =
             |part: u64, whole: u64| if whole == 0 { 1.0 } else { part as f64 / whole as f64 };
         let owner_share = divide(included.len() as u64, counted.len() as u64);
