@@ -12,3 +12,4 @@
   the sixth execution of a prepared string the driver sent a `Sync` before each query. The look-ahead now skips `SHOW`, and its
   other errors fail the group. JDBC, recognized by its startup message, is told that text and decimals have a bounded size, so it
   sends no such `Sync`. Test: `test_jdbc_queries_of_one_string_always_share_owners`.
+  A JDBC string of over 64 queries or 2 MiB was divided too, and is now refused (`test_jdbc_string_that_exceeds_one_group_is_refused`).

@@ -20,6 +20,8 @@ from harness import (
 
 JDBC_DRIVER = os.environ.get("VFQ_TEST_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
 COUNT_AT_CLINIC = f"SELECT COUNT(*) FROM public.records WHERE owner_id = {CLINIC_ID} AND "
+COUNT_SINCE = "SELECT owner_kind, COUNT(*) FROM records WHERE service_date >= ? GROUP BY 1"
+COUNT_URGENT_SINCE = COUNT_SINCE.replace("WHERE", "WHERE urgent AND")
 CONDITIONS = [
     ("service_date = ?", date(1999, 12, 31), 2),
     ("dispense_amount = ?", Decimal("-12345.67"), 1),
@@ -132,17 +134,17 @@ def test_jdbc_binds_and_reads_dates(proxy, tmp_path, time_zone):
     assert result.stdout.splitlines() == ["1999-12-31 0.30"] * 7
 
 
-@pytest.mark.parametrize("separator", [";", "; SHOW vfq.excluded;"])
-def test_jdbc_queries_of_one_string_always_share_owners(proxy, tmp_path, separator):
-    source = tmp_path / "Group.java"
+def run_jdbc_group(proxy, directory, sql):
+    """Runs `sql`, which has two date parameters, eight times. Prints results with two columns."""
+    source = directory / "Group.java"
     source.write_text("""
         import java.sql.*;
 
         class Group {
-            public static void main(String[] arguments) throws SQLException {
+            public static void main(String[] arguments) throws Exception {
                 var connection = DriverManager.getConnection(arguments[0], "analyst", arguments[1]);
                 connection.createStatement().execute("SET vfq.holders_only = on");
-                var statement = connection.prepareStatement(arguments[2]);
+                var statement = connection.prepareStatement(new String(System.in.readAllBytes()));
                 // From the fifth execution, the driver estimates the size of each result.
                 for (int index = 0; index < 8; index++) {
                     statement.setDate(1, Date.valueOf("1999-01-01"));
@@ -158,8 +160,26 @@ def test_jdbc_queries_of_one_string_always_share_owners(proxy, tmp_path, separat
             }
         }
     """)
-    count = "SELECT owner_kind, COUNT(*) FROM records WHERE service_date >= ? {} GROUP BY 1"
-    sql = count.format("AND urgent") + separator + count.format("")
     url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq"
-    result = run_program("java", "--class-path", JDBC_DRIVER, source, url, proxy.token, sql)
-    assert result.stdout.splitlines() == ["clinic 2", "clinic 3"] * 8
+    arguments = ["--class-path", JDBC_DRIVER, source, url, proxy.token]
+    return run_program("java", *arguments, input=sql, check=False)
+
+
+@pytest.mark.parametrize("separator", [";", "; SHOW vfq.excluded;"])
+def test_jdbc_queries_of_one_string_always_share_owners(proxy, tmp_path, separator):
+    result = run_jdbc_group(proxy, tmp_path, COUNT_URGENT_SINCE + separator + COUNT_SINCE)
+    assert result.stdout.splitlines() == ["clinic 2", "clinic 3"] * 8, result.stderr
+
+
+@pytest.mark.parametrize(
+    ("filler_count", "comment_bytes", "is_refused"),
+    [(62, 0, False), (63, 0, True), (30, 100_000, True)],
+)
+def test_jdbc_string_that_exceeds_one_group_is_refused(
+    proxy, tmp_path, filler_count, comment_bytes, is_refused
+):
+    filler = f"SELECT /* {'x' * comment_bytes} */ COUNT(*) FROM records;"
+    sql = f"{COUNT_URGENT_SINCE}; {filler * filler_count} {COUNT_SINCE}"
+    result = run_jdbc_group(proxy, tmp_path, sql)
+    assert ("at most 64 queries" in result.stderr) == is_refused, result.stderr
+    assert result.stdout.splitlines() == ([] if is_refused else ["clinic 2", "clinic 3"] * 8)

@@ -101,11 +101,16 @@ async fn applies_the_rule_to_returned_cells_and_to_the_total() {
 
 #[tokio::test]
 async fn proves_every_large_cell_of_a_statement_grouped_by_owner() {
-    let network = start_with_false_value(DIAGNOSIS_CODE, "E11.9".into(), 10);
-    let sql = format!("{COUNT_DIABETES} GROUP BY owner_id");
-    let answer = network.connect().await.query(&sql, &require_share(SHARE)).await.unwrap();
-    assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"]);
-    assert!(answer.is_proved());
+    for (code, count, clauses) in [
+        ("E11.9", 10, "WHERE diagnosis_code = 'E11.9' GROUP BY owner_id"),
+        ("A00.0", 40, "GROUP BY owner_id, diagnosis_code"),
+    ] {
+        let network = start_with_false_value(DIAGNOSIS_CODE, code.into(), count);
+        let sql = format!("SELECT COUNT(*) FROM records {clauses}");
+        let answer = network.connect().await.query(&sql, &require_share(SHARE)).await.unwrap();
+        assert_eq!(list_exclusions(&answer), ["7 cross_check_failed"], "{sql}");
+        assert!(answer.is_proved(), "{sql}");
+    }
 }
 
 #[tokio::test]

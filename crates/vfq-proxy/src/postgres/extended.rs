@@ -22,6 +22,7 @@ use super::connection::Connection;
 use super::error::{PostgresError, SqlState};
 use super::parameters::{decode_parameter, shorten_double};
 use super::results::{Column, convert_columns, describe_columns};
+use super::transport::MAX_MESSAGE_BYTES;
 use super::types::{ScalarType, WireFormat, WireType};
 
 /// The most prepared statements of one connection. Drivers cache up to 512.
@@ -228,11 +229,20 @@ impl Connection<'_> {
     /// Answers `first` together with the queries that the client sends before it waits for a reply.
     /// JDBC sends the queries of one string in that way.
     async fn answer_pipeline(&mut self, first: BoundStatement) -> Result<(), PostgresError> {
-        let requests = self.transport.peek_pipeline().await?;
+        let (requests, is_truncated) = self.transport.peek_pipeline().await?;
         let mut queries = vec![first];
-        for query in self.list_executed_queries(requests).take(MAX_GROUP_QUERIES - 1) {
+        let mut following = self.list_executed_queries(requests);
+        for query in following.by_ref().take(MAX_GROUP_QUERIES - 1) {
             queries.push(query?);
         }
+        // Only the pipelines of other drivers can be divided, since they are not one string.
+        if self.login.is_jdbc && (is_truncated || following.next().is_some()) {
+            let message = format!(
+                "a string can hold at most {MAX_GROUP_QUERIES} queries and {MAX_MESSAGE_BYTES} bytes"
+            );
+            return Err(PostgresError::new(SqlState::LimitExceeded, message));
+        }
+        drop(following);
         let sqls: Vec<_> = queries.iter().map(|(_, bound)| bound.sql.as_str()).collect();
         let locate_error = |index: usize, error| {
             let (statement, bound) = &queries[index];

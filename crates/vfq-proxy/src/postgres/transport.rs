@@ -13,7 +13,7 @@ use vfq_sql::MAX_SQL_BYTES;
 use super::error::{PostgresError, SqlState};
 
 /// The longest message. A statement somewhat above its own limit gets an ordinary error.
-const MAX_MESSAGE_BYTES: usize = 2 * MAX_SQL_BYTES;
+pub(super) const MAX_MESSAGE_BYTES: usize = 2 * MAX_SQL_BYTES;
 /// The most output that stays queued while the next statement runs.
 const MAX_QUEUED_BYTES: usize = 64 << 10;
 const READ_BYTES: usize = 8 << 10;
@@ -58,18 +58,25 @@ impl Transport {
 
     /// Returns the extended-protocol messages before the next `Sync` or `Flush`, up to about
     /// [`MAX_MESSAGE_BYTES`], without consuming them. A client expects no reply before either.
-    pub async fn peek_pipeline(&mut self) -> Result<Vec<PgWireFrontendMessage>, PostgresError> {
+    /// Also returns whether that limit has truncated the list.
+    pub async fn peek_pipeline(
+        &mut self,
+    ) -> Result<(Vec<PgWireFrontendMessage>, bool), PostgresError> {
         use PgWireFrontendMessage::{Bind, Close, Describe, Execute, Parse};
         let (mut messages, mut remaining) = (Vec::new(), self.input.clone());
         loop {
             match PgWireFrontendMessage::decode(&mut remaining, &self.context)? {
                 Some(message @ (Parse(_) | Bind(_) | Describe(_) | Execute(_) | Close(_))) => {
+                    // One read can exceed the limit, and the result must not depend on that.
+                    if self.input.len() - remaining.len() > MAX_MESSAGE_BYTES {
+                        return Ok((messages, true));
+                    }
                     messages.push(message)
                 }
                 None if self.input.len() <= MAX_MESSAGE_BYTES => {
                     remaining.extend_from_slice(self.read_input().await?)
                 }
-                _ => return Ok(messages),
+                next => return Ok((messages, next.is_none())),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use vfq_catalog::disclosure::{check_scan, to_row_scan};
 use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::ids::{AttributeId, OwnerId};
 use vfq_core::plan::{Decomposition, Subquery};
@@ -45,8 +46,12 @@ pub(super) fn choose_views<'a>(
         let evaluate_view = |record: &'a ViewRecord| {
             let view = Some(&*record.view).filter(|view| reads_only(view, &attributes))?;
             let scan = subquery.build_scan(view)?;
+            // The log admits some views that the disclosure limit makes every owner decline.
+            let (limit, schema) =
+                (state.catalog().limits().disclosure, state.catalog().attributes());
             (record.kind == ViewKind::Standing
-                && (options.standing_only || is_built(record, targets, &attributes, state)))
+                && (options.standing_only || is_built(record, targets, &attributes, state))
+                && check_scan(limit, &to_row_scan(&view.definition), schema).is_ok())
             .then(|| Choice { view, proof_bytes: costs.estimate_proof_bytes(view, &scan) })
         };
         // A view with more of the measures saves other scans.

@@ -83,6 +83,17 @@ fn only_standing_only_reads_a_view_that_an_owner_lacks() {
 }
 
 #[test]
+fn a_view_that_every_owner_must_decline_is_never_used() {
+    let (mut network, filter) = (Network::new(1), "WHERE age BETWEEN 18 AND 65");
+    // The log admits it, but its last band holds only the age 65.
+    let view = network.declare_view(&format!("{filter} GROUP BY service_date, FLOOR(age / 5) * 5"));
+    network.publish_roots(0..1);
+    network.options.standing_only = true;
+    let planned = network.plan_query(&format_count(&format!("{filter} GROUP BY service_date")));
+    assert!(matches!(planned, Err(PlanningError::NoStandingView(_))), "view {view}: {planned:?}");
+}
+
+#[test]
 fn a_view_of_an_unrelated_attribute_is_never_used() {
     let mut network = Network::new(100);
     for owner in (0..99).map(OwnerId) {
