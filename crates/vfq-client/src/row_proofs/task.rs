@@ -19,6 +19,9 @@ const SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(8);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The time that an owner has to reconnect after an outage of its coordinator.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time that an owner has to subscribe again. It drops its tasks at all coordinators when one
+/// of them is replaced.
+const RESUBSCRIBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// An owner that has accepted a task may take this long, and [`COST_TOLERANCE`] times its cost.
 const BASE_PROOF_TIMEOUT: Duration = Duration::from_secs(15);
 const COST_TOLERANCE: u32 = 10;
@@ -38,6 +41,8 @@ pub(super) struct Task {
     /// One for each distinct coordinator of `route`.
     relays: Vec<Relay>,
     timeout: Duration,
+    /// When the owner was first reported as offline after it had accepted the task.
+    drop_time: Option<Instant>,
 }
 
 /// The task's state at one coordinator.
@@ -95,7 +100,8 @@ impl Task {
         };
         let mut relays = vec![relay; 1 + usize::from(route[0] != route[1])];
         relays[0].attempt = Attempt::SendAt(now);
-        Self { route, relays, timeout: BASE_PROOF_TIMEOUT + proving_cost * COST_TOLERANCE }
+        let timeout = BASE_PROOF_TIMEOUT + proving_cost * COST_TOLERANCE;
+        Self { route, relays, timeout, drop_time: None }
     }
 
     /// Returns the rank of the coordinator from which the request with `index` awaits a reply.
@@ -118,8 +124,13 @@ impl Task {
     /// Records a reply of the coordinator with `rank`, which leads to `attempt`.
     pub fn record_reply(&mut self, rank: usize, attempt: Attempt, has_backlog: bool, now: Instant) {
         let relay = &mut self.relays[rank];
-        let is_reconnecting = attempt == Attempt::Failed(MissingReason::Offline)
-            && relay.last_disconnect_time.is_some_and(|time| now < time + RECONNECT_TIMEOUT);
+        let is_offline = attempt == Attempt::Failed(MissingReason::Offline);
+        if is_offline && matches!(relay.attempt, Attempt::Sent { is_accepted: true, .. }) {
+            self.drop_time.get_or_insert(now);
+        }
+        let is_reconnecting = is_offline
+            && (relay.last_disconnect_time.is_some_and(|time| now < time + RECONNECT_TIMEOUT)
+                || self.drop_time.is_some_and(|time| now < time + RESUBSCRIBE_TIMEOUT));
         relay.attempt = if is_reconnecting { Attempt::schedule_retry(now) } else { attempt };
         relay.backlog_start_time = has_backlog.then(|| relay.backlog_start_time.unwrap_or(now));
         relay.last_reply_time = now;
@@ -236,6 +247,19 @@ mod tests {
         assert_eq!(task.list_due_ranks(now).count(), 0);
         assert_eq!(task.poll(now, SILENCE_TIMEOUT + HEDGE_DELAY, Priority::Save), None);
         assert!(task.list_due_ranks(now).eq([1]));
+    }
+
+    #[test]
+    fn owner_that_drops_an_accepted_task_is_asked_again_for_one_second() {
+        let (start, offline) = (Instant::now(), Attempt::Failed(Offline));
+        let mut task = Task::new([0, 1], Duration::ZERO, start);
+        for (now, expected) in [(start, None), (start + SECOND, Some(TaskFailure::Owner(Offline)))]
+        {
+            task.record_reply(0, ACCEPTED, false, now);
+            (0..2).for_each(|rank| task.record_reply(rank, offline, false, now));
+            assert_eq!(task.poll(now, now - start, Priority::DefaultRule), expected);
+            assert_eq!(task.list_due_ranks(now + RETRY_DELAY).count() == 2, expected.is_none());
+        }
     }
 
     /// Each coordinator gives one reply a second to an open request, until its end time.

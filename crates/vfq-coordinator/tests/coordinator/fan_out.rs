@@ -277,3 +277,21 @@ async fn drain_finishes_an_open_query_and_refuses_a_new_one() {
     };
     assert_eq!(tokio::join!(open_query, shutdown).0, Ok(build_expected_outcomes(b"open", 1)));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restarted coordinator reports healthy owners as offline")]
+async fn known_issue_reports_no_owner_as_offline_before_it_could_reconnect() {
+    // A slow machine can miss the warm-up period, and then starts another coordinator.
+    loop {
+        let (_network, host, coordinator) = start_network(1).await;
+        let request = build_request(b"scan", [0], 0);
+        let outcomes = collect_outcomes(&host.connect("analyst", 0), request).await;
+        if !coordinator.is_warmed_up() {
+            assert!(
+                !outcomes.is_ok_and(|outcomes| outcomes.get(&0) == Some(&Err(Offline))),
+                "known issue: a restarted coordinator reports healthy owners as offline"
+            );
+            return;
+        }
+    }
+}
