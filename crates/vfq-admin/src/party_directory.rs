@@ -8,10 +8,11 @@ use vfq_core::entry::Genesis;
 use vfq_core::ids::{NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey};
 use vfq_files::{
-    FileError, create_private_directory, generate_secret_key, read_secret_key, sync_directory,
-    write_secret_key, write_toml,
+    FileError, create_private_directory, generate_secret_key, read_secret_key, read_toml,
+    sync_directory, write_secret_key, write_toml,
 };
 use vfq_registry::write_genesis_file;
+use vfq_verify::Trust;
 
 use crate::configuration::{
     GENESIS_FILE, KEY_FILE, KEY_SET_FILE, ROW_SECRET_FILE, TRUST_FILE, update_config_file,
@@ -21,6 +22,8 @@ use crate::{AdminError, Enrollment, NETWORK_FILE, Network, Party, PartyRole, Ros
 
 /// Holds the next key from the start of a rotation until the steward has enrolled it.
 const NEXT_KEY_FILE: &str = "next-secret.key";
+/// The network file of the last join. Unlike [`NETWORK_FILE`], no download replaces it.
+const JOINED_FILE: &str = "joined.vfq";
 const STEWARD_CONFIG_FILE: &str = "steward.toml";
 
 /// The directory of one party, which need not exist yet.
@@ -82,12 +85,10 @@ impl PartyDirectory<'_> {
         network_id: Option<NetworkId>,
     ) -> Result<JoinOutcome, AdminError> {
         let signed = Network::read_signed(network_file)?;
-        let previous = match Network::read(&self.0.join(NETWORK_FILE)) {
-            Err(error) if error.is_not_found() => None,
-            result => Some(result?),
-        };
+        let previous = self.read_joined_network(network_file)?;
+        let trust: Option<Trust> = ignore_missing_file(read_toml(&self.0.join(TRUST_FILE)))?;
         let (network, previous) = (&signed.body, previous.as_ref());
-        check_succession(previous, network, network_id)?;
+        check_succession(previous, network, [network_id, trust.as_ref().map(Trust::network)])?;
 
         let next_enrollment = match self.find_enrollment(network, NEXT_KEY_FILE) {
             Err(AdminError::File(error)) if !error.is_not_found() => return Err(error.into()),
@@ -98,12 +99,10 @@ impl PartyDirectory<'_> {
         if enrollment.is_revoked {
             return Err(AdminError::Revoked(enrollment.party.name.clone()));
         }
-        // A download that has replaced the directory's copy says nothing about the previous file.
-        let is_in_place =
-            network_file.canonicalize().ok() == self.0.join(NETWORK_FILE).canonicalize().ok();
-        let previous = previous.filter(|_| !is_in_place);
         let config_file = self.write_configuration(previous, network, enrollment)?;
-        NETWORK_FORMAT.write(&self.0.join(NETWORK_FILE), &signed)?;
+        for name in [NETWORK_FILE, JOINED_FILE] {
+            NETWORK_FORMAT.write(&self.0.join(name), &signed)?;
+        }
         if next_enrollment.is_some() {
             let key_file = self.0.join(KEY_FILE);
             std::fs::rename(self.0.join(NEXT_KEY_FILE), &key_file)
@@ -115,6 +114,18 @@ impl PartyDirectory<'_> {
             config_file,
             has_new_key: next_enrollment.is_some(),
         })
+    }
+
+    /// Returns the file of the last join. Earlier programs kept it only as [`NETWORK_FILE`], which
+    /// a download to `network_file` may have replaced.
+    fn read_joined_network(self, network_file: &Path) -> Result<Option<Network>, FileError> {
+        let (path, joined) = (self.0.join(NETWORK_FILE), Network::read(&self.0.join(JOINED_FILE)));
+        match ignore_missing_file(joined)? {
+            None if network_file.canonicalize().ok() != path.canonicalize().ok() => {
+                ignore_missing_file(Network::read(&path))
+            }
+            joined => Ok(joined),
+        }
     }
 
     fn write_configuration(
@@ -173,13 +184,20 @@ impl PartyDirectory<'_> {
     }
 }
 
+fn ignore_missing_file<T>(result: Result<T, FileError>) -> Result<Option<T>, FileError> {
+    match result {
+        Err(error) if error.is_not_found() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 fn check_succession(
     previous: Option<&Network>,
     next: &Network,
-    network_id: Option<NetworkId>,
+    [given_id, trusted_id]: [Option<NetworkId>; 2],
 ) -> Result<(), AdminError> {
-    let expected_ids = [network_id, previous.map(Network::id)];
-    if expected_ids == [None, None] {
+    let expected_ids = [given_id, trusted_id, previous.map(Network::id)];
+    if expected_ids == [None; 3] {
         return Err(AdminError::MissingNetworkId);
     }
     if let Some(expected) = expected_ids.into_iter().flatten().find(|&id| id != next.id()) {
@@ -275,6 +293,39 @@ mod tests {
     }
 
     #[test]
+    fn refuses_a_foreign_or_older_file_that_has_replaced_the_copy_in_the_directory() {
+        let mut fixture = Fixture::new();
+        let (older, id) = (fixture.network.clone(), Some(fixture.network.id()));
+        fixture.network.advance_revision();
+        let foreign =
+            Network::create("other", &fixture.steward_key, &fixture.rows, |_| {}).unwrap();
+        let join_in_place = |network: &Network, id| {
+            let path = fixture.get_path(NETWORK_FILE);
+            network.write(&path, &fixture.steward_key).unwrap();
+            PartyDirectory(&fixture.get_path("")).join_network(&path, id)
+        };
+        assert!(matches!(join_in_place(&foreign, None), Err(AdminError::MissingNetworkId)));
+        join_in_place(&fixture.network, id).unwrap();
+        assert!(matches!(join_in_place(&older, None), Err(AdminError::OutdatedNetworkFile)));
+        assert!(matches!(join_in_place(&foreign, None), Err(AdminError::WrongNetwork(_))));
+        // Earlier programs kept no second copy.
+        fs::remove_file(fixture.get_path(JOINED_FILE)).unwrap();
+        assert!(matches!(join_in_place(&foreign, None), Err(AdminError::WrongNetwork(_))));
+        join_in_place(&fixture.network, None).unwrap();
+    }
+
+    #[test]
+    fn refuses_a_later_file_with_an_earlier_key_set() {
+        let mut fixture = Fixture::new();
+        let mut rotated = fixture.network.clone();
+        rotated.key_set.body.sequence = 1;
+        fixture.join_network(&rotated, Some(rotated.id())).unwrap();
+        fixture.network.advance_revision();
+        let result = fixture.join_network(&fixture.network, None);
+        assert!(matches!(result, Err(AdminError::RevertedKeySet(1))));
+    }
+
+    #[test]
     fn updates_the_configuration_and_keeps_edits_without_the_previous_network_file() {
         for is_in_place in [false, true] {
             let mut fixture = Fixture::new();
@@ -284,7 +335,9 @@ mod tests {
             fs::write(&config_file, text.replace("\"session\"", "\"mine\"")).unwrap();
             let role = PartyRole::Coordinator { address: "moved:7100".into() };
             fixture.rotate_party(Party { role, ..fixture.rows[1].party.clone() });
-            fs::remove_file(fixture.get_path(NETWORK_FILE)).unwrap();
+            for name in [NETWORK_FILE, JOINED_FILE] {
+                fs::remove_file(fixture.get_path(name)).unwrap();
+            }
             let path = fixture.get_path(if is_in_place { NETWORK_FILE } else { "received" });
             fixture.network.write(&path, &fixture.steward_key).unwrap();
             PartyDirectory(&fixture.get_path("")).join_network(&path, id).unwrap();
