@@ -54,7 +54,7 @@ impl Backend {
 
     /// Fails if the mirror could have missed the revocation of a reader.
     fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
-        if self.mirror.get_age() > MAX_MIRROR_AGE {
+        if self.mirror.get_max_lag() > MAX_MIRROR_AGE {
             return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
         }
         Ok(())

@@ -27,6 +27,8 @@ pub struct Mirror {
     checkpoints: broadcast::Sender<Arc<SealedReplica>>,
     first_update_time: OnceLock<Instant>,
     updated_at: Mutex<Instant>,
+    /// The mirror has every write that was confirmed before this time.
+    current_at: Mutex<Option<Instant>>,
     log: RwLock<MerkleWindow<LogHasher>>,
     lag_reports: Notify,
     /// The key set of a new epoch that has abandoned the mirror's history.
@@ -63,6 +65,7 @@ impl Mirror {
             checkpoints: broadcast::Sender::new(SUBSCRIPTION_CAPACITY),
             first_update_time: OnceLock::new(),
             updated_at: Mutex::new(Instant::now()),
+            current_at: Mutex::default(),
             log: RwLock::default(),
             lag_reports: Notify::new(),
             next_epoch_key_set: SetOnce::new(),
@@ -78,6 +81,18 @@ impl Mirror {
     /// Returns the time since the latest checkpoint arrived.
     pub fn get_age(&self) -> Duration {
         self.updated_at.lock().elapsed()
+    }
+
+    /// Returns for how long the mirror may have missed writes. A delayed feed keeps
+    /// [`Self::get_age`] low, so only a sealed nonce shows that the mirror is current.
+    pub fn get_max_lag(&self) -> Duration {
+        self.current_at.lock().map_or_else(|| self.get_uptime(), |time| time.elapsed())
+    }
+
+    /// Records that the mirror has the seal of a nonce that was generated at `nonce_time`.
+    pub fn record_sealed_nonce(&self, nonce_time: Instant) {
+        let mut current_at = self.current_at.lock();
+        *current_at = current_at.max(Some(nonce_time));
     }
 
     /// Returns the time since the first checkpoint arrived, or zero.

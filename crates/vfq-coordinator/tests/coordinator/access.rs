@@ -99,6 +99,26 @@ async fn revocation_closes_open_connections() {
 }
 
 #[tokio::test]
+async fn serves_no_revoked_analyst_although_the_feed_is_delayed() {
+    let (network, host, coordinator) = start_network(1).await;
+    let _owner_links = host.connect_owners(&coordinator, 1).await;
+    let link = host.connect("analyst", 0);
+    link.wait_until_connected().await;
+    network.registry.lock().faults.fill(Some(NodeFault::Lagging));
+    let get_size = || network.registry.lock().log.state().tree_size();
+    let size = get_size() + 50;
+    wait_until(|| get_size() >= size).await;
+
+    let state = network.registry.lock().log.state().clone();
+    let member = state.get_member(MemberId(0)).unwrap().enrollment.body.clone();
+    let member = MemberEnrollment { sequence: 1, is_revoked: true, ..member };
+    let revocation = Signed::sign(member, state.network(), &derive_key("steward", 0));
+    network.registry.lock().log.submit(&Write::EnrollMember(revocation)).unwrap();
+    tokio::time::sleep(vfq_coordinator::limits::MAX_MIRROR_AGE).await;
+    assert!(collect_outcomes(&link, build_request(b"scan", [0], 0)).await.is_err());
+}
+
+#[tokio::test]
 async fn does_not_deny_an_unknown_key_while_its_state_is_stale() {
     let (network, host, coordinator) = start_network(1).await;
     network.registry.lock().faults.fill(Some(NodeFault::Silent));

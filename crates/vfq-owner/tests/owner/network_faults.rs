@@ -108,3 +108,17 @@ async fn load_times_out_if_the_owner_has_never_reached_the_registry() {
     let result = await_with_timeout(client.begin_load(LoadId::generate(), String::new())).await;
     assert!(matches!(result, Err(OwnerError::Timeout { .. })), "{result:?}");
 }
+
+/// A revoked coordinator cannot get a checkpoint that seals the owner's nonce.
+#[tokio::test]
+#[should_panic(expected = "known issue: an owner answers a coordinator that may be revoked")]
+async fn known_issue_answers_nothing_after_ten_seconds_without_a_fresh_checkpoint() {
+    let network = Network::start();
+    let _owner = network.start_loaded_owner(&generate_batches::<1>()).await;
+    let (view, version) =
+        (network.get_catalog().views()[0].view.clone(), network.get_root().version);
+    network.coordinators.update_registry(|registry| registry.node_keys.clear());
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    let is_refused = network.request_cells(&view, version).await.is_err();
+    assert!(is_refused, "known issue: an owner answers a coordinator that may be revoked");
+}
