@@ -119,7 +119,7 @@ impl Verifier<'_> {
             let reasons = [
                 ("suspended", record.is_suspended()),
                 ("challenge_overdue", record.has_overdue_challenge()),
-                ("no_root", record.get_root().is_none()),
+                ("no_root", record.get_root().is_none() || record.get_lost_row_count().is_some()),
                 ("no_row_commitment", record.root_status == RootStatus::LacksRowCommitment),
                 ("missing_attribute", self.lacks_attribute(owner)),
                 ("missing_view", self.lacks_view(owner)),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use vfq_core::entry::{Action, Write};
+use vfq_core::entry::{Action, OwnerRestoration, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
@@ -109,6 +109,23 @@ fn row_proof_of_an_unselected_owner_does_not_count_as_proved() {
     let mut saved = NETWORK.collect_answer(vec![NETWORK.plan_statement(sql)]);
     NETWORK.add_row_proof(&mut saved, 0, OwnerId(2));
     assert!(compare_verifiers(&saved, sql).unwrap().statements[0].proved.is_empty());
+}
+
+#[test]
+fn owner_with_a_lost_root_counts_against_coverage_with_the_lost_rows() {
+    for reset_count in [0, 1] {
+        let mut network = NETWORK.clone();
+        let record = network.registry.state().get_owner(OwnerId(0)).unwrap();
+        let lost = OwnerRestoration { reset_count, row_count: 99_999, ..record.into() };
+        network
+            .registry
+            .submit_action(Action::RestoreOwner(lost), &derive_key("steward", 0))
+            .unwrap();
+        let saved = network.collect_answer(plan_statements().take(1).collect());
+        let result = compare_verifiers(&saved, "lost root").unwrap().statements.remove(0);
+        assert_eq!(result.excluded[0], (OwnerId(0), "no_root".into()));
+        assert!(result.coverage[1] < 0.5, "{:?}", result.coverage);
+    }
 }
 
 #[test]
