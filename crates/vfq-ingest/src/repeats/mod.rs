@@ -118,7 +118,7 @@ pub struct Declarations<'a> {
     pub key: FingerprintKey,
     /// Whether the user identifies the load by a `--load-id`, so that its content does not.
     pub has_load_id: bool,
-    /// The file is taken to end once it has added this many rows.
+    /// The file is taken to end before the new row that would exceed this number.
     pub max_added_row_count: usize,
 }
 
@@ -138,7 +138,7 @@ pub struct AppendOutcome {
     pub repeated: Option<Evidence>,
     /// A message for each kind of row that a declared action has decided.
     pub notices: Vec<String>,
-    /// Whether the file has rows after the first `max_added_row_count` new ones.
+    /// Whether the file has more than `max_added_row_count` new rows.
     pub is_truncated: bool,
 }
 
@@ -186,7 +186,7 @@ pub async fn append_new_rows<L: FileLoad>(
         let (mut file_digests, mut is_dropped) = (digests, Vec::new());
         file_digests.add_batch(&batch, |prefix_digests| {
             let is_repeated = is_omitted.next() == Some(true);
-            is_truncated = remaining_count == 0;
+            is_truncated |= remaining_count == 0 && !is_repeated;
             is_dropped.push(is_repeated || is_truncated);
             if !is_truncated {
                 digests = prefix_digests;

@@ -126,3 +126,19 @@ fn load_id_matches_its_file_after_one_of_its_columns_is_announced() {
     clinic.ingest_text(flags, "age,body_mass\n40,70\n").assert_success();
     clinic.ingest_text(flags, "age,body_mass\n40,71\n").assert_failure(2, "had other rows");
 }
+
+#[test]
+fn original_file_that_ends_with_repeats_is_restored_as_one_load() {
+    let clinic = Clinic::start();
+    ingest_claims(&clinic, 0..10);
+    let path = clinic.0.get_path("data/clinic/rows");
+    let offset = fs::read(&path).unwrap().len() + 20;
+    ingest_claims(&clinic, (0..100).rev());
+    ingest_claims(&clinic, 100..110);
+    clinic.kill_process();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let output = ingest_claims(&clinic, (0..100).rev());
+    assert!(output.starts_with("loaded 90 rows"), "{output}");
+}
