@@ -40,7 +40,4 @@ state file, and tiles were still served. A new monitor got 503 for the first bun
 
 Simulation seeds 0 to 2,999 pass. Scripted scenarios remove each subset of the only current node's block files.
 
-## Still weak
-
-A node with a short log needs one old tile from a peer, to show that its log is a prefix. If no disk has that tile or its
-entries, the node waits and says so. Started on an empty directory, it needs none.
+A node with a short log still [waited for a lost tile](bug-lost-tile-blocks-recovery.md) after this change.

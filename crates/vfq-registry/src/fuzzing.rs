@@ -88,7 +88,7 @@ pub fn check_peer_message(input: &[u8]) -> Option<()> {
             Some(())
         }
         PeerMessage::Snapshot { snapshot, .. } => check_snapshot(&snapshot),
-        PeerMessage::LogResponse { image: Some(image), .. } => {
+        PeerMessage::LogResponse { image: Some(image), .. } if !image.snapshot.data.is_empty() => {
             check_log(&RaftLog::from_image(&image)?, &image.snapshot)
         }
         _ => Some(()),
@@ -118,7 +118,8 @@ fn check_log(log: &RaftLog, snapshot: &Snapshot) -> Option<()> {
 fn check_snapshot(snapshot: &Snapshot) -> Option<()> {
     let blocks = Arc::new(BlockStore::new(Arc::new(MemoryDisk::default()).to_directory()));
     let machine = StateMachine::from_snapshot(snapshot, blocks.clone()).ok()?;
-    let restored = StateMachine::from_snapshot(&machine.build_snapshot(), blocks).unwrap();
+    let snapshot = machine.get_snapshot_content().build_snapshot();
+    let restored = StateMachine::from_snapshot(&snapshot, blocks).unwrap();
     assert_eq!(restored.state.root(), machine.state.root());
     Some(())
 }

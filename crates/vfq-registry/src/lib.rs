@@ -1,11 +1,11 @@
 //! A node of the replicated registry. `docs/runbook.md` describes its operation.
 //!
 //! Nodes agree on batches of writes through Raft. Each node turns every batch into entries of a
-//! C2SP log that end in a seal, and signs the result. Nodes may crash, stall and lose their disks,
-//! but are trusted not to lie.
+//! C2SP log that end in a seal, and signs the result. Nodes may crash, stall and lose their disks.
+//! They are trusted to follow Raft, but each verifies the writes that it signs.
 //!
 //! 1. The leader checks a write, and puts the waiting writes and nonce roots into one Raft entry.
-//! 2. Once a majority has stored that entry, each node applies it, appends a seal and signs.
+//! 2. Once a majority has checked and stored that entry, each node applies it, appends a seal and signs.
 //! 3. The leader collects a majority of signatures. Only then does the writer get its receipt or
 //!    its rejection. A retry gets the receipt of the original entry.
 //!

@@ -14,7 +14,7 @@ use vfq_core::entry::Genesis;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
-use vfq_core::round::{ResultRoots, Round};
+use vfq_core::round::{Manifest, ResultRoots, Round};
 use vfq_core::sync::{Nonce, SealedCheckpoint};
 use vfq_replica::{Applied, Rejection, Replica, SealedReplica};
 
@@ -57,7 +57,12 @@ impl Batch {
         }
     }
 
-    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+    /// Returns whether the `data` of a Raft entry may hold a write. It starts with their number.
+    pub fn has_writes(data: &[u8]) -> bool {
+        data.first().is_some_and(|&byte| byte != 0)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match postcard::take_from_bytes(bytes)? {
             (batch, []) => Ok(batch),
             (batch, extension) => {
@@ -65,6 +70,56 @@ impl Batch {
                 Ok(Self { rounds, ..batch })
             }
         }
+    }
+}
+
+impl RoundEntries {
+    /// Applies the entries to `state`, appends their `leaves`, and returns the round that opens.
+    /// A rejected entry is dropped. Its coordinators see that in the log, and submit it again.
+    pub fn admit_entries(
+        self,
+        state: &mut Replica,
+        leaves: &mut Vec<Vec<u8>>,
+    ) -> Option<(Round, Manifest)> {
+        for entry in &self.result_roots {
+            leaves.extend(state.admit_result_roots(entry).unwrap_or_default());
+        }
+        let round = self.round?;
+        let manifest = round.to_manifest();
+        leaves.extend(state.open_round(manifest.compute_digest()).ok()?);
+        Some((round, manifest))
+    }
+}
+
+/// A decoded [`Snapshot`]. Its own encoding is the snapshot's `data`.
+#[derive(Serialize)]
+pub(crate) struct SnapshotContent {
+    #[serde(skip)]
+    pub last_id: LogId,
+    pub state: Replica,
+    pub head: ArchiveHead,
+    /// Shows a peer that a quorum has signed `state` and `head`. The genesis has none, and nor has
+    /// a snapshot of an earlier release.
+    pub checkpoint: Option<SealedCheckpoint>,
+}
+
+impl SnapshotContent {
+    pub fn decode(snapshot: &Snapshot) -> Result<Self, DecodeError> {
+        let ((state, head), remainder) = postcard::take_from_bytes(&snapshot.data)?;
+        let checkpoint = if remainder.is_empty() { None } else { decode(remainder)? };
+        Ok(Self { last_id: snapshot.last_id, state, head, checkpoint })
+    }
+
+    pub fn build_snapshot(&self) -> Snapshot {
+        Snapshot { last_id: self.last_id, data: encode(self).into() }
+    }
+}
+
+impl From<&SealedLog> for SnapshotContent {
+    fn from(log: &SealedLog) -> Self {
+        let SealedReplica { checkpoint, state } = log.sealed.clone();
+        let head = log.archive.head.clone();
+        Self { last_id: log.last_id, state, head, checkpoint: Some(checkpoint) }
     }
 }
 
@@ -79,6 +134,8 @@ pub(crate) struct AppliedBatch {
 
 /// The state and the log at one checkpoint.
 pub(crate) struct SealedLog {
+    /// The Raft entry of the batch that the checkpoint's seal ends.
+    pub last_id: LogId,
     pub sealed: SealedReplica,
     pub rounds: RecentRounds,
     pub archive: Archive,
@@ -111,22 +168,22 @@ impl StateMachine {
 
     /// The blocks that `snapshot` refers to need not be in `store` yet.
     pub fn from_snapshot(snapshot: &Snapshot, store: Arc<BlockStore>) -> io::Result<Self> {
-        let (state, head) = decode(&snapshot.data).map_err(io::Error::other)?;
-        Ok(Self {
-            applied_id: snapshot.last_id,
-            state,
+        Ok(Self::from_content(&SnapshotContent::decode(snapshot).map_err(io::Error::other)?, store))
+    }
+
+    pub fn from_content(content: &SnapshotContent, store: Arc<BlockStore>) -> Self {
+        Self {
+            applied_id: content.last_id,
+            state: content.state.clone(),
             rounds: RecentRounds::default(),
-            archive: Archive { store, head },
-        })
+            archive: Archive { store, head: content.head.clone() },
+        }
     }
 
-    pub fn build_snapshot(&self) -> Snapshot {
-        Snapshot { last_id: self.applied_id, data: encode(&self.get_snapshot_content()).into() }
-    }
-
-    /// Returns the value whose encoding is the `data` of a snapshot.
-    pub fn get_snapshot_content(&self) -> impl Serialize {
-        (&self.state, &self.archive.head)
+    /// The result has no checkpoint.
+    pub fn get_snapshot_content(&self) -> SnapshotContent {
+        let (state, head) = (self.state.clone(), self.archive.head.clone());
+        SnapshotContent { last_id: self.applied_id, state, head, checkpoint: None }
     }
 
     /// Applies the next committed entry. Returns `None` for the empty entry that starts a term.
@@ -146,23 +203,12 @@ impl StateMachine {
             Ok(applied)
         };
         let results = batch.writes.iter().map(apply_write).collect();
-        self.apply_round_entries(batch.rounds, &mut leaves);
+        if let Some((round, manifest)) = batch.rounds.admit_entries(&mut self.state, &mut leaves) {
+            self.rounds.push_round(round, manifest, &self.state);
+        }
         self.archive.append_entries(&leaves)?;
         let sealed_log = self.append_seal(batch.nonce_roots, batch.timestamp_ms)?;
         Ok(Some(AppliedBatch { results, recovery_nonces: batch.recovery_nonces, sealed_log }))
-    }
-
-    /// A rejected entry is dropped. Its coordinators see that in the log, and submit it again.
-    fn apply_round_entries(&mut self, entries: RoundEntries, leaves: &mut Vec<Vec<u8>>) {
-        for entry in &entries.result_roots {
-            leaves.extend(self.state.admit_result_roots(entry).unwrap_or_default());
-        }
-        let Some(round) = entries.round else { return };
-        let manifest = round.to_manifest();
-        if let Ok(round_leaves) = self.state.open_round(manifest.compute_digest()) {
-            leaves.extend(round_leaves);
-            self.rounds.push_round(round, manifest, &self.state);
-        }
     }
 
     fn append_seal(&mut self, nonce_roots: Vec<Hash>, timestamp_ms: u64) -> io::Result<SealedLog> {
@@ -183,6 +229,7 @@ impl StateMachine {
             SignedCheckpoint { body, key_set: catalog.key_set().clone(), signatures: Vec::new() };
         let checkpoint = SealedCheckpoint { signed, seal, seal_proof };
         Ok(SealedLog {
+            last_id: self.applied_id,
             sealed: SealedReplica { checkpoint, state: self.state.clone() },
             rounds: self.rounds.clone(),
             archive: self.archive.clone(),

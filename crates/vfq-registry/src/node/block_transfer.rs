@@ -71,6 +71,8 @@ pub(super) struct BlockTransfer {
 /// Asks one peer after the other for the blocks from `first` on.
 struct Search {
     first: BlockId,
+    /// The number of consecutive blocks from `first` on that this node lacks.
+    block_count: u64,
     asked_count: usize,
     /// The lowest later index that one of the asked peers holds.
     next_index: u64,
@@ -106,9 +108,10 @@ impl BlockTransfer {
             self.unavailable_blocks.insert(first.stream, first.index..next_index);
         }
         self.search = self.search.take().or_else(|| {
-            let first = self.select_block(archive)?;
+            let (first, block_count) = self.select_blocks(archive)?;
             Some(Search {
                 first,
+                block_count,
                 asked_count: 0,
                 next_index: u64::MAX,
                 deadline_tick: 0,
@@ -127,7 +130,7 @@ impl BlockTransfer {
             self.peer = (self.peer + 1) % node_count;
         }
         let (first, generation) = (search.first, get_generation(store.machine.applied_id.term));
-        let block_count = archive.head.get_block_count(first.stream).saturating_sub(first.index);
+        let block_count = search.block_count;
         self.blocks_per_request =
             self.blocks_per_request.clamp(MIN_BLOCKS_PER_REQUEST, MAX_BLOCKS_PER_REQUEST);
         let block_count = self.blocks_per_request.min(block_count as usize);
@@ -175,13 +178,17 @@ impl BlockTransfer {
         }
     }
 
-    fn select_block(&self, archive: &Archive) -> Option<BlockId> {
-        let damaged_blocks = archive.store.list_damaged_blocks().into_iter().rev();
+    /// Returns the first block and the length of the next run of blocks to fetch.
+    fn select_blocks(&self, archive: &Archive) -> Option<(BlockId, u64)> {
+        let damaged_blocks = archive.store.list_damaged_blocks();
         let missing_blocks = archive.get_missing_blocks();
-        let damaged_ranges = damaged_blocks.map(|id| (id.stream, id.index..id.index + 1));
+        let damaged_runs = damaged_blocks
+            .chunk_by(|id, next| (id.stream, id.index + 1) == (next.stream, next.index));
+        let damaged_ranges = (damaged_runs.rev())
+            .map(|run| (run[0].stream, run[0].index..run[0].index + run.len() as u64));
         damaged_ranges.chain(missing_blocks.iter()).find_map(|(stream, indexes)| {
             let id = self.unavailable_blocks.skip_members(BlockId { stream, index: indexes.start });
-            indexes.contains(&id.index).then_some(id)
+            indexes.contains(&id.index).then(|| (id, indexes.end - id.index))
         })
     }
 }

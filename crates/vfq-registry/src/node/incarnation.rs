@@ -13,8 +13,9 @@ use super::recovery::{
 use super::replica::{Replica, get_raft_id};
 use super::scrubber::Scrubber;
 use super::store::{DiskCondition, Store};
+use super::verification::{verify_entries, verify_snapshot};
 use super::{Environment, HaltReason, IncarnationError, NodeSettings, Peer, count_ticks};
-use crate::storage::raft_log::{LogId, RaftLog};
+use crate::storage::raft_log::{LogId, LogImage, RaftLog};
 
 /// The time after which a recovering node asks for a log again.
 const LOG_REQUEST_TIMEOUT_TICKS: u64 = count_ticks(1_000);
@@ -100,7 +101,7 @@ impl Incarnation {
                 }
             }
             Phase::Active(replica) => {
-                replica.tick();
+                replica.tick(environment);
                 self.store.tick(replica.get_log())?;
             }
         }
@@ -127,15 +128,33 @@ impl Incarnation {
             (PeerMessage::Snapshot { term, snapshot }, Phase::Active(replica))
                 if get_generation(term) == generation =>
             {
-                replica.handle_snapshot(peer.index, term, snapshot);
+                replica.handle_snapshot(peer.index, term, snapshot, &self.store);
             }
             (PeerMessage::Signature { size, signature }, Phase::Active(replica)) => {
-                replica.handle_signature(peer.index, size, signature, environment);
+                replica.handle_signature(peer.index, size, signature, &mut self.store, environment);
             }
             (PeerMessage::Checkpoint { size, root, signatures }, Phase::Active(replica))
                 if replica.get_leader_index() == Some(peer.index) =>
             {
-                replica.handle_checkpoint(size, root, signatures, environment)?;
+                replica.handle_checkpoint(size, root, signatures, &mut self.store, environment)?;
+            }
+            (PeerMessage::Ping { tick }, Phase::Active(_)) => {
+                environment.send_message(peer.index, PeerMessage::Pong { tick });
+            }
+            (PeerMessage::Pong { tick }, Phase::Active(replica)) => {
+                replica.handle_pong(peer.index, tick);
+            }
+            (PeerMessage::PartialMessage, Phase::Active(replica)) => {
+                let is_from_leader = replica.record_transfer(peer.index);
+                if is_from_leader {
+                    environment.send_message(peer.index, PeerMessage::PartialMessageAck);
+                }
+            }
+            (PeerMessage::PartialMessageAck, Phase::Active(replica)) => {
+                replica.record_transfer(peer.index);
+            }
+            (PeerMessage::Redirects(client_keys), Phase::Active(replica)) => {
+                replica.handle_redirects(client_keys);
             }
             (PeerMessage::RecoveryRequest(request), _) => {
                 self.answer_recovery_request(peer, request, environment)?
@@ -148,20 +167,16 @@ impl Incarnation {
                 if log.get_last_id() >= target.last_id
                     && let Ok(is_contained) = self.store.contains_position(log, &position)
                 {
-                    let image = is_contained.then(|| self.store.build_image(log));
+                    let image = is_contained.then(|| self.store.build_image(log, &position));
                     environment
                         .send_message(peer.index, PeerMessage::LogResponse { target, image });
                 }
             }
-            (PeerMessage::LogResponse { target, image }, Phase::Recovering(recovery))
+            (PeerMessage::LogResponse { target, image }, Phase::Recovering(_))
                 if target.nonce == self.nonce =>
             {
                 let image = image.ok_or(IncarnationError::Halt(HaltReason::Diverged))?;
-                if let Some(log) = RaftLog::from_image(&image) {
-                    self.store.install_snapshot(&image.snapshot, &recovery.log)?;
-                    self.block_transfer.peer = peer.index;
-                    self.leave_recovery(target, log)?;
-                }
+                self.adopt_image(peer.index, target, &image)?;
             }
             (PeerMessage::BlockRequest { first, block_count, generation }, _) => {
                 let response =
@@ -274,6 +289,35 @@ impl Incarnation {
             self.next_log_request_tick = self.tick_count + LOG_REQUEST_TIMEOUT_TICKS;
         }
         Ok(())
+    }
+
+    /// Leaves recovery with the log of node `source`, unless that fails verification.
+    fn adopt_image(
+        &mut self,
+        source: usize,
+        target: RecoveryTarget,
+        image: &LogImage,
+    ) -> Result<(), IncarnationError> {
+        let Some(mut log) = RaftLog::from_image(image) else { return Ok(()) };
+        let (machine, own_log) = (&self.store.machine, self.get_log().clone());
+        let extends_own_log = image.snapshot.last_id == machine.applied_id;
+        let state = match extends_own_log {
+            true => Ok(machine.state.clone()),
+            false => verify_snapshot(&machine.state, &image.snapshot),
+        };
+        if let Err(error) = state.and_then(|state| verify_entries(state, &[], &image.entries)) {
+            tracing::error!("the log of node {source} is refused, and may be forged: {error}");
+            return Ok(());
+        }
+        if extends_own_log {
+            log = own_log;
+            log.truncate_after(machine.applied_id.index);
+            assert!(log.update(image.hard_state, &image.entries), "the entries follow the log");
+        } else {
+            self.store.install_snapshot(&image.snapshot, &own_log)?;
+        }
+        self.block_transfer.peer = source;
+        self.leave_recovery(target, log)
     }
 
     fn leave_recovery(

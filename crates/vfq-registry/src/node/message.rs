@@ -1,13 +1,15 @@
 //! The messages between registry nodes. Any of them may be lost, delayed or duplicated.
 //!
-//! Peers are authenticated and may crash, but are trusted to follow the protocol.
+//! Peers are authenticated and may crash. They are trusted to follow Raft, but not to verify writes.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{NodeSignature, RegistryKeySet};
 use vfq_core::hash::Hash;
-use vfq_core::keys::{Signature, Signed};
+use vfq_core::keys::{PublicKey, Signature, Signed};
 use vfq_core::sync::Nonce;
 
 use super::recovery::{RecoveryReport, RecoveryRequest, RecoveryTarget};
@@ -60,7 +62,8 @@ pub(crate) enum PeerMessage {
         target: RecoveryTarget,
         position: AppliedPosition,
     },
-    /// `image` is `None` if the sender's log does not extend the requester's position.
+    /// `image` is `None` if the sender's log does not extend the requester's position. Its snapshot
+    /// has no data if its entries start at that position.
     LogResponse {
         target: RecoveryTarget,
         image: Option<LogImage>,
@@ -83,6 +86,19 @@ pub(crate) enum PeerMessage {
         /// What the sender's disk has for `first`. The requester can verify a tile by itself.
         unconfirmed_tile: Option<Bytes>,
     },
+    /// Asks for a [`Self::Pong`] with the sender's `tick`.
+    Ping {
+        tick: u64,
+    },
+    Pong {
+        tick: u64,
+    },
+    /// From the recipient's own connection: more bytes of a long message of the sender have arrived.
+    PartialMessage,
+    /// To the leader, whose heartbeats wait behind a long message: that message is still arriving.
+    PartialMessageAck,
+    /// To the leader: the sender has redirected the clients with these keys to it.
+    Redirects(BTreeSet<PublicKey>),
 }
 
 /// The fields of the library's message that this cluster uses.

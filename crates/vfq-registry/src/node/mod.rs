@@ -4,15 +4,19 @@
 //! feeds it ticks and messages, and supplies a [`Directory`] and an [`Environment`]. The server and the
 //! simulation therefore run the same code.
 
+mod append_queue;
 mod block_transfer;
 mod incarnation;
 pub(crate) mod message;
+mod reachability;
 pub(crate) mod recovery;
 mod replica;
+mod round_trips;
 mod scrubber;
 pub(crate) mod sequencer;
 mod signing;
 mod store;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -59,6 +63,11 @@ pub(crate) trait Environment {
     /// Sets the signed checkpoint that clients are served from. With `None` they get no answer.
     fn publish_log(&mut self, log: Option<Arc<SealedLog>>);
 
+    /// Runs `task`, possibly on another thread. The driver flushes the node after it has ended.
+    fn run_task(&mut self, task: Box<dyn FnOnce() + Send>) {
+        task();
+    }
+
     /// Only the timestamps of seals depend on this.
     fn read_wall_clock_ms(&self) -> u64;
 }
@@ -88,6 +97,8 @@ pub(crate) struct Node {
     tick_count: u64,
     /// The `tick_count` at the latest checkpoint of any incarnation.
     checkpoint_tick: u64,
+    /// Whether storage has failed since the latest replica started.
+    has_storage_failed: bool,
 }
 
 /// An authenticated sender.
@@ -140,6 +151,7 @@ impl Node {
             incarnation: Err(Outage::NotOpened),
             tick_count: 0,
             checkpoint_tick: 0,
+            has_storage_failed: false,
         };
         node.open_incarnation(environment);
         node
@@ -197,6 +209,13 @@ impl Node {
 
     pub fn tick(&mut self, environment: &mut dyn Environment) {
         self.tick_count += 1;
+        // The error may recur, and would then end each term that this node wins.
+        if self.has_storage_failed
+            && let Some(replica) = self.get_replica()
+        {
+            replica.defer_campaigns();
+            self.has_storage_failed = false;
+        }
         if self.tick_count % KEY_SET_BROADCAST_INTERVAL_TICKS == 1 {
             self.settings
                 .broadcast_message(environment, &PeerMessage::KeySet(self.key_set.clone()));
@@ -251,6 +270,9 @@ impl Node {
         client_key: PublicKey,
         root: Hash,
     ) -> Result<(), RequestError> {
+        if let Some(replica) = self.get_replica() {
+            replica.record_client(client_key);
+        }
         self.get_sequencer()?.add_nonce_root(client_key, root)
     }
 
@@ -301,6 +323,7 @@ impl Node {
 
     fn stop_incarnation(&mut self, stop: IncarnationError, environment: &mut dyn Environment) {
         environment.publish_log(None);
+        self.has_storage_failed |= matches!(stop, IncarnationError::Storage(_));
         let previous = std::mem::replace(&mut self.incarnation, Err(Outage::NotOpened));
         self.incarnation = match stop {
             IncarnationError::Storage(error) => Err(Outage::StorageFailed {

@@ -1,31 +1,42 @@
 //! A node that is out of recovery: it drives Raft, applies batches and signs checkpoints.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use raft::eraftpb::{self, MessageType};
 use raft::{RawNode, SnapshotStatus, StateRole};
 use vfq_core::checkpoint::NodeSignature;
 use vfq_core::hash::Hash;
-use vfq_core::keys::Signature;
+use vfq_core::keys::{PublicKey, Signature};
 use vfq_core::sync::Nonce;
 
+use super::append_queue::AppendQueue;
 use super::message::{PeerMessage, RaftMessage};
+use super::reachability::Reachability;
+use super::round_trips::RoundTrips;
 use super::sequencer::Sequencer;
 use super::signing::UnsignedSeals;
 use super::store::Store;
+use super::verification::{VerificationError, verify_snapshot};
 use super::{Environment, IncarnationError, NodeSettings, count_ticks};
 use crate::state_machine::SealedLog;
 use crate::storage::raft_log::{RaftEntry, RaftLog, RaftStorage, Snapshot};
 
 const HEARTBEAT_INTERVAL_TICKS: usize = count_ticks(100) as usize;
 
-/// The silence after which a leader steps down and a follower votes for another.
+/// The silence after which a leader steps down and a follower votes for another. Slow round trips
+/// lengthen this and the following timeout.
 const LEADER_TIMEOUT_TICKS: usize = count_ticks(500) as usize;
 
 /// Each node campaigns this much later than the one before it. Distinct fixed timeouts avoid split
 /// votes as random ones do, and keep the node deterministic.
 const ELECTION_STAGGER_TICKS: usize = count_ticks(100) as usize;
+
+/// After a storage error, or after clients could not reach it, a node campaigns last for this long.
+const DEFERRAL_PERIOD_TICKS: u64 = count_ticks(60_000);
+
+/// The time for which a node neither follows nor elects a peer whose data has failed verification.
+const REFUSAL_PERIOD_TICKS: u64 = count_ticks(30_000);
 
 /// The time after which an unacknowledged snapshot is sent again.
 const SNAPSHOT_TIMEOUT_TICKS: u64 = count_ticks(2_000);
@@ -51,6 +62,16 @@ pub(super) struct Replica {
     snapshot_ages: BTreeMap<u64, u64>,
     /// Set by each published checkpoint, and cleared by the node.
     pub has_new_checkpoint: bool,
+    appends: AppendQueue,
+    /// The tick until which each peer is refused as a leader.
+    refused_peers: BTreeMap<usize, u64>,
+    round_trips: RoundTrips,
+    reachability: Reachability,
+    /// Until this tick, every other node gets to campaign first.
+    deferral_end_tick: u64,
+    /// The ticks for which the next campaign has been deferred.
+    deferred_tick_count: usize,
+    tick_count: u64,
 }
 
 impl Replica {
@@ -86,6 +107,13 @@ impl Replica {
             applied_nonces: BTreeMap::new(),
             snapshot_ages: BTreeMap::new(),
             has_new_checkpoint: false,
+            appends: AppendQueue::default(),
+            refused_peers: BTreeMap::new(),
+            round_trips: RoundTrips::default(),
+            reachability: Reachability::default(),
+            deferral_end_tick: 0,
+            deferred_tick_count: 0,
+            tick_count: 0,
         };
         replica.expire_leader_timeout();
         Ok(replica)
@@ -111,6 +139,7 @@ impl Replica {
                 "leadership changed"
             );
             self.leadership = leading_term.map(|term| (term, Sequencer::default()));
+            self.reachability = Reachability::default();
         }
         self.leadership.as_mut().map(|(_, sequencer)| sequencer)
     }
@@ -119,8 +148,54 @@ impl Replica {
         self.applied_nonces.get(&node_index) == Some(&nonce)
     }
 
-    pub fn tick(&mut self) {
-        self.raw_node.tick();
+    /// Lets the other nodes win the elections of the next [`DEFERRAL_PERIOD_TICKS`], if they can.
+    pub fn defer_campaigns(&mut self) {
+        self.deferral_end_tick = self.tick_count + DEFERRAL_PERIOD_TICKS;
+    }
+
+    /// Records that the client with `client_key` has sent this node a request for the leader.
+    pub fn record_client(&mut self, client_key: PublicKey) {
+        if self.get_sequencer().is_some() {
+            self.reachability.record_request(client_key, self.tick_count);
+        } else {
+            self.reachability.unreported_clients.insert(client_key);
+        }
+    }
+
+    pub fn handle_redirects(&mut self, client_keys: BTreeSet<PublicKey>) {
+        if self.get_sequencer().is_some() {
+            self.reachability.record_redirects(client_keys, self.tick_count);
+        }
+    }
+
+    pub fn handle_pong(&mut self, peer: usize, ping_tick: u64) {
+        self.round_trips.add_sample(peer, ping_tick, self.tick_count);
+    }
+
+    /// Counts the progress of a long message from or to `peer` as the heartbeat that it delays.
+    /// Returns whether `peer` is this node's leader.
+    pub fn record_transfer(&mut self, peer: usize) -> bool {
+        let (raft, raft_id) = (&mut self.raw_node.raft, get_raft_id(peer));
+        if let Some(progress) = raft.mut_prs().get_mut(raft_id) {
+            progress.recent_active = true;
+        }
+        self.snapshot_ages.entry(raft_id).and_modify(|age| *age = 0);
+        let is_leader = raft.leader_id == raft_id && !self.refused_peers.contains_key(&peer);
+        if is_leader {
+            raft.election_elapsed = 0;
+        }
+        is_leader
+    }
+
+    pub fn tick(&mut self, environment: &mut dyn Environment) {
+        self.tick_count += 1;
+        self.refused_peers.retain(|_, end_tick| *end_tick > self.tick_count);
+        if self.round_trips.advance_to(self.tick_count) {
+            let ping = PeerMessage::Ping { tick: self.tick_count };
+            self.settings.broadcast_message(environment, &ping);
+        }
+        self.check_reachability(environment);
+        self.tick_raft();
         if let Some(sequencer) = self.get_sequencer() {
             sequencer.tick();
         }
@@ -155,11 +230,33 @@ impl Replica {
             tracing::error!("the leader holds an acknowledgment for entries that this node lacks");
             return Err(IncarnationError::Recover(None));
         }
-        self.step(peer, message);
+        match message.msg_type {
+            MessageType::MsgAppend
+            | MessageType::MsgHeartbeat
+            | MessageType::MsgRequestPreVote
+            | MessageType::MsgRequestVote
+                if self.refused_peers.contains_key(&peer) => {}
+            MessageType::MsgAppend => {
+                self.appends.push_append(eraftpb::Message { from: get_raft_id(peer), ..message })
+            }
+            _ => self.step(peer, message),
+        }
         Ok(())
     }
 
-    pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot) {
+    pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot, store: &Store) {
+        if self.refused_peers.contains_key(&peer) {
+            return;
+        }
+        // Raft installs no other snapshot.
+        let raft = &self.raw_node.raft;
+        if term >= raft.term
+            && snapshot.last_id.index >= raft.raft_log.committed
+            && !raft.raft_log.match_term(snapshot.last_id.index, snapshot.last_id.term)
+            && let Err(error) = verify_snapshot(&store.machine.state, &snapshot)
+        {
+            return self.refuse_peer(peer, &error);
+        }
         let mut message =
             eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
         message.set_snapshot(self.raw_node.store().convert_snapshot(snapshot));
@@ -171,10 +268,11 @@ impl Replica {
         peer: usize,
         size: u64,
         signature: Signature,
+        store: &mut Store,
         environment: &mut dyn Environment,
     ) {
         self.unsigned_seals.add_signature(peer, size, signature);
-        self.distribute_checkpoint(environment);
+        self.distribute_checkpoint(store, environment);
     }
 
     pub fn handle_checkpoint(
@@ -182,6 +280,7 @@ impl Replica {
         size: u64,
         root: Hash,
         signatures: Vec<NodeSignature>,
+        store: &mut Store,
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
         if let Some(log) = self
@@ -189,7 +288,7 @@ impl Replica {
             .take_with_signatures(size, root, signatures)
             .map_err(IncarnationError::Halt)?
         {
-            self.publish_checkpoint(log, environment);
+            self.publish_checkpoint(log, store, environment);
         }
         Ok(())
     }
@@ -201,10 +300,66 @@ impl Replica {
         environment: &mut dyn Environment,
     ) -> Result<(), IncarnationError> {
         self.propose_batches(environment.read_wall_clock_ms());
+        self.step_appends(store, environment);
         while self.raw_node.has_ready() {
             self.process_ready(store, environment)?;
+            self.step_appends(store, environment);
         }
         Ok(store.compact_if_due(&mut self.raw_node.mut_store().log)?)
+    }
+
+    /// Steps Raft with each append whose verification has succeeded.
+    fn step_appends(&mut self, store: &Store, environment: &mut dyn Environment) {
+        while let Some((append, result)) =
+            self.appends.pop_append(&self.raw_node.raft, &store.machine, environment)
+        {
+            let peer = append.from as usize - 1;
+            match result {
+                Ok(()) => self.step(peer, append),
+                Err(error) => self.refuse_peer(peer, &error),
+            }
+        }
+    }
+
+    /// Without the heartbeats of `peer`, this node takes part in electing another leader.
+    fn refuse_peer(&mut self, peer: usize, error: &VerificationError) {
+        tracing::error!("node {peer} is refused as the leader, and may be compromised: {error}");
+        self.refused_peers.insert(peer, self.tick_count + REFUSAL_PERIOD_TICKS);
+    }
+
+    /// A follower reports the clients that it has redirected, and a leader acts on such reports.
+    fn check_reachability(&mut self, environment: &mut dyn Environment) {
+        let client_keys = std::mem::take(&mut self.reachability.unreported_clients);
+        if self.get_sequencer().is_some() {
+            if self.reachability.check_cut_off(self.tick_count) {
+                tracing::warn!("stepping down, because clients reach only the other nodes");
+                let raft = &mut self.raw_node.raft;
+                raft.become_follower(raft.term, raft::INVALID_ID);
+                self.defer_campaigns();
+            }
+        } else if let Some(leader) = self.get_leader_index().filter(|_| !client_keys.is_empty()) {
+            environment.send_message(leader, PeerMessage::Redirects(client_keys));
+        }
+    }
+
+    /// The library's timeouts are fixed, so this lengthens them by holding its election timer.
+    fn tick_raft(&mut self) {
+        let factor = self.round_trips.get_timeout_factor(self.settings.key_set.body.quorum_size());
+        let mut is_held = !self.tick_count.is_multiple_of(factor);
+        let elapsed_ticks = &mut self.raw_node.raft.election_elapsed;
+        let deferral_ticks =
+            LEADER_TIMEOUT_TICKS + self.settings.get_node_count() * ELECTION_STAGGER_TICKS;
+        if *elapsed_ticks < LEADER_TIMEOUT_TICKS {
+            self.deferred_tick_count = 0;
+        } else if !is_held
+            && self.tick_count < self.deferral_end_tick
+            && self.deferred_tick_count < deferral_ticks
+        {
+            self.deferred_tick_count += 1;
+            is_held = true;
+        }
+        *elapsed_ticks = elapsed_ticks.saturating_sub(is_held.into());
+        self.raw_node.tick();
     }
 
     fn expire_leader_timeout(&mut self) {
@@ -279,7 +434,7 @@ impl Replica {
             let peer = message.to as usize - 1;
             if message.msg_type == MessageType::MsgSnapshot {
                 self.snapshot_ages.insert(message.to, 0);
-                let snapshot = store.machine.build_snapshot();
+                let snapshot = store.signed_content.build_snapshot();
                 environment
                     .send_message(peer, PeerMessage::Snapshot { term: message.term, snapshot });
             } else if let Some(message) = RaftMessage::from_library(message) {
@@ -301,11 +456,11 @@ impl Replica {
         if let Some(sequencer) = self.get_sequencer() {
             sequencer.record_results(entry.id.index, size, batch.results);
             // In a cluster of one node, the leader's own signature is a quorum.
-            self.distribute_checkpoint(environment);
+            self.distribute_checkpoint(store, environment);
         } else if let Some(log) =
             self.unsigned_seals.take_early_checkpoint().map_err(IncarnationError::Halt)?
         {
-            self.publish_checkpoint(log, environment);
+            self.publish_checkpoint(log, store, environment);
         } else if let (Some(leader), Some(signature)) = (self.get_leader_index(), signature) {
             environment.send_message(leader, PeerMessage::Signature { size, signature });
         }
@@ -313,7 +468,7 @@ impl Replica {
     }
 
     /// Sends the latest seal that has enough signatures to all peers, and publishes it.
-    fn distribute_checkpoint(&mut self, environment: &mut dyn Environment) {
+    fn distribute_checkpoint(&mut self, store: &mut Store, environment: &mut dyn Environment) {
         let Some(log) = self.unsigned_seals.take_signed(self.settings.min_signature_count) else {
             return;
         };
@@ -322,10 +477,16 @@ impl Replica {
             (checkpoint.body.size, checkpoint.body.root, checkpoint.signatures.clone());
         self.settings
             .broadcast_message(environment, &PeerMessage::Checkpoint { size, root, signatures });
-        self.publish_checkpoint(log, environment);
+        self.publish_checkpoint(log, store, environment);
     }
 
-    fn publish_checkpoint(&mut self, log: SealedLog, environment: &mut dyn Environment) {
+    fn publish_checkpoint(
+        &mut self,
+        log: SealedLog,
+        store: &mut Store,
+        environment: &mut dyn Environment,
+    ) {
+        store.signed_content = (&log).into();
         self.has_new_checkpoint = true;
         let log = Arc::new(log);
         // A client that holds a receipt must find its checkpoint on this node.

@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 use vfq_core::hash::Hash;
 use vfq_core::merkle::compute_root;
 
+use super::recovery::get_generation;
 use super::{HaltReason, IncarnationError, NodeSettings, count_ticks};
 use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
-use crate::state_machine::StateMachine;
+use crate::state_machine::{SnapshotContent, StateMachine};
 use crate::storage::mark::RestartMark;
-use crate::storage::raft_log::{LogId, LogImage, RaftEntry, RaftLog, Snapshot};
+use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 
 /// The pause before the write-ahead log is read back, after it was rewritten or read back.
@@ -39,8 +40,13 @@ pub(crate) struct AppliedPosition {
 pub(super) struct Store {
     pub settings: Arc<NodeSettings>,
     pub machine: StateMachine,
+    /// The state at the latest signed checkpoint that this incarnation knows. A peer accepts no
+    /// other snapshot, so the log keeps every later entry.
+    pub signed_content: SnapshotContent,
     /// The applied index of the snapshot at the start of the write-ahead log.
     snapshot_index: u64,
+    /// Whether that snapshot is still the one that was loaded, which may lack a checkpoint.
+    has_loaded_snapshot: bool,
     wal: WalWriter,
     ticks_until_scrub: u64,
     tick_count: u64,
@@ -68,10 +74,12 @@ impl Store {
         };
         let blocks = Arc::new(BlockStore::new(settings.data_directory.clone()));
         blocks.load_cold_blocks()?;
-        let mut machine = match &contents.snapshot {
-            Some(snapshot) => StateMachine::from_snapshot(snapshot, blocks)?,
-            None => StateMachine::from_genesis(&settings.genesis, blocks)?,
+        let signed_content = match &contents.snapshot {
+            Some(snapshot) => SnapshotContent::decode(snapshot).map_err(io::Error::other)?,
+            None => StateMachine::from_genesis(&settings.genesis, blocks.clone())?
+                .get_snapshot_content(),
         };
+        let mut machine = StateMachine::from_content(&signed_content, blocks);
         if machine.state.network() != settings.genesis.body.network() {
             return Err(IncarnationError::Halt(HaltReason::WrongNetwork));
         }
@@ -84,7 +92,9 @@ impl Store {
         let store = Self {
             settings,
             machine,
-            snapshot_index: 0,
+            snapshot_index: signed_content.last_id.index,
+            has_loaded_snapshot: true,
+            signed_content,
             wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,
             tick_count: 0,
@@ -98,18 +108,19 @@ impl Store {
         self.write_mark(log)
     }
 
-    /// Replaces the write-ahead log with a snapshot and the unapplied entries of `log`.
+    /// Replaces the write-ahead log with `signed_content` and the later entries of `log`.
     pub fn rewrite_wal(&mut self, log: &RaftLog) -> io::Result<()> {
         // The entries that could recreate the blocks are about to be deleted.
         self.machine.archive.store.sync()?;
-        let (state, applied_id) = (self.machine.get_snapshot_content(), self.machine.applied_id);
-        self.wal.replace_file(&self.settings.data_directory, &state, applied_id, log)?;
+        let (content, applied_id) = (&self.signed_content, self.signed_content.last_id);
+        self.wal.replace_file(&self.settings.data_directory, content, applied_id, log)?;
         // A key can be on a read-only mount, which must not stop the node.
         if let Some(marker) = &self.settings.usage_marker
             && let Err(error) = marker.create_file()
         {
             tracing::warn!(%error, "after a reboot, this node cannot notice a lost or old data_directory");
         }
+        self.has_loaded_snapshot &= self.snapshot_index == applied_id.index;
         self.snapshot_index = applied_id.index;
         self.ticks_until_scrub = SCRUB_INTERVAL_TICKS;
         self.write_mark(log)
@@ -125,15 +136,19 @@ impl Store {
         for entry in skipped_entries.take_while(|entry| entry.id.index <= snapshot.last_id.index) {
             self.machine.apply_entry(entry)?;
         }
-        self.machine = StateMachine::from_snapshot(snapshot, held.store)?;
+        self.signed_content = SnapshotContent::decode(snapshot).map_err(io::Error::other)?;
+        self.machine = StateMachine::from_content(&self.signed_content, held.store);
         self.machine.archive.mark_missing_after(&held.head);
         self.machine.archive.store.load_cold_blocks()
     }
 
-    /// Compacts the write-ahead log if it has outgrown its limit. `log` keeps the entries since
-    /// the previous snapshot, so that a follower that lags a little needs no snapshot.
+    /// Compacts the write-ahead log at the first checkpoint, and if it has outgrown its limit. `log`
+    /// keeps the entries since the previous snapshot, so that a follower that lags a little needs
+    /// no snapshot.
     pub fn compact_if_due(&mut self, log: &mut RaftLog) -> io::Result<()> {
-        if !self.wal.has_grown_by(self.settings.compaction_size_bytes) {
+        let has_first_checkpoint =
+            self.has_loaded_snapshot && self.signed_content.last_id.index > self.snapshot_index;
+        if !has_first_checkpoint && !self.wal.has_grown_by(self.settings.compaction_size_bytes) {
             return Ok(());
         }
         log.compact(self.snapshot_index);
@@ -165,12 +180,17 @@ impl Store {
         Ok(())
     }
 
-    pub fn build_image(&self, log: &RaftLog) -> LogImage {
-        LogImage {
-            hard_state: log.hard_state,
-            snapshot: self.machine.build_snapshot(),
-            entries: log.iter_after(self.machine.applied_id.index).cloned().collect(),
-        }
+    /// Returns the log for a node at `position`. The snapshot has no data if that node has applied
+    /// at least `signed_content`.
+    pub fn build_image(&self, log: &RaftLog, position: &AppliedPosition) -> LogImage {
+        let last_id = position.applied_id;
+        let snapshot = match last_id >= self.signed_content.last_id && log.contains_id(last_id) {
+            true => Snapshot { last_id, ..Snapshot::default() },
+            false => self.signed_content.build_snapshot(),
+        };
+        let commit_index = log.hard_state.commit_index.max(snapshot.last_id.index);
+        let entries = log.iter_after(snapshot.last_id.index).cloned().collect();
+        LogImage { hard_state: HardState { commit_index, ..log.hard_state }, snapshot, entries }
     }
 
     pub fn get_position(&self) -> AppliedPosition {
@@ -195,9 +215,14 @@ impl Store {
             return Ok(true);
         }
         if position.tree_size <= archive.head.frontier.size() {
-            return Ok(
-                compute_root(&TileReader::new(archive), position.tree_size)? == position.root
-            );
+            let [own_generation, generation] =
+                [self.machine.applied_id, position.applied_id].map(|id| get_generation(id.term));
+            return match compute_root(&TileReader::new(archive), position.tree_size) {
+                Ok(root) => Ok(root == position.root),
+                // A tile is lost, but Raft replaces no committed entry within one generation.
+                Err(_) if generation == own_generation => Ok(true),
+                Err(error) => Err(error),
+            };
         }
         Ok(log
             .iter_after(self.machine.applied_id.index)
@@ -249,7 +274,8 @@ mod tests {
             let (mut follower, mut log) = (open_empty_store(), RaftLog::default());
             let entries = Vec::from_iter((1..=1_100).map(|index| build_entry(index, root_byte)));
             assert!(log.update(log.hard_state, &entries));
-            follower.install_snapshot(&leader.machine.build_snapshot(), &log).unwrap();
+            let snapshot = leader.machine.get_snapshot_content().build_snapshot();
+            follower.install_snapshot(&snapshot, &log).unwrap();
             let (archive, mut rebuilt_count) = (&follower.machine.archive, 0);
             // The offsets follow from the entries that the first pass confirms.
             let missing_blocks = archive.get_missing_blocks();

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 use vfq_core::checkpoint::RegistryKeySet;
 use vfq_core::hash::Hash;
@@ -75,6 +75,7 @@ struct ServerEnvironment {
     latest_log: watch::Sender<Option<Arc<SealedLog>>>,
     checkpoint_time: watch::Sender<Instant>,
     checkpoints: broadcast::Sender<Arc<SealedLog>>,
+    finished_tasks: Arc<Notify>,
 }
 
 /// Starts the thread. The handle's `status` closes after `directory_lock` is released.
@@ -95,6 +96,7 @@ pub(super) fn start_driver(
         latest_log: watch::Sender::new(None),
         checkpoint_time: watch::Sender::new(Instant::now()),
         checkpoints: broadcast::Sender::new(MAX_QUEUED_CHECKPOINTS),
+        finished_tasks: Arc::default(),
     };
     let handle = DriverHandle {
         inputs: input_sender,
@@ -122,7 +124,7 @@ async fn run_node(
     let mut node = Node::open(settings, Nonce(rand::random()), environment);
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let mut received = Vec::new();
+    let (mut received, finished_tasks) = (Vec::new(), environment.finished_tasks.clone());
     loop {
         tokio::select! {
             biased;
@@ -130,6 +132,7 @@ async fn run_node(
             input_count = inputs.recv_many(&mut received, MAX_QUEUED_INPUTS) => if input_count == 0 {
                 return;
             },
+            () = finished_tasks.notified() => {}
         }
         // One flush covers all inputs that arrived during the previous one: a group commit.
         received.drain(..).for_each(|input| handle_input(&mut node, input, environment));
@@ -184,6 +187,14 @@ impl Environment for ServerEnvironment {
             self.checkpoint_time.send_replace(Instant::now());
             let _ = self.checkpoints.send(log);
         }
+    }
+
+    fn run_task(&mut self, task: Box<dyn FnOnce() + Send>) {
+        let finished_tasks = self.finished_tasks.clone();
+        tokio::task::spawn_blocking(move || {
+            task();
+            finished_tasks.notify_one();
+        });
     }
 
     fn read_wall_clock_ms(&self) -> u64 {

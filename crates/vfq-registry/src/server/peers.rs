@@ -34,7 +34,10 @@ const MAX_MESSAGE_BYTES: usize = vfq_net::limits::MAX_SERVER_FRAME_BYTES;
 /// The most connections from keys outside the key set, which may belong to replacement nodes.
 const MAX_UNKNOWN_CONNECTIONS: usize = 32;
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest time for which one unfinished message stands in for the heartbeats behind it.
+const PARTIAL_MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -179,16 +182,20 @@ async fn receive_messages(
 ) -> Result<Infallible, FrameError> {
     let mut keepalives = interval(KEEPALIVE_INTERVAL);
     keepalives.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut silence = Duration::ZERO;
+    let (mut silence, mut message_time) = (Duration::ZERO, Instant::now());
     while silence < PEER_TIMEOUT {
         tokio::select! {
             result = writer.flush(), if writer.needs_flush() => result?,
             message = reader.read_message(MAX_MESSAGE_BYTES) => {
                 driver.send_input(Input::Message(peer_key, message?)).await;
+                message_time = Instant::now();
             }
             _ = keepalives.tick() => if reader.take_progress() && !writer.needs_flush() {
                 silence = Duration::ZERO;
                 writer.queue_message(&());
+                if reader.has_partial_frame() && message_time.elapsed() < PARTIAL_MESSAGE_TIMEOUT {
+                    driver.send_input(Input::Message(peer_key, PeerMessage::PartialMessage)).await;
+                }
             } else {
                 silence += KEEPALIVE_INTERVAL;
             },

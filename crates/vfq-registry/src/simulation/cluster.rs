@@ -45,6 +45,8 @@ pub(super) struct Cluster {
     pub round_workload: Option<RoundWorkload>,
     /// If false, every node starts with a mark that matches its disk.
     pub is_recovery_enabled: bool,
+    /// Whether a verification takes time, so that other events overtake it.
+    pub delays_tasks: bool,
     pub event_counts: BTreeMap<&'static str, u64>,
     latest_receipt_index: u64,
 }
@@ -68,6 +70,7 @@ impl Cluster {
             genesis: Arc::new(genesis.sign(&steward_key)),
             round_workload: None,
             is_recovery_enabled: true,
+            delays_tasks: false,
             event_counts: BTreeMap::new(),
             latest_receipt_index: 0,
         };
@@ -188,7 +191,11 @@ impl Cluster {
         };
         let wall_clock_ms =
             (START_TIME_MS + self.network.now_ms).strict_add_signed(host.clock_offset_ms);
-        let mut effects = Effects { wall_clock_ms, ..Effects::default() };
+        let mut effects = Effects {
+            wall_clock_ms,
+            tasks: self.delays_tasks.then(Vec::new),
+            ..Effects::default()
+        };
         operation(node, &mut effects);
         // The server handles all queued inputs before it flushes.
         if self.rng.random_bool(0.8) {
@@ -216,6 +223,11 @@ impl Cluster {
             host.latest_log = log;
         }
         let key = host.key.public_key();
+        for task in effects.tasks.into_iter().flatten() {
+            let max_delay_ms = if self.rng.random_bool(0.05) { 1_000 } else { 20 };
+            let delay_ms = self.rng.random_range(0..max_delay_ms);
+            self.network.schedule_event(delay_ms, index, Event::Task(task));
+        }
         for (peer, message) in effects.messages {
             match message {
                 PeerMessage::Signature { size, signature } => {
@@ -247,6 +259,7 @@ impl Cluster {
             Event::Message(key, message) => {
                 self.step_node(index, |node, effects| node.handle_message(key, *message, effects))
             }
+            Event::Task(task) => self.step_node(index, |_, _| task()),
             Event::Disconnect(key) => self.step_node(index, |node, _| node.handle_disconnect(key)),
         }
     }

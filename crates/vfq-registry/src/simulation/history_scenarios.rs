@@ -127,7 +127,7 @@ fn every_node_without_checkpoints_reports_a_problem() -> Result<(), Violation> {
     extend_history(&mut cluster)?;
     cluster.cut_power(0);
     extend_history(&mut cluster)?;
-    // No node can tell whether the log of node 0 is a prefix of its own.
+    cluster.network.drops_logs = true;
     for index in 1..5 {
         cluster.kill_node(index);
         edit_files(&cluster.hosts[index], |files| files.retain(|name, _| name == WAL_FILE_NAME));
@@ -188,8 +188,7 @@ fn replaces_blocks_with_valid_checksums_that_contradict_the_tree() -> Result<(),
 }
 
 #[test]
-#[should_panic(expected = "known issue: a node with a short log waits for a lost tile")]
-fn known_issue_node_with_a_short_log_rejoins_although_no_node_has_the_tiles() {
+fn node_with_a_short_log_rejoins_although_no_node_has_the_tiles() {
     let mut cluster = Cluster::start(17, 3).unwrap();
     extend_history(&mut cluster).unwrap();
     cluster.cut_power(0);
@@ -200,8 +199,23 @@ fn known_issue_node_with_a_short_log_rejoins_although_no_node_has_the_tiles() {
     }
     cluster.end_faults();
     cluster.run_for(3 * STALL_TIMEOUT_MS).unwrap();
-    let is_serving = cluster.hosts[0].latest_log.is_some();
-    assert!(is_serving, "known issue: a node with a short log waits for a lost tile");
+    assert!(cluster.hosts[0].latest_log.is_some());
+}
+
+#[test]
+fn fetches_each_block_of_a_truncated_file_in_a_run() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(19, 3)?;
+    extend_history(&mut cluster)?;
+    cluster.workload = None;
+    let mut size_bytes = 0;
+    edit_files(&cluster.hosts[0], |files| {
+        size_bytes = std::mem::take(files.get_mut("entries-000000.blocks").unwrap()).len()
+    });
+    cluster.event_counts.clear();
+    cluster.wait_until("repair", |cluster| cluster.hosts[0].is_intact())?;
+    let block_count = (size_bytes / BLOCK_SIZE_BYTES) as u64;
+    assert!(cluster.event_counts["block transfer"] < block_count / 4, "{:?}", cluster.event_counts);
+    Ok(())
 }
 
 /// Reboots all nodes on backups of their data directories, and of their key directories if

@@ -46,6 +46,8 @@ pub(super) struct Effects {
     pub wall_clock_ms: u64,
     pub messages: Vec<(usize, PeerMessage)>,
     pub published_logs: Vec<Option<Arc<SealedLog>>>,
+    /// With `None`, a task runs at once.
+    pub tasks: Option<Vec<Box<dyn FnOnce() + Send>>>,
 }
 
 impl Host {
@@ -123,6 +125,13 @@ impl Environment for Effects {
 
     fn publish_log(&mut self, log: Option<Arc<SealedLog>>) {
         self.published_logs.push(log);
+    }
+
+    fn run_task(&mut self, task: Box<dyn FnOnce() + Send>) {
+        match &mut self.tasks {
+            Some(tasks) => tasks.push(task),
+            None => task(),
+        }
     }
 
     fn read_wall_clock_ms(&self) -> u64 {

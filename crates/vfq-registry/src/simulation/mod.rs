@@ -6,8 +6,10 @@
 mod checker;
 mod cluster;
 mod faults;
+mod forgery_scenarios;
 mod history_scenarios;
 mod host;
+mod leader_scenarios;
 mod network;
 mod rounds;
 mod scenarios;
@@ -72,6 +74,19 @@ fn stays_safe_and_live_under_random_faults() {
             assert!(totals.contains_key(event), "no seed had a {event}");
         }
     }
+}
+
+#[test]
+fn stays_safe_and_live_if_verification_is_slow() {
+    let run_seed = |seed| {
+        let mut cluster = Cluster::start(seed, [5, 3][seed as usize % 2])?;
+        cluster.delays_tasks = true;
+        (0..FAULT_COUNT).try_for_each(|_| cluster.inject_random_fault())?;
+        cluster.check_after_faults()
+    };
+    read_seeds().into_par_iter().for_each(|seed| {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    });
 }
 
 #[test]

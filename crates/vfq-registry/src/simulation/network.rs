@@ -14,6 +14,7 @@ pub(super) enum Event {
     Tick,
     Message(PublicKey, Box<PeerMessage>),
     Disconnect(PublicKey),
+    Task(Box<dyn FnOnce() + Send>),
 }
 
 #[derive(Default)]
@@ -23,8 +24,12 @@ pub(super) struct Network {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// The probability of a loss, and also of a duplicate and of a long delay.
     pub fault_probability: f64,
+    /// Added to the delay of every message.
+    pub min_delay_ms: u64,
     /// Whether every transfer of archive blocks is lost.
     pub drops_blocks: bool,
+    /// Whether every log that a recovering node asks for is lost.
+    pub drops_logs: bool,
     /// The recipient and the event, by time and then by order of scheduling.
     events: BTreeMap<(u64, u64), (usize, Event)>,
     event_count: u64,
@@ -53,6 +58,9 @@ impl Network {
         if self.drops_blocks && matches!(message, PeerMessage::BlockRequest { .. }) {
             return;
         }
+        if self.drops_logs && matches!(message, PeerMessage::LogResponse { .. }) {
+            return;
+        }
         if self.blocked_links.contains(&link) || rng.random_bool(self.fault_probability) {
             return;
         }
@@ -60,7 +68,7 @@ impl Network {
             let max_delay_ms =
                 if rng.random_bool(self.fault_probability) { MAX_DELAY_MS } else { 10 };
             self.schedule_event(
-                rng.random_range(1..max_delay_ms),
+                self.min_delay_ms + rng.random_range(1..max_delay_ms),
                 link.1,
                 Event::Message(sender_key, Box::new(message.clone())),
             );

@@ -103,6 +103,17 @@ impl RaftLog {
         true
     }
 
+    /// Discards the entries after `index`, which must be committed.
+    pub fn truncate_after(&mut self, index: u64) {
+        self.entries.truncate(self.count_entries_through(index));
+    }
+
+    /// Returns whether `id` is that of a retained entry, or of the entry before them.
+    pub fn contains_id(&self, id: LogId) -> bool {
+        let entry = self.iter_after(id.index.saturating_sub(1)).next();
+        id == self.base_id || entry.is_some_and(|entry| entry.id == id)
+    }
+
     /// Discards the entries up to and including `index`.
     pub fn compact(&mut self, index: u64) {
         let count = self.count_entries_through(index);

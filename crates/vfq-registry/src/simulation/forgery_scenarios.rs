@@ -1,0 +1,198 @@
+//! Scenarios in which one node sends writes or a state that it has not authenticated.
+
+use raft::eraftpb::{Message, MessageType};
+use tokio::sync::oneshot;
+use vfq_core::encoding::encode;
+use vfq_core::entry::{Action, Write};
+use vfq_core::hash::Hash;
+use vfq_core::ids::OwnerId;
+use vfq_core::keys::Signed;
+use vfq_replica::Replica;
+use vfq_replica::testing::{TestRegistry, derive_key};
+
+use super::checker::Violation;
+use super::cluster::Cluster;
+use super::host::Effects;
+use crate::NodeRole;
+use crate::node::message::{PeerMessage, RaftMessage};
+use crate::node::recovery::{RecoveryReport, ReportedPhase};
+use crate::node::sequencer::AuthenticatedWrite;
+use crate::state_machine::{Batch, SealedLog};
+use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, Snapshot};
+
+const OWNER: OwnerId = OwnerId(0);
+
+/// Returns a cluster without a workload, and its leader.
+fn start_idle_cluster(node_count: usize) -> Result<(Cluster, usize), Violation> {
+    let mut cluster = Cluster::start(20, node_count)?;
+    cluster.workload = None;
+    cluster.run_for(1_000)?;
+    let leader = cluster.find_leader().unwrap();
+    Ok((cluster, leader))
+}
+
+fn get_log(cluster: &Cluster, index: usize) -> &SealedLog {
+    cluster.hosts[index].latest_log.as_ref().unwrap()
+}
+
+/// Builds a request that names the steward as its author, and has the signature of `role`.
+fn build_reset(state: &Replica, role: &str) -> Write {
+    let write =
+        Write::sign_request(Action::ResetOwner(OWNER), state.catalog(), &derive_key("steward", 0));
+    let Write::Request(request) = write else { unreachable!() };
+    Write::Request(Signed::sign(request.body, state.network(), &derive_key(role, 0)))
+}
+
+/// Builds a root with the owner's signature, and a row commitment that no transition proves.
+fn build_unproved_root(state: &Replica) -> Write {
+    let registry = TestRegistry::new(1);
+    let (mut root, _) = registry.build_root(OWNER, 1, [Hash::ZERO; _]);
+    let next = state.get_owner(OWNER).unwrap().get_next_root(state.network());
+    (root.version, root.previous_root) = (next.version, next.previous_root);
+    root.view_count = state.catalog().view_count();
+    registry.sign_usable_root(root, Vec::new(), &derive_key("owner", 0))
+}
+
+/// Builds a fraud report with an analyst's signature, and no evidence.
+fn build_unproved_report(state: &Replica) -> Write {
+    let subject = TestRegistry::new(1).build_challenge(OWNER).subject;
+    let action = Action::ReportFraud { subject, evidence: vec![7; 100].into() };
+    Write::sign_request(action, state.catalog(), &derive_key("analyst", 0))
+}
+
+/// Makes the leader propose a write without checking it. Returns whether a later checkpoint has it.
+fn propose_write(node_count: usize, build_write: fn(&Replica) -> Write) -> Result<bool, Violation> {
+    let (mut cluster, leader) = start_idle_cluster(node_count)?;
+    let state = get_log(&cluster, leader).sealed.state.clone();
+    let write = build_write(&state);
+    assert!(!state.clone().apply_write(&write).unwrap().leaves.is_empty());
+    let write =
+        AuthenticatedWrite { encoded_write: encode(&write).into(), reply: oneshot::channel().0 };
+    cluster.step_node(leader, |node, _| node.submit_write(write))?;
+    cluster.run_for(1_000)?;
+    let size = cluster.checker.get_latest_size();
+    cluster.wait_until("new checkpoints", |cluster| {
+        cluster.hosts.iter().all(|host| host.get_checkpoint_size() > Some(size))
+    })?;
+    Ok(get_log(&cluster, leader).sealed.state.get_owner(OWNER) != state.get_owner(OWNER))
+}
+
+#[test]
+fn majority_signs_no_write_that_only_the_leader_has_admitted() -> Result<(), Violation> {
+    for node_count in [3, 5] {
+        assert!(propose_write(node_count, |state| build_reset(state, "steward"))?);
+        let forgeries: [fn(&Replica) -> Write; _] =
+            [|state| build_reset(state, "registry"), build_unproved_root, build_unproved_report];
+        let is_logged = forgeries.map(|build_write| propose_write(node_count, build_write));
+        assert_eq!(is_logged, [Ok(false), Ok(false), Ok(false)]);
+    }
+    Ok(())
+}
+
+#[test]
+fn leader_keeps_its_term_after_a_retry_without_a_proof() -> Result<(), Violation> {
+    let (mut cluster, leader) = start_idle_cluster(3)?;
+    let mut write = build_unproved_root(&get_log(&cluster, leader).sealed.state);
+    let Write::UpdateRoot(update) = &mut write else { unreachable!() };
+    update.root.body.version -= 1;
+    let (reply, mut outcome) = oneshot::channel();
+    let write = AuthenticatedWrite { encoded_write: encode(&write).into(), reply };
+    cluster.step_node(leader, |node, _| node.submit_write(write))?;
+    cluster.run_for(3_000)?;
+    assert!(outcome.try_recv().unwrap().is_err());
+    assert_eq!(cluster.find_leader(), Some(leader));
+    Ok(())
+}
+
+/// Returns the snapshots of `log` with a forged reset, without and with the checkpoint of `log`.
+fn forge_snapshots(log: &SealedLog, last_id: LogId) -> [Snapshot; 2] {
+    let (mut state, mut archive) = (log.sealed.state.clone(), log.archive.clone());
+    let applied = state.apply_write(&build_reset(&state, "registry")).unwrap();
+    archive.append_entries(&applied.leaves).unwrap();
+    let content = (state, archive.head);
+    [encode(&content), encode(&(&content, Some(&log.sealed.checkpoint)))]
+        .map(|data| Snapshot { last_id, data: data.into() })
+}
+
+/// Delivers `message` from node `sender` to node `index`, and returns what that node sends.
+fn deliver_message(
+    cluster: &mut Cluster,
+    (sender, index): (usize, usize),
+    message: PeerMessage,
+) -> Vec<PeerMessage> {
+    let (key, mut effects) = (cluster.hosts[sender].key.public_key(), Effects::default());
+    let node = cluster.hosts[index].node.as_mut().unwrap();
+    node.handle_message(key, message, &mut effects);
+    node.flush(&mut effects);
+    effects.messages.into_iter().map(|(_, message)| message).collect()
+}
+
+#[test]
+fn follower_signs_no_successor_of_a_forged_snapshot() -> Result<(), Violation> {
+    for variant in 0..2 {
+        let (mut cluster, leader) = start_idle_cluster(3)?;
+        let link = (leader, (leader + 1) % 3);
+        let term = cluster.hosts[leader].node.as_ref().unwrap().get_status().term;
+        let last_id = LogId { term, index: 1_000 };
+        let snapshot = forge_snapshots(get_log(&cluster, leader), last_id)[variant].clone();
+        deliver_message(&mut cluster, link, PeerMessage::Snapshot { term, snapshot });
+        let (id, data) = (LogId { term, index: 1_001 }, Batch::default().encode().into());
+        let append = Message {
+            msg_type: MessageType::MsgAppend,
+            term,
+            log_term: term,
+            index: last_id.index,
+            commit: id.index,
+            entries: vec![RaftEntry { id, data }.into()].into(),
+            ..Message::default()
+        };
+        let append = PeerMessage::Raft(RaftMessage::from_library(append).unwrap());
+        let responses = deliver_message(&mut cluster, link, append);
+        assert!(!responses.iter().any(|message| matches!(message, PeerMessage::Signature { .. })));
+    }
+    Ok(())
+}
+
+#[test]
+fn recovering_node_adopts_no_forged_log() -> Result<(), Violation> {
+    let (mut cluster, source) = start_idle_cluster(3)?;
+    let (link, last_id) = ((source, (source + 1) % 3), LogId { term: 9, index: 1_000 });
+    let log = get_log(&cluster, source);
+    let content = (&log.sealed.state, &log.archive.head, Some(&log.sealed.checkpoint));
+    let signed = Snapshot { last_id, data: encode(&content).into() };
+    let build_entries = |role| {
+        let writes = vec![encode(&build_reset(&log.sealed.state, role)).into()];
+        let data = Batch { writes, ..Batch::default() }.encode().into();
+        vec![RaftEntry { id: LogId { index: 1_001, ..last_id }, data }]
+    };
+    let [unsigned, mismatched] = forge_snapshots(log, last_id);
+    let cases = [
+        (unsigned, Vec::new(), NodeRole::Recovering),
+        (mismatched, Vec::new(), NodeRole::Recovering),
+        (signed.clone(), build_entries("registry"), NodeRole::Recovering),
+        (signed, build_entries("steward"), NodeRole::Follower),
+    ];
+
+    cluster.cut_power(link.1);
+    cluster.start_node(link.1);
+    let mut effects = Effects::default();
+    cluster.hosts[link.1].node.as_mut().unwrap().tick(&mut effects);
+    let Some((_, PeerMessage::RecoveryRequest(request))) = effects.messages.pop() else {
+        panic!("the node does not poll its peers")
+    };
+    let phase = ReportedPhase::Active { has_applied_nonce: true };
+    let report = RecoveryReport { incarnation: request.nonce, term: 9, last_id, phase };
+    let report = PeerMessage::RecoveryReport { nonce: request.nonce, round: request.round, report };
+    let Some(PeerMessage::LogRequest { target, .. }) =
+        deliver_message(&mut cluster, link, report).pop()
+    else {
+        panic!("the node does not ask for the log")
+    };
+    for (snapshot, entries, expected) in cases {
+        let hard_state = HardState { term: 9, vote: 0, commit_index: last_id.index };
+        let image = Some(LogImage { hard_state, snapshot, entries });
+        deliver_message(&mut cluster, link, PeerMessage::LogResponse { target, image });
+        assert_eq!(cluster.hosts[link.1].get_role(), Some(expected));
+    }
+    Ok(())
+}

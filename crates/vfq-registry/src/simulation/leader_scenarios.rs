@@ -1,0 +1,104 @@
+//! Scenarios in which a fault must, or must not, move the leadership.
+
+use vfq_core::hash::Hash;
+use vfq_core::keys::PublicKey;
+
+use super::checker::Violation;
+use super::cluster::Cluster;
+use crate::node::message::PeerMessage;
+use crate::{NodeRole, WriteFault};
+
+/// Starts five nodes. Node 0 leads, and has the shortest election timeout.
+fn start_cluster() -> Result<Cluster, Violation> {
+    let mut cluster = Cluster::start(21, 5)?;
+    while let Some(leader @ 1..) = cluster.find_leader() {
+        cluster.kill_node(leader);
+        cluster.wait_for_service()?;
+        cluster.check_after_faults()?;
+    }
+    Ok(cluster)
+}
+
+fn get_term(cluster: &Cluster) -> u64 {
+    cluster
+        .hosts
+        .iter()
+        .flat_map(|host| &host.node)
+        .map(|node| node.get_status().term)
+        .max()
+        .unwrap()
+}
+
+#[test]
+fn leader_whose_disk_has_failed_leaves_the_next_term_to_another_node() -> Result<(), Violation> {
+    let mut cluster = start_cluster()?;
+    cluster.workload = None;
+    cluster.run_for(500)?;
+    // Without its last append, no other node has a longer log.
+    cluster.isolate_nodes(&[0]);
+    cluster.kill_node(0);
+    *cluster.hosts[0].write_fault.0.lock() = Some((0, WriteFault::NotPersisted));
+    cluster.start_node(0);
+    assert_eq!(cluster.hosts[0].get_role(), Some(NodeRole::StorageFailed));
+    cluster.network.blocked_links = (0..25).map(|link| (link / 5, link % 5)).collect();
+    cluster.run_for(490)?;
+    *cluster.hosts[0].write_fault.0.lock() = None;
+    cluster
+        .wait_until("reload", |cluster| cluster.hosts[0].get_role() == Some(NodeRole::Follower))?;
+    cluster.end_faults();
+    cluster.run_for(3_000)?;
+    assert!(matches!(cluster.find_leader(), Some(1..)));
+    Ok(())
+}
+
+#[test]
+fn leadership_moves_to_a_node_that_clients_reach() -> Result<(), Violation> {
+    for first_reachable in 0..3 {
+        let mut cluster = start_cluster()?;
+        let first_term = get_term(&cluster);
+        for _ in 0..80 {
+            for index in first_reachable..5 {
+                cluster.step_node(index, |node, _| {
+                    let _ = node.submit_nonce_root(PublicKey([1; 32]), Hash::ZERO);
+                })?;
+            }
+            cluster.run_for(100)?;
+        }
+        assert!(cluster.find_leader() >= Some(first_reachable));
+        assert!(get_term(&cluster) <= first_term + first_reachable as u64);
+    }
+    Ok(())
+}
+
+#[test]
+fn keeps_one_leader_if_round_trips_exceed_the_base_timeout() -> Result<(), Violation> {
+    for delay_ms in [300, 600] {
+        let mut cluster = start_cluster()?;
+        (cluster.workload, cluster.network.min_delay_ms) = (None, delay_ms);
+        cluster.kill_node(0);
+        cluster.run_for(10_000)?;
+        let (term, size) = (get_term(&cluster), cluster.checker.get_latest_size());
+        cluster.run_for(60_000)?;
+        assert_eq!(get_term(&cluster), term);
+        assert!(cluster.checker.get_latest_size() > size + 50);
+    }
+    Ok(())
+}
+
+#[test]
+fn keeps_a_leader_whose_heartbeats_wait_behind_a_long_message() -> Result<(), Violation> {
+    let mut cluster = start_cluster()?;
+    let (term, leader_key) = (get_term(&cluster), cluster.hosts[0].key.public_key());
+    cluster.network.blocked_links = (1..5).map(|follower| (0, follower)).collect();
+    for _ in 0..30 {
+        for follower in 1..5 {
+            cluster.step_node(follower, |node, effects| {
+                node.handle_message(leader_key, PeerMessage::PartialMessage, effects)
+            })?;
+        }
+        cluster.run_for(100)?;
+    }
+    cluster.check_after_faults()?;
+    assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(0), term));
+    Ok(())
+}
