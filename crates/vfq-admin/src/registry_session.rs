@@ -12,7 +12,7 @@ use vfq_core::entry::{Entry, Write};
 use vfq_core::hash::Hash;
 use vfq_core::keys::SecretKey;
 use vfq_core::merkle::{LogHasher, TreeHasher};
-use vfq_net::limits::{EVIDENCE_BYTE_TIME, MAX_SERVER_FRAME_BYTES};
+use vfq_net::hedge::wait_for_state_timeout;
 use vfq_net::protocol::{Request, RequestError, Response};
 use vfq_net::{Link, LinkError, RegistryClient};
 use vfq_replica::{Replica, SealedReplica};
@@ -23,8 +23,6 @@ use crate::{AdminError, Network};
 const STATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of one request for the state, without the time in which a frame is arriving.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
-/// The same with that time: the largest state at 1 Mbit/s.
-const TRANSFER_TIMEOUT: Duration = EVIDENCE_BYTE_TIME.saturating_mul(MAX_SERVER_FRAME_BYTES as u32);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_PIPELINED_WRITES: usize = 1024;
 
@@ -102,7 +100,7 @@ impl RegistrySession {
             let mut feed = link.send_request(Request::Follow);
             let response = tokio::select! {
                 response = feed.receive_response() => response.ok()?,
-                () = wait_for_timeout(link) => return None,
+                () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => return None,
             };
             let Response::Snapshot { checkpoint, .. } = response else { return None };
             VerifiedCheckpoint::verify(&self.trust, &checkpoint.signed).ok()?;
@@ -160,7 +158,7 @@ impl RegistrySession {
         let state = tokio::select! {
             biased;
             state = self.download_current_state(link) => state?,
-            () = wait_for_timeout(link) => {
+            () = wait_for_state_timeout(link, ATTEMPT_TIMEOUT) => {
                 return Err(build_unavailable_error("the leader has signed no new checkpoint"));
             }
         };
@@ -210,17 +208,6 @@ impl RegistrySession {
                 }
                 return Ok(state);
             }
-        }
-    }
-}
-
-/// Counts polls instead of elapsed time, so that decoding a large state does not count.
-async fn wait_for_timeout(link: &Link) {
-    let (start_time, mut idle_time) = (Instant::now(), Duration::ZERO);
-    while idle_time < ATTEMPT_TIMEOUT && start_time.elapsed() < TRANSFER_TIMEOUT {
-        sleep(RETRY_DELAY).await;
-        if !link.is_receiving() {
-            idle_time += RETRY_DELAY;
         }
     }
 }
