@@ -200,7 +200,7 @@ def test_chart_labels_january_as_a_month(page):
 def test_chart_legend_has_a_title(page):
     sql = "SELECT age >= 60 AS is_old, sex = 'F' AS is_female, COUNT(*) FROM records GROUP BY ALL"
     texts = read_chart_texts(page, sql)
-    assert {"is_old", "Legend: is_female"} < set(texts)
+    assert {"is_old", "Legend: is_female", "is_female = true"} < set(texts)
 
 
 def test_chart_keeps_its_measure(page):

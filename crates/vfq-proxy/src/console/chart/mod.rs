@@ -91,9 +91,15 @@ pub(super) fn render_chart(
         false if !labels_fit => Shape::HorizontalBars,
         _ => Shape::VerticalBars,
     };
-    let series_names = shorten_labels(
-        data.series.iter().map(|series| format_cells(series.keys.iter().copied())).collect(),
-    );
+    // The legend is below the axis title, so a bare `true` or `20` would be read as its value.
+    let format_key = |(&cell, name): (&&Cell, &String)| match cell {
+        Cell::Text(_) | Cell::Null => format_cells([cell]),
+        _ => format!("{name} = {cell}"),
+    };
+    let series_names = data.series.iter().map(|series| {
+        Vec::from_iter(series.keys.iter().zip(&key_names[1..]).map(format_key)).join(", ")
+    });
+    let series_names = shorten_labels(series_names.collect());
     // The first note is directly below the legend.
     let legend_title =
         (key_names.len() > 1).then(|| format!("Legend: {}", key_names[1..].join(", ")));
