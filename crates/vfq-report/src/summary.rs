@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use chrono::DateTime;
-use vfq_client::{
-    Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_ALL, PROVE_NONE,
-};
+use vfq_client::{Assurance, Basis, Coverage, CoverageScope, MAX_CHECKPOINT_AGE, PROVE_NONE};
 use vfq_verify::answer::MAX_UNPROVED_RECORDS;
 
 use crate::{Report, escape_for_terminal};
@@ -106,9 +104,6 @@ impl Report {
             }
             Some(None) => {
                 "not known; the file is unsigned, so a holder could have removed owners".into()
-            }
-            None if self.max_unproved_share == PROVE_ALL => {
-                format!("{age} when accepted, before the row proofs")
             }
             None => format!("{age} when accepted"),
         }

@@ -23,7 +23,7 @@ use vfq_core::ids::OwnerId;
 use vfq_core::plan::EvaluationError;
 use vfq_net::limits::MAX_PROOF_BYTES;
 use vfq_verify::answer::{
-    AnswerError, AnswerVerifier, CommittedAnswer, PROVE_ALL, ReportedReason, validate_request,
+    AnswerError, AnswerVerifier, CommittedAnswer, ReportedReason, validate_request,
 };
 
 use self::fetch::{FetchOutcome, fetch_contributions};
@@ -122,13 +122,10 @@ impl Session {
                 }
                 continue;
             }
-            // This is the moment of acceptance, unless every owner is proved: that certifies the
-            // contributions that were accepted above, however long it takes. In a new attempt, the
-            // row proofs so far still bound their owners' contributions.
+            // This is the moment of acceptance. In a new attempt, the row proofs so far still prove
+            // unchanged roots, and bound the contributions of the others.
             synchronizer.check_history()?;
-            if options.max_unproved_share == PROVE_ALL
-                || synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE
-            {
+            if synchronizer.get_age(&snapshot) <= MAX_CHECKPOINT_AGE {
                 stats.latency = start.elapsed();
                 return match result {
                     Ok(verified) => Ok(Answer::new(verified, stats, self.key())),

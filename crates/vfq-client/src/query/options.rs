@@ -22,8 +22,7 @@ pub struct QueryOptions {
     pub coverage_scope: CoverageScope,
     /// Whether to fail unless standing views serve the query.
     pub standing_only: bool,
-    /// The share of a value above which a contribution needs a row proof. At
-    /// [`PROVE_ALL`](crate::PROVE_ALL), freshness is checked before the proofs are fetched.
+    /// The share of a value above which a contribution needs a row proof.
     pub max_unproved_share: f64,
     /// The timeout of the whole query, including its row proofs.
     pub timeout: Duration,

@@ -527,6 +527,39 @@ async fn backlog_refuses_the_query_and_challenges_the_claim() {
     assert!(network.lock().challenge_count > 0);
 }
 
+/// Lets the checkpoint expire during the next request for row proofs, while the first
+/// `owner_counts[0]` owners append a row. Each further count applies to one more attempt.
+fn expire_attempts(backend: &mut Backend, owner_counts: &'static [u32], row_count: u64) {
+    let Some((&owner_count, remaining)) = owner_counts.split_first() else { return };
+    backend.before_next_row_proof = Some(Box::new(move |backend| {
+        backend.clock.advance(2 * MAX_CHECKPOINT_AGE);
+        (0..owner_count).for_each(|owner| backend.set_rows(owner, row_count));
+        backend.after_next_sync =
+            Some(Box::new(move |backend| expire_attempts(backend, remaining, row_count + 1)));
+    }));
+}
+
+#[tokio::test]
+async fn cross_check_proves_changed_roots_again_until_its_checkpoint_is_fresh() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_ALL} WHERE owner_id < 5"));
+    expire_attempts(&mut network.lock(), &[4, 3, 2, 1], 100);
+    let live = session.query(&sql, &require_share(PROVE_ALL)).await.unwrap();
+    assert_eq!(live.stats.row_proof_count, 5 + 4 + 3 + 2 + 1);
+    let saved = verify_answer_file(live.encode_file(), session.trust()).unwrap();
+    let expected = 103 + 102 + 101 + 100 + get_row_count(4);
+    assert_eq!((get_counts(&saved), saved.is_proved()), (vec![expected], true));
+}
+
+#[tokio::test]
+async fn cross_check_fails_if_its_roots_change_during_every_attempt() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_ALL} WHERE owner_id < 2"));
+    expire_attempts(&mut network.lock(), &[1; 10], 100);
+    let result = session.query(&sql, &require_share(PROVE_ALL)).await;
+    assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::Unavailable));
+}
+
 #[tokio::test]
 async fn first_query_of_a_process_makes_the_random_check_that_is_due() {
     let network = MockNetwork::start().with_session_file();
