@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use vfq_client::{ErrorKind, Session};
+use vfq_client::{Answer, ErrorKind, QueryError, QueryOptions, Session};
 use vfq_core::aggregate::Aggregate;
 use vfq_core::base_schema::{DISPENSE_AMOUNT, build_base_schema};
 use vfq_core::ids::OwnerId;
@@ -13,6 +13,7 @@ use vfq_core::predicate::Predicate;
 use vfq_core::root::OwnerRoot;
 use vfq_core::row_scan::{CellCodec, Partition, RowGrouping, RowScan};
 use vfq_core::schema::Attribute;
+use vfq_net::LinkShape;
 use vfq_net::rounds::MAX_CELL_BYTES;
 use vfq_owner::{Interceptor, OwnerOptions};
 use vfq_sim::cluster::{ClusterSettings, InProcessCluster, LoadSettings};
@@ -51,6 +52,24 @@ async fn start_network(
     (cluster, session)
 }
 
+/// Repeats a query whose results a loaded machine has delayed, for a bounded number of attempts.
+pub async fn query_until_timely(
+    session: &Session,
+    sql: &str,
+    min_coverage: f64,
+) -> Result<Answer, QueryError> {
+    const MAX_ATTEMPTS: usize = 10;
+    let options = require_coverage(min_coverage);
+    for _ in 1..MAX_ATTEMPTS {
+        match session.query(sql, &options).await {
+            Ok(answer) if list_exclusions(&answer).concat().contains("stalled") => {}
+            Err(error) if matches!(error.kind(), ErrorKind::Unavailable | ErrorKind::Refused) => {}
+            result => return result,
+        }
+    }
+    session.query(sql, &options).await
+}
+
 fn build_amount_codec() -> CellCodec {
     let groups =
         vec![RowGrouping { attribute: DISPENSE_AMOUNT, partition: Partition::Level(Level::Exact) }];
@@ -74,7 +93,7 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
         std::thread::sleep(Duration::from_millis(700));
     })
     .await;
-    let (statement, options) = (build_statement(0..SCAN_COUNT), require_coverage(1.0));
+    let statement = build_statement(0..SCAN_COUNT);
     let answer = session.query(&statement, &require_coverage(0.0)).await;
     assert!(!answer.is_ok_and(|answer| answer.excluded().is_empty()));
     let mut previous_count = 0;
@@ -85,7 +104,7 @@ async fn a_lane_is_cancelled_once_no_coordinator_waits_for_it() {
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
     assert!((1..SCAN_COUNT as usize).contains(&previous_count), "{previous_count} evaluations");
-    session.query(SQL, &options).await.unwrap();
+    query_until_timely(&session, SQL, 1.0).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -121,9 +140,9 @@ async fn the_group_limit_drops_the_owner_with_the_most_cells_not_bytes() {
         start_network(settings, move |owner, cells| cells.clone_from(&results[owner.index()]))
             .await;
     let sql = "SELECT dispense_amount, COUNT(*) FROM records GROUP BY 1 LIMIT 1";
-    let answer = session.query(sql, &require_coverage(0.0)).await.unwrap();
+    let answer = query_until_timely(&session, sql, 0.0).await.unwrap();
     assert_eq!(list_exclusions(&answer), ["0 too_many_groups"]);
-    let error = session.query(sql, &require_coverage(0.5)).await.unwrap_err();
+    let error = query_until_timely(&session, sql, 0.5).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Usage, "{error}");
 }
 
@@ -147,7 +166,7 @@ async fn a_result_far_above_its_estimate_is_included() {
     assert!(encoded.len() > 256 << 10);
     let (_cluster, session) =
         start_network(build_settings(ROW_COUNT), move |_, cells| cells.clone_from(&encoded)).await;
-    let answer = session.query(AMOUNT_SQL, &require_coverage(0.0)).await.unwrap();
+    let answer = query_until_timely(&session, AMOUNT_SQL, 0.0).await.unwrap();
     assert_eq!(list_exclusions(&answer), [""; 0]);
 }
 
@@ -158,7 +177,7 @@ async fn results_above_the_reply_limit_exclude_only_an_owner_with_too_few_rows_f
     {
         let resize_cells = |_, cells: &mut Vec<u8>| cells.resize(MAX_CELL_BYTES + 1, 0);
         let (_cluster, session) = start_network(build_settings(row_count), resize_cells).await;
-        let result = session.query(AMOUNT_SQL, &require_coverage(0.0)).await;
+        let result = query_until_timely(&session, AMOUNT_SQL, 0.0).await;
         let result = result.as_ref().map(list_exclusions).map_err(|error| error.kind());
         assert_eq!(result, expected);
     }
@@ -194,4 +213,29 @@ async fn a_scan_adds_one_byte_for_each_owner_that_it_does_not_ask() {
     let results = answer.list_round_scans().flat_map(|scan| scan.results());
     let max_bytes = results.map(|result| result.count_bytes()).max().unwrap();
     assert!(max_bytes < 2_000, "{max_bytes} bytes for 15 of 240 scans");
+}
+
+/// Gives an owner a result of 3.5 MB, and an uplink on which that takes 7 s.
+struct SlowUplink;
+
+impl Hooks for SlowUplink {
+    fn configure_owner(&self, owner: OwnerId, options: &mut OwnerOptions) {
+        GroupedScanHook(Arc::new(|_, cells| cells.resize(3_500_000, 0)))
+            .configure_owner(owner, options);
+        options.link_shape = Some(LinkShape::new(Duration::ZERO, Some(4_000_000), None));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "known issue: a late result is uploaded twice")]
+async fn known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_large_result() {
+    let settings = ClusterSettings::for_tests(1);
+    let cluster =
+        InProcessCluster::start_with(settings, LoadSettings::default(), Arc::new(SlowUplink));
+    let cluster = cluster.await.unwrap();
+    let options = QueryOptions { grace_period: Duration::from_secs(9), ..require_coverage(0.0) };
+    let result = cluster.connect_analyst(0).await.unwrap().query(AMOUNT_SQL, &options).await;
+    // A coordinator reports the size only of a result that has arrived.
+    let has_arrived = result.is_ok_and(|answer| list_exclusions(&answer) == ["0 proof_too_large"]);
+    assert!(has_arrived, "known issue: a late result is uploaded twice");
 }

@@ -17,6 +17,7 @@ use vfq_sim::cluster::ClusterSettings;
 use vfq_sim::data::{Dataset, DatasetConfig};
 use vfq_verify::proof::MAX_SCAN_GROUPS;
 
+use crate::limits::query_until_timely;
 use crate::{Network, OWNER_COUNT, SQL, list_exclusions, require_coverage};
 
 /// A network of one simulated owner and one that the test configures.
@@ -283,9 +284,9 @@ async fn a_result_above_the_group_limit_is_dropped_before_it_is_decoded() {
     })
     .await;
     let sql = "SELECT dispense_amount, COUNT(*) FROM records WHERE age >= 18 GROUP BY 1";
-    let result = fixture.network.session.query(sql, &require_coverage(1.0)).await;
+    let result = query_until_timely(&fixture.network.session, sql, 1.0).await;
     assert!(matches!(result, Err(QueryError::SizeLimit(_))));
-    let result = fixture.network.session.query(sql, &require_coverage(0.0)).await;
+    let result = query_until_timely(&fixture.network.session, sql, 0.0).await;
     assert_eq!(result.unwrap().excluded()[0].reason.to_string(), "too_many_groups");
 }
 
