@@ -18,3 +18,7 @@ timeouts grow with its size. Owners send results in parts of 32 KiB.
 
 **Cost:** A new message in protocol `vfq/3`. A coordinator that trickles bytes can delay a query by up to 8 s, and a silent one
 delays a request of 2 MiB by 4 s.
+
+**Open:** A late result is also requested through the owner's second coordinator, so 2.9 MB at 5 Mbit/s still ends in exit code 5
+(`known_issue_second_coordinator_divides_the_uplink_of_an_owner_with_a_large_result`). Uploading one copy at a time would let a
+coordinator that reads slowly hide the owner.

@@ -37,13 +37,13 @@ pub(super) fn check_round_request_size(scans: &[(Bytes, OwnerSet)]) -> Result<()
     check_scan_bytes(count_encoded_bytes(&scans), MAX_PROOF_BYTES)
 }
 
-/// Fails if no checkpoint can stay fresh for the `cpu_time` that an attempt without row proofs took.
+/// Fails if the `cpu_time` of an attempt without row proofs is the main cause of its expiry.
 pub(super) fn check_evaluation_time(cpu_time: Duration) -> Result<(), QueryError> {
-    if cpu_time <= MAX_CHECKPOINT_AGE {
+    if cpu_time <= MAX_CHECKPOINT_AGE / 2 {
         return Ok(());
     }
     Err(QueryError::SizeLimit(format!(
-        "this machine computes its result in {cpu_time:.1?}, above the checkpoint's lifetime of \
+        "this machine computes its result in {cpu_time:.1?}, by when its checkpoint is older than \
          {MAX_CHECKPOINT_AGE:?}; use fewer groups or FILTER clauses"
     )))
 }
@@ -175,9 +175,9 @@ mod tests {
     }
 
     #[test]
-    fn evaluation_that_outlasts_any_checkpoint_is_a_usage_error() {
-        assert!(check_evaluation_time(MAX_CHECKPOINT_AGE).is_ok());
-        let error = check_evaluation_time(2 * MAX_CHECKPOINT_AGE).unwrap_err();
+    fn evaluation_that_takes_most_of_an_expired_attempt_is_a_usage_error() {
+        assert!(check_evaluation_time(MAX_CHECKPOINT_AGE / 2).is_ok());
+        let error = check_evaluation_time(MAX_CHECKPOINT_AGE * 2 / 3).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::Usage);
     }
 }
