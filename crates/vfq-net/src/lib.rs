@@ -23,6 +23,8 @@ mod server;
 #[cfg(feature = "simulation")]
 mod shape;
 mod socket;
+#[cfg(all(feature = "simulation", panic = "unwind"))]
+mod task_panics;
 mod tls;
 
 pub use connection::{ConnectError, Connection, Endpoint, Refusal, connect, connect_with_timeout};
