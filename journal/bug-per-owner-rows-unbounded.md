@@ -15,3 +15,5 @@ proofs instead of 2), and `proves_every_large_cell_of_a_statement_grouped_by_own
 
 **Cost.** `GROUP BY owner_id` needs a row proof from every owner with over 25 records in a cell, so it costs about as much as
 `--cross-check`. `--no-cross-check` gives the earlier cost. `d04b6dd` cannot read version 3.
+Before the fix, such a statement took 296 ms at the median on 4,000 owners. After it, a model tester of the clients measured 10 to
+17 s on 500 owners of one shared machine.
