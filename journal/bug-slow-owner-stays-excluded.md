@@ -13,7 +13,11 @@ reported offline; random checks and audits still do. Deadlines allow for distinc
 
 **Tests:** `stops_waiting_for_an_owner_that_is_always_busy_or_sends_parts_or_proofs_slowly` and
 `owner_without_a_row_proof_is_excluded_and_challenged_unless_it_is_offline` failed before the fix.
-`cost_bound_allows_for_distinct_values_only_in_an_open_text_column` tests the new bound.
+`cost_bound_allows_for_distinct_values_in_an_open_text_column` tests the new bound.
 
 **Cost:** An owner that withholds proofs delays each query that needs one by up to a deadline at each coordinator, which is much
 longer for text columns. A liar that appears offline is excluded from that answer without a challenge.
+
+A model tester of the core later measured 2.6 us a row for amounts with a million distinct values, above the deadline of about
+1.8. A decimal column now adds 1 us a row to the cost (`cost_bound_allows_for_distinct_amounts`), so an owner of 3 million rows
+can withhold such a proof for 18 s longer.

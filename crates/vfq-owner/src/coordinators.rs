@@ -230,6 +230,11 @@ impl Coordinators {
         self.links.borrow().clone()
     }
 
+    /// Returns a receiver of those links.
+    pub fn watch_links(&self) -> watch::Receiver<Vec<Link>> {
+        self.links.subscribe()
+    }
+
     /// Returns whether no outage is being simulated.
     pub fn is_online(&self) -> bool {
         self.settings.lock().is_online()
@@ -440,7 +445,7 @@ impl Coordinators {
     }
 
     /// Runs `operation`, and restarts it whenever the links change, which releases the old ones.
-    pub async fn run_on_current_links<F: Future>(
+    async fn run_on_current_links<F: Future>(
         &self,
         operation: impl Fn(Vec<Link>) -> F,
     ) -> F::Output {

@@ -30,6 +30,7 @@ mod handle;
 mod identity;
 mod limits;
 mod link_prover;
+mod link_tasks;
 mod load;
 mod prover;
 mod publisher;

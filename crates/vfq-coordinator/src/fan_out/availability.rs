@@ -9,17 +9,21 @@ type Availability = Result<(), MissingReason>;
 
 const OFFLINE: Availability = Err(MissingReason::Offline);
 
-/// The availability of each owner, indexed by its identifier.
+/// The availability of each owner, indexed by its identifier, or `None` if it has never connected.
 #[derive(Default)]
-pub struct AvailabilityTable(RwLock<Vec<Availability>>);
+pub struct AvailabilityTable(RwLock<Vec<Option<Availability>>>);
 
 impl AvailabilityTable {
     pub fn set_availability(&self, owner: OwnerId, availability: Availability) {
         let mut table = self.0.write();
         if table.len() <= owner.index() {
-            table.resize(owner.index() + 1, OFFLINE);
+            table.resize(owner.index() + 1, None);
         }
-        table[owner.index()] = availability;
+        table[owner.index()] = Some(availability);
+    }
+
+    pub fn has_connected(&self, owner: OwnerId) -> bool {
+        self.0.read().get(owner.index()).is_some_and(Option::is_some)
     }
 
     /// Removes the owners that cannot answer from `targets`, and returns them with the reasons.
@@ -29,13 +33,13 @@ impl AvailabilityTable {
     ) -> Vec<(OwnerId, MissingReason)> {
         let (table, mut unavailable) = (self.0.read(), Vec::new());
         targets.retain(|&ProofTarget { owner, .. }| {
-            let availability = table.get(owner.index()).unwrap_or(&OFFLINE);
+            let availability = table.get(owner.index()).copied().flatten().unwrap_or(OFFLINE);
             availability.inspect_err(|&reason| unavailable.push((owner, reason))).is_ok()
         });
         unavailable
     }
 
     pub fn count_serving_owners(&self) -> usize {
-        self.0.read().iter().flatten().count()
+        self.0.read().iter().flatten().flatten().count()
     }
 }

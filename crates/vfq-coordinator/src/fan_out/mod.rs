@@ -48,7 +48,7 @@ use self::timing::QueueingDelay;
 use crate::admission::{Account, Load};
 use crate::config::CoordinatorConfig;
 use crate::connection::RequestHandler;
-use crate::limits::QUERY_TIMEOUT;
+use crate::limits::{QUERY_TIMEOUT, WARM_UP_TIME};
 use crate::mirror::Mirror;
 
 const DEFAULT_BATCH_INTERVAL_MS: u8 = 20;
@@ -120,6 +120,11 @@ impl FanOut {
         self.shards.send_lane(lane, Arc::new(job), targets);
     }
 
+    /// Returns whether `owner` may lack a connection only because this coordinator has just started.
+    pub fn is_redial_pending(&self, owner: OwnerId) -> bool {
+        self.mirror.get_uptime() < WARM_UP_TIME && !self.availability.has_connected(owner)
+    }
+
     pub fn count_serving_owners(&self) -> usize {
         self.availability.count_serving_owners()
     }
@@ -144,6 +149,9 @@ impl FanOut {
         check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
         check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
         self.admit_analyst(analyst)?;
+        if request.targets.iter().any(|target| self.is_redial_pending(target.owner)) {
+            return Err(RequestError::Unavailable("owners have yet to reconnect".into()));
+        }
         let unavailable = self.availability.remove_unavailable(&mut request.targets);
         let reservation = (!request.targets.is_empty())
             .then(|| self.load.reserve_targets(account, request.targets.len()))

@@ -215,6 +215,11 @@ impl Collector {
                     Outcome::Missing(MissingReason::NotInRound) => {
                         OwnerOutcome::Missing(MissingReason::InvalidResult)
                     }
+                    Outcome::Missing(MissingReason::Offline)
+                        if self.backend.fan_out.is_redial_pending(owner) =>
+                    {
+                        OwnerOutcome::Missing(MissingReason::NotInRound)
+                    }
                     Outcome::Missing(reason) => OwnerOutcome::Missing(reason),
                     Outcome::Proof(reply) => match self.parse_reply(owner, &chunk.0, reply) {
                         Ok((result, root, digest)) => {

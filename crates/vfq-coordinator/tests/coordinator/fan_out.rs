@@ -39,6 +39,7 @@ async fn open_connection(host: &Host, role: &str, index: u32) -> (FrameReader, F
 async fn routes_each_proof_to_its_own_query_and_reports_offline_owners() {
     let (_network, host, coordinator) = start_network(101).await;
     let _owners = host.connect_owners(&coordinator, 100).await;
+    wait_until(|| coordinator.is_warmed_up()).await;
     let analysts = [host.connect("analyst", 0), host.connect("analyst", 1)];
     let run_query = async |index: usize| {
         let scan = index.to_le_bytes();
@@ -49,6 +50,16 @@ async fn routes_each_proof_to_its_own_query_and_reports_offline_owners() {
     };
     join_all((0..200).map(run_query)).await;
     assert_eq!(coordinator.get_status().pending_target_count, 0);
+}
+
+#[tokio::test]
+async fn reports_no_owner_as_offline_before_it_could_redial() {
+    let (_network, host, coordinator) = start_network(1).await;
+    let analyst = host.connect("analyst", 0);
+    match collect_outcomes(&analyst, build_request(b"scan", 0..1, 0)).await {
+        Ok(outcomes) => assert!(coordinator.is_warmed_up(), "{outcomes:?}"),
+        Err(error) => assert!(matches!(error, LinkError::Request(RequestError::Unavailable(_)))),
+    }
 }
 
 #[tokio::test]

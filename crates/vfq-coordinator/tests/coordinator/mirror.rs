@@ -99,7 +99,8 @@ async fn fails_over_from_a_silent_leader_and_from_a_lagging_node() {
 
 #[tokio::test]
 async fn refuses_syncs_and_queries_without_the_registry_and_then_recovers() {
-    let (network, host, _coordinator) = start_network(1).await;
+    let (network, host, coordinator) = start_network(1).await;
+    wait_until(|| coordinator.is_warmed_up()).await;
     let link = host.connect("analyst", 0);
     let request = build_request(b"scan", [0], 0);
     network.registry.lock().faults.fill(Some(NodeFault::Silent));

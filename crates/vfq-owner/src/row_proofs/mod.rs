@@ -12,7 +12,7 @@ mod transport;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, pending};
+use futures::future::pending;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use vfq_catalog::disclosure::to_row_scan;
@@ -38,6 +38,7 @@ use self::jobs::{JobResult, JobTable};
 use self::memory_budget::MemoryBudget;
 use crate::context::Context;
 use crate::error::OwnerError;
+use crate::link_tasks::run_on_each_link;
 use crate::segments::SegmentStore;
 use crate::storage::commitment_history::find_commitment;
 use crate::workers::Queue;
@@ -55,11 +56,8 @@ struct RowProofService {
 pub async fn serve_row_proofs(context: Arc<Context>) {
     let service =
         &RowProofService { context, jobs: Arc::default(), memory: Arc::new(MemoryBudget::new()) };
-    let serve_links = |links: Vec<_>| async move {
-        join_all(links.iter().map(|link| transport::serve_link(service, link))).await;
-        pending().await
-    };
-    service.context.coordinators.run_on_current_links(serve_links).await
+    let links = service.context.coordinators.watch_links();
+    run_on_each_link(links, |link| async move { transport::serve_link(service, &link).await }).await
 }
 
 impl RowProofService {
