@@ -1,11 +1,11 @@
-//! A queue that serves analysts at equal rates of cost (start-time fair queueing).
+//! A queue that serves analysts at equal rates of cost (weighted fair queueing).
 
 use std::collections::BTreeMap;
 
 use vfq_core::ids::MemberId;
 
 pub(super) struct FairQueue<T> {
-    /// By virtual start time, then by arrival: the analyst, the cost and the item.
+    /// By virtual finish time, then by arrival: the analyst, the cost and the item.
     items: BTreeMap<(u64, u64), (MemberId, u64, T)>,
     /// The virtual finish time of the last item of each analyst that has any.
     finish_times: BTreeMap<MemberId, u64>,
@@ -30,30 +30,44 @@ impl<T> FairQueue<T> {
         self.items.is_empty()
     }
 
-    /// Returns the costs that a new item of `analyst` would wait for: its own earlier items, and as
-    /// much of each other analyst.
-    pub fn compute_waits(&self, analyst: MemberId) -> (u64, u64) {
-        let earlier_items = self.items.range(..=(self.get_start_time(analyst), u64::MAX));
+    /// Returns the costs that a new item of `analyst` would wait for: its own earlier items, and of
+    /// each other analyst as much as those and `cost`.
+    pub fn compute_waits(&self, analyst: MemberId, cost: u64) -> (u64, u64) {
+        let earlier_items = self.items.range(..=(self.get_start_time(analyst) + cost, u64::MAX));
         earlier_items.fold((0, 0), |(own, others), (_, (asker, cost, _))| {
             if *asker == analyst { (own + cost, others) } else { (own, others + cost) }
         })
     }
 
     pub fn push(&mut self, analyst: MemberId, cost: u64, item: T) {
-        let start_time = self.get_start_time(analyst);
-        self.finish_times.insert(analyst, start_time + cost);
+        let finish_time = self.get_start_time(analyst) + cost;
+        self.finish_times.insert(analyst, finish_time);
         self.arrival_count += 1;
-        self.items.insert((start_time, self.arrival_count), (analyst, cost, item));
+        self.items.insert((finish_time, self.arrival_count), (analyst, cost, item));
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let ((start_time, _), (analyst, cost, item)) = self.items.pop_first()?;
+        let ((finish_time, _), (analyst, cost, item)) = self.items.pop_first()?;
+        let start_time = finish_time - cost;
         let share = cost.div_ceil(self.finish_times.len().max(1) as u64);
         self.virtual_time = start_time.max(self.virtual_time + share);
-        if self.finish_times.get(&analyst) == Some(&(start_time + cost)) {
+        if self.finish_times.get(&analyst) == Some(&finish_time) {
             self.finish_times.remove(&analyst);
         }
         Some(item)
+    }
+
+    /// Removes and returns the items that satisfy `predicate`.
+    pub fn remove_items(&mut self, predicate: impl Fn(&T) -> bool) -> Vec<T> {
+        let removed = self.items.extract_if(.., |_, (_, _, item)| predicate(item));
+        let removed = Vec::from_iter(removed.map(|(_, (_, _, item))| item));
+        if !removed.is_empty() {
+            self.finish_times.clear();
+            for (&(finish_time, _), &(analyst, ..)) in &self.items {
+                self.finish_times.insert(analyst, finish_time);
+            }
+        }
+        removed
     }
 
     fn get_start_time(&self, analyst: MemberId) -> u64 {

@@ -4,7 +4,7 @@
 //! cost that owners have not answered yet. When owners or coordinators fall behind, the window
 //! fills and shrinks, requests queue, and those that would wait too long are refused at once.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use vfq_core::hash::Hash;
@@ -34,6 +34,10 @@ const MAX_UNANSWERED_LANES: f64 = 4.0;
 const OVERLOAD_INTERVAL_TICKS: u64 = count_ticks(500);
 /// One request counts as at most this fraction of a queue's capacity.
 const MAX_REQUEST_SHARE_DIVISOR: u64 = 32;
+/// Costs are capped estimates, so a request that has waited this long behind others is refused too.
+const SHARED_WAIT_TIMEOUT_TICKS: u64 = count_ticks(4_000);
+/// Any other request is refused just before its client stops waiting.
+const WAIT_TIMEOUT_TICKS: u64 = count_ticks(9_500);
 /// A lane leaves the window after this time, even if most of its owners have not answered.
 const WINDOW_TIMEOUT_TICKS: u64 = count_ticks(2_000);
 
@@ -47,14 +51,15 @@ pub(super) struct RoundQueue {
     lanes: [LaneQueue; Lane::ALL.len()],
     tick_count: u64,
     has_closed_round_this_tick: bool,
-    /// The admitted requests that have not expired. A coordinator that repeats one adds no load.
-    known_requests: BTreeSet<Hash>,
+    /// The admitted requests that have not expired, each with the reply to a coordinator that
+    /// repeats it. That adds no load.
+    known_requests: BTreeMap<Hash, Result<(), RequestError>>,
     request_expiries: VecDeque<(u64, Hash)>,
 }
 
 struct LaneQueue {
-    /// A request waits in the slowest lane that it uses.
-    requests: FairQueue<AuthenticatedRequest>,
+    /// A request waits in the slowest lane that it uses, at most until the given tick.
+    requests: FairQueue<(AuthenticatedRequest, u64)>,
     window: Window,
     /// Whether requests remained after the latest round, or were refused before it.
     has_backlog: bool,
@@ -95,7 +100,7 @@ impl Default for RoundQueue {
             lanes,
             tick_count: 0,
             has_closed_round_this_tick: false,
-            known_requests: BTreeSet::new(),
+            known_requests: BTreeMap::new(),
             request_expiries: VecDeque::new(),
         }
     }
@@ -109,6 +114,11 @@ impl RoundQueue {
         for lane in &mut self.lanes {
             lane.budget_deficit_us = (lane.budget_deficit_us - TICK_BUDGET_US).max(0);
             lane.unanswered.retain(|unanswered| unanswered.start_tick + WINDOW_TIMEOUT_TICKS > now);
+            for (request, _) in lane.requests.remove_items(|&(_, deadline)| deadline <= now) {
+                let reason = "the owners are too far behind with earlier rounds";
+                let refusal = Err(RequestError::Overloaded(reason.into()));
+                self.known_requests.insert(request.digest, refusal);
+            }
             if now.is_multiple_of(OVERLOAD_INTERVAL_TICKS) {
                 // The backlog of a burst or of an election shrinks, and that of excess load grows.
                 let [previous, latest] = lane.min_lengths;
@@ -123,13 +133,15 @@ impl RoundQueue {
     }
 
     pub fn add_request(&mut self, request: AuthenticatedRequest) -> Result<(), RequestError> {
-        if self.known_requests.contains(&request.digest) {
-            return Ok(());
+        if let Some(reply) = self.known_requests.get(&request.digest) {
+            return reply.clone();
         }
         let index = request.scans.iter().map(|scan| scan.lane.index()).max().unwrap_or(0);
         let (lane, limits) = (&mut self.lanes[index], &LANE_LIMITS[index]);
+        let cost_us = request.scans.iter().map(|scan| scan.cost_us).sum::<u64>();
+        let cost_us = cost_us.min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR);
         // An analyst's own batch may always wait behind itself, since that delays nobody else.
-        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(request.analyst);
+        let (own_wait_us, other_wait_us) = lane.requests.compute_waits(request.analyst, cost_us);
         if own_wait_us + other_wait_us >= limits.burst_capacity_us
             || (lane.is_overloaded && other_wait_us >= lane.window.get_max_round_cost_us())
         {
@@ -137,15 +149,12 @@ impl RoundQueue {
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
-        self.known_requests.insert(request.digest);
+        self.known_requests.insert(request.digest, Ok(()));
         let expiry_tick = self.tick_count + count_ticks(ROUND_REQUEST_LIFETIME_MS);
         self.request_expiries.push_back((expiry_tick, request.digest));
-        let cost_us = request.scans.iter().map(|scan| scan.cost_us).sum::<u64>();
-        lane.requests.push(
-            request.analyst,
-            cost_us.min(limits.burst_capacity_us / MAX_REQUEST_SHARE_DIVISOR),
-            request,
-        );
+        let timeout_ticks =
+            if other_wait_us > 0 { SHARED_WAIT_TIMEOUT_TICKS } else { WAIT_TIMEOUT_TICKS };
+        lane.requests.push(request.analyst, cost_us, (request, self.tick_count + timeout_ticks));
         Ok(())
     }
 
@@ -166,7 +175,7 @@ impl RoundQueue {
             let max_cost_us = self.lanes[queue.index()].window.get_max_round_cost_us();
             while self.is_ready(queue)
                 && costs_us[queue.index()] < max_cost_us
-                && let Some(request) = self.lanes[queue.index()].requests.pop()
+                && let Some((request, _)) = self.lanes[queue.index()].requests.pop()
             {
                 round.requests.push(request.digest);
                 let mut charge_us = 0;

@@ -128,6 +128,19 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
     }
 }
 
+/// An unanswered lane leaves the window after a timeout, so the leader admits a least rate.
+#[test]
+#[should_panic(expected = "known issue: the leader admits more than very slow owners serve")]
+fn known_issue_admits_no_more_than_very_slow_owners_serve() {
+    let capacity = 20;
+    let totals = run_load(capacity, spread_over_analysts(8 * capacity));
+    let admitted_count = totals.admitted.values().sum::<usize>() as u64;
+    assert!(
+        admitted_count <= 2 * 10 * capacity,
+        "known issue: the leader admits more than very slow owners serve: {admitted_count} in 10 s"
+    );
+}
+
 #[test]
 fn refuses_only_the_analyst_that_floods() {
     let others = spread_over_analysts(300);
@@ -147,6 +160,53 @@ fn an_unanswered_slow_lane_or_an_offline_owner_blocks_no_fast_scan() {
         assert_eq!(scan_counts, [1, usize::from(tick == 0)]);
         queue.tick();
     }
+}
+
+/// Sends slow requests with these analysts and costs at once, and repeats them at each tick as
+/// coordinators do. Owners take `lane_ms` for a lane. Returns the tick at which each request is
+/// listed or refused, if that happens within a client's timeout.
+fn run_slow_burst(requests: &[(u32, u64)], lane_ms: u64) -> Vec<Option<Result<u64, u64>>> {
+    let (state, mut queue) = (build_state(), RoundQueue::default());
+    let (mut outcomes, mut unanswered) = (vec![None; requests.len()], VecDeque::new());
+    let build = |index: usize| {
+        build_request(requests[index].0, index as u64, Lane::Slow, requests[index].1)
+    };
+    for tick in 0..count_ticks(10_000) {
+        while let Some((_, round)) = unanswered.pop_front_if(|(end_tick, _)| *end_tick <= tick) {
+            queue.record_answers(&round, Lane::Slow, OWNER_COUNT as usize);
+        }
+        for (index, outcome) in outcomes.iter_mut().enumerate() {
+            *outcome = outcome.or_else(|| queue.add_request(build(index)).err().map(|_| Err(tick)));
+        }
+        if let Some(round) = queue.take_round(&state) {
+            for (index, outcome) in outcomes.iter_mut().enumerate() {
+                if round.requests.contains(&build(index).digest) {
+                    assert_eq!(outcome.replace(Ok(tick)), None);
+                }
+            }
+            unanswered.push_back((tick + count_ticks(lane_ms), round));
+        }
+        queue.tick();
+    }
+    outcomes
+}
+
+#[test]
+fn costly_requests_are_listed_or_refused_in_time_and_a_small_one_passes_them() {
+    let requests = Vec::from_iter((1..25).map(|analyst| (analyst, 1_000_000)).chain([(0, 5_000)]));
+    for lane_ms in [300, 5_000] {
+        let outcomes = run_slow_burst(&requests, lane_ms);
+        assert_eq!(outcomes[24], Some(Ok(0)));
+        let is_in_time = |outcome: &_| matches!(*outcome, Some(Ok(tick) | Err(tick)) if tick <= count_ticks(4_000));
+        assert!(outcomes.iter().all(is_in_time), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn one_analysts_costly_batch_waits_as_long_as_its_client() {
+    let outcomes = run_slow_burst(&[(0, 1_000_000); 24], 300);
+    assert!(outcomes[..19].iter().all(|outcome| matches!(outcome, Some(Ok(_)))), "{outcomes:?}");
+    assert!(outcomes.iter().all(Option::is_some), "{outcomes:?}");
 }
 
 #[test]
