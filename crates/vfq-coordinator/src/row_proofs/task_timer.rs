@@ -60,8 +60,9 @@ impl TaskTimer {
         self.account.lock().record_proof(Instant::now());
     }
 
-    pub fn is_backlogged(&self) -> bool {
-        self.account.lock().is_backlogged(self.analyst, self.task_number, self.start_time)
+    pub fn is_backlogged(&self, estimated_cost: Duration) -> bool {
+        let task = (self.analyst, self.task_number);
+        self.account.lock().is_backlogged(task, self.start_time, estimated_cost)
     }
 
     /// Returns once the analyst must no longer wait for `owner`. Every task gets its `proving_time`,
