@@ -1,0 +1,13 @@
+# `vfq chaos` fails liveness without enough cores
+
+**Found by:** A model's reading of the records, reproduced by a model tester of histories.
+
+**Symptom:** `history/k4_chaos_liveness` runs seed 61204 with 12 owners and `--rate 10` on five cores. Queries return late.
+
+**Cause:** Each answer needs 12 row proofs. On an otherwise idle cluster of that size, 47 queries took 19.3 s of CPU at the owners
+and 4.6 s at the client: 0.51 s each, and 34 ms for each proof. The run sends over 20 queries a second, which is 10 cores before any
+fault. Queries wait up to 10 s for an outage to end, and that backlog must clear in 10 s, which needs about as much again.
+
+**Fix:** None. The check permits no refusal later than 10 s after a fault, so admission cannot pass it. Only cheaper proofs can.
+
+**Tests:** `known_issue_load_of_twelve_owners_fits_five_cores` compares the estimated cost of the load with five cores.
