@@ -5,6 +5,7 @@
 
 mod answer;
 mod answer_file;
+mod backlog;
 mod blocking;
 mod checks;
 mod clock;

@@ -1,6 +1,6 @@
 //! A member's connection to a network.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use vfq_core::entry::{Action, Write};
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::SecretKey;
@@ -19,13 +19,14 @@ use vfq_net::limits::EVIDENCE_BYTE_TIME;
 use vfq_net::{Link, LinkOptions};
 use vfq_verify::{Trust, VerifiedReceipt, VerifiedState, verify_receipt};
 
+use crate::backlog::Backlog;
 use crate::checks::BackgroundChecks;
 use crate::clock::{BootClock, Clock};
 use crate::coordinators::Coordinators;
 use crate::failover::{Timeouts, ask_any_coordinator};
 use crate::proof_cache::ProofCache;
 use crate::rounds::ResultWindow;
-use crate::row_proofs::ProofWindow;
+use crate::row_proofs::{ProofWindow, Reservation};
 use crate::synchronizer::{Snapshot, SyncStats, Synchronizer};
 use crate::{ClientConfig, QueryError};
 
@@ -87,8 +88,11 @@ struct Shared {
     background_checks: BackgroundChecks,
     /// When each owner last gave the session a valid row proof.
     row_proof_times: Mutex<HashMap<OwnerId, Instant>>,
+    unfinished_queries: TaskTracker,
     proof_window: ProofWindow,
+    proof_backlog: Backlog,
     refetch_permits: Semaphore,
+    refetch_backlog: Backlog,
     result_window: ResultWindow,
     _background_sync: Option<AbortOnDropHandle<()>>,
 }
@@ -133,8 +137,11 @@ impl Session {
             ),
             proof_cache: ProofCache::new(options.proof_cache_bytes),
             row_proof_times: Mutex::default(),
+            unfinished_queries: TaskTracker::new(),
             proof_window: ProofWindow::default(),
+            proof_backlog: Backlog::default(),
             refetch_permits: Semaphore::new(MAX_CONCURRENT_REFETCHES),
+            refetch_backlog: Backlog::default(),
             result_window: ResultWindow::default(),
             _background_sync: background_sync,
         })))
@@ -217,17 +224,31 @@ impl Session {
     }
 
     /// Waits until the session's link has room for results of `size_bytes`.
-    pub(crate) async fn reserve_results(&self, size_bytes: u64) -> SemaphorePermit<'_> {
+    pub(crate) async fn reserve_results(
+        &self,
+        size_bytes: u64,
+    ) -> Result<SemaphorePermit<'_>, QueryError> {
         let rate = self.synchronizer().coordinators.downlink.get_max_rate();
-        self.0.result_window.reserve_share(size_bytes, self.state().owners().len(), rate).await
+        let (owner_count, query_count) =
+            (self.state().owners().len(), self.0.unfinished_queries.len());
+        self.0.result_window.reserve_share(size_bytes, owner_count, rate, query_count).await
     }
 
     pub(crate) fn row_proof_times(&self) -> &Mutex<HashMap<OwnerId, Instant>> {
         &self.0.row_proof_times
     }
 
-    pub(crate) fn proof_window(&self) -> &ProofWindow {
-        &self.0.proof_window
+    pub(crate) fn unfinished_queries(&self) -> &TaskTracker {
+        &self.0.unfinished_queries
+    }
+
+    /// Waits until the session may ask `owners` for the row proofs of one more query.
+    pub(crate) async fn reserve_row_proofs(
+        &self,
+        owners: BTreeSet<OwnerId>,
+    ) -> Result<Reservation, QueryError> {
+        let reservation = self.0.proof_window.reserve_owners(owners);
+        self.0.proof_backlog.wait_for_admission(self.0.unfinished_queries.len(), reservation).await
     }
 
     pub(crate) fn background_checks(&self) -> &BackgroundChecks {
@@ -239,8 +260,11 @@ impl Session {
     }
 
     /// Waits for the turn of a query whose checkpoint has expired during its fetch.
-    pub(crate) async fn acquire_refetch_permit(&self) -> SemaphorePermit<'_> {
-        self.0.refetch_permits.acquire().await.expect("the semaphore stays open")
+    pub(crate) async fn acquire_refetch_permit(&self) -> Result<SemaphorePermit<'_>, QueryError> {
+        let (query_count, permit) =
+            (self.0.unfinished_queries.len(), self.0.refetch_permits.acquire());
+        let permit = self.0.refetch_backlog.wait_for_admission(query_count, permit).await?;
+        Ok(permit.expect("the semaphore stays open"))
     }
 
     pub(crate) fn synchronizer(&self) -> &Synchronizer {

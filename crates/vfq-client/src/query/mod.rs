@@ -7,6 +7,7 @@ mod lane_fetch;
 mod options;
 mod pacer;
 mod planning;
+mod process_window;
 mod replies;
 mod round_request;
 mod scatter;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::OwnerId;
 use vfq_core::plan::EvaluationError;
@@ -32,6 +34,7 @@ pub use self::options::{DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryOptions};
 use self::planning::{
     PlannedQuery, RefinedPlans, parse_statement, plan_statements, replace_view_plans,
 };
+use self::process_window::PROCESS_WINDOW;
 use self::round_request::{estimate_result_bytes, has_requested_all, has_same_routes, list_scans};
 use self::size_limits::{
     check_evaluation_time, check_group_limit, check_round_request_size, check_view_scan_sizes,
@@ -50,8 +53,8 @@ pub const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(10);
 /// The delays before missing contributions are requested again, if coverage depends on them.
 const REFETCH_DELAYS: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
 
-/// A query that has waited longer to ask for row proofs first moves to a new checkpoint, which
-/// costs owners far less than proofs that outlast the old one.
+/// A query that has waited longer to ask for proofs first moves to a new checkpoint, which costs
+/// owners far less than proofs that outlast the old one.
 const MAX_WINDOW_DELAY: Duration = Duration::from_secs(2);
 
 /// A query fails once this many of its rounds have expired. Results cannot be carried over.
@@ -73,6 +76,10 @@ impl Session {
         self.require_analyst()?;
         validate_request(options.get_policy(), statements.len())
             .map_err(QueryError::InvalidRequest)?;
+        let _tokens =
+            [self.unfinished_queries(), &PROCESS_WINDOW.unfinished_queries].map(TaskTracker::token);
+        // The other queries of a batch must start before this one spends time on its plan.
+        tokio::task::yield_now().await;
         let last_progress = Mutex::default();
         let mut row_proofs = RowProofs::new(self, options, &last_progress);
         let query = self.run_query(statements, options, &mut row_proofs);
@@ -102,7 +109,7 @@ impl Session {
             refinement_counts
                 .iter()
                 .for_each(|(sql, &count)| committed.set_refinement_count(sql, count));
-            if row_proofs.wait_for_window(&mut committed, &mut stats).await > MAX_WINDOW_DELAY {
+            if row_proofs.wait_for_window(&mut committed, &mut stats).await? > MAX_WINDOW_DELAY {
                 continue;
             }
             let result = row_proofs.complete_answer(&mut committed, &mut stats).await?;
@@ -153,7 +160,7 @@ impl Session {
         let synchronizer = self.synchronizer();
         // Holds an attempt's proofs for the next attempt, however large they are.
         let mut carried_proofs = ProofCache::new(0);
-        let mut refetch_permit = None;
+        let (mut refetch_permit, mut fetch_permit) = (None, None);
         let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
         let stored_size = synchronizer.read_stored_size().await?;
         loop {
@@ -180,7 +187,9 @@ impl Session {
                 let result_bytes = estimate_result_bytes(&verifier, &snapshot.state);
                 estimated_bytes += result_bytes;
                 let join_start = Instant::now();
-                reservation = Some(self.reserve_results(result_bytes).await);
+                drop(fetch_permit.take());
+                reservation = Some(self.reserve_results(result_bytes).await?);
+                fetch_permit = Some(PROCESS_WINDOW.acquire_permit().await?);
                 let round = round_context.insert(self.join_round(scans.clone()).await?);
                 stats.round_count += 1;
                 stats.join_time += join_start.elapsed();
@@ -204,6 +213,12 @@ impl Session {
                 // Another process of the session may have answered at the stored checkpoint.
                 synchronizer.sync().await?;
                 continue;
+            } else if fetch_permit.is_none() {
+                let wait_start = Instant::now();
+                fetch_permit = Some(PROCESS_WINDOW.acquire_permit().await?);
+                if wait_start.elapsed() > MAX_WINDOW_DELAY {
+                    continue;
+                }
             }
             let adoption = async {
                 let Some(RoundContext { snapshot, known, .. }) = &round_context else {
@@ -227,7 +242,7 @@ impl Session {
             let fetch = fetch_contributions(self, &mut verifier, round, &known, limits, stats);
             let (FetchOutcome { has_lost_results, late_owners, result_checkpoint }, ()) =
                 tokio::try_join!(fetch, adoption)?;
-            drop(reservation);
+            drop((reservation, fetch_permit.take()));
             if let Some(checkpoint) = &result_checkpoint {
                 synchronizer.note_checkpoint(checkpoint, Some(snapshot.state.checkpoint())).await?;
             }
@@ -272,7 +287,7 @@ impl Session {
                         )));
                     }
                 } else if refetch_permit.is_none() {
-                    refetch_permit = Some(self.acquire_refetch_permit().await);
+                    refetch_permit = Some(self.acquire_refetch_permit().await?);
                 }
                 continue;
             }

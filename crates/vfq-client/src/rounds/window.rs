@@ -3,6 +3,9 @@
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::QueryError;
+use crate::backlog::Backlog;
+
 const MAX_QUERY_COUNT: f64 = 64.0;
 /// The expected results of the small queries, and again of the large ones. They arrive within
 /// their freshness at 7 Mbit/s.
@@ -15,31 +18,34 @@ const MAX_RESULT_BYTES_PER_OWNER: f64 = (16 << 10) as f64;
 const MAX_SMALL_SHARE: f64 = 0.25;
 const PERMIT_COUNT: u32 = 1 << 12;
 
-/// The free shares of small and of large queries.
-pub(crate) struct ResultWindow([Semaphore; 2]);
+/// The free shares and the waiting queries, for small and for large ones.
+pub(crate) struct ResultWindow([(Semaphore, Backlog); 2]);
 
 impl Default for ResultWindow {
     fn default() -> Self {
-        Self([PERMIT_COUNT as usize; 2].map(Semaphore::new))
+        Self([PERMIT_COUNT as usize; 2].map(|count| (Semaphore::new(count), Backlog::default())))
     }
 }
 
 impl ResultWindow {
     /// Waits for the share of results of `size_bytes`, in a network of `owner_count` owners.
-    /// The session has recently received `bytes_per_second`.
+    /// The session has recently received `bytes_per_second`, and has `query_count` unfinished queries.
     pub async fn reserve_share(
         &self,
         size_bytes: u64,
         owner_count: usize,
         bytes_per_second: f64,
-    ) -> SemaphorePermit<'_> {
+        query_count: usize,
+    ) -> Result<SemaphorePermit<'_>, QueryError> {
         let max_bytes = MAX_RESULT_BYTES
             .max(bytes_per_second * MAX_TRANSFER_SECONDS)
             .min(MAX_RESULT_BYTES_PER_OWNER * owner_count.max(1) as f64);
         let share = (size_bytes as f64 / max_bytes).clamp(MAX_QUERY_COUNT.recip(), 1.0);
-        let permit = self.0[usize::from(share > MAX_SMALL_SHARE)]
-            .acquire_many((share * f64::from(PERMIT_COUNT)) as u32)
-            .await;
-        permit.expect("the semaphore stays open")
+        let (shares, backlog) = &self.0[usize::from(share > MAX_SMALL_SHARE)];
+        let permit = shares.acquire_many((share * f64::from(PERMIT_COUNT)) as u32);
+        Ok(backlog
+            .wait_for_admission(query_count, permit)
+            .await?
+            .expect("the semaphore stays open"))
     }
 }

@@ -23,8 +23,7 @@ use self::fetch::TaskKey;
 pub(crate) use self::fetch::{FetchedProofs, ProofFetch};
 use self::limits::{check_circuit_limits, check_proof_limits, check_request_size};
 use self::task::TaskFailure;
-pub(crate) use self::window::ProofWindow;
-use self::window::Reservation;
+pub(crate) use self::window::{ProofWindow, Reservation};
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
 use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
@@ -109,18 +108,18 @@ impl<'a> RowProofs<'a> {
         &mut self,
         answer: &mut CommittedAnswer,
         stats: &mut AnswerStats,
-    ) -> Duration {
+    ) -> Result<Duration, QueryError> {
         if self.reservation.is_some() || self.options.max_unproved_share == PROVE_ALL {
-            return Duration::ZERO;
+            return Ok(Duration::ZERO);
         }
         let missing = measure_cpu_time(&mut stats.verify_cpu_time, || answer.list_missing_proofs());
         let owners = missing.into_iter().flatten().flat_map(|missing| missing.owners);
         let (owners, start) = (BTreeSet::from_iter(owners), Instant::now());
         if owners.is_empty() {
-            return Duration::ZERO;
+            return Ok(Duration::ZERO);
         }
-        self.reservation = Some(self.session.proof_window().reserve_owners(owners).await);
-        start.elapsed()
+        self.reservation = Some(self.session.reserve_row_proofs(owners).await?);
+        Ok(start.elapsed())
     }
 
     /// Adds row proofs to `answer`, and excludes owners, until none is missing. The inner error

@@ -18,7 +18,7 @@ const MAX_QUERIES_PER_OWNER: usize = 16;
 pub(crate) struct ProofWindow(Arc<Mutex<WindowState>>);
 
 /// The permission to ask some owners for row proofs, until it is dropped.
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     window: ProofWindow,
     owners: BTreeSet<OwnerId>,
 }
@@ -32,7 +32,7 @@ struct WindowState {
 
 impl ProofWindow {
     /// Waits until each of `owners` has capacity. Cancel safe.
-    pub(super) async fn reserve_owners(&self, owners: BTreeSet<OwnerId>) -> Reservation {
+    pub async fn reserve_owners(&self, owners: BTreeSet<OwnerId>) -> Reservation {
         let (sender, receiver) = oneshot::channel();
         self.0.lock().waiters.push_back((owners, sender));
         self.admit_waiters();
