@@ -132,8 +132,8 @@ fn keeps_goodput_and_bounds_the_wait_at_twice_any_capacity() {
 #[test]
 #[should_panic(expected = "known issue: the leader admits more than very slow owners serve")]
 fn known_issue_admits_no_more_than_very_slow_owners_serve() {
-    let capacity = 20;
-    let totals = run_load(capacity, spread_over_analysts(8 * capacity));
+    let capacity = 10;
+    let totals = run_load(capacity, spread_over_analysts(16 * capacity));
     let admitted_count = totals.admitted.values().sum::<usize>() as u64;
     assert!(
         admitted_count <= 2 * 10 * capacity,
