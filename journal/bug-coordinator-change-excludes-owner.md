@@ -6,6 +6,16 @@
 - **Fix:** an owner that is reported offline after it has accepted a task is asked again for 1 s.
 - **Test:** `owner_that_drops_an_accepted_task_is_asked_again_for_one_second`.
 - **Cost:** an owner that crashes during a proof delays the query by 1 s.
-- **Open:** for 2 s after both of its coordinators restart, an owner that has yet to reconnect is listed as `offline`
-  (`known_issue_reports_no_owner_as_offline_before_it_could_reconnect`). No fix was tried. Refusing analysts during the warm-up would
-  lengthen every coordinator's outage by 4 s, which needs runs of `vfq chaos`.
+
+## The owner's side, and restarts
+
+
+- **Symptom:** A revoked coordinator dropped the owner of 99.99% of the rows from a running query. After a restart of both
+  coordinators, a query counted 2,300 of 2,400 rows, and listed a healthy owner as `offline`.
+- **Cause:** An owner restarted the row-proof subscriptions of all its links when one changed. A new coordinator reported owners as
+  offline before they could redial.
+- **Fix:** Each link has its own task. For its first 4 s, a coordinator blames no owner that it has not seen.
+- **Test:** `reports_no_owner_as_offline_before_it_could_reconnect` failed before.
+  `replacement_of_one_link_does_not_restart_the_task_of_another` tests the new function.
+- **Cost:** With any owner offline, a coordinator serves no views for its first 4 s. Two tests that ask for an owner that never
+  connects now wait for that time first.

@@ -72,7 +72,7 @@ fn answers_and_views_stay_within_their_budgets() {
 }
 
 #[test]
-#[ignore = "builds 40 owners of millions of rows; run it with --release"]
+#[ignore = "builds 40 owners of millions of rows; scripts/test runs it"]
 fn each_catalog_serves_its_share_of_wide_queries_within_its_budget() {
     for (size, row_count, max_megabytes, min_served_share) in [
         (CatalogSize::Basic, 1_000_000, 4.0, 0.1),

@@ -53,16 +53,6 @@ async fn routes_each_proof_to_its_own_query_and_reports_offline_owners() {
 }
 
 #[tokio::test]
-async fn reports_no_owner_as_offline_before_it_could_redial() {
-    let (_network, host, coordinator) = start_network(1).await;
-    let analyst = host.connect("analyst", 0);
-    match collect_outcomes(&analyst, build_request(b"scan", 0..1, 0)).await {
-        Ok(outcomes) => assert!(coordinator.is_warmed_up(), "{outcomes:?}"),
-        Err(error) => assert!(matches!(error, LinkError::Request(RequestError::Unavailable(_)))),
-    }
-}
-
-#[tokio::test]
 async fn omits_the_known_prefix_of_each_proof() {
     let (_network, host, coordinator) = start_network(4).await;
     let _owners = host.connect_owners(&coordinator, 4).await;
@@ -290,18 +280,14 @@ async fn drain_finishes_an_open_query_and_refuses_a_new_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restarted coordinator reports healthy owners as offline")]
-async fn known_issue_reports_no_owner_as_offline_before_it_could_reconnect() {
+async fn reports_no_owner_as_offline_before_it_could_reconnect() {
     // A slow machine can miss the warm-up period, and then starts another coordinator.
     loop {
         let (_network, host, coordinator) = start_network(1).await;
         let request = build_request(b"scan", [0], 0);
         let outcomes = collect_outcomes(&host.connect("analyst", 0), request).await;
         if !coordinator.is_warmed_up() {
-            assert!(
-                !outcomes.is_ok_and(|outcomes| outcomes.get(&0) == Some(&Err(Offline))),
-                "known issue: a restarted coordinator reports healthy owners as offline"
-            );
+            assert!(matches!(outcomes, Err(LinkError::Request(RequestError::Unavailable(_)))));
             return;
         }
     }

@@ -1,12 +1,0 @@
-# Replacing or restarting coordinators excluded healthy owners
-
-- **Found by:** A model tester of the core.
-- **Symptom:** A revoked coordinator dropped the owner of 99.99% of the rows from a running query. After a restart of both
-  coordinators, a query counted 2,300 of 2,400 rows, and listed a healthy owner as `offline`.
-- **Cause:** An owner restarted the row-proof subscriptions of all its links when one changed. A new coordinator reported owners as
-  offline before they could redial.
-- **Fix:** Each link has its own task. For its first 4 s, a coordinator blames no owner that it has not seen.
-- **Test:** `reports_no_owner_as_offline_before_it_could_redial` failed before.
-  `replacement_of_one_link_does_not_restart_the_task_of_another` tests the new function.
-- **Cost:** With any owner offline, a coordinator serves no views for its first 4 s. Two tests that ask for an owner that never
-  connects now wait for that time first.
