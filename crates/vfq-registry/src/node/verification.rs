@@ -93,3 +93,62 @@ pub(super) fn verify_snapshot(
     }
     Ok(sealed.state)
 }
+
+#[cfg(test)]
+mod tests {
+    use vfq_core::entry::Action;
+    use vfq_core::ids::OwnerId;
+    use vfq_replica::testing::{TestRegistry, derive_key};
+
+    use super::*;
+    use crate::archive::ArchiveHead;
+    use crate::storage::raft_log::LogId;
+
+    /// Returns a snapshot of `state`, with the log and the checkpoint of `registry`.
+    fn build_content(registry: &TestRegistry, state: Replica) -> SnapshotContent {
+        let mut head = ArchiveHead::default();
+        head.frontier = registry.log().frontier();
+        let checkpoint = Some(registry.sealed().checkpoint.clone());
+        SnapshotContent { last_id: LogId::default(), state, head, checkpoint }
+    }
+
+    #[test]
+    fn rejects_a_signed_state_with_another_log() {
+        let registry = TestRegistry::new(1);
+        let mut content = build_content(&registry, registry.state().clone());
+        assert!(verify_snapshot(registry.state(), &content.build_snapshot()).is_ok());
+        content.head = ArchiveHead::default();
+        let result = verify_snapshot(registry.state(), &content.build_snapshot());
+        assert!(matches!(result, Err(VerificationError::LogMismatch)));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: an empty node of an upgraded network trusts a peer")]
+    fn known_issue_empty_node_of_an_upgraded_network_rejects_an_unsigned_snapshot() {
+        let mut registry = TestRegistry::with_format_version(1, FormatVersion::V2);
+        let initial = registry.state().clone();
+        let upgrade = Action::Upgrade(FormatVersion::V3);
+        registry.submit_action(upgrade, &derive_key("steward", 0)).unwrap();
+        let mut content = build_content(&registry, registry.state().clone());
+        content.checkpoint = None;
+        assert!(
+            verify_snapshot(&initial, &content.build_snapshot()).is_err(),
+            "known issue: an empty node of an upgraded network trusts a peer"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a snapshot can omit recent requests")]
+    fn known_issue_snapshot_lets_no_request_repeat() {
+        let (mut registry, key) = (TestRegistry::new(1), derive_key("steward", 0));
+        let initial = registry.state().clone();
+        let reset = Write::sign_request(Action::ResetOwner(OwnerId(0)), initial.catalog(), &key);
+        registry.submit(&reset).unwrap();
+        let content = build_content(&registry, Replica::from((**registry.state()).clone()));
+        let is_repeated =
+            verify_snapshot(&initial, &content.build_snapshot()).is_ok_and(|mut state| {
+                state.apply_write(&reset).is_ok_and(|applied| !applied.leaves.is_empty())
+            });
+        assert!(!is_repeated, "known issue: a snapshot can omit recent requests");
+    }
+}

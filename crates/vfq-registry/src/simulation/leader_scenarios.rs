@@ -1,11 +1,15 @@
 //! Scenarios in which a fault must, or must not, move the leadership.
 
 use vfq_core::hash::Hash;
+use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
+use vfq_core::owner_set::OwnerSet;
+use vfq_core::round::{Lane, RoundId};
 
 use super::checker::Violation;
 use super::cluster::Cluster;
 use crate::node::message::PeerMessage;
+use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 use crate::{NodeRole, WriteFault};
 
 /// Starts five nodes. Node 0 leads, and has the shortest election timeout.
@@ -101,4 +105,25 @@ fn keeps_a_leader_whose_heartbeats_wait_behind_a_long_message() -> Result<(), Vi
     cluster.check_after_faults()?;
     assert_eq!((cluster.find_leader(), get_term(&cluster)), (Some(0), term));
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new leader admits a logged request again")]
+fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
+    let mut cluster = start_cluster().unwrap();
+    let submit_request = |cluster: &mut Cluster| {
+        let (owners, lane) = (OwnerSet::all(), Lane::Fast);
+        let scans = vec![ClassifiedScan { scan: "scan".into(), owners, lane, cost_us: 1 }];
+        let request = AuthenticatedRequest { digest: Hash::ZERO, analyst: MemberId(0), scans };
+        let leader = cluster.find_leader().unwrap();
+        cluster.step_node(leader, |node, _| node.submit_round_request(request).unwrap()).unwrap();
+        cluster.run_for(500).unwrap();
+    };
+    submit_request(&mut cluster);
+    cluster.kill_node(0);
+    cluster.wait_for_service().unwrap();
+    submit_request(&mut cluster);
+    let rounds = &cluster.hosts[1].latest_log.as_ref().unwrap().rounds;
+    let round_count = rounds.list_from(RoundId(0)).count();
+    assert!(round_count < 2, "known issue: a new leader admits a logged request again");
 }
