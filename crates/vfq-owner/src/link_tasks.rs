@@ -14,7 +14,8 @@ pub async fn run_on_each_link<F: Future<Output = ()>>(
     let (mut tasks, mut started) = (FuturesUnordered::new(), Vec::new());
     loop {
         let current = links.borrow_and_update().clone();
-        for link in current.iter().filter(|link| !contains_link(&started, link)).cloned() {
+        for link in current.iter().filter(|link| !contains_link(&started, link)) {
+            let link = link.clone();
             tasks.push(async move {
                 let mut links = removals.clone();
                 let removal =
