@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -257,10 +258,10 @@ pub fn count_rows(batches: &[RowBatch]) -> u64 {
     batches.iter().map(|batch| batch.row_count as u64).sum()
 }
 
+/// Writes in place, so that a running owner never reads a truncated file.
 pub fn flip_bit(path: &Path, offset: u64) {
-    let mut bytes = fs::read(path).unwrap();
-    bytes[offset as usize] ^= 0x10;
-    fs::write(path, bytes).unwrap();
+    let byte = fs::read(path).unwrap()[offset as usize] ^ 0x10;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte], offset).unwrap();
 }
 
 pub fn read_file_length(path: &Path) -> u64 {
