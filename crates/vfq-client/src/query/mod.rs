@@ -163,10 +163,18 @@ impl Session {
         let (mut refetch_permit, mut fetch_permit) = (None, None);
         let (mut refetch_delays, mut expired_round_count) = (&REFETCH_DELAYS[..], 0);
         let stored_size = synchronizer.read_stored_size().await?;
+        let mut has_synced = false;
         loop {
             let mut snapshot = self.get_recent_snapshot().await?;
-            let PlannedQuery { statements, mut estimated_bytes } =
-                plan_statements(sqls, refined_plans, &snapshot.state, options)?;
+            let planned = plan_statements(sqls, refined_plans, &snapshot.state, options);
+            // The statement may name an attribute that was announced after the last sync.
+            if matches!(planned, Err(QueryError::Sql { .. }))
+                && !std::mem::replace(&mut has_synced, true)
+                && synchronizer.sync().await.is_ok()
+            {
+                continue;
+            }
+            let PlannedQuery { statements, mut estimated_bytes } = planned?;
             let build_verifier =
                 |state: &_| AnswerVerifier::new(state, options.get_policy(), statements.clone());
             let mut verifier =

@@ -114,3 +114,16 @@ async fn excludes_a_suspended_owner_and_finds_it_in_an_earlier_answer() {
     assert_eq!(earlier.list_discredited_owners(&current), [(OwnerId(4), entry_index)]);
     assert_eq!(later.list_discredited_owners(&current), []);
 }
+
+#[tokio::test]
+async fn syncs_once_before_it_reports_an_unknown_column() {
+    let network = MockNetwork::start();
+    let session = network.connect().await;
+    let attribute = Attribute::new("is_urgent", ValueType::Boolean);
+    network.lock().registry.announce_attribute(OwnerId(0), attribute).unwrap();
+    let options = QueryOptions { standing_only: true, ..require_coverage(0.0) };
+    for (column, is_unknown) in [("is_urgent", false), ("is_absent", true)] {
+        let result = session.query(&format!("{COUNT_ALL} WHERE {column}"), &options).await;
+        assert_eq!(matches!(result, Err(QueryError::Sql { .. })), is_unknown, "{column}");
+    }
+}
