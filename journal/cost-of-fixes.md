@@ -1,0 +1,20 @@
+# What the correctness fixes cost
+
+`d04b6dd` and `e3b255a` ran alternately, three times each, on one otherwise idle machine with 32 cores:
+
+```sh
+vfq cluster up --dir net --owners 1000 --rows 100000..300000 --update-rate 18 --offline 0.015 --wan
+vfq bench --dir net --rate 30 --warm-up 5 --seconds 35
+```
+
+| | `d04b6dd` | `e3b255a` |
+| --- | --- | --- |
+| Answered, of 1,066 in each run | All | All |
+| p50 | 132.8 to 133.5 ms | 132.2 to 133.7 ms |
+| p95 | 321 to 333 ms | 328 to 335 ms |
+| p99 | 372 to 398 ms | 390 to 407 ms |
+| Verification | 9.0 to 9.2 ms | 8.7 to 9.4 ms |
+| Processor time of a run, with its start | 1,068 to 1,084 s | 1,045 to 1,073 s |
+
+No difference in latency exceeds the spread between runs. This load is a tenth of the peak, and its owners are too small to show
+what followers' verification of merges costs. Each `bug-*.md` file has the costs of its own fix.
