@@ -212,6 +212,12 @@ impl Coordinators {
         match request {
             Request::Sync(SyncRequest { scope, known_size, nonce, .. }) => {
                 let mut registry = self.registry.lock();
+                // A stopped owner's last request can arrive after a test has rolled the registry back.
+                let size = registry.sealed().checkpoint.size();
+                if known_size > size {
+                    let reason = format!("known_size {known_size} exceeds the log size {size}");
+                    return Some(Err(RequestError::Invalid(reason)));
+                }
                 Some(Ok(Response::State(Box::new(match nonce {
                     Some(nonce) => registry.build_fresh_update(scope, known_size, nonce),
                     None => registry.build_update(scope, known_size),
