@@ -5,4 +5,4 @@
 - **Cause:** A renumbered load that had skipped rows was no prefix of any file. Without a key, `keep` compares nothing else.
 - **Fix:** Under `keep`, that load is a prefix, and only those of its rows that equal no stored row are added.
 - **Test:** `keep_adds_exactly_the_rows_of_a_grown_file_that_a_reset_gave_up`.
-- **Cost:** A lost row that equals a stored row of another file is not added again.
+- **Cost:** It caused [another bug](bug-reset-omits-rows-equal-to-other-file.md).

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use vfq_files::FileError;
 use vfq_replica::Rejection;
 
+const GROWN_FILE_HINT: &str = "If a file has grown since its load, first load a copy that has \
+    only the rows it had then";
+
 /// The reason that an operation of an owner failed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum OwnerError {
@@ -35,13 +38,14 @@ pub enum OwnerError {
     RowsLost(RowLoss),
     #[error(
         "the load has more rows than the missing range {missing_rows:?} that it must restore, so it \
-         and any earlier replacement were discarded; load the missing files again from the first"
+         and any earlier replacement were discarded; load the missing files again from the first. \
+         {GROWN_FILE_HINT}"
     )]
     ReloadTooLong { missing_rows: Range<u64> },
     #[error(
         "the stored rows differ from the committed ones, so this load and every other uncommitted \
          load were discarded; load the committed files again, in their original order and with \
-         their original options"
+         their original options. {GROWN_FILE_HINT}"
     )]
     LoadDiscarded,
     #[error("the load was interrupted and stored nothing; repeat it")]

@@ -67,6 +67,8 @@ pub struct NewFile {
     pub dates: FxHashSet<i32>,
     /// The last batches, each with the index of its first row. A growing export's new rows are there.
     pub last_batches: VecDeque<(usize, SourceBatch)>,
+    /// The first row of each load that is compared, or `None` for all loads.
+    pub compared_loads: Option<FxHashSet<u64>>,
 }
 
 pub struct Comparison<'a> {
@@ -419,6 +421,11 @@ impl<'a> Comparison<'a> {
             if let Some(load) = load
                 && let Some(profile) = &load.profile
                 && Scope::of_rows(&profile.layout).create_tokenizer() == tokenizer
+                && self
+                    .file
+                    .compared_loads
+                    .as_ref()
+                    .is_none_or(|set| set.contains(&load.rows.start))
             {
                 let segment = get_segment(&load, first_row);
                 let previous = ranges.pop_if(|previous| previous.end == segment.start);

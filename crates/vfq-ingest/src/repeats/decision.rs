@@ -18,6 +18,7 @@ use super::comparison::{Comparison, MatchKind, NewFile, Pass};
 use super::index::HistoryIndex;
 use super::prefix::{Prefix, PrefixFinder};
 use super::profile::RowDigests;
+use super::versions::find_versions;
 use super::{Declarations, Evidence, FileLoad, History, LoadError, Refusal};
 use crate::error::Position;
 use crate::row_hash::{NULL_DATE, hash_rows, list_dates};
@@ -77,25 +78,46 @@ pub async fn select_rows<L: FileLoad>(
         let (evidence, _) = match_summary.describe(load, &file.columns).await?;
         return Err(LoadError::Refused(Refusal::UncheckedKeys(evidence).into()));
     }
-    if prefix.as_ref().is_some_and(|prefix| prefix.load.may_lack_rows) && !has_changed_rows {
-        select_lost_rows(load, index, source, file, &mut selection).await?;
+    if let Some(prefix) = prefix.as_ref().filter(|prefix| prefix.load.may_lack_rows)
+        && !has_changed_rows
+    {
+        select_lost_rows(load, index, declarations, file, prefix, &mut selection).await?;
     }
     Ok(Selection { extended_digests: prefix.map(|prefix| prefix.profile.digests), ..selection })
 }
 
-/// Changes `selection` to append the rows of the prefix of `file` that equal no stored row.
+/// Changes `selection` to append the rows of `prefix` that no stored version of `file` has. Under
+/// `keep`, an equal row of another file is another record, unless a version has skipped it.
 async fn select_lost_rows<L: FileLoad>(
     load: &mut L,
     index: &HistoryIndex,
-    source: &str,
+    declarations: &Declarations<'_>,
     file: NewFile,
+    prefix: &Prefix,
     selection: &mut Selection,
 ) -> Result<(), LoadError<L::Error>> {
-    let file = NewFile { prefix_row_count: 0, ..file };
-    let mut matches = Matches::new(load, &file, None).await?;
-    matches.compare_rows(load, index, source).await?;
-    for (is_omitted, kind) in selection.is_omitted.iter_mut().zip(matches.kinds) {
-        *is_omitted &= kind.is_some_and(|kind| kind != MatchKind::SameFields);
+    let (source, prefix_row_count) = (declarations.options.get_source(), file.prefix_row_count);
+    let versions = find_versions(load, declarations, prefix).await?;
+    let mut file = NewFile { prefix_row_count: 0, ..file };
+    let mut match_prefix = async |compared_loads| -> Result<Vec<bool>, LoadError<L::Error>> {
+        file.compared_loads = compared_loads;
+        let mut matches = Matches::new(load, &file, None).await?;
+        matches.compare_rows(load, index, source).await?;
+        let kinds = matches.kinds.into_iter().take(prefix_row_count);
+        Ok(kinds.map(|kind| kind.is_some_and(|kind| kind != MatchKind::SameFields)).collect())
+    };
+    let count_matches = |is_stored: &[bool]| is_stored.iter().filter(|&&is_match| is_match).count();
+    let mut is_stored = match_prefix(Some(versions.first_rows)).await?;
+    if versions.skipped_row_count > 0 {
+        let max_match_count = count_matches(&is_stored) + versions.skipped_row_count as usize;
+        is_stored = match_prefix(None).await?;
+        if count_matches(&is_stored) > max_match_count {
+            let refusal = Refusal::AmbiguousLostRows(prefix.load.name.clone());
+            return Err(LoadError::Refused(refusal.into()));
+        }
+    }
+    for (is_omitted, is_stored) in selection.is_omitted.iter_mut().zip(is_stored) {
+        *is_omitted &= is_stored;
     }
     if let Some(evidence) = &mut selection.repeated {
         evidence.row_count = selection.is_omitted.iter().filter(|&&is_omitted| is_omitted).count();
@@ -171,6 +193,7 @@ async fn read_new_file<L: FileLoad>(
         prefix_row_count,
         dates,
         last_batches,
+        compared_loads: None,
     };
     Ok((file, prefix))
 }

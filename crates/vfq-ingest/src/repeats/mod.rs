@@ -13,6 +13,7 @@ mod prefix;
 mod profile;
 mod refusal;
 mod stored_rows;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -123,6 +124,11 @@ pub struct Declarations<'a> {
 }
 
 impl Declarations<'_> {
+    /// Whether every row is added, even those of an earlier file with which this one starts.
+    pub fn keeps_every_row(&self) -> bool {
+        self.has_load_id && self.keeps_equal_rows()
+    }
+
     /// Whether a row is a new record even if it equals a stored one in every column.
     fn keeps_equal_rows(&self) -> bool {
         self.options.repeated_rows == Some(RepeatedRows::Keep) && self.options.id_columns.is_empty()
@@ -165,9 +171,8 @@ pub async fn append_new_rows<L: FileLoad>(
     declarations: &Declarations<'_>,
 ) -> Result<AppendOutcome, LoadError<L::Error>> {
     let options = declarations.options;
-    let keeps_every_row = declarations.has_load_id && declarations.keeps_equal_rows();
     let selection = run_with_index(load, async |load, index| {
-        if keeps_every_row {
+        if declarations.keeps_every_row() {
             return Ok(Selection::default());
         }
         check_new_source(load, index, declarations).await?;

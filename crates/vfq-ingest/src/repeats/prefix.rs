@@ -147,7 +147,7 @@ impl Prefix {
     }
 
     /// Whether the file of `load` starts with the bytes of this one.
-    async fn is_byte_prefix<L: FileLoad>(&self, load: &mut L) -> Result<bool, L::Error> {
+    pub async fn is_byte_prefix<L: FileLoad>(&self, load: &mut L) -> Result<bool, L::Error> {
         let line_counts = self.row_count()..2 * self.row_count() + MAX_EXTRA_LINE_COUNT;
         load.starts_with_file(&self.load, line_counts).await
     }

@@ -56,7 +56,7 @@ pub(super) enum StoredHash {
 }
 
 /// Hashes of a sequence of rows. They do not depend on how the rows are split into batches.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct RowDigests {
     pub row_count: u64,
     pub values: u64,

@@ -104,6 +104,12 @@ pub enum Refusal {
          pass an unused --load-id and, unless every row is new, --repeated-rows skip"
     )]
     ReusedLoadId(String),
+    #[error(
+        "it starts with {0}, of which a reset gave up some rows. They cannot be told apart from the \
+         rows that an earlier version skipped as repeats of other files. To add only the rows that \
+         equal no stored row, pass --repeated-rows skip-equal. {RESET_HINT}"
+    )]
+    AmbiguousLostRows(String),
 }
 
 impl fmt::Display for Evidence {

@@ -142,3 +142,99 @@ fn original_file_that_ends_with_repeats_is_restored_as_one_load() {
     let output = ingest_claims(&clinic, (0..100).rev());
     assert!(output.starts_with("loaded 90 rows"), "{output}");
 }
+
+fn format_ages(ages: impl Iterator<Item = u32>) -> String {
+    format!("age\n{}", String::from_iter(ages.map(|age| format!("{age}\n"))))
+}
+
+#[test]
+fn grown_file_restores_only_the_rows_of_its_load_id() {
+    let clinic = Clinic::start();
+    let ingest_ages = |flags, ages| clinic.ingest_text(flags, &format_ages(ages));
+    ingest_ages("--load-id visits", 0..20).assert_success();
+    ingest_ages("--load-id other", 50..53).assert_success();
+    damage_first_load(&clinic);
+    ingest_ages("--load-id visits", 0..25).assert_failure(5, "its later rows were not loaded");
+    ingest_ages("--load-id visits", 0..25).assert_failure(2, "had other rows");
+    for (flags, row_count, expected_count) in
+        [("--load-id visits", 20, 23), ("--load-id later --repeated-rows skip", 25, 28)]
+    {
+        let output = ingest_ages(flags, 0..row_count);
+        let expected = format!("with {expected_count} rows\n");
+        assert!(output.assert_success().stdout.ends_with(&expected), "{}", output.stdout);
+    }
+}
+
+#[test]
+fn keep_restores_lost_rows_that_equal_rows_of_another_file() {
+    let clinic = Clinic::start();
+    let ingest_ages = |ages| clinic.ingest_text("--repeated-rows keep", &format_ages(ages));
+    for ages in [0..20, 5..15, 0..30] {
+        ingest_ages(ages).assert_success();
+    }
+    damage_first_load(&clinic);
+    reset_owner(&clinic);
+    for ages in [0..30, 5..15, 0..30] {
+        let output = ingest_ages(ages);
+        assert!(output.assert_success().stdout.ends_with("with 40 rows\n"), "{}", output.stdout);
+    }
+}
+
+#[test]
+fn keep_restores_no_row_that_an_earlier_version_skipped() {
+    for is_version_lost in [false, true] {
+        let clinic = Clinic::start();
+        let ingest_ages = |action, ages| {
+            clinic.ingest_text(&format!("--repeated-rows {action}"), &format_ages(ages))
+        };
+        if !is_version_lost {
+            ingest_ages("keep", 50..60).assert_success();
+        }
+        for (action, ages) in [("keep", 0..20), ("keep", 15..25), ("skip", 0..30)] {
+            ingest_ages(action, ages).assert_success();
+        }
+        damage_first_load(&clinic);
+        reset_owner(&clinic);
+        let output = ingest_ages("keep", 0..30);
+        if is_version_lost {
+            output.assert_failure(2, "cannot be told apart");
+        } else {
+            let stdout = &output.assert_success().stdout;
+            assert!(stdout.ends_with("with 35 rows\n"), "{stdout}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a grown file is stored whole")]
+fn known_issue_grown_file_restores_a_load_that_another_lost_load_follows() {
+    let clinic = Clinic::start();
+    let ingest_ages = |ages| clinic.ingest_text("", &format_ages(ages));
+    for ages in [0..20, 50..53, 0..30] {
+        ingest_ages(ages).assert_success();
+    }
+    clinic.kill_process();
+    clinic.delete_data();
+    let outputs = [0..30, 50..53, 0..30].map(ingest_ages);
+    assert!(
+        outputs[2].stdout.ends_with("with 33 rows\n"),
+        "known issue: a grown file is stored whole, which changes the order of the rows"
+    );
+}
+
+#[test]
+fn refusal_of_a_grown_file_names_the_way_to_restore_its_earlier_version() {
+    let clinic = Clinic::start();
+    let ingest_ages = |ages| clinic.ingest_text("", &format_ages(ages));
+    for ages in [0..20, 50..53, 0..30] {
+        ingest_ages(ages).assert_success();
+    }
+    clinic.kill_process();
+    clinic.delete_data();
+    ingest_ages(0..30).assert_failure(5, "are missing");
+    ingest_ages(50..53).assert_failure(2, "If a file has grown");
+    for ages in [0..20, 50..53] {
+        ingest_ages(ages).assert_failure(5, "are missing");
+    }
+    assert!(ingest_ages(0..30).assert_success().stdout.ends_with("with 33 rows\n"));
+}

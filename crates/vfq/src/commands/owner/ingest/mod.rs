@@ -113,6 +113,13 @@ impl Arguments {
                 load.schema.attributes = attributes;
                 match find_gap(load.client, duplicate.as_ref()).await? {
                     Some(gap) if can_fill_gap && !is_outdated => {
+                        if duplicate.is_none()
+                            && self.create_declarations(&input, &load.schema).keeps_every_row()
+                        {
+                            self.fill_labeled_gap(&mut load, gap).await?;
+                            can_fill_gap = false;
+                            continue;
+                        }
                         can_fill_gap = self.fill_gap(&mut load, gap).await?;
                     }
                     _ => break duplicate,
@@ -150,22 +157,26 @@ impl Arguments {
         operation.await
     }
 
+    fn create_declarations<'a>(&self, input: &'a Input, schema: &'a Schema) -> Declarations<'a> {
+        Declarations {
+            name: &input.absolute_name,
+            options: &schema.options,
+            is_action_saved: self.options.repeated_rows.is_none(),
+            key: schema.key,
+            has_load_id: self.load_id.is_some(),
+            max_added_row_count: usize::MAX,
+        }
+    }
+
     /// Appends up to `max_added_row_count` rows that no earlier file has supplied to the begun load.
     async fn append_input(
         &self,
         load: &mut InputLoad<'_>,
         max_added_row_count: usize,
     ) -> CommandResult<AppendOutcome> {
-        let (input, Schema { options, key, .. }) = (load.input, load.schema.clone());
-        let is_action_saved = self.options.repeated_rows.is_none();
-        let declarations = Declarations {
-            name: &input.absolute_name,
-            options: &options,
-            is_action_saved,
-            key,
-            has_load_id: self.load_id.is_some(),
-            max_added_row_count,
-        };
+        let schema = load.schema.clone();
+        let declarations =
+            Declarations { max_added_row_count, ..self.create_declarations(load.input, &schema) };
         let result = append_new_rows(load, &declarations).await;
         result.map_err(|error| load.report_error(error))
     }
@@ -179,6 +190,32 @@ impl Arguments {
         if find_gap(load.client, None).await?.as_ref() != Some(&gap) {
             return Ok(true);
         }
+        self.commit_input_prefix(load, gap).await
+    }
+
+    /// Like [`Self::fill_gap`], for a begun load that adds every row of its input. The rows `gap` are
+    /// stored under its `--load-id`, since a load with that identifier would add them again.
+    async fn fill_labeled_gap(&self, load: &mut InputLoad<'_>, gap: Range<u64>) -> CommandResult {
+        let row_count = gap.end - gap.start;
+        if !self.commit_input_prefix(load, gap).await? {
+            return Ok(());
+        }
+        let error = anyhow!(
+            "loaded the first {row_count} rows from {} under its --load-id, but its later rows \
+             were not loaded. Once no rows are missing, add them with an unused --load-id and \
+             --repeated-rows skip",
+            escape_for_terminal(&load.input.name)
+        );
+        Err(Failure::new(FailureKind::Unavailable, error))
+    }
+
+    /// Commits the begun load with the first new rows of the input, and returns whether they fill
+    /// `gap`. Commits nothing if the input ends within `gap`.
+    async fn commit_input_prefix(
+        &self,
+        load: &mut InputLoad<'_>,
+        gap: Range<u64>,
+    ) -> CommandResult<bool> {
         let outcome = self.append_input(load, (gap.end - gap.start) as usize).await?;
         if !outcome.is_truncated {
             return Ok(false);
