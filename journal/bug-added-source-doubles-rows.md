@@ -11,3 +11,6 @@
 
 A model tester of owners found that the first fix took another table's rows for corrections if their keys coincided. Rows of 0.1.0
 now count only for a source that has all their columns (`source_with_other_columns_repeats_no_row`).
+
+A second tester found that one dropped column then turned the comparison off. A source whose columns are a subset counts too
+(`source_with_fewer_columns_repeats_rows`).

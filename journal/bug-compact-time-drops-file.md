@@ -7,4 +7,7 @@
 - **Fix:** With such a format, the bytes must confirm the prefix. Changing the fingerprints was rejected, because
   `skip-identical` would then add again every row that was stored earlier.
 - **Test:** `times_without_a_colon_distinguish_files` failed before.
-- **Cost:** Without a key, such a growing export from a pipe needs `--repeated-rows`, and `skip-identical` still ignores the times.
+- **Cost:** One more pass over such a file.
+
+A second tester found that `keep` then stored a grown file with a footer twice. The bytes are now consulted only if there is a key
+(`grown_file_with_times_without_a_colon_adds_only_its_new_rows`). Without one, such times are still ignored.

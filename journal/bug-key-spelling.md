@@ -20,3 +20,6 @@
   for 250 keys.
 - An unmapped timestamp was its written date plus its time in UTC, and a fraction after a comma was dropped. One instant was
   stored twice, and two instants once. A mapped column still has the first fault on a day of 25 hours.
+
+A second tester found that the spellings were tried only on rows with equal values, so a correction counted twice. They are now
+looked up as keys, and whole minutes are two more. Each spelling is a pass over the new file, for owners with loads of `d04b6dd`.

@@ -8,6 +8,9 @@
 - **Test:** `saved_footer_omits_no_valid_record_unless_the_mapping_allows_it`, which was an expected failure before.
 - **Cost:** An older mapping for a footer that looks like a record needs `allow_record_as_footer`.
 
+A model tester of owners found that the check of values still dropped a record that was invalid or had the file's first decimal
+point, and that an export without records was refused. Only the shape decides now.
+
 ## Two related attempts that were undone
 
 - Refusing text timestamps in UTC without `--time-zone`, as for Parquet. Synthea's export, which loads rightly, has them.

@@ -70,12 +70,6 @@ impl ColumnReader {
         &self.parser
     }
 
-    /// Whether the field with `bytes` has a valid value. It does not become part of the column.
-    pub fn accepts_field(&self, bytes: &[u8]) -> bool {
-        decode_field(&self.decoder, bytes)
-            .is_ok_and(|field| self.parser.parse_field(&field).is_ok())
-    }
-
     /// Appends the fields of the rows at `positions`.
     pub fn push_fields(&mut self, column: &FieldColumn, positions: &[Position]) {
         let mut intern_span = |bytes: &[u8], span: &Range<u32>, position| {

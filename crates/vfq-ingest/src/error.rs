@@ -87,7 +87,7 @@ pub enum IngestError {
     )]
     PossibleFooter { position: Position },
     #[error(
-        "{position}: the mapping's footer_lines would omit this row, but it is valid as a record; \
+        "{position}: the mapping's footer_lines would omit this row, but it looks like a record; \
          check that the file is complete, and then pass --footer-lines COUNT, or set \
          allow_record_as_footer = true in the mapping if every file has such a footer"
     )]

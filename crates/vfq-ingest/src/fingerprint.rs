@@ -4,7 +4,7 @@
 //! record's key or its date, so none links a patient's records of different days.
 //! Owners store these hashes, so the functions must never change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
 use rayon::prelude::*;
@@ -50,7 +50,7 @@ pub struct SourceBatch {
     /// [`KeyAttributes::list_subsets`], by value and by spelling. See [`Self::get_key_hashes`].
     pub(crate) earlier_key_hashes: Vec<[Vec<u64>; 2]>,
     /// For each of [`visit_spellings`] that any key has, the hashes by spelling of the keys in it.
-    pub(crate) respelled_key_hashes: Vec<Vec<u64>>,
+    pub(crate) respelled_key_hashes: BTreeMap<usize, Vec<u64>>,
     /// The hash that release 0.1.0 computed from the same columns as `key_hashes`.
     pub identifier_hashes: Vec<u64>,
 }
@@ -62,6 +62,8 @@ pub(crate) struct KeyEncoding {
     pub is_by_spelling: bool,
     /// The index of the mapped attributes in [`KeyAttributes::list_subsets`].
     pub subset_index: usize,
+    /// The index in [`visit_spellings`] of a spelling that replaces the written one.
+    pub spelling_index: Option<usize>,
 }
 
 /// The attributes to which the columns of a key are mapped.
@@ -130,13 +132,19 @@ impl SourceBatch {
         if encoding == KeyEncoding::default() {
             return &self.key_hashes;
         }
-        &self.earlier_key_hashes[encoding.subset_index][usize::from(encoding.is_by_spelling)]
+        let written =
+            &self.earlier_key_hashes[encoding.subset_index][usize::from(encoding.is_by_spelling)];
+        encoding
+            .spelling_index
+            .and_then(|index| self.respelled_key_hashes.get(&index))
+            .unwrap_or(written)
     }
 
     /// Whether any key hashes differently by value and by spelling.
     pub(crate) fn has_noncanonical_key(&self) -> bool {
         self.earlier_key_hashes.iter().enumerate().any(|(subset_index, [_, by_spelling])| {
-            self.get_key_hashes(KeyEncoding { is_by_spelling: false, subset_index }) != by_spelling
+            self.get_key_hashes(KeyEncoding { subset_index, ..KeyEncoding::default() })
+                != by_spelling
         })
     }
 }
@@ -215,7 +223,7 @@ impl FingerprintKey {
                         let sum = sums.key_by_spelling.sum.wrapping_add(sums.spelling_terms[index]);
                         self.hash_words([hash, sum])
                     });
-                    batch.respelled_key_hashes.push(hashes.collect());
+                    batch.respelled_key_hashes.insert(index, hashes.collect());
                 }
             }
             batch.key_hashes = std::mem::take(&mut batch.earlier_key_hashes[0][0]);

@@ -129,9 +129,13 @@ impl ShapeChecker {
 
     /// Whether `row`, which follows the last record, has the shape of another one.
     pub fn has_record_shape(&self, row: RowShape) -> bool {
-        let pattern = self.first_row.map(|(_, first_row)| first_row.intersect(self.later_pattern));
-        row.filled & (FIRST_UNMAPPED_BIT - 1) != 0
-            && !pattern.is_some_and(|pattern| self.may_be_footer(row, pattern))
+        let may_be_footer = match self.first_row {
+            Some((_, first_row)) => {
+                self.may_be_footer(row, first_row.intersect(self.later_pattern))
+            }
+            None => self.dimensions != 0 && self.lacks_dimensions(row),
+        };
+        row.filled & (FIRST_UNMAPPED_BIT - 1) != 0 && !may_be_footer
     }
 
     /// Returns the position from which the rows so far may be a footer.

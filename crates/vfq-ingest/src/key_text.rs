@@ -12,8 +12,8 @@ use crate::time_zone::{UTC_NAMES, parse_format_fields, parse_offset_seconds, spl
 const ISO_DATE_SIZE_BYTES: usize = "2024-12-31".len();
 const UUID_GROUP_SIZES: [usize; 5] = [8, 4, 4, 4, 12];
 const TIME_SUFFIXES: [&str; 4] = ["", ".000", "Z", ".000Z"];
-/// Each time suffix with two separators, and two spellings of other texts.
-pub(crate) const SPELLING_COUNT: usize = 2 * TIME_SUFFIXES.len() + 2;
+/// Each time suffix and whole minutes with two separators, and two spellings of other texts.
+pub(crate) const SPELLING_COUNT: usize = 2 * (TIME_SUFFIXES.len() + 1) + 2;
 
 /// Returns the canonical text of an unmapped `field`. Only UUIDs and ISO timestamps change.
 #[inline]
@@ -77,7 +77,9 @@ pub(crate) fn visit_spellings(
         let mut spelling =
             format!("{date} {}", split_time(text).unwrap_or_default().0).into_bytes();
         let size = spelling.len();
-        for (index, suffix) in TIME_SUFFIXES.iter().enumerate() {
+        let minutes = spelling.ends_with(b":00").then_some((size - ":00".len(), ""));
+        let endings = TIME_SUFFIXES.map(|suffix| (size, suffix)).into_iter().chain(minutes);
+        for (index, (size, suffix)) in endings.enumerate() {
             spelling.truncate(size);
             spelling.extend(suffix.bytes());
             for (offset, separator) in [b' ', b'T'].into_iter().enumerate() {

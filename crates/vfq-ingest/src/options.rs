@@ -44,7 +44,7 @@ pub struct IngestOptions {
     #[arg(skip)]
     #[serde(skip)]
     pub is_footer_saved: bool,
-    /// Whether a saved `footer_lines` may omit a line that is valid as a record.
+    /// Whether a saved `footer_lines` may omit a line that looks like a record.
     #[arg(skip)]
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_record_as_footer: bool,

@@ -43,7 +43,7 @@ pub struct RowReader<'a> {
     /// The mapped part of the key, if one is declared.
     key_attributes: Option<KeyAttributes>,
     has_noncanonical_key: bool,
-    has_respelled_key: bool,
+    spelling_indexes: BTreeSet<usize>,
     filled_attributes: BTreeSet<AttributeId>,
     /// The least and the greatest sum of a row's unmapped fields, and the number of rows.
     unmapped_sums: (u64, u64, usize),
@@ -80,8 +80,8 @@ pub(crate) struct KeyColumns {
     pub legacy_names_hash: u64,
     /// Whether any key hashes differently by value and by spelling.
     pub has_noncanonical_key: bool,
-    /// Whether any key has other common spellings.
-    pub has_respelled_key: bool,
+    /// The index of each other common spelling that any key has.
+    pub spelling_indexes: BTreeSet<usize>,
 }
 
 impl KeyColumns {
@@ -94,7 +94,11 @@ impl KeyColumns {
     /// Returns the encoding of the keys of a layout with `names_hash`, if it has these columns.
     pub fn find_encoding(&self, names_hash: u64) -> Option<KeyEncoding> {
         let mut encodings = (0..self.subset_hashes.len()).flat_map(|subset_index| {
-            [false, true].map(|is_by_spelling| KeyEncoding { is_by_spelling, subset_index })
+            [false, true].map(|is_by_spelling| KeyEncoding {
+                is_by_spelling,
+                subset_index,
+                spelling_index: None,
+            })
         });
         encodings.find(|&encoding| self.compute_names_hash(encoding) == names_hash)
     }
@@ -135,7 +139,7 @@ impl<'a> RowReader<'a> {
                 subset_hashes: attributes.list_subsets().map(hash_subset).collect(),
                 legacy_names_hash,
                 has_noncanonical_key: self.has_noncanonical_key,
-                has_respelled_key: self.has_respelled_key,
+                spelling_indexes: self.spelling_indexes.clone(),
             }
         });
         let unmapped_names = self.mapping.list_unmapped_names(self.source.column_names());
@@ -216,7 +220,7 @@ impl<'a> RowReader<'a> {
             key_attributes: (!options.id_columns.is_empty())
                 .then(|| mapping.list_key_attributes(source.column_names())),
             has_noncanonical_key: false,
-            has_respelled_key: false,
+            spelling_indexes: BTreeSet::new(),
             filled_attributes: BTreeSet::new(),
             unmapped_sums: (u64::MAX, 0, 0),
             shapes: ShapeChecker::new(
@@ -281,7 +285,7 @@ impl<'a> RowReader<'a> {
         let batch =
             self.key.fingerprint_rows(batch, positions, &sums, self.key_attributes.as_ref());
         self.has_noncanonical_key |= batch.has_noncanonical_key();
-        self.has_respelled_key |= !batch.respelled_key_hashes.is_empty();
+        self.spelling_indexes.extend(batch.respelled_key_hashes.keys());
         Ok(Some(batch))
     }
 
@@ -298,14 +302,12 @@ impl<'a> RowReader<'a> {
         if is_allowed { Ok(()) } else { Err(IngestError::RecordAsFooter { position }) }
     }
 
-    /// Returns the position of the first row of `chunk` if it has a record's shape and valid values.
+    /// Returns the position of the first row of `chunk` if it has a record's shape.
     fn find_first_record(&self, chunk: &FieldChunk) -> Option<Position> {
         let position = *chunk.positions.first()?;
         let has_shape = chunk.shapes.first().is_none_or(|&row| self.shapes.has_record_shape(row));
         let has_label = chunk.labeled_rows.iter().any(|row| row.position <= position);
-        let mut fields = self.column_readers.iter().zip(&chunk.columns);
-        let is_valid = fields.all(|(reader, column)| reader.accepts_field(column.get_field(0)));
-        (has_shape && !has_label && is_valid).then_some(position)
+        (has_shape && !has_label).then_some(position)
     }
 
     fn check_keys(&self, sums: &[FieldSums], positions: &[Position]) -> Result<(), IngestError> {

@@ -81,8 +81,6 @@ pub struct Comparison<'a> {
     /// Whether unequal fingerprints show that rows differ, and not just that columns do.
     has_same_columns: bool,
     legacy_pair_count: usize,
-    /// Whether this seeks, among rows with equal values, a key that was stored in another spelling.
-    seeks_respelled_keys: bool,
     pub stored_rows: StoredRows,
 }
 
@@ -101,14 +99,16 @@ enum Method {
 
 impl NewFile {
     /// Returns the layouts whose rows the file can repeat. Release 0.1.0 did not record sources, so
-    /// its rows count for each named source that has all their columns.
+    /// its rows count for each named source, unless each has a column that the other lacks.
     fn list_layouts<'a>(
         &self,
         index: &'a HistoryIndex,
         source: &str,
     ) -> impl Iterator<Item = &'a Layout> {
         index.list_layouts(source).into_iter().filter(move |layout| {
-            layout.source == source || layout.attributes.is_subset(&self.columns.mapped_attributes)
+            layout.source == source
+                || layout.attributes.is_subset(&self.columns.mapped_attributes)
+                || layout.attributes.is_superset(&self.columns.filled_attributes)
         })
     }
 }
@@ -180,7 +180,7 @@ impl<'a> Comparison<'a> {
         if self.method == Method::LegacyKeys {
             self.stored_rows.sort_by_date();
         }
-        !self.is_by_key() && !self.seeks_respelled_keys && !self.stored_rows.is_empty()
+        !self.is_by_key() && !self.stored_rows.is_empty()
     }
 
     /// Whether either side has a key, and an unmatched stored row may still be a record of the file.
@@ -212,18 +212,6 @@ impl<'a> Comparison<'a> {
         let detail_hashes = self.compute_detail_hashes(&batch.rows, hashes);
         let value_hashes = hash_rows(&batch.rows, &self.file.columns.filled_attributes);
         let start_indexes = self.stored_rows.find_start_indexes(&lookup_hashes);
-        if self.seeks_respelled_keys {
-            let match_row = |&index: &usize| {
-                let (start_index, lookup_hash) = (start_indexes[index], lookup_hashes[index]);
-                let row = batch.respelled_key_hashes.iter().find_map(|hashes| {
-                    self.stored_rows.take_row(start_index, lookup_hash, Some(hashes[index]))
-                })?;
-                let is_same = value_hashes[index] == lookup_hash && !self.ignores_columns();
-                let kind = if is_same { MatchKind::SameRecord } else { MatchKind::ChangedRecord };
-                Some((index, kind, row.row_index))
-            };
-            return indexes.iter().filter_map(match_row).collect();
-        }
         if (pass, self.method) == (Pass::Exact, Method::Fields) {
             // A stored row that the file also has unchanged is not corrected by it.
             for (index, &start_index) in start_indexes.iter().enumerate() {
@@ -290,7 +278,6 @@ impl<'a> Comparison<'a> {
             has_same_columns: layout.attributes.is_subset(&file.columns.mapped_attributes)
                 && layout.stored_hash == StoredHash::Fields { names_hash: *unmapped_names_hash },
             legacy_pair_count: 0,
-            seeks_respelled_keys: false,
             stored_rows: StoredRows::new(Vec::new()),
         }
     }
@@ -304,19 +291,23 @@ impl<'a> Comparison<'a> {
         &self.file.columns.stated_attributes & &self.layout.attributes != self.shared_attributes
     }
 
-    /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: one
-    /// with the canonical spelling, and one with other common ones.
+    /// Returns the further comparisons that keys need if they were hashed by an unknown spelling: with
+    /// the canonical spelling, and with other common ones.
     fn list_respellings(&self) -> Vec<Self> {
         let (Some(key), Method::Keys(encoding @ KeyEncoding { is_by_spelling: true, .. })) =
             (&self.file.columns.key, self.method)
         else {
             return Vec::new();
         };
-        let create_comparison = |method| Self { method, ..Self::new(self.file, self.layout) };
-        let method = Method::Keys(KeyEncoding { is_by_spelling: false, ..encoding });
-        let by_values = Self { seeks_respelled_keys: true, ..create_comparison(Method::Values) };
-        let canonical = key.has_noncanonical_key.then(|| create_comparison(method));
-        canonical.into_iter().chain(key.has_respelled_key.then_some(by_values)).collect()
+        let canonical = KeyEncoding { is_by_spelling: false, ..encoding };
+        let others = (key.spelling_indexes.iter().filter(|_| encoding.subset_index == 0))
+            .map(|&index| KeyEncoding { spelling_index: Some(index), ..encoding });
+        (key.has_noncanonical_key.then_some(canonical).into_iter().chain(others))
+            .map(|encoding| Self {
+                method: Method::Keys(encoding),
+                ..Self::new(self.file, self.layout)
+            })
+            .collect()
     }
 
     /// Reads the stored rows that the rows of the file for which `is_selected` holds can match.
@@ -486,7 +477,6 @@ impl<'a> Comparison<'a> {
                 hash_rows(rows, &self.file.columns.mapped_attributes)
             }
             Method::Fields => hash_rows(rows, &self.shared_attributes),
-            Method::Values if self.seeks_respelled_keys => row_hashes.into(),
             Method::Values => {
                 let mask = self.get_fingerprint_mask();
                 let hashes = hash_rows(rows, &rows.columns.keys().copied().collect()).into_iter();

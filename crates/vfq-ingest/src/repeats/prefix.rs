@@ -76,7 +76,9 @@ impl<'a> PrefixFinder<'a> {
         let has_digests =
             |file: &Prefix, digests| is_usable(file) && file.profile.digests == digests;
         let mut prefix = find_longest(load, source, candidates.by_digests, has_digests).await?;
+        // The keys cover such a time, and so decide better than the digests.
         if let Some(file) = &prefix
+            && !declarations.options.id_columns.is_empty()
             && declarations.options.date_format.as_deref().is_some_and(has_unhashed_time)
             && !file.is_byte_prefix(load).await?
         {

@@ -67,12 +67,20 @@ fn build_saved_footer(line_count: u8) -> IngestOptions {
 #[test]
 fn saved_footer_omits_no_valid_record_unless_the_mapping_allows_it() {
     let records = HEADER.to_owned() + &format_records(3);
-    for footer in ["3 rows", "Total,,,33", "TRL,,,3", "99,2026-03-05,3,33", "\"open"] {
+    for footer in ["3 rows", "Total,,,33", "TRL,,,3", "\"open"] {
         let input = format!("{records}{footer}\n");
         assert_eq!(load(input.as_bytes(), &build_saved_footer(1)).unwrap().0.len(), 3, "{footer}");
     }
     let error = load(records.as_bytes(), &build_saved_footer(1)).unwrap_err().to_string();
     assert!(error.contains("line 4") && error.contains("allow_record_as_footer"), "{error}");
+
+    for amounts in ["12.50", "10 20 12.50", "1.50 1.005"] {
+        let rows = amounts.split(' ').map(|amount| format!("2026-03-02,{amount}\n"));
+        let input = format!("service_date,dispense_amount\n{}", String::from_iter(rows));
+        assert!(load(input.as_bytes(), &build_saved_footer(1)).is_err(), "{amounts}");
+    }
+    let empty_export = format!("{HEADER}TRL,,,0\n");
+    assert!(load(empty_export.as_bytes(), &build_saved_footer(1)).unwrap().0.is_empty());
 
     let flags = parse_options("--footer-lines 1");
     let mut reader = open_reader(records.as_bytes(), &flags).unwrap();

@@ -75,6 +75,14 @@ fn times_without_a_colon_distinguish_files() {
 }
 
 #[test]
+fn grown_file_with_times_without_a_colon_adds_only_its_new_rows() {
+    let (flags, rows) =
+        ("--date-format %Y%m%d%H%M --repeated-rows keep", "service_date,age\n202503040800,7\n");
+    let mut owner = MemoryOwner::with_file(format!("{rows}Total,7\n"), flags);
+    assert_eq!(owner.load_file(format!("{rows}202503040900,1\nTotal,8\n"), flags), Ok(1));
+}
+
+#[test]
 fn padded_binary_key_matches_its_text() {
     let bytes = ByteArray::from("K17   ");
     let padded = write_record::<FixedLenByteArrayType>("fixed_len_byte_array(6) id", bytes.into());
@@ -165,7 +173,11 @@ fn keys_that_were_hashed_by_spelling_still_match() {
     owner.is_action_saved = true;
     let input = [third, &second.replace("2/a", "4/a"), &second.replace("04", "04T00:00"), first];
     assert_eq!(owner.load_file(input.join("\n"), SPELLED_KEY), Ok(1));
-    for action in ["", "--repeated-rows keep", "--repeated-rows skip"] {
+    assert_eq!(owner.load_file(third.replace("08:00", "08:00:00"), SPELLED_KEY), Ok(0));
+    let corrected = first.replace(" 00:00:00", "").replace(":1}", ":9}");
+    owner.assert_refusal(corrected, SPELLED_KEY, &["other values"]);
+    for action in ["", "--repeated-rows keep", "--repeated-rows skip", "--repeated-rows skip-equal"]
+    {
         let (mut owner, flags) =
             (create_owner_with_spelled_keys(), format!("{SPELLED_KEY} {action}"));
         assert_eq!(owner.load_file(first.replace('\\', ""), &flags), Ok(0), "{action}");
@@ -210,7 +222,7 @@ fn known_issue_mapped_timestamp_keys_differ_on_a_day_of_25_hours() {
 #[test]
 #[should_panic(expected = "known issue: a key of d04b6dd is missed in an uncommon spelling")]
 fn known_issue_key_that_was_hashed_in_an_uncommon_spelling_matches() {
-    let input = SPELLED_RECORDS[2].replace("08:00", "08:00:00");
+    let input = SPELLED_RECORDS[0].replace(" 00:00:00", "").replace('\\', "");
     let result = create_owner_with_spelled_keys().load_file(input, SPELLED_KEY);
     assert_ne!(result, Ok(1), "known issue: a key of d04b6dd is missed in an uncommon spelling");
 }
