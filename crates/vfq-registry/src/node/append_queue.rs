@@ -6,11 +6,11 @@
 use std::collections::VecDeque;
 
 use raft::eraftpb::Message;
-use raft::{GetEntriesContext, Raft};
+use raft::{GetEntriesContext, Raft, RaftLog};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::Environment;
-use super::verification::{VerificationError, verify_entries};
+use super::verification::{VerificationError, decode_batch, verify_entries};
 use crate::state_machine::{Batch, StateMachine};
 use crate::storage::raft_log::{LogId, RaftEntry, RaftStorage};
 
@@ -62,7 +62,7 @@ impl AppendQueue {
                     return Some((verification.append, result));
                 }
             }
-            let append = self.pop_merged_appends()?;
+            let mut append = self.pop_merged_appends()?;
             let mut indexes = (append.index..).skip(1).zip(&append.entries);
             if !indexes.all(|(index, entry)| entry.index == index) {
                 return Some((append, Err(VerificationError::NonConsecutiveEntries)));
@@ -70,12 +70,16 @@ impl AppendQueue {
             let is_accepted = append.term >= raft.term
                 && append.index >= log.committed
                 && log.match_term(append.index, append.log_term);
-            // Raft keeps a stored entry that has the same index and term, whatever its data.
-            let new_entries = (append.entries.iter())
-                .skip_while(|entry| !is_accepted || log.match_term(entry.index, entry.term));
-            let new_entries = Vec::from_iter(new_entries.cloned().map(RaftEntry::from));
+            // Raft gets only verified entries. It needs none to refuse an append.
+            if !is_accepted {
+                append.entries.clear();
+            }
+            remove_stored_entries(&mut append, log);
+            let new_entries = Vec::from_iter(append.entries.iter().cloned().map(RaftEntry::from));
             if !new_entries.iter().any(|entry| Batch::has_writes(&entry.data)) {
-                return Some((append, Ok(())));
+                let result = (new_entries.iter().filter(|entry| !entry.data.is_empty()))
+                    .try_for_each(|entry| decode_batch(&entry.data).map(drop));
+                return Some((append, result));
             }
             let (start, end) = (machine.applied_id.index + 1, new_entries[0].id.index);
             let stored_entries = log.slice(start, end, None, GetEntriesContext::empty(false));
@@ -102,4 +106,13 @@ impl AppendQueue {
         }
         Some(merged)
     }
+}
+
+/// Makes `append` start after its leading entries that have the index and term of a stored entry.
+fn remove_stored_entries(append: &mut Message, log: &RaftLog<RaftStorage>) {
+    let mut entries = append.take_entries().into_iter().peekable();
+    while let Some(entry) = entries.next_if(|entry| log.match_term(entry.index, entry.term)) {
+        (append.index, append.log_term) = (entry.index, entry.term);
+    }
+    append.entries = entries.collect();
 }

@@ -144,10 +144,20 @@ impl RaftMessage {
         })
     }
 
-    /// Returns `None` for an unknown type. The caller sets the sender and the recipient.
+    /// Returns `None` for an unknown type, and for a term of 0. The caller sets the sender and the
+    /// recipient.
     pub fn into_library(self) -> Option<eraftpb::Message> {
+        let msg_type = *RAFT_MESSAGE_TYPES.get(self.type_index)?;
+        // The library exempts a message of term 0 from its term checks, as a local one. It also
+        // matches the term 0 with every index outside its log.
+        if self.term == 0
+            || self.entries.iter().any(|entry| entry.id.term == 0)
+            || (msg_type == MessageType::MsgAppend && self.log_term == 0 && self.index > 0)
+        {
+            return None;
+        }
         Some(eraftpb::Message {
-            msg_type: *RAFT_MESSAGE_TYPES.get(self.type_index)?,
+            msg_type,
             term: self.term,
             log_term: self.log_term,
             index: self.index,

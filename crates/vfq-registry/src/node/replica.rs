@@ -245,21 +245,24 @@ impl Replica {
     }
 
     pub fn handle_snapshot(&mut self, peer: usize, term: u64, snapshot: Snapshot, store: &Store) {
-        if self.refused_peers.contains_key(&peer) {
+        let (raft, last_id) = (&self.raw_node.raft, snapshot.last_id);
+        if self.refused_peers.contains_key(&peer) || term < raft.term.max(1) || last_id.term == 0 {
             return;
         }
-        // Raft installs no other snapshot.
-        let raft = &self.raw_node.raft;
-        if term >= raft.term
-            && snapshot.last_id.index >= raft.raft_log.committed
-            && !raft.raft_log.match_term(snapshot.last_id.index, snapshot.last_id.term)
-            && let Err(error) = verify_snapshot(&store.machine.state, &snapshot)
+        let mut message = eraftpb::Message { term, ..Default::default() };
+        if last_id.index < raft.raft_log.committed
+            || raft.raft_log.match_term(last_id.index, last_id.term)
         {
+            // The log covers the snapshot. An empty append has the same effect and response.
+            message.msg_type = MessageType::MsgAppend;
+            (message.index, message.log_term) = (last_id.index, last_id.term);
+            message.commit = last_id.index;
+        } else if let Err(error) = verify_snapshot(&store.machine.state, &snapshot) {
             return self.refuse_peer(peer, &error);
+        } else {
+            message.msg_type = MessageType::MsgSnapshot;
+            message.set_snapshot(self.raw_node.store().convert_snapshot(snapshot));
         }
-        let mut message =
-            eraftpb::Message { msg_type: MessageType::MsgSnapshot, term, ..Default::default() };
-        message.set_snapshot(self.raw_node.store().convert_snapshot(snapshot));
         self.step(peer, message);
     }
 

@@ -34,6 +34,15 @@ pub(super) enum VerificationError {
     ReplacedKeySet(u32),
 }
 
+/// Decodes the `data` of a Raft entry, and checks the limits that applying it relies on.
+pub(super) fn decode_batch(data: &[u8]) -> Result<Batch, VerificationError> {
+    let batch = Batch::decode(data)?;
+    if batch.nonce_roots.len() > MAX_NONCE_ROOTS {
+        return Err(VerificationError::TooManyNonceRoots(batch.nonce_roots.len()));
+    }
+    Ok(batch)
+}
+
 /// Verifies the signature and the evidence of each write in `new_entries` that enters the log, in
 /// the state that precedes it. `stored_entries` lie between `state` and `new_entries`.
 pub(super) fn verify_entries(
@@ -44,10 +53,7 @@ pub(super) fn verify_entries(
     let mut signatures = SignatureBatch::new();
     let entries = stored_entries.iter().chain(new_entries).enumerate();
     for (position, entry) in entries.filter(|(_, entry)| !entry.data.is_empty()) {
-        let batch = Batch::decode(&entry.data)?;
-        if batch.nonce_roots.len() > MAX_NONCE_ROOTS {
-            return Err(VerificationError::TooManyNonceRoots(batch.nonce_roots.len()));
-        }
+        let batch = decode_batch(&entry.data)?;
         for write in batch.writes.iter().filter_map(|bytes| decode::<Write>(bytes).ok()) {
             let previous = (position >= stored_entries.len()).then(|| state.clone());
             // The leader does not verify the evidence of a retry, which never enters the log.

@@ -3,7 +3,7 @@
 use raft::eraftpb::{Message, MessageType};
 use tokio::sync::oneshot;
 use vfq_core::encoding::encode;
-use vfq_core::entry::{Action, Write};
+use vfq_core::entry::{Action, MAX_NONCE_ROOTS, Write};
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
@@ -151,6 +151,78 @@ fn follower_signs_no_successor_of_a_forged_snapshot() -> Result<(), Violation> {
         assert!(!responses.iter().any(|message| matches!(message, PeerMessage::Signature { .. })));
     }
     Ok(())
+}
+
+/// Builds an append of `message_term` that adds and commits an entry with `data` after `last_id`.
+fn build_append(message_term: u64, last_id: LogId, data: Vec<u8>) -> PeerMessage {
+    let id = LogId { index: last_id.index + 1, ..last_id };
+    let append = Message {
+        msg_type: MessageType::MsgAppend,
+        term: message_term,
+        log_term: last_id.term,
+        index: last_id.index,
+        commit: id.index,
+        entries: vec![RaftEntry { id, data: data.into() }.into()].into(),
+        ..Message::default()
+    };
+    PeerMessage::Raft(RaftMessage::from_library(append).unwrap())
+}
+
+/// Delivers the messages that `build_messages` derives from the leader's log to a follower, which
+/// must remain one. Returns whether it signs a checkpoint.
+fn deliver_to_follower(build_messages: impl FnOnce(&SealedLog) -> Vec<PeerMessage>) -> bool {
+    let (mut cluster, leader) = start_idle_cluster(3).unwrap();
+    let link = (leader, (leader + 1) % 3);
+    let mut responses = Vec::new();
+    for message in build_messages(get_log(&cluster, leader)) {
+        responses.extend(deliver_message(&mut cluster, link, message));
+    }
+    assert_eq!(cluster.hosts[link.1].get_role(), Some(NodeRole::Follower));
+    responses.iter().any(|message| matches!(message, PeerMessage::Signature { .. }))
+}
+
+#[test]
+fn follower_signs_no_forged_append_of_term_zero() {
+    let deliver_reset = |role, message_term: Option<u64>| {
+        deliver_to_follower(|log| {
+            let writes = vec![encode(&build_reset(&log.sealed.state, role)).into()];
+            let data = Batch { writes, ..Batch::default() }.encode();
+            vec![build_append(message_term.unwrap_or(log.last_id.term), log.last_id, data)]
+        })
+    };
+    assert!(deliver_reset("steward", None));
+    assert!(!deliver_reset("registry", Some(0)));
+}
+
+#[test]
+fn follower_installs_no_forged_snapshot_of_term_zero() {
+    assert!(!deliver_to_follower(|log| {
+        let last_id = LogId { index: 1_000, ..log.last_id };
+        let [snapshot, _] = forge_snapshots(log, last_id);
+        let append = build_append(last_id.term, last_id, Batch::default().encode());
+        vec![PeerMessage::Snapshot { term: 0, snapshot }, append]
+    }));
+}
+
+#[test]
+fn follower_ignores_an_id_of_term_zero_beyond_its_log() {
+    assert!(!deliver_to_follower(|log| {
+        let (term, last_id) = (log.last_id.term, LogId { term: 0, index: 1_000 });
+        let [snapshot, _] = forge_snapshots(log, last_id);
+        let append = build_append(term, last_id, Batch::default().encode());
+        vec![PeerMessage::Snapshot { term, snapshot }, append]
+    }));
+}
+
+#[test]
+fn follower_stores_no_invalid_batch_without_writes() {
+    let encode_roots =
+        |count| Batch { nonce_roots: vec![Hash::ZERO; count], ..Batch::default() }.encode();
+    let is_signed = [encode_roots(MAX_NONCE_ROOTS), vec![0], encode_roots(MAX_NONCE_ROOTS + 1)]
+        .map(|data| {
+            deliver_to_follower(|log| vec![build_append(log.last_id.term, log.last_id, data)])
+        });
+    assert_eq!(is_signed, [true, false, false]);
 }
 
 #[test]
