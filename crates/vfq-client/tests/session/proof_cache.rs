@@ -130,6 +130,19 @@ async fn evicts_the_scan_that_ran_longest_ago() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a cached offline owner fails the first save")]
+async fn known_issue_first_save_succeeds_although_a_cached_owner_is_offline() {
+    let (network, options) = (MockNetwork::start(), require_coverage(0.1));
+    let (session, sql) =
+        (network.connect_with_cache(1 << 20).await, format!("{COUNT_ALL} WHERE owner_id < 3"));
+    session.query(&sql, &options).await.unwrap();
+    network.lock().owners[1].is_offline = true;
+    let answer = session.query(&sql, &options).await.unwrap();
+    let result = session.certify_answer(&answer, &options).await;
+    assert!(result.is_ok(), "known issue: a cached offline owner fails the first save");
+}
+
+#[tokio::test]
 async fn repeated_query_can_be_saved_after_a_cached_owner_was_found_offline() {
     let (network, options) = (MockNetwork::start(), require_coverage(0.1));
     let (session, sql) =

@@ -235,6 +235,17 @@ async fn an_owner_without_a_tree_proof_answers_in_a_round() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: a size limit excludes an owner without rounds")]
+async fn known_issue_large_tree_proof_excludes_no_owner_with_standing_only() {
+    let interceptor = Arc::new(ViewFailure(MissingReason::TooLarge));
+    let fixture = OwnerFixture::start(|_, options| options.interceptor = Some(interceptor)).await;
+    let options = QueryOptions { standing_only: true, ..require_coverage(0.1) };
+    let result = fixture.network.session.query(VIEW_SQL, &options).await;
+    let exclusions = result.map(|answer| list_exclusions(&answer)).unwrap_or_default();
+    assert!(exclusions.is_empty(), "known issue: a size limit excludes an owner without rounds");
+}
+
 struct InflatedCount;
 
 impl Interceptor for InflatedCount {
