@@ -87,6 +87,10 @@ impl SessionFile {
             if stored.as_ref().is_some_and(|stored| Some(&stored.body) != expected.as_ref()) {
                 return Ok(stored);
             }
+            if !file.path.exists() {
+                // The results file belongs to a session that has ended.
+                file.remove_result_checkpoint()?;
+            }
             // In this order, the backup is never the older of the two.
             for path in [file.get_backup_path(), file.get_checkpoint_path()] {
                 CHECKPOINT_FORMAT.write(&path, checkpoint.signed())?;
@@ -103,11 +107,11 @@ impl SessionFile {
         .await
     }
 
-    /// Returns the checkpoint that earlier versions kept in the results file, unless the session
-    /// has ended. They wrote it without a sync, so a torn file is no error.
+    /// Returns the checkpoint that earlier versions kept in the results file. They wrote it without
+    /// a sync, so a torn file is no error.
     pub fn read_result_checkpoint(&self) -> Result<Option<SignedCheckpoint>, FileError> {
         match CHECKPOINT_FORMAT.read(&self.get_results_path()) {
-            Ok(stored) => Ok(self.path.exists().then_some(stored)),
+            Ok(stored) => Ok(Some(stored)),
             Err(error @ FileError::Io { .. }) if !error.is_not_found() => Err(error),
             Err(_) => Ok(None),
         }

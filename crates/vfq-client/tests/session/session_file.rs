@@ -60,6 +60,16 @@ async fn detects_a_fork_from_the_results_file_of_an_earlier_version() {
 }
 
 #[tokio::test]
+async fn new_session_ignores_the_results_file_of_a_removed_session() {
+    let network = MockNetwork::start().with_session_file();
+    fork_around(&network, network.connect().await.sync()).await.unwrap();
+    fs::rename(get_path(&network, ".checkpoint"), get_path(&network, ".results")).unwrap();
+    fs::remove_file(get_path(&network, "")).unwrap();
+    network.connect().await;
+    assert!(!get_path(&network, ".results").exists());
+}
+
+#[tokio::test]
 async fn fails_while_the_session_cannot_be_stored_and_stores_it_afterwards() {
     for suffix in [".lock", ".checkpoint"] {
         let network = MockNetwork::start().with_session_file();
