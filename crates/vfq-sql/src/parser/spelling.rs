@@ -56,9 +56,11 @@ impl TextSubject<'_> {
     }
 
     /// Returns whether some release can have stored `text` as a code in exactly this spelling.
+    /// A text with `%` is taken for a misplaced `LIKE` pattern instead.
     pub fn is_storable_code(self, text: &str) -> bool {
         self.get_code_system() != CodeSystem::Plain
             && text == text.trim()
+            && !text.contains('%')
             && (1..=self.get_max_length()).contains(&text.len())
             && self.value_type.admits(&text.into())
     }

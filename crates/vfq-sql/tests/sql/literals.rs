@@ -142,6 +142,13 @@ fn a_range_of_one_code_selects_any_spelling_that_release_0_1_0_stored() {
 }
 
 #[test]
+fn rejects_a_range_of_one_like_pattern() {
+    let sql = format_count("WHERE diagnosis_code BETWEEN 'E1%' AND 'E1%'");
+    let error = parse_query(&sql, &build_schema()).unwrap_err();
+    assert!(error.message.contains("% has no special meaning"), "{error}");
+}
+
+#[test]
 fn rejects_a_literal_that_matches_no_owner() {
     let network = Network::new(4);
     for (subject, test, expected) in [
