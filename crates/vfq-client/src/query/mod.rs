@@ -104,7 +104,7 @@ impl Session {
                 self.fetch_commitments(sqls, &mut refined_plans, options, &mut stats).await?;
             stats.committed_after = start.elapsed();
             let initial_cpu_time = stats.verify_cpu_time;
-            let committed = committed.require_proofs(options.max_unproved_share);
+            let committed = committed.require_proofs(row_proofs.get_max_unproved_share());
             let mut committed = committed.map_err(QueryError::InvalidRequest)?;
             refinement_counts
                 .iter()

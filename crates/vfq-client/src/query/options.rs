@@ -24,6 +24,10 @@ pub struct QueryOptions {
     pub standing_only: bool,
     /// The share of a value above which a contribution needs a row proof.
     pub max_unproved_share: f64,
+    /// Whether a query at [`PROVE_ALL`](crate::PROVE_ALL) falls back to the default share if roots
+    /// change faster than they are proved. The caller then completes the proofs with
+    /// [`certify_answer`](crate::Session::certify_answer).
+    pub can_defer_proofs: bool,
     /// The timeout of the whole query, including its row proofs.
     pub timeout: Duration,
     /// The least time to wait for an owner that both of its coordinators report as overdue, from the
@@ -62,6 +66,7 @@ impl Default for QueryOptions {
             coverage_scope: CoverageScope::default(),
             standing_only: false,
             max_unproved_share: DEFAULT_MAX_UNPROVED_SHARE,
+            can_defer_proofs: false,
             timeout: Duration::from_secs(120),
             grace_period: Duration::from_millis(50),
             on_progress: None,

@@ -26,7 +26,9 @@ use self::task::TaskFailure;
 pub(crate) use self::window::{ProofWindow, Reservation};
 use crate::checks::{PendingProofs, QueryReports};
 use crate::clock::measure_cpu_time;
-use crate::{Answer, AnswerStats, Progress, QueryError, QueryOptions, Session};
+use crate::{
+    Answer, AnswerStats, DEFAULT_MAX_UNPROVED_SHARE, Progress, QueryError, QueryOptions, Session,
+};
 
 /// The most row proofs that one thread verifies together.
 pub(crate) const ROW_PROOF_BATCH_SIZE: usize = 64;
@@ -54,6 +56,8 @@ pub(crate) struct RowProofs<'a> {
     requested_count: usize,
     /// The least `requested_count` of an expired attempt.
     min_requested_count: Option<usize>,
+    /// Whether the query has fallen back from `PROVE_ALL` to the default share.
+    has_deferred_proofs: bool,
     /// Lasts through all attempts.
     reservation: Option<Reservation>,
 }
@@ -74,7 +78,17 @@ impl<'a> RowProofs<'a> {
             expired_attempt_count: 0,
             requested_count: 0,
             min_requested_count: None,
+            has_deferred_proofs: false,
             reservation: None,
+        }
+    }
+
+    /// Returns the share that selects the owners to prove in the current attempt.
+    pub fn get_max_unproved_share(&self) -> f64 {
+        if self.has_deferred_proofs {
+            DEFAULT_MAX_UNPROVED_SHARE
+        } else {
+            self.options.max_unproved_share
         }
     }
 
@@ -88,6 +102,8 @@ impl<'a> RowProofs<'a> {
             self.min_requested_count = Some(self.requested_count);
             return Ok(());
         }
+        self.has_deferred_proofs =
+            self.options.can_defer_proofs && self.options.max_unproved_share == PROVE_ALL;
         self.expired_attempt_count += 1;
         if self.expired_attempt_count < MAX_EXPIRED_ATTEMPTS {
             return Ok(());
@@ -140,6 +156,12 @@ impl<'a> RowProofs<'a> {
         measure_cpu_time(&mut stats.verify_cpu_time, || {
             self.verified.iter().for_each(|proof| self.reports.add_row_proof(answer, proof));
         });
+        if self.has_deferred_proofs {
+            // An owner that gave no proof would also fail the deferred proofs.
+            for &owner in &self.missing_owners {
+                answer.report_exclusion(owner, ReportedReason::NoRowProof);
+            }
+        }
         loop {
             self.reports.wait_for_fraud_reports().await;
             let missing =

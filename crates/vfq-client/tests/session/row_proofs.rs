@@ -561,6 +561,21 @@ async fn cross_check_fails_if_its_roots_change_during_every_attempt() {
 }
 
 #[tokio::test]
+async fn defers_the_proofs_of_roots_that_change_during_every_attempt() {
+    let network = MockNetwork::start();
+    let (session, sql) = (network.connect().await, format!("{COUNT_ALL} WHERE owner_id < 2"));
+    expire_attempts(&mut network.lock(), &[1; 10], 1000);
+    let options = QueryOptions { can_defer_proofs: true, ..require_share(PROVE_ALL) };
+    let live = session.query(&sql, &options).await.unwrap();
+    // The third attempt is the first that needs no fewer proofs than an earlier one.
+    let expected = vec![1002 + get_row_count(1)];
+    assert_eq!((get_counts(&live), live.is_proved()), (expected.clone(), false));
+    let certified = session.certify_answer(&live, &options).await.unwrap();
+    let saved = verify_answer_file(certified.encode_file(), session.trust()).unwrap();
+    assert_eq!((get_counts(&saved), saved.is_proved()), (expected, true));
+}
+
+#[tokio::test]
 async fn first_query_of_a_process_makes_the_random_check_that_is_due() {
     let network = MockNetwork::start().with_session_file();
     for owner in 0..OWNER_COUNT {

@@ -70,9 +70,23 @@ impl QueryCommand {
     async fn run_query(&self, session: &Session, options: QueryOptions) -> CommandResult {
         let statements: Vec<_> = self.sql.iter().flat_map(|sql| split_argument(sql)).collect();
         let result = session.query_group(&statements, &options).await;
+        let can_defer_proofs = options.can_defer_proofs;
         // This erases the progress line.
         drop(options);
         match result {
+            Ok(answer) if can_defer_proofs && !answer.is_proved() => {
+                // The answer is printed while its checkpoint is fresh.
+                self.output.print_reports(&build_reports(&answer, self.output.min_cell_count))?;
+                print_diagnostic(
+                    "note: owners append faster than they prove, so the answer is Committed until \
+                     it is saved with the remaining row proofs",
+                );
+                let certified = session.certify_answer(&answer, &self.build_options()?).await?;
+                if let Some(path) = &self.save {
+                    certified.save(path)?;
+                }
+                Ok(())
+            }
             Ok(answer) => {
                 if let Some(path) = &self.save {
                     answer.save(path)?;
@@ -120,6 +134,7 @@ impl QueryCommand {
         let is_progress_shown = is_check_requested || io::stderr().is_terminal();
         let show_progress = move |progress| display.show_progress(progress);
         Ok(QueryOptions {
+            can_defer_proofs: self.save.is_some() && !self.cross_check && !self.no_cross_check,
             grace_period: Duration::from_millis(self.grace_period_ms.into()),
             on_progress: is_progress_shown.then(|| Arc::new(show_progress) as _),
             ..settings.to_options().map_err(Failure::usage)?
