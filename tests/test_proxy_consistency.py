@@ -1,7 +1,7 @@
 """Every client of the proxy gets the same numbers, and the same masks."""
 
 import asyncio
-import math
+import io
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -157,8 +157,10 @@ def test_prepared_statement_fails_after_its_column_type_changes(private_cluster,
         load_dose("2.5", "--type=decimal", "--scale=1")
         with pytest.raises(psycopg.NotSupportedError, match="columns have changed"):
             connection.execute(sql, prepare=True)
-        # A driver would truncate 2.5 to the parameter's earlier type.
-        assert b"have changed" in connection.pgconn.exec_prepared(b"count", [b"2"]).error_message
+        # A driver would truncate 2.6 if the parameter had the attribute's earlier type.
+        assert connection.pgconn.describe_prepared(b"count").param_type(0) == 1700
+        for value, expected in [(b"2.5", b"1"), (b"2.6", b"0")]:
+            assert connection.pgconn.exec_prepared(b"count", [value]).get_value(0, 0) == expected
 
 
 def test_console_mask_ignores_the_wheel(page):
@@ -252,7 +254,7 @@ def test_console_refreshes_the_network_after_a_query(private_cluster, browser, t
 def test_console_csv_distinguishes_masked_from_null(page):
     page.get_by_label("Mask cells below").fill("11")
     run_query(page, f"SELECT COUNT(*), SUM(age) {AT_CLINIC}")
-    assert download_file(page, "Download CSV").read_text().splitlines()[1] == "*,"
+    assert download_file(page, "Download CSV").read_text().splitlines()[1] == "NA,"
 
 
 def test_parameters_in_a_rate_a_default_and_a_cast(connection):
@@ -274,6 +276,8 @@ def test_asyncpg_binds_lists_and_floats(proxy):
             ("service_date = ANY($1)", [date(1999, 12, 31)], 2),
             ("dispense_amount = ANY($1)", [0.1, -12345.67], 2),
             ("dispense_amount = $1", 0.1, 1),
+            ("cost > $1", -1.5, 3),
+            ("cost = $1", 9_000_000_000, 1),
         ]:
             sql = f"SELECT COUNT(*) {AT_CLINIC} AND {condition}"
             assert await connection.fetchval(sql, value) == expected
@@ -284,8 +288,23 @@ def test_asyncpg_binds_lists_and_floats(proxy):
         executor.submit(lambda: asyncio.run(check_counts())).result()
 
 
-def test_pandas_distinguishes_nan_from_null(cluster):
+def test_pandas_reductions_skip_nan(cluster):
+    sql = f"SELECT COUNT(*) FILTER (WHERE cost > 0) / COUNT(cost) {AT_CLINIC} GROUP BY urgent"
     with vfq.connect(cluster.config) as session:
-        frame = session.query(f"SELECT 0 / (COUNT(*) - 5), AVG(age) {AT_CLINIC}").to_pandas()
-    assert frame.iloc[0, 0] is not pd.NA and math.isnan(frame.iloc[0, 0])
-    assert frame.iloc[0, 1] is pd.NA
+        rates = session.query(sql).to_pandas().iloc[:, 0]
+    assert (len(rates), len(rates.dropna()), rates.mean(), rates[rates.idxmax()]) == (3, 2, 0.5, 1)
+
+
+def test_masked_csv_column_is_numeric_in_pandas(cluster):
+    output = cluster.run_query("--format=csv", "--min-cell-count=2", BY_WARD).stdout
+    counts = pd.read_csv(io.StringIO(output))["n"]
+    assert (counts.isna().sum(), counts.sum()) == (3, 2)
+
+
+def test_divides_a_pipeline_that_exceeds_the_limits_of_a_group(connection):
+    columns = ", ".join(f"COUNT(*) FILTER (WHERE cost > {cost})" for cost in range(20))
+    sql = f"SELECT {columns} {AT_CLINIC} AND dispense_amount > %s"
+    cursor = connection.cursor()
+    cursor.executemany(sql, [[-amount] for amount in range(59)] + [[1]], returning=True)
+    rows = [cursor.set_result(index).fetchone() for index in range(60)]
+    assert rows == [(2,) * 20] * 59 + [(0,) * 20]

@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from typing import Any, Literal
 
-import numpy as np
 import pandas as pd
 
 from ._types import ColumnType, Row
@@ -11,6 +10,7 @@ from ._types import ColumnType, Row
 _DTYPES: dict[ColumnType, str] = {
     "integer": "Int64",
     "decimal": "object",
+    "float": "Float64",
     "text": "string",
     "date": "datetime64[us]",
     "boolean": "boolean",
@@ -41,8 +41,4 @@ def _build_series(values: Sequence[Any], column_type: ColumnType) -> "pd.Series[
     # A sum beyond 64 bits stays exact as Python integers.
     if column_type == "integer" and max(map(abs, filter(None, values)), default=0) >= 2**63:
         return pd.Series(values, dtype="object")
-    if column_type == "float":
-        # A conversion from Python values would also turn NaN into NA, which stands for NULL.
-        is_null = np.array([value is None for value in values], dtype=bool)
-        return pd.Series(pd.arrays.FloatingArray(np.array(values, dtype=float), is_null))
     return pd.Series(values, dtype=_DTYPES[column_type])

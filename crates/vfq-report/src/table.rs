@@ -48,14 +48,15 @@ impl ReportTable {
         self.masking.as_ref().map_or(&[], |masking| &masking.cells)
     }
 
-    /// Returns the rows as CSV, in which a masked cell is `*` and NULL is empty.
+    /// Returns the rows as CSV, in which a masked cell is `NA` and NULL is empty. pandas and R
+    /// read both as missing values, so a column of numbers keeps its type.
     pub fn format_csv(&self) -> String {
-        self.build_grid().format_csv()
+        self.build_grid("NA").format_csv()
     }
 
     /// Returns the rows as an aligned table with histogram bars, in which a masked cell is `*`.
     pub fn format_table(&self) -> String {
-        let mut grid = self.build_grid();
+        let mut grid = self.build_grid("*");
         if let Some(bars) = self.draw_bars() {
             grid.column_names.push(String::new());
             grid.rows.iter_mut().zip(bars).for_each(|(row, bar)| row.push(Field::Text(bar)));
@@ -63,11 +64,11 @@ impl ReportTable {
         grid.format_table()
     }
 
-    fn build_grid(&self) -> Grid {
+    fn build_grid(&self, mask_text: &str) -> Grid {
         let names = self.columns.iter().map(|column| column.name.as_str());
         let mut grid = Grid::from_cells(names, &self.rows);
         for &(row, column) in self.masked_cells() {
-            grid.rows[row][column] = Field::number("*");
+            grid.rows[row][column] = Field::number(mask_text);
         }
         grid
     }

@@ -249,7 +249,17 @@ impl Connection<'_> {
             let map_offset = |offset| statement.offset + bound.find_template_offset(offset);
             PostgresError::locate(error, &statement.source, map_offset)
         };
-        self.answer_group(&sqls, locate_error).await
+        let mut query_count = sqls.len();
+        loop {
+            let result = self.answer_group(&sqls[..query_count], locate_error).await;
+            let exceeds_limit =
+                result.as_ref().is_err_and(|error| error.state == SqlState::LimitExceeded);
+            if !exceeds_limit || self.login.is_jdbc || query_count == 1 {
+                return result;
+            }
+            // The remaining queries start another group when they are executed.
+            query_count /= 2;
+        }
     }
 
     /// Iterates over the queries that `requests` will run. A request that fails now is an error

@@ -96,8 +96,12 @@ impl Scope<'_> {
         let (operand, value) =
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
         // A cast to a number resolves by itself, which records the cast's type.
-        let record_type =
-            |cell_type| find_type(value).is_ok() || types.record_type(value, cell_type);
+        let record_type = |cell_type| {
+            // A driver would truncate a fraction that is compared with an integer.
+            let is_integer = cell_type == CellType::Integer;
+            let cell_type = if is_integer { CellType::Decimal { scale: 0 } } else { cell_type };
+            find_type(value).is_ok() || types.record_type(value, cell_type)
+        };
         Ok(is_placeholder(value)
             && (is_placeholder(operand)
                 || Literal::parse(operand)?.is_some()

@@ -74,7 +74,8 @@ fn describes_outputs_and_placeholders() {
     let expected = [("date_trunc($a, service_date)", Date), ("total", money), ("avg(age)", Float)];
     assert_eq!(columns.collect::<Vec<_>>(), expected);
     let types = description.parameter_types.values().map(|found| (found.cell_type, found.is_list));
-    let expected = [Text, Integer, Date, Text, money, Integer].map(|item| (item, item == Date));
+    let number = Decimal { scale: 0 };
+    let expected = [Text, number, Date, Text, money, Integer].map(|item| (item, item == Date));
     assert_eq!(types.collect::<Vec<_>>(), expected);
 }
 
@@ -88,7 +89,8 @@ fn describes_placeholders_within_outputs() {
     let columns = description.columns.iter().map(|column| column.cell_type);
     assert_eq!(columns.collect::<Vec<_>>(), [Boolean, Integer, Float]);
     let types = description.parameter_types.values().map(|found| (found.cell_type, found.is_list));
-    let expected = [Integer, Float, Float, Text, Date, Float].map(|item| (item, item == Text));
+    let number = CellType::Decimal { scale: 0 };
+    let expected = [number, Float, Float, Text, Date, Float].map(|item| (item, item == Text));
     assert_eq!(types.collect::<Vec<_>>(), expected);
 }
 

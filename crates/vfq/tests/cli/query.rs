@@ -137,7 +137,7 @@ fn reports_a_new_attribute_and_keeps_its_values_text() {
     let print_masked = |format| {
         print_output(&["query", sql, "--holders-only", "--min-cell-count", "3", "--format", format])
     };
-    assert_eq!(print_masked("csv"), "ward,n\n'=1+1,3\n,*\n");
+    assert_eq!(print_masked("csv"), "ward,n\n'=1+1,3\n,NA\n");
     let expected_rows = format!("=1+1  3  {}\nNULL  *\n", "█".repeat(30));
     assert!(print_masked("table").contains(&expected_rows));
     assert!(print_output(&["attributes", "--format", "csv"]).ends_with("\nward,1,,category\n"));
