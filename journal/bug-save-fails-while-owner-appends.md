@@ -5,4 +5,4 @@
 - **Cause:** each proof took over 10 s, and the next fresh checkpoint had another root.
 - **Fix:** once the number of changed roots stops falling, `--save` prints a fresh answer under the default rule, and then proves that answer, as Python's `save` does.
 - **Test:** `defers_the_proofs_of_roots_that_change_during_every_attempt`.
-- **Cost:** such an owner computes three proofs, and the printed answer is Committed. `--cross-check` still exits with 5.
+- **Cost:** such an owner computes three or four proofs, and the printed answer is Committed. `--cross-check` still exits with 5.
