@@ -4,13 +4,15 @@ use std::io::{self, Write};
 use std::sync::Once;
 use std::{panic, process};
 
-/// Aborts the process at any later panic in a Tokio task, which the runtime would otherwise catch.
+/// Aborts the process at any later panic of product code in a Tokio task, which the runtime would otherwise catch.
 pub(crate) fn abort_on_task_panic() {
     static INSTALLATION: Once = Once::new();
     INSTALLATION.call_once(|| {
         let previous_hook = panic::take_hook();
         panic::set_hook(Box::new(move |information| {
-            if tokio::task::try_id().is_some() {
+            // A mock can panic at a request that arrives after its test has moved on.
+            let is_mock = information.location().is_some_and(|at| at.file().contains("/test"));
+            if tokio::task::try_id().is_some() && !is_mock {
                 // The test harness would discard captured output at an abort.
                 let _ = writeln!(io::stderr(), "a task {information}");
                 process::abort();

@@ -34,7 +34,9 @@ pub fn initialize_process(default_log_filter: &str) {
 pub fn block_on<T>(command: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    // `shutdown_background` would detach threads while they exit, which can crash in glibc's
+    // `pthread_detach`. Dropping the runtime joins them, and forgetting this handle detaches none.
+    std::mem::forget(std::thread::spawn(move || drop(runtime)));
     result
 }
 
