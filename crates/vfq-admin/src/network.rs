@@ -22,6 +22,9 @@ pub const NETWORK_FILE: &str = "network.vfq";
 
 pub(crate) const NETWORK_FORMAT: FileFormat = FileFormat { magic: b"vfq-network\n", version: 1 };
 
+/// The end index of a key set in an abandoned history of unknown length: TOML's largest integer.
+pub(crate) const UNBOUNDED_END_INDEX: u64 = i64::MAX as u64;
+
 /// The content of a network file.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Network {
@@ -33,7 +36,7 @@ pub struct Network {
     /// The latest key set that the steward has signed, which may not be logged yet.
     pub(crate) key_set: Signed<RegistryKeySet>,
     /// See [`Trust::key_set_end_indexes`].
-    key_set_end_indexes: Vec<u64>,
+    pub(crate) key_set_end_indexes: Vec<u64>,
     /// The size of the latest checkpoint that the steward has seen.
     pub(crate) checkpoint_size: u64,
     /// The parties at that checkpoint.
@@ -132,7 +135,14 @@ impl Network {
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
         let sequence = logged_set.body.sequence.max(self.get_logged_sequence());
-        self.key_set_end_indexes.resize(sequence as usize, state.catalog().key_set_index());
+        // That does not hold if a history was abandoned meanwhile.
+        let epoch = logged_set.body.epoch;
+        let end_index = if epoch.is_closed || epoch.number > self.key_set.body.epoch.number {
+            UNBOUNDED_END_INDEX
+        } else {
+            state.catalog().key_set_index()
+        };
+        self.key_set_end_indexes.resize(sequence as usize, end_index);
         if logged_set.body.sequence >= self.key_set.body.sequence {
             self.key_set = logged_set.clone();
         }
@@ -146,8 +156,35 @@ impl Network {
         self.membership.adopt_enrollments(state);
     }
 
-    /// Returns the sequence of the key set at `checkpoint_size`.
-    pub(crate) fn get_logged_sequence(&self) -> u32 {
+    /// Returns whether a recovery may use `state`, which was verified without end indexes.
+    ///
+    /// An end index holds for one history, and `state` can be of the other. So this removes an end
+    /// index that `state` exceeds, unless a majority of that set's keys has been replaced.
+    pub(crate) fn admit_diverged_state(&mut self, state: &RegistryState) -> bool {
+        let key_set = &state.catalog().key_set().body;
+        let end_index = self.key_set_end_indexes.get_mut(key_set.sequence as usize);
+        let Some(end_index) = end_index.filter(|end_index| state.tree_size() > **end_index) else {
+            return true;
+        };
+        let current_keys =
+            key_set.keys.iter().filter_map(|key| self.key_set.body.find_key(&key.public_key));
+        let has_majority = current_keys.count() >= key_set.quorum_size();
+        if has_majority {
+            *end_index = UNBOUNDED_END_INDEX;
+        }
+        has_majority
+    }
+
+    /// Returns whether the steward has seen `key_set` in the log.
+    pub(crate) fn is_key_set_logged(&self) -> bool {
+        let RegistryKeySet { sequence, first_index, .. } = self.key_set.body;
+        // The end indexes before a new epoch are stored before its key set is logged.
+        sequence == self.get_logged_sequence()
+            && (sequence == 0 || first_index < self.checkpoint_size)
+    }
+
+    /// Returns the sequence of the key set at `checkpoint_size`, or of a new epoch's.
+    fn get_logged_sequence(&self) -> u32 {
         self.key_set_end_indexes.len() as u32
     }
 }

@@ -89,6 +89,13 @@ impl PartyDirectory<'_> {
         let trust: Option<Trust> = ignore_missing_file(read_toml(&self.0.join(TRUST_FILE)))?;
         let (network, previous) = (&signed.body, previous.as_ref());
         check_succession(previous, network, [network_id, trust.as_ref().map(Trust::network)])?;
+        // Without the file of the last join, only the trust file shows its age.
+        if let (None, Some(trust)) = (previous, &trust)
+            && (network.key_set.body.epoch.number < trust.epoch
+                || network.key_set_end_indexes.len() < trust.key_set_end_indexes.len())
+        {
+            return Err(AdminError::OutdatedNetworkFile);
+        }
 
         let next_enrollment = match self.find_enrollment(network, NEXT_KEY_FILE) {
             Err(AdminError::File(error)) if !error.is_not_found() => return Err(error.into()),
@@ -312,6 +319,43 @@ mod tests {
         fs::remove_file(fixture.get_path(JOINED_FILE)).unwrap();
         assert!(matches!(join_in_place(&foreign, None), Err(AdminError::WrongNetwork(_))));
         join_in_place(&fixture.network, None).unwrap();
+    }
+
+    /// Joins with the result of `change` as an earlier program did, and then in place with the
+    /// network file from before `change`.
+    fn join_with_older_file_after_upgrade(
+        change: impl FnOnce(&mut Network),
+    ) -> Result<JoinOutcome, AdminError> {
+        let fixture = Fixture::new();
+        let mut newer = fixture.network.clone();
+        change(&mut newer);
+        newer.advance_revision();
+        fixture.join_network(&newer, Some(newer.id())).unwrap();
+        fs::remove_file(fixture.get_path(JOINED_FILE)).unwrap();
+        let path = fixture.get_path(NETWORK_FILE);
+        fixture.network.write(&path, &fixture.steward_key).unwrap();
+        PartyDirectory(&fixture.get_path("")).join_network(&path, None)
+    }
+
+    #[test]
+    fn first_join_in_place_refuses_a_file_that_is_older_than_the_trust_file() {
+        let changes: [fn(&mut Network); 2] = [
+            |network| network.key_set.body.epoch.number = 1,
+            |network| network.key_set_end_indexes.push(9),
+        ];
+        for change in changes {
+            let result = join_with_older_file_after_upgrade(change);
+            assert!(matches!(result, Err(AdminError::OutdatedNetworkFile)));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the first join in place accepts an older file")]
+    fn known_issue_first_join_in_place_refuses_an_older_file_with_the_same_key_set() {
+        assert!(
+            join_with_older_file_after_upgrade(|_| {}).is_err(),
+            "known issue: the first join in place accepts an older file"
+        );
     }
 
     #[test]

@@ -46,8 +46,10 @@ impl RegistrySession {
         }
     }
 
-    /// Accepts a log that is shorter than the steward has seen it.
+    /// Accepts a log that is shorter than the steward has seen it, or that has lost the
+    /// replacement of its key set. The caller checks states with [`Network::admit_diverged_state`].
     pub fn accept_rollback(&mut self) {
+        self.trust.key_set_end_indexes.clear();
         self.known_size = 0;
     }
 

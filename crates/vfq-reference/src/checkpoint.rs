@@ -22,8 +22,9 @@ pub struct Trust {
     min_signatures: usize,
     #[serde(default)]
     key_set_end_indexes: Vec<u64>,
-    #[serde(default)]
-    epoch: u32,
+    /// It applies only to sessions.
+    #[serde(default, rename = "epoch")]
+    _epoch: u32,
 }
 
 impl Trust {
@@ -39,12 +40,7 @@ impl Checkpoint {
         ensure!(trust.version.unwrap_or(1) == 1, "the trust file has an unknown version");
         ensure!(*origin == trust.origin, "the checkpoint has the origin {origin:?}");
         key_set.verify("vfq/registry-key-set/v1", trust.network(), trust.steward_key)?;
-        let epoch = match key_set.body.keys {
-            Extensible::Plain(_) => 0,
-            Extensible::Extended(_, ((number, _), _)) => number,
-        };
         let end_index = trust.key_set_end_indexes.get(key_set.body.sequence as usize);
-        let end_index = end_index.filter(|_| epoch >= trust.epoch);
         ensure!(key_set.body.first_index < *size, "checkpoint size {size} precedes its key set");
         ensure!(end_index.is_none_or(|end| size <= end), "the key set ended before size {size}");
         let keys = match &key_set.body.keys {

@@ -67,9 +67,7 @@ impl VerifiedCheckpoint {
             return Err(CheckpointError::MalformedKeySet);
         }
         let (sequence, size) = (key_set.body.sequence, body.size);
-        // Nobody knows how long the history was that a later epoch has abandoned.
-        let end_index = (trust.key_set_end_indexes.get(sequence as usize))
-            .filter(|_| checkpoint.epoch_number() >= trust.epoch);
+        let end_index = trust.key_set_end_indexes.get(sequence as usize);
         if size <= key_set.body.first_index || end_index.is_some_and(|&end_index| size > end_index)
         {
             return Err(CheckpointError::KeySetOutOfRange { sequence, size });

@@ -20,8 +20,7 @@ pub struct Trust {
     /// For each replaced key set, in sequence, the log index of the entry that replaced it.
     ///
     /// A session learns of a replacement from the log. This list also protects a verifier
-    /// without a session against replaced keys, and keeps earlier checkpoints valid. It does not
-    /// apply to the key sets of an epoch before `epoch`.
+    /// without a session against replaced keys, and keeps earlier checkpoints valid.
     #[serde(default)]
     pub key_set_end_indexes: Vec<u64>,
     /// The latest epoch that the holder accepts. Its sessions forget checkpoints of earlier ones.

@@ -13,11 +13,13 @@ use vfq_core::sync::SyncScope;
 use vfq_files::{resolve_path, write_atomically};
 use vfq_net::protocol::SyncRequest;
 use vfq_net::{Link, LinkOptions};
-use vfq_verify::VerifiedState;
+use vfq_replica::Replica;
+use vfq_verify::{CheckpointError, Trust, VerifiedState};
 
 use super::Steward;
 use super::recovery_plan::RecoveryPlan;
 use crate::AdminError;
+use crate::network::UNBOUNDED_END_INDEX;
 use crate::registry_session::RegistrySession;
 
 /// The time that each coordinator has to send its state.
@@ -30,10 +32,14 @@ impl Steward {
         let mut session = RegistrySession::new(&self.network, &self.key);
         session.accept_rollback();
         // A network file from a backup can lack coordinators.
-        self.network.membership.adopt_enrollments(&*session.fetch_state().await?);
+        let state = self.fetch_surviving_state(&session).await?;
+        self.network.membership.adopt_enrollments(&state);
         // In this order, a coordinator is ahead of the registry only if entries are lost.
-        let mirrored_states = self.fetch_mirrored_states().await;
-        let state = session.fetch_state().await?;
+        let (mirrored_states, ignored_states): (Vec<_>, Vec<_>) =
+            (self.fetch_mirrored_states().await)
+                .into_iter()
+                .partition(|mirrored| self.network.admit_diverged_state(mirrored));
+        let state = self.fetch_surviving_state(&session).await?;
         let mut abandoned = None;
         for mirrored in &mirrored_states {
             let key_set = &mirrored.catalog().key_set().body;
@@ -49,7 +55,7 @@ impl Steward {
         self.check_node_addresses(&[])?;
 
         // A request expires relative to the clock of the state that it is signed for.
-        let (state, key) = (session.fetch_state().await?, self.key.clone());
+        let (state, key) = (self.fetch_surviving_state(&session).await?, self.key.clone());
         let mut plan = RecoveryPlan::new(state.clone(), &key);
         plan.add_line(match abandoned {
             Some(abandoned) => format!(
@@ -62,6 +68,13 @@ impl Steward {
                 mirrored_states.len()
             ),
         });
+        for ignored in ignored_states {
+            plan.add_line(format_args!(
+                "Ignored: a coordinator's checkpoint {}, because a majority of its keys was \
+                 replaced at a smaller size. Repeat your recent changes.",
+                ignored.tree_size()
+            ));
+        }
         abandoned.inspect(|abandoned| plan.restore_catalog(abandoned.catalog()));
         for (enrollment, first_sequence) in self.network.membership.list_unlogged(&state) {
             plan.restore_enrollment(enrollment, first_sequence);
@@ -73,7 +86,7 @@ impl Steward {
         }
         session.submit_writes(&plan.take_writes()).await?;
 
-        let number = self.sign_next_epoch(abandoned);
+        let number = self.sign_next_epoch(&state.catalog().key_set().body, abandoned);
         plan.add_line(format_args!(
             "Started epoch {number}. Coordinators and owners follow by themselves. Analysts must \
              run `vfq party join` with the new network file."
@@ -83,7 +96,8 @@ impl Steward {
         // A key set is stored before it is sent, so that no other is signed with its sequence.
         self.store_network()?;
         session.submit_writes(&[Write::InstallKeySet(self.network.key_set.clone())]).await?;
-        self.network.adopt_state(&*session.fetch_state().await?);
+        let state = self.fetch_surviving_state(&session).await?;
+        self.network.adopt_state(&state);
         self.store_network()?;
         Ok(plan.report)
     }
@@ -98,9 +112,24 @@ impl Steward {
         }
     }
 
-    /// Returns the verified state of each coordinator that answers, by ascending epoch and size.
+    /// Returns the registry's state from a `session` that accepts a rollback.
+    async fn fetch_surviving_state(
+        &mut self,
+        session: &RegistrySession,
+    ) -> Result<Replica, AdminError> {
+        let state = session.fetch_state().await?;
+        if !self.network.admit_diverged_state(&state) {
+            let (sequence, size) = (state.catalog().key_set().body.sequence, state.tree_size());
+            let error = CheckpointError::KeySetOutOfRange { sequence, size };
+            return Err(AdminError::Unavailable(error.to_string()));
+        }
+        Ok(state)
+    }
+
+    /// Returns the state of each coordinator that answers, by ascending epoch and size. The states
+    /// are verified without end indexes.
     async fn fetch_mirrored_states(&self) -> Vec<VerifiedState> {
-        let trust = &self.network.build_trust();
+        let trust = &Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() };
         let fetch_state = async |endpoint| {
             let link = Link::new(endpoint, self.key.clone(), LinkOptions::default());
             let request = SyncRequest { scope: SyncScope::Full, known_size: 0, nonce: None };
@@ -114,8 +143,12 @@ impl Steward {
         states
     }
 
-    /// Returns the number of the epoch.
-    fn sign_next_epoch(&mut self, abandoned: Option<&RegistryState>) -> u32 {
+    /// Returns the number of the epoch. `logged` is the key set of the surviving log.
+    fn sign_next_epoch(
+        &mut self,
+        logged: &RegistryKeySet,
+        abandoned: Option<&RegistryState>,
+    ) -> u32 {
         let current = &self.network.key_set.body;
         let mirrored = abandoned.map_or(current, |state| &state.catalog().key_set().body);
         let number = current.epoch.number.max(mirrored.epoch.number) + 1;
@@ -125,6 +158,15 @@ impl Steward {
             keys: current.keys.clone(),
             epoch: Epoch { number, is_closed: false },
         };
+        // The abandoned history can have used `logged` and each later set up to any size. A closed
+        // set signs only the surviving log, and `adopt_state` has covered the sets before it.
+        if !logged.epoch.is_closed || abandoned.is_some() && mirrored.sequence >= logged.sequence {
+            let end_indexes = &mut self.network.key_set_end_indexes;
+            end_indexes.resize(next.sequence as usize, UNBOUNDED_END_INDEX);
+            if let Some(end_index) = end_indexes.get_mut(logged.sequence as usize) {
+                *end_index = UNBOUNDED_END_INDEX;
+            }
+        }
         self.network.key_set = Signed::sign(next, self.network.id(), &self.key);
         number
     }

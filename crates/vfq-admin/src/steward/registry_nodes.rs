@@ -34,7 +34,7 @@ impl Steward {
         &mut self,
         changes: &[Change],
     ) -> Result<(), AdminError> {
-        let is_logged = self.network.key_set.body.sequence == self.network.get_logged_sequence();
+        let is_logged = self.network.is_key_set_logged();
         let Network { genesis, key_set, checkpoint_size, membership, .. } = &mut self.network;
         let (mut new_keys, mut new_names) = (Vec::new(), Vec::new());
         for Change { kind, enrollment } in changes {

@@ -159,8 +159,10 @@ fn both_apply_the_limits_of_the_trust_file() {
         let trust = Trust { min_signatures, key_set_end_indexes: vec![end_index], ..build_trust() };
         assert_eq!(compare_on_file(&file, &trust, "trust").is_ok(), is_valid);
     }
-    let trust = Trust { epoch: 1, key_set_end_indexes: vec![size], ..build_trust() };
-    assert!(compare_on_file(&file, &trust, "later epoch").is_ok());
+    for (end_index, is_valid) in [(size, false), (i64::MAX as u64, true)] {
+        let trust = Trust { epoch: 1, key_set_end_indexes: vec![end_index], ..build_trust() };
+        assert_eq!(compare_on_file(&file, &trust, "later epoch").is_ok(), is_valid);
+    }
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! `vfq steward recover` under further faults. `lost_writes.rs` covers the kinds of writes.
 
+use std::fs;
+use std::process::Command;
+
 use serde_json::json;
 use vfq_core::format_version::FormatVersion;
 
-use crate::deployment::{COORDINATORS, Deployment, STEWARD};
+use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
 use crate::harness::wait_until;
 
 const SQL: &str = "SELECT COUNT(*) FROM records";
@@ -17,6 +20,60 @@ fn start_with_lagging_node() -> Deployment {
     deployment.ingest_text("clinic", "age\n2\n");
     assert_eq!(deployment.query_rows("", SQL), json!([[2]]));
     deployment
+}
+
+/// Adds more than 1,000 leaves to the log.
+fn extend_log(deployment: &Deployment) {
+    let mut roster = "role,name,public_key\n".to_owned();
+    for index in 0..1_000 {
+        let key = vfq_replica::testing::derive_key("new", index).public_key();
+        roster += &format!("analyst,party {index},{key}\n");
+    }
+    fs::write(deployment.get_path("many.csv"), roster).unwrap();
+    deployment.repeat_command(&format!("steward enroll {STEWARD} many.csv"));
+}
+
+/// Replaces the data directory of the stopped node `target` with `source`.
+fn restore_node_data(deployment: &Deployment, source: &str, target: &str) {
+    let data_directory = deployment.get_path(&format!("{target}/data"));
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::remove_dir_all(deployment.get_path(&format!("{target}/mark"))).unwrap();
+    fs::rename(deployment.get_path(source), data_directory).unwrap();
+}
+
+/// Returns a network in which r2 is down, and whose log has lost the writes of `write_lost`.
+/// `backup.vfq` is the network file from before those writes.
+fn start_with_restored_nodes(write_lost: impl FnOnce(&mut Deployment)) -> Deployment {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    fs::copy(deployment.get_path("steward/network.vfq"), deployment.get_path("backup.vfq"))
+        .unwrap();
+    deployment.wait_until_all_nodes_are_current();
+    for name in ["r0", "r1"] {
+        deployment.kill_server(name);
+        let paths = ["/data", ".backup"].map(|end| deployment.get_path(&format!("{name}{end}")));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        deployment.start_server(name);
+        deployment.wait_until_ready(name);
+    }
+    write_lost(&mut deployment);
+    NODES.iter().for_each(|name| deployment.kill_server(name));
+    for name in ["r0", "r1"] {
+        restore_node_data(&deployment, &format!("{name}.backup"), name);
+        deployment.start_server(name);
+    }
+    deployment.repeat_command("registry recover --config r0/registry.toml --missing 2");
+    deployment.wait_until_ready("r0");
+    deployment
+}
+
+/// Replaces r2 after [`start_with_restored_nodes`].
+fn replace_missing_node(deployment: &mut Deployment) {
+    // The steward's file lacks the lost enrollments, so that it accepts the shortened log.
+    fs::rename(deployment.get_path("backup.vfq"), deployment.get_path("steward/network.vfq"))
+        .unwrap();
+    fs::remove_dir_all(deployment.get_path("r2")).unwrap();
+    deployment.initialize_party("registry", "r2");
+    deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
 }
 
 fn restart_coordinators(deployment: &mut Deployment) {
@@ -44,13 +101,7 @@ fn excludes_an_owner_until_it_has_published_its_lost_rows() {
 fn verifies_an_answer_at_a_lost_checkpoint_that_no_coordinator_remembers() {
     let mut deployment = start_with_lagging_node();
     // The lost history must be longer than the log at the replacement of its key set.
-    let mut roster = "role,name,public_key\n".to_owned();
-    for index in 0..1_000 {
-        let key = vfq_replica::testing::derive_key("new", index).public_key();
-        roster += &format!("analyst,party {index},{key}\n");
-    }
-    std::fs::write(deployment.get_path("many.csv"), roster).unwrap();
-    deployment.repeat_command(&format!("steward enroll {STEWARD} many.csv"));
+    extend_log(&deployment);
     deployment.query_rows("--save answer", SQL);
     deployment.replace_lost_majority();
     restart_coordinators(&mut deployment);
@@ -68,6 +119,76 @@ fn coordinators_follow_an_epoch_although_no_configured_node_key_is_left() {
     deployment.replace_lost_majority();
     deployment.recover_network();
     assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+}
+
+#[test]
+fn keeps_the_end_index_of_a_key_set_that_was_replaced_before_the_epoch() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.ingest_text("clinic", "age\n1\n");
+    deployment.query_rows("--save answer", SQL);
+    deployment.rotate_node_key("r0");
+    let end_index = deployment.read_network().build_trust().key_set_end_indexes[0];
+    deployment.recover_network();
+    let mut trust = deployment.read_network().build_trust();
+    assert_eq!(trust.key_set_end_indexes[0], end_index);
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+    trust.key_set_end_indexes[0] = 1;
+    vfq_files::write_toml(&deployment.get_path("short.toml"), &trust).unwrap();
+    let output = deployment.run_command("verify --trust short.toml answer");
+    output.assert_failure(4, "key set 0 is not valid");
+}
+
+#[test]
+fn restores_lost_writes_after_the_replacement_of_a_node() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        extend_log(deployment);
+        deployment.ingest_text("clinic", "age\n1\n");
+        deployment.query_rows("--save answer", SQL);
+    });
+    replace_missing_node(&mut deployment);
+    let report = deployment.recover_network();
+    assert!(report.contains("The log has lost checkpoint"), "{report}");
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+}
+
+#[test]
+fn recovers_after_the_loss_of_a_rotation() {
+    let deployment = start_with_restored_nodes(|deployment| {
+        deployment.rotate_node_key("r2");
+        deployment.repeat_command(&format!("steward revoke {STEWARD} clinic"));
+    });
+    // The backup has no end index, so it can extend the log beyond that of the lost rotation.
+    let path = deployment.get_path("steward/network.vfq");
+    let latest = fs::read(&path).unwrap();
+    fs::rename(deployment.get_path("backup.vfq"), &path).unwrap();
+    extend_log(&deployment);
+    fs::write(&path, latest).unwrap();
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the revocation of owner \"clinic\"."), "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the last key set of an abandoned history has no end")]
+fn known_issue_ends_the_last_key_set_of_an_abandoned_history() {
+    let deployment = Deployment::start(FormatVersion::CURRENT);
+    deployment.recover_network();
+    assert!(
+        deployment.read_network().build_trust().key_set_end_indexes[0] < u64::from(u32::MAX),
+        "known issue: the last key set of an abandoned history has no end"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an early replacement ends the lost history")]
+fn known_issue_accepts_lost_checkpoints_after_an_early_node_replacement() {
+    let mut deployment = start_with_restored_nodes(|_| {});
+    COORDINATORS.iter().for_each(|name| deployment.kill_server(name));
+    replace_missing_node(&mut deployment);
+    deployment.recover_network();
+    assert!(
+        deployment.read_network().build_trust().key_set_end_indexes[0] > u64::from(u32::MAX),
+        "known issue: an early replacement ends the lost history"
+    );
 }
 
 #[test]

@@ -120,3 +120,48 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
     let report = deployment.repeat_command(&format!("steward recover {STEWARD}"));
     assert!(report.contains("Restored: the revocation of analyst \"alice\"."), "{report}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old backup reverts an offline move")]
+fn known_issue_does_not_revert_an_offline_move_of_a_node() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    deployment.kill_server("r2");
+    deployment.forget_ports("r2");
+    deployment.initialize_party("registry", "r2");
+    deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
+    let read_addresses = || deployment.read_network().build_registry_config(0).peer_addresses;
+    let expected = read_addresses();
+    restore_backup();
+    let mut is_refused = false;
+    wait_until("the steward succeeds or refuses", || {
+        let output = deployment.run_command(&format!("steward revoke {STEWARD} alice"));
+        is_refused = output.stderr.contains("has moved");
+        is_refused || output.exit_code == Some(0)
+    });
+    assert!(
+        is_refused || read_addresses() == expected,
+        "known issue: an old backup reverts an offline move"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a repeated retirement retires the new attribute")]
+fn known_issue_repeated_retirement_keeps_an_attribute_that_was_announced_again() {
+    let deployment = Deployment::start(FormatVersion::CURRENT);
+    let announce_and_retire = |kind: &str, flags: &str| {
+        deployment.repeat_command(&format!(
+            "owner announce --config clinic/owner.toml flag --type {kind} {flags}"
+        ));
+        wait_until("the attribute is logged", || {
+            let output = deployment.run_command("attributes --config alice/analyst.toml");
+            output.stdout.lines().any(|line| line.contains("flag") && line.contains(kind))
+        });
+        deployment.repeat_command(&format!("steward retire {STEWARD} flag"))
+    };
+    announce_and_retire("integer", "--min 0 --max 9");
+    assert!(
+        announce_and_retire("boolean", "").contains("Retired 0"),
+        "known issue: a repeated retirement retires the new attribute"
+    );
+}
