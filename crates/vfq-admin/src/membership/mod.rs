@@ -111,7 +111,16 @@ impl Membership {
     pub(crate) fn adopt_enrollments(&mut self, state: &RegistryState) {
         let members = state.members().map(|record| record.enrollment.body.clone().into());
         let owners = state.owners().map(|record| Enrollment::from(record.enrollment.body.clone()));
-        for enrollment in members.chain(owners) {
+        for mut enrollment in members.chain(owners) {
+            // A surviving node can hold an unconfirmed statement with the sequence of a lost
+            // revocation. The revocation then follows that statement.
+            let known = self.enrollments.get(&((&enrollment.party.role).into(), enrollment.id));
+            if !enrollment.is_revoked
+                && known
+                    .is_some_and(|known| known.is_revoked && known.sequence == enrollment.sequence)
+            {
+                (enrollment.sequence, enrollment.is_revoked) = (enrollment.sequence + 1, true);
+            }
             if self.get_next_sequence(&enrollment) <= enrollment.sequence + 1 {
                 self.insert(enrollment);
             }
