@@ -308,6 +308,7 @@ impl Replica {
             self.process_ready(store, environment)?;
             self.step_appends(store, environment);
         }
+        store.trim_log_if_due(&mut self.raw_node.mut_store().log);
         Ok(store.compact_if_due(&mut self.raw_node.mut_store().log)?)
     }
 

@@ -12,7 +12,7 @@ use super::{HaltReason, IncarnationError, NodeSettings, count_ticks};
 use crate::archive::ArchiveError;
 use crate::archive::blocks::BlockStore;
 use crate::archive::tile_reader::TileReader;
-use crate::state_machine::{SnapshotContent, StateMachine};
+use crate::state_machine::{Batch, SnapshotContent, StateMachine};
 use crate::storage::mark::RestartMark;
 use crate::storage::raft_log::{HardState, LogId, LogImage, RaftEntry, RaftLog, Snapshot};
 use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
@@ -20,6 +20,11 @@ use crate::storage::wal::{ScrubResult, WAL_FILE_NAME, WalWriter, load_wal};
 /// The pause before the write-ahead log is read back, after it was rewritten or read back.
 const SCRUB_INTERVAL_TICKS: u64 = count_ticks(5_000);
 const USAGE_MARKER_INTERVAL_TICKS: u64 = count_ticks(1_000);
+const TRIM_INTERVAL_TICKS: u64 = count_ticks(1_000);
+
+/// A follower verifies the writes that it has missed before it acknowledges newer entries. It gets
+/// a snapshot instead if the signed batches with those writes exceed this size.
+const MAX_RETAINED_WRITE_SIZE_BYTES: usize = 2 << 20;
 
 /// What a node knows about its disk when it starts.
 pub(super) enum DiskCondition {
@@ -49,6 +54,7 @@ pub(super) struct Store {
     has_loaded_snapshot: bool,
     wal: WalWriter,
     ticks_until_scrub: u64,
+    next_trim_tick: u64,
     tick_count: u64,
 }
 
@@ -97,6 +103,7 @@ impl Store {
             signed_content,
             wal: WalWriter::default(),
             ticks_until_scrub: SCRUB_INTERVAL_TICKS,
+            next_trim_tick: 0,
             tick_count: 0,
         };
         Ok((store, log, condition))
@@ -153,6 +160,26 @@ impl Store {
         }
         log.compact(self.snapshot_index);
         self.rewrite_wal(log)
+    }
+
+    /// At intervals, discards the entries of `log` that `signed_content` covers, apart from those
+    /// within the latest [`MAX_RETAINED_WRITE_SIZE_BYTES`] of writes. The disk is unchanged.
+    pub fn trim_log_if_due(&mut self, log: &mut RaftLog) {
+        if self.tick_count < self.next_trim_tick {
+            return;
+        }
+        self.next_trim_tick = self.tick_count + TRIM_INTERVAL_TICKS;
+        let mut size_bytes = 0;
+        let last_discarded = (log.iter_after(0).rev())
+            .filter(|entry| entry.id.index <= self.signed_content.last_id.index)
+            .filter(|entry| Batch::has_writes(&entry.data))
+            .find(|entry| {
+                size_bytes += entry.data.len();
+                size_bytes > MAX_RETAINED_WRITE_SIZE_BYTES
+            });
+        if let Some(index) = last_discarded.map(|entry| entry.id.index) {
+            log.compact(index);
+        }
     }
 
     /// Reads the write-ahead log back at intervals, and rewrites it from memory if it is damaged.

@@ -47,6 +47,8 @@ pub(super) struct Cluster {
     pub is_recovery_enabled: bool,
     /// Whether a verification takes time, so that other events overtake it.
     pub delays_tasks: bool,
+    /// For the nodes that start from now on. `None` selects a small size at random.
+    pub compaction_size_bytes: Option<usize>,
     pub event_counts: BTreeMap<&'static str, u64>,
     latest_receipt_index: u64,
 }
@@ -71,6 +73,7 @@ impl Cluster {
             round_workload: None,
             is_recovery_enabled: true,
             delays_tasks: false,
+            compaction_size_bytes: None,
             event_counts: BTreeMap::new(),
             latest_receipt_index: 0,
         };
@@ -105,7 +108,8 @@ impl Cluster {
             genesis: self.genesis.clone(),
             key_set: host.key_set.clone(),
             min_signature_count: host.key_set.body.quorum_size(),
-            compaction_size_bytes: 1 << self.rng.random_range(12..17),
+            compaction_size_bytes: (self.compaction_size_bytes)
+                .unwrap_or_else(|| 1 << self.rng.random_range(12..17)),
             data_directory: add_faults(&host.disk),
             mark_directory: add_faults(&host.mark_disk),
             usage_marker: (host.key_disk.as_ref().map(|disk| disk.to_directory()))

@@ -1,5 +1,6 @@
 //! Scenarios in which a fault must, or must not, move the leadership.
 
+use tokio::sync::oneshot;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
@@ -9,6 +10,7 @@ use vfq_core::round::{Lane, RoundId};
 use super::checker::Violation;
 use super::cluster::Cluster;
 use crate::node::message::PeerMessage;
+use crate::node::sequencer::AuthenticatedWrite;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 use crate::{NodeRole, WriteFault};
 
@@ -126,4 +128,36 @@ fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
     let rounds = &cluster.hosts[1].latest_log.as_ref().unwrap().rounds;
     let round_count = rounds.list_from(RoundId(0)).count();
     assert!(round_count < 2, "known issue: a new leader admits a logged request again");
+}
+
+/// Restarts a follower that has missed `write_count` writes of 512 KiB, and stops the other one.
+/// Returns whether the leader has sent a snapshot.
+fn restart_lagging_follower(write_count: usize) -> Result<bool, Violation> {
+    let mut cluster = Cluster::start(22, 3)?;
+    cluster.compaction_size_bytes = Some(1 << 30);
+    for index in 0..3 {
+        cluster.kill_node(index);
+        cluster.check_after_faults()?;
+    }
+    let leader = cluster.find_leader().unwrap();
+    cluster.kill_node((leader + 1) % 3);
+    for _ in 0..write_count {
+        let encoded_write = vec![u8::MAX; 512 << 10].into();
+        let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+        cluster.step_node(leader, |node, _| node.submit_write(write))?;
+        cluster.run_for(200)?;
+    }
+    cluster.run_for(2_000)?;
+    cluster.event_counts.clear();
+    cluster.start_node((leader + 1) % 3);
+    cluster.kill_node((leader + 2) % 3);
+    cluster.wait_for_service()?;
+    let has_sent_snapshot = cluster.event_counts.contains_key("snapshot");
+    cluster.check_after_faults()?;
+    Ok(has_sent_snapshot)
+}
+
+#[test]
+fn follower_that_has_missed_many_writes_gets_a_snapshot() {
+    assert_eq!([2, 6].map(restart_lagging_follower), [Ok(false), Ok(true)]);
 }

@@ -76,7 +76,7 @@ impl RaftLog {
     }
 
     /// Iterates over the retained entries whose index exceeds `index`.
-    pub fn iter_after(&self, index: u64) -> impl Iterator<Item = &RaftEntry> {
+    pub fn iter_after(&self, index: u64) -> impl DoubleEndedIterator<Item = &RaftEntry> {
         self.entries.range(self.count_entries_through(index)..)
     }
 
