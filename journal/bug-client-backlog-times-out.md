@@ -18,4 +18,4 @@ the slowest 17 s instead of 105 s. The load average was 100 to 200 on 32 cores.
 **Tests:** `excess_load_is_refused_in_time_and_the_capacity_is_used` fails without the rule.
 `batch_with_a_sustainable_load_and_a_pool_of_clients_are_not_refused` checks its limit.
 
-**Cost:** A second batch that starts while a first is waiting looks like overload, and waiting queries of both are refused.
+**Cost:** A second batch that started while a first was waiting looked like overload, until [a later fix](bug-second-pool-is-refused.md).

@@ -1,7 +1,8 @@
 //! Bounds the queries that wait in one window of a session or a process.
 //!
-//! A batch of any size may wait, and so may the queries that replace its finished ones. Queries that
-//! keep arriving faster than they finish would all reach their timeouts, so they are refused.
+//! A batch of any size may wait, and so may later batches and the queries that replace finished
+//! ones. Queries that keep arriving faster than they finish would all reach their timeouts, so they
+//! are refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::pin::pin;
@@ -18,6 +19,13 @@ use crate::QueryError;
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// This many queries may wait, and may join a batch later, before the window counts as overloaded.
 const TOLERATED_QUERY_COUNT: usize = 16;
+/// Refusals do not begin at a shorter expected wait.
+const TOLERATED_WAIT: Duration = Duration::from_secs(5);
+/// Growth that follows this much time without a new peak is a new batch.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_secs(2);
+/// No new batch starts at a longer expected wait, which bounds slow growth. It is half of the
+/// default timeout of a query.
+const MAX_BATCH_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Backlog(Mutex<BacklogState>);
@@ -27,10 +35,12 @@ struct BacklogState {
     /// By order of arrival. Dropping a sender refuses its query.
     waiters: BTreeMap<u64, oneshot::Sender<()>>,
     arrival_count: u64,
-    /// When a query last found no other waiting.
+    /// When a query last found no other waiting, or began a new batch.
     batch_start_time: Option<Instant>,
     /// The most unfinished queries within [`MAX_DELAY`] of `batch_start_time`.
     batch_size: usize,
+    /// The most unfinished queries since the last refusal or empty queue, and when that was reached.
+    peak: Option<(usize, Instant)>,
     last_refusal_time: Option<Instant>,
     /// When the waits of the last [`MAX_DELAY`] ended.
     admission_times: VecDeque<Instant>,
@@ -76,7 +86,16 @@ impl BacklogState {
         let now = Instant::now();
         let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + MAX_DELAY);
         if self.waiters.is_empty() {
-            (self.batch_start_time, self.batch_size) = (Some(now), 0);
+            (self.batch_start_time, self.batch_size, self.peak) = (Some(now), 0, None);
+        }
+        self.expire_admissions(now);
+        if self.peak.is_none_or(|(peak_count, _)| query_count > peak_count) {
+            let previous_peak = self.peak.replace((query_count, now));
+            if previous_peak.is_some_and(|(_, time)| time + MIN_BATCH_INTERVAL <= now)
+                && self.estimate_wait() <= MAX_BATCH_WAIT
+            {
+                self.batch_start_time = Some(now);
+            }
         }
         if is_recent(self.batch_start_time) {
             self.batch_size = self.batch_size.max(query_count);
@@ -84,15 +103,20 @@ impl BacklogState {
         self.arrival_count += 1;
         self.waiters.insert(self.arrival_count, sender);
         let is_growing = query_count > self.batch_size + TOLERATED_QUERY_COUNT
-            && self.waiters.len() > TOLERATED_QUERY_COUNT;
+            && self.waiters.len() > TOLERATED_QUERY_COUNT
+            && self.estimate_wait() > TOLERATED_WAIT;
         if is_growing || is_recent(self.last_refusal_time) {
-            self.expire_admissions(now);
             while self.waiters.len() > self.admission_times.len().max(1) {
                 self.waiters.pop_last();
-                (self.last_refusal_time, self.batch_size) = (Some(now), 0);
+                (self.last_refusal_time, self.batch_size, self.peak) = (Some(now), 0, None);
             }
         }
         self.arrival_count
+    }
+
+    /// Returns the time in which all waiters would be admitted at the recent rate.
+    fn estimate_wait(&self) -> Duration {
+        MAX_DELAY.mul_f64(self.waiters.len() as f64 / self.admission_times.len().max(1) as f64)
     }
 
     fn record_admission(&mut self) {
@@ -114,6 +138,8 @@ impl Drop for Waiter<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::repeat_n;
+
     use futures::future::join_all;
     use tokio::sync::Semaphore;
     use tokio::time::sleep;
@@ -167,5 +193,27 @@ mod tests {
         let start_times = list_start_times(500, 2).chain(list_start_times(9, 60));
         assert_eq!(run_clients(start_times, 1).await.0, 1_540);
         assert_eq!(run_clients(list_start_times(200, 1), 5).await.0, 1_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn later_pools_of_clients_are_not_refused() {
+        for (pool_size, interval) in [(32, 4 * SECOND), (100, 5 * SECOND / 2), (100, 20 * SECOND)] {
+            let start_times = (0..3).flat_map(|index| repeat_n(interval * index, pool_size));
+            assert_eq!(run_clients(start_times, 10).await.0, 30 * pool_size, "{interval:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slowly_growing_load_is_refused_before_the_default_timeout() {
+        let start_times = (0..60_000).map(|index| SECOND * 100 * index / 1_025);
+        let (_, max_latency) = run_clients(start_times, 1).await;
+        assert!(max_latency < 70 * SECOND, "{max_latency:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: a pool that starts gradually is refused")]
+    async fn known_issue_pool_that_starts_gradually_is_not_refused() {
+        let (answer_count, _) = run_clients(list_start_times(10, 10), 20).await;
+        assert_eq!(answer_count, 2_000, "known issue: a pool that starts gradually is refused");
     }
 }
