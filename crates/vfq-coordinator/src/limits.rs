@@ -83,6 +83,12 @@ pub const LOG_WINDOW_LEAVES: u64 = 1 << 18;
 /// The time within which every owner redials a coordinator that has started. Stopping another
 /// coordinator sooner could leave an owner without a connection.
 pub const WARM_UP_TIME: Duration = vfq_net::limits::MAX_RECONNECT_DELAY.saturating_mul(2);
+/// A gap of this length between checkpoints counts as an outage of the coordinator. Owners keep
+/// their connections through a shorter one.
+pub const MIN_OUTAGE_TIME: Duration = vfq_net::limits::PING_TIMEOUT;
+/// The time within which every owner redials after such an outage, in which its attempts time out.
+pub const REDIAL_TIME: Duration =
+    vfq_net::limits::CONNECT_TIMEOUT.saturating_add(vfq_net::limits::MAX_RECONNECT_DELAY);
 /// The longest time that a shutdown waits for open requests.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time that their last responses then get to leave the sockets.

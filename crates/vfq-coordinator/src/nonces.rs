@@ -57,13 +57,14 @@ impl NonceBatcher {
 /// Keeps [`Mirror::get_max_lag`] low while no client sends nonces.
 async fn probe_lag(batcher: NonceBatcher, mirror: Arc<Mirror>) {
     let (batcher, mut probes) = (Arc::new(batcher), JoinSet::new());
+    mirror.wait_for_size(0).await;
     loop {
-        sleep(PROBE_INTERVAL).await;
         while probes.try_join_next().is_some() {}
         if mirror.get_max_lag() > PROBE_LAG {
             let (batcher, nonce) = (batcher.clone(), Nonce(rand::random()));
             probes.spawn(timeout(MAX_MIRROR_AGE, async move { batcher.seal_nonce(nonce).await }));
         }
+        sleep(PROBE_INTERVAL).await;
     }
 }
 

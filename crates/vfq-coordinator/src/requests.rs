@@ -52,14 +52,6 @@ impl Backend {
         }
     }
 
-    /// Fails if the mirror could have missed the revocation of a reader.
-    fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
-        if self.mirror.get_max_lag() > MAX_MIRROR_AGE {
-            return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
-        }
-        Ok(())
-    }
-
     /// Fails unless `analyst` may see the scans and results of other analysts.
     pub fn require_auditor(&self, analyst: MemberId) -> Result<(), RequestError> {
         let latest = self.mirror.get_latest().filter(|sealed| sealed.state.is_auditor(analyst));
@@ -142,7 +134,7 @@ impl PeerHandler {
                 backend.submit_write(request).await?
             }
             (Request::Prove(request), Principal::Analyst(analyst)) => {
-                backend.require_recent_checkpoint()?;
+                self.require_recent_checkpoint().await?;
                 let sink = Box::new(AnalystSink { backend: backend.clone(), responder });
                 backend.fan_out.collect_proofs(analyst, &peer.account, request, sink).await?;
                 Response::Done
@@ -155,8 +147,8 @@ impl PeerHandler {
                 Response::Round(self.build_round_update(&round, known_size).await?)
             }
             (Request::GetRound { first, known_size }, Principal::Analyst(analyst)) => {
+                self.require_recent_checkpoint().await?;
                 backend.require_auditor(analyst)?;
-                backend.require_recent_checkpoint()?;
                 let round = timeout(SYNC_TIMEOUT, rounds.wait_for_round_from(first)).await;
                 let round = round.map_err(|_| build_checkpoint_timeout_error(SYNC_TIMEOUT))?;
                 let mut update = self.build_round_update(&round, known_size).await?;
@@ -165,7 +157,7 @@ impl PeerHandler {
                 Response::Round(update)
             }
             (Request::GetResults(request), Principal::Analyst(analyst)) => {
-                backend.require_recent_checkpoint()?;
+                self.require_recent_checkpoint().await?;
                 let delivery =
                     send_results(backend, rounds, (analyst, &peer.account), request, responder);
                 timeout(RESULTS_TIMEOUT, delivery).await.map_err(|_| {
@@ -174,12 +166,13 @@ impl PeerHandler {
                 Response::Done
             }
             (Request::ProveRows(request), Principal::Analyst(analyst)) => {
-                backend.require_recent_checkpoint()?;
+                self.require_recent_checkpoint().await?;
                 let alter = |response| backend.apply_fault_hook(response);
                 let state = &backend.mirror.wait_for_size(0).await.state;
+                let redial_check = backend.fan_out.create_redial_check();
                 backend
                     .row_proofs
-                    .collect_proofs(analyst, request, state, &responder, &alter)
+                    .collect_proofs(analyst, request, state, &redial_check, &responder, &alter)
                     .await?;
                 Response::Done
             }
@@ -187,6 +180,21 @@ impl PeerHandler {
             _ => return Err(RequestError::Forbidden),
         };
         Ok(backend.apply_fault_hook(response))
+    }
+
+    /// Fails if the mirror could have missed the revocation of the peer.
+    async fn require_recent_checkpoint(&self) -> Result<(), RequestError> {
+        let mirror = &self.backend.mirror;
+        if mirror.get_max_lag() <= MAX_MIRROR_AGE {
+            return Ok(());
+        }
+        // A coordinator that has just started is waiting for the seal of its first nonce.
+        let remaining_time = SYNC_TIMEOUT.saturating_sub(mirror.get_uptime());
+        let _ = timeout(remaining_time, mirror.wait_for_first_nonce()).await;
+        if mirror.get_max_lag() > MAX_MIRROR_AGE {
+            return Err(build_checkpoint_timeout_error(MAX_MIRROR_AGE));
+        }
+        if self.is_enrolled() { Ok(()) } else { Err(RequestError::Forbidden) }
     }
 
     fn list_members(&self) -> Response {

@@ -1,6 +1,8 @@
 //! Which owners can answer now. Shards write it when an owner's condition changes, and each query
 //! reads it once, so that unavailable owners are reported before the query waits for a batch.
 
+use std::time::Instant;
+
 use parking_lot::RwLock;
 use vfq_core::ids::OwnerId;
 use vfq_net::proofs::{MissingReason, ProofTarget};
@@ -11,7 +13,16 @@ const OFFLINE: Availability = Err(MissingReason::Offline);
 
 /// The availability of each owner, indexed by its identifier, or `None` if it has never connected.
 #[derive(Default)]
-pub struct AvailabilityTable(RwLock<Vec<Option<Availability>>>);
+pub struct AvailabilityTable(RwLock<Vec<Option<OwnerStatus>>>);
+
+#[derive(Clone, Copy)]
+pub struct OwnerStatus {
+    availability: Availability,
+    /// When a connection of the owner last became available.
+    pub connect_time: Option<Instant>,
+    /// Since when the owner has been unavailable.
+    pub failure_time: Option<Instant>,
+}
 
 impl AvailabilityTable {
     pub fn set_availability(&self, owner: OwnerId, availability: Availability) {
@@ -19,11 +30,17 @@ impl AvailabilityTable {
         if table.len() <= owner.index() {
             table.resize(owner.index() + 1, None);
         }
-        table[owner.index()] = Some(availability);
+        let (previous, now) = (table[owner.index()], Some(Instant::now()));
+        let (connect_time, failure_time) = match (availability, previous) {
+            (Ok(()), _) => (now, None),
+            (Err(_), Some(previous)) => (previous.connect_time, previous.failure_time.or(now)),
+            (Err(_), None) => (None, now),
+        };
+        table[owner.index()] = Some(OwnerStatus { availability, connect_time, failure_time });
     }
 
-    pub fn has_connected(&self, owner: OwnerId) -> bool {
-        self.0.read().get(owner.index()).is_some_and(Option::is_some)
+    pub fn get_status(&self, owner: OwnerId) -> Option<OwnerStatus> {
+        self.0.read().get(owner.index()).copied().flatten()
     }
 
     /// Removes the owners that cannot answer from `targets`, and returns them with the reasons.
@@ -33,13 +50,14 @@ impl AvailabilityTable {
     ) -> Vec<(OwnerId, MissingReason)> {
         let (table, mut unavailable) = (self.0.read(), Vec::new());
         targets.retain(|&ProofTarget { owner, .. }| {
-            let availability = table.get(owner.index()).copied().flatten().unwrap_or(OFFLINE);
+            let status = table.get(owner.index()).copied().flatten();
+            let availability = status.map_or(OFFLINE, |status| status.availability);
             availability.inspect_err(|&reason| unavailable.push((owner, reason))).is_ok()
         });
         unavailable
     }
 
     pub fn count_serving_owners(&self) -> usize {
-        self.0.read().iter().flatten().flatten().count()
+        self.0.read().iter().flatten().filter(|status| status.availability.is_ok()).count()
     }
 }

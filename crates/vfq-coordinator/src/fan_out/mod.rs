@@ -14,6 +14,7 @@ mod collector;
 mod dispatcher;
 mod lane_job;
 mod query;
+mod redial;
 mod router;
 mod scheduler;
 mod shard;
@@ -23,6 +24,7 @@ mod timing;
 use std::io;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -40,6 +42,8 @@ use self::availability::AvailabilityTable;
 pub use self::lane_job::{LaneJob, Task};
 use self::query::Query;
 pub use self::query::{ChunkSink, Job};
+pub use self::redial::RedialCheck;
+use self::redial::RedialFilter;
 use self::router::Router;
 use self::scheduler::Scheduler;
 use self::shard::Shards;
@@ -48,7 +52,7 @@ use self::timing::QueueingDelay;
 use crate::admission::{Account, Load};
 use crate::config::CoordinatorConfig;
 use crate::connection::RequestHandler;
-use crate::limits::{QUERY_TIMEOUT, WARM_UP_TIME};
+use crate::limits::QUERY_TIMEOUT;
 use crate::mirror::Mirror;
 
 const DEFAULT_BATCH_INTERVAL_MS: u8 = 20;
@@ -120,9 +124,13 @@ impl FanOut {
         self.shards.send_lane(lane, Arc::new(job), targets);
     }
 
-    /// Returns whether `owner` may lack a connection only because this coordinator has just started.
-    pub fn is_redial_pending(&self, owner: OwnerId) -> bool {
-        self.mirror.get_uptime() < WARM_UP_TIME && !self.availability.has_connected(owner)
+    /// Returns the check for a request that starts now.
+    pub fn create_redial_check(&self) -> RedialCheck {
+        RedialCheck {
+            mirror: self.mirror.clone(),
+            availability: self.availability.clone(),
+            request_time: std::time::Instant::now(),
+        }
     }
 
     pub fn count_serving_owners(&self) -> usize {
@@ -138,8 +146,25 @@ impl FanOut {
         self.load.get()
     }
 
-    /// Sends one final outcome for each target to `sink`. Dropping the future cancels the query.
+    /// Sends one final outcome for each target to `sink`, or fails. Dropping the future cancels the
+    /// query.
     pub async fn collect_proofs(
+        &self,
+        analyst: MemberId,
+        account: &Arc<Account>,
+        request: ProveRequest,
+        sink: Box<dyn ChunkSink>,
+    ) -> Result<(), RequestError> {
+        let (check, has_omitted) = (self.create_redial_check(), Arc::<AtomicBool>::default());
+        let filter = RedialFilter { check, sink, has_omitted: has_omitted.clone() };
+        self.run_query(analyst, account, request, Box::new(filter)).await?;
+        if has_omitted.load(Ordering::Acquire) {
+            return Err(RequestError::Unavailable("owners have yet to reconnect".into()));
+        }
+        Ok(())
+    }
+
+    async fn run_query(
         &self,
         analyst: MemberId,
         account: &Arc<Account>,
@@ -149,9 +174,6 @@ impl FanOut {
         check_limit("scan size in bytes", request.scan.len(), MAX_SCAN_BYTES)?;
         check_limit("target count", request.targets.len(), MAX_ENROLLMENTS as usize)?;
         self.admit_analyst(analyst)?;
-        if request.targets.iter().any(|target| self.is_redial_pending(target.owner)) {
-            return Err(RequestError::Unavailable("owners have yet to reconnect".into()));
-        }
         let unavailable = self.availability.remove_unavailable(&mut request.targets);
         let reservation = (!request.targets.is_empty())
             .then(|| self.load.reserve_targets(account, request.targets.len()))

@@ -2,6 +2,7 @@
 
 mod follower;
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use vfq_core::round::{EntryProof, Manifest, ResultRoots, Round, RoundId};
 use vfq_core::sync::PrefixProof;
 use vfq_replica::{Replica, SealedReplica};
 
-use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES};
+use crate::limits::{FOLLOW_TIMEOUT, LOG_WINDOW_LEAVES, MIN_OUTAGE_TIME, REDIAL_TIME};
 
 pub use follower::{follow_key_set, follow_registry};
 
@@ -26,14 +27,31 @@ pub struct Mirror {
     latest: watch::Sender<Option<Arc<SealedReplica>>>,
     checkpoints: broadcast::Sender<Arc<SealedReplica>>,
     first_update_time: OnceLock<Instant>,
-    updated_at: Mutex<Instant>,
+    feed_times: Mutex<FeedTimes>,
     /// The mirror has every write that was confirmed before this time.
-    current_at: Mutex<Option<Instant>>,
+    current_at: watch::Sender<Option<Instant>>,
     log: RwLock<MerkleWindow<LogHasher>>,
     lag_reports: Notify,
     /// The key set of a new epoch that has abandoned the mirror's history.
     pub next_epoch_key_set: SetOnce<RegistryKeySet>,
     round_events: mpsc::UnboundedSender<RoundEvents>,
+}
+
+struct FeedTimes {
+    updated_at: Instant,
+    last_outage: Option<Range<Instant>>,
+}
+
+impl FeedTimes {
+    /// Includes an outage that is still open at `now`, and merges those within [`REDIAL_TIME`].
+    fn get_last_outage(&self, now: Instant) -> Option<Range<Instant>> {
+        let last_outage = self.last_outage.clone();
+        if now < self.updated_at + MIN_OUTAGE_TIME {
+            return last_outage;
+        }
+        let adjacent = last_outage.filter(|outage| self.updated_at < outage.end + REDIAL_TIME);
+        Some(adjacent.map_or(self.updated_at, |outage| outage.start)..now)
+    }
 }
 
 /// A new checkpoint, with the entries about rounds since the previous one.
@@ -64,8 +82,8 @@ impl Mirror {
             latest: watch::Sender::new(None),
             checkpoints: broadcast::Sender::new(SUBSCRIPTION_CAPACITY),
             first_update_time: OnceLock::new(),
-            updated_at: Mutex::new(Instant::now()),
-            current_at: Mutex::default(),
+            feed_times: Mutex::new(FeedTimes { updated_at: Instant::now(), last_outage: None }),
+            current_at: watch::Sender::new(None),
             log: RwLock::default(),
             lag_reports: Notify::new(),
             next_epoch_key_set: SetOnce::new(),
@@ -80,19 +98,29 @@ impl Mirror {
 
     /// Returns the time since the latest checkpoint arrived.
     pub fn get_age(&self) -> Duration {
-        self.updated_at.lock().elapsed()
+        self.feed_times.lock().updated_at.elapsed()
+    }
+
+    /// Returns the latest period of at least [`MIN_OUTAGE_TIME`] between two checkpoints, or since
+    /// the last one. The coordinator may have been unreachable during it.
+    pub fn get_last_outage(&self) -> Option<Range<Instant>> {
+        self.feed_times.lock().get_last_outage(Instant::now())
     }
 
     /// Returns for how long the mirror may have missed writes. A delayed feed keeps
     /// [`Self::get_age`] low, so only a sealed nonce shows that the mirror is current.
     pub fn get_max_lag(&self) -> Duration {
-        self.current_at.lock().map_or_else(|| self.get_uptime(), |time| time.elapsed())
+        self.current_at.borrow().map_or(Duration::MAX, |time| time.elapsed())
+    }
+
+    /// Waits until [`Self::get_max_lag`] is finite. The first checkpoint can be of any age.
+    pub async fn wait_for_first_nonce(&self) {
+        self.current_at.subscribe().wait_for(Option::is_some).await.expect("self holds the sender");
     }
 
     /// Records that the mirror has the seal of a nonce that was generated at `nonce_time`.
     pub fn record_sealed_nonce(&self, nonce_time: Instant) {
-        let mut current_at = self.current_at.lock();
-        *current_at = current_at.max(Some(nonce_time));
+        self.current_at.send_modify(|time| *time = (*time).max(Some(nonce_time)));
     }
 
     /// Returns the time since the first checkpoint arrived, or zero.
@@ -184,8 +212,11 @@ impl Mirror {
         drop(log);
 
         let sealed = Arc::new(sealed);
-        self.first_update_time.get_or_init(Instant::now);
-        *self.updated_at.lock() = Instant::now();
+        let (mut feed_times, now) = (self.feed_times.lock(), Instant::now());
+        let last_outage = self.first_update_time.get().and(feed_times.get_last_outage(now));
+        *feed_times = FeedTimes { updated_at: now, last_outage };
+        drop(feed_times);
+        self.first_update_time.get_or_init(|| now);
         self.latest.send_replace(Some(sealed.clone()));
         // Sending fails only during shutdown.
         let _ = self.round_events.send(RoundEvents { sealed: sealed.clone(), entries });

@@ -26,7 +26,7 @@ use vfq_net::rounds::SubmittedRoot;
 use super::plan::LanePlan;
 use super::{LoggedEntry, RESUBMIT_DELAY};
 use crate::backend::Backend;
-use crate::fan_out::LaneJob;
+use crate::fan_out::{LaneJob, RedialCheck};
 
 /// The longest that one shard's outcomes wait for the others'. Together they take one message to
 /// the leader.
@@ -68,6 +68,7 @@ pub struct OwnerResult {
 
 struct Collector {
     backend: Arc<Backend>,
+    redial_check: RedialCheck,
     plan: LanePlan,
     expected_time: Duration,
     layout: MultiproofLayout,
@@ -95,6 +96,7 @@ impl LaneRun {
         let (chunks, chunk_receiver) = mpsc::unbounded_channel();
         let (event_sender, events) = watch::channel(Vec::new());
         let collector = Collector {
+            redial_check: backend.fan_out.create_redial_check(),
             backend,
             expected_time: plan.estimate_time(),
             layout: MultiproofLayout::complete(plan.get_scan_digests().len() as u32)
@@ -210,14 +212,15 @@ impl Collector {
             for (owner, outcome) in chunk.iter().map_while(Result::ok) {
                 self.silent_owners.remove(&owner);
                 let outcome = match outcome {
+                    Outcome::Late if self.redial_check.is_redial_pending(owner, outcome) => {
+                        continue;
+                    }
                     Outcome::Late => OwnerOutcome::Late,
                     // Clients exclude no owner for this reason, so an owner could block answers with it.
                     Outcome::Missing(MissingReason::NotInRound) => {
                         OwnerOutcome::Missing(MissingReason::InvalidResult)
                     }
-                    Outcome::Missing(MissingReason::Offline)
-                        if self.backend.fan_out.is_redial_pending(owner) =>
-                    {
+                    Outcome::Missing(_) if self.redial_check.is_redial_pending(owner, outcome) => {
                         OwnerOutcome::Missing(MissingReason::NotInRound)
                     }
                     Outcome::Missing(reason) => OwnerOutcome::Missing(reason),

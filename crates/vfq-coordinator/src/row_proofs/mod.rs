@@ -35,6 +35,7 @@ use vfq_row_proof::{bound_proving_cost_us, estimate_proving_cost_us};
 use self::deadlines::OwnerAccount;
 use self::subscription::Subscriptions;
 use self::task_timer::{RequestProgress, TaskTimer, compute_proving_time};
+use crate::fan_out::RedialCheck;
 
 /// The rate at which one analyst's scans may reach any one owner.
 const SCAN_BYTES_PER_OWNER_SECOND: f64 = (256 << 10) as f64;
@@ -79,6 +80,7 @@ impl RowProofRelay {
         analyst: MemberId,
         request: RowProofRequest,
         state: &RegistryState,
+        redial_check: &RedialCheck,
         responder: &Responder,
         alter_response: &(dyn Fn(Response) -> Response + Sync),
     ) -> Result<(), RequestError> {
@@ -104,11 +106,20 @@ impl RowProofRelay {
             ];
             let costs = costs.map(Duration::from_micros);
             async move {
-                let result = match state.get_owner(owner) {
-                    Some(_) => self.run_timed_task(owner, task, costs, delivery).await,
-                    None => Err(MissingReason::Offline),
+                if state.get_owner(owner).is_none() {
+                    let outcome = RowProofOutcome::Missing(MissingReason::Offline);
+                    return delivery.send_outcome(owner, outcome);
+                }
+                let subscribe_time = self.subscriptions.get_subscribe_time(owner);
+                let outcome = match self.run_timed_task(owner, task, costs, delivery).await {
+                    Ok(outcome) => outcome,
+                    // The client repeats the request after this outcome.
+                    Err(reason) if redial_check.is_pending_since(owner, reason, subscribe_time) => {
+                        RowProofOutcome::Busy
+                    }
+                    Err(reason) => RowProofOutcome::Missing(reason),
                 };
-                delivery.send_outcome(owner, result.unwrap_or_else(RowProofOutcome::Missing));
+                delivery.send_outcome(owner, outcome);
             }
         });
         FuturesUnordered::from_iter(relays).collect::<()>().await;

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -20,6 +21,8 @@ use crate::limits::ROW_PROOF_REPORT_TIMEOUT;
 #[derive(Default)]
 pub struct Subscriptions {
     by_owner: RwLock<FxHashMap<OwnerId, Vec<Arc<Subscription>>>>,
+    /// When each owner last subscribed.
+    subscribe_times: Mutex<FxHashMap<OwnerId, Instant>>,
     next_task_id: AtomicU64,
 }
 
@@ -48,8 +51,13 @@ impl Subscriptions {
     pub async fn subscribe_owner(&self, owner: OwnerId, responder: Responder) -> Infallible {
         let subscription = Arc::new(Subscription { responder, tasks: Mutex::default() });
         self.by_owner.write().entry(owner).or_default().push(subscription.clone());
+        self.subscribe_times.lock().insert(owner, Instant::now());
         let _registration = Registration { subscriptions: self, owner, subscription };
         std::future::pending().await
+    }
+
+    pub fn get_subscribe_time(&self, owner: OwnerId) -> Option<Instant> {
+        self.subscribe_times.lock().get(&owner).copied()
     }
 
     /// Passes `reports` to the tasks of `owner`. Unknown tasks were cancelled.

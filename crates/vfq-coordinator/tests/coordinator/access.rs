@@ -13,7 +13,9 @@ use vfq_net::rounds::ResultsRequest;
 use vfq_net::{LinkError, LinkStatus, Refusal};
 use vfq_replica::testing::derive_key;
 
-use crate::fixture::{NodeFault, build_request, collect_outcomes, start_network, wait_until};
+use crate::fixture::{
+    Network, NodeFault, REGISTRY_SIZE, build_request, collect_outcomes, start_network, wait_until,
+};
 
 const NOT_ENROLLED: LinkError = LinkError::Refused(Refusal::NotEnrolled);
 
@@ -116,6 +118,18 @@ async fn serves_no_revoked_analyst_although_the_feed_is_delayed() {
     network.registry.lock().log.submit(&Write::EnrollMember(revocation)).unwrap();
     tokio::time::sleep(vfq_coordinator::limits::MAX_MIRROR_AGE).await;
     assert!(collect_outcomes(&link, build_request(b"scan", [0], 0)).await.is_err());
+}
+
+#[tokio::test]
+async fn serves_no_analyst_before_its_first_nonce_is_sealed() {
+    let network = Network::start(1);
+    network.registry.lock().leader_index = REGISTRY_SIZE;
+    let host = network.prepare_host(0);
+    let coordinator = host.start_coordinator().await;
+    let _owner_links = host.connect_owners(&coordinator, 1).await;
+    let result =
+        collect_outcomes(&host.connect("analyst", 0), build_request(b"scan", [0], 0)).await;
+    assert!(matches!(result, Err(LinkError::Request(RequestError::Unavailable(_)))), "{result:?}");
 }
 
 #[tokio::test]

@@ -1,11 +1,15 @@
 //! State sync, relayed writes and failover between registry nodes.
 
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
+use vfq_coordinator::limits::{MIN_OUTAGE_TIME, REDIAL_TIME};
 use vfq_core::entry::Write;
 use vfq_core::hash::Hash;
 use vfq_core::ids::OwnerId;
 use vfq_core::keys::Signed;
 use vfq_core::sync::{Nonce, SyncScope};
+use vfq_net::proofs::MissingReason;
 use vfq_net::protocol::{RequestError, SyncRequest};
 use vfq_net::{Link, LinkError, Refusal};
 use vfq_replica::Rejection;
@@ -115,6 +119,29 @@ async fn refuses_syncs_and_queries_without_the_registry_and_then_recovers() {
     network.registry.lock().faults.fill(None);
     sync_with_nonce(&link, None, 1).await.unwrap();
     assert_eq!(collect_outcomes(&link, request).await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn reports_no_owner_as_offline_before_it_could_redial_after_an_outage() {
+    let (network, host, coordinator) = start_network(1).await;
+    let owner_links = host.connect_owners(&coordinator, 1).await;
+    network.registry.lock().faults.fill(Some(NodeFault::Silent));
+    wait_until(|| coordinator.get_checkpoint_age() > MIN_OUTAGE_TIME).await;
+    drop(owner_links);
+    wait_until(|| coordinator.get_status().serving_owner_count == 0).await;
+
+    let (link, recovery_time) = (host.connect("analyst", 0), Instant::now());
+    network.registry.lock().faults.fill(None);
+    let outcomes = run_with_timeout(async {
+        loop {
+            match collect_outcomes(&link, build_request(b"scan", [0], 0)).await {
+                Ok(outcomes) => break outcomes,
+                Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+            }
+        }
+    });
+    assert_eq!(outcomes.await[&0], Err(MissingReason::Offline));
+    assert!(recovery_time.elapsed() >= REDIAL_TIME, "{:?}", recovery_time.elapsed());
 }
 
 #[tokio::test]

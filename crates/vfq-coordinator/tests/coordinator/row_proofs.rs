@@ -11,7 +11,7 @@ use vfq_net::row_proofs::{
 };
 use vfq_net::{Link, LinkError, ResponseStream};
 
-use crate::fixture::{Host, run_with_timeout, start_network};
+use crate::fixture::{Host, run_with_timeout, start_network, wait_until};
 
 struct MockOwner {
     link: Link,
@@ -62,7 +62,8 @@ async fn receive_outcome(outcomes: &mut ResponseStream) -> (u32, RowProofOutcome
 
 #[tokio::test]
 async fn assembles_parts_and_reports_absent_and_silent_owners() {
-    let (_network, host, _coordinator) = start_network(3).await;
+    let (_network, host, coordinator) = start_network(3).await;
+    wait_until(|| coordinator.is_warmed_up()).await;
     let (mut owner, silent_owner) =
         (MockOwner::connect(&host, 0).await, MockOwner::connect(&host, 1).await);
     let mut outcomes = request_proofs(&host.connect("analyst", 1), &[0, 1, 2]);
@@ -91,6 +92,14 @@ async fn assembles_parts_and_reports_absent_and_silent_owners() {
         [MissingReason::Stalled, MissingReason::Offline].map(RowProofOutcome::Missing);
     assert_eq!(actual, [(0, RowProofOutcome::Proof(expected)), (1, stalled), (2, offline)]);
     assert!(matches!(outcomes.receive_response().await, Ok(Response::Done)));
+}
+
+#[tokio::test]
+async fn reports_no_owner_as_offline_before_it_could_subscribe() {
+    let (_network, host, coordinator) = start_network(1).await;
+    let analyst = host.connect("analyst", 0);
+    let (_, outcome) = receive_outcome(&mut request_proofs(&analyst, &[0])).await;
+    assert!(outcome == RowProofOutcome::Busy || coordinator.is_warmed_up(), "{outcome:?}");
 }
 
 #[tokio::test]
@@ -188,7 +197,8 @@ async fn assert_slow_owners_are_refused(priority: Priority, proof_heartbeat_coun
 
 #[tokio::test]
 async fn relays_the_largest_scans_that_a_round_accepts() {
-    let (_network, host, _coordinator) = start_network(1).await;
+    let (_network, host, coordinator) = start_network(1).await;
+    wait_until(|| coordinator.is_warmed_up()).await;
     let (scans, targets) = (vec![0; 2 << 20].into(), vec![(OwnerId(0), 7)]);
     let request = RowProofRequest { scans, targets, priority: Priority::DefaultRule };
     let mut outcomes = host.connect("analyst", 0).send_request(Request::ProveRows(request));
