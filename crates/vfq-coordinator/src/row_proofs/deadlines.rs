@@ -31,10 +31,6 @@ const REFUSAL_DIVISOR: u32 = 25;
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(6);
 /// The rate of proofs is the mean over this many, which an owner may finish at the same time.
 const RATE_SAMPLE_COUNT: usize = 4;
-/// Cheaper proofs reveal their rate before a queue matters, so only a measured rate refuses them.
-const MIN_PREDICTED_COST: Duration = Duration::from_millis(500);
-/// An estimate must leave as much of the owner's time to its other coordinator.
-const COORDINATOR_COUNT: u32 = 2;
 
 /// The unfinished tasks of one owner and priority, and its penalties.
 #[derive(Default)]
@@ -99,31 +95,21 @@ impl OwnerAccount {
     }
 
     /// Returns whether a task that was added at `start_time` will exceed [`MAX_QUEUE_DELAY`], if the
-    /// owner serves the analysts in turn at its measured rate.
-    ///
-    /// For a costly task, the time without a proof counts too: before the first, each proof is assumed
-    /// to take that long, but at most `estimated_cost`. The oldest task never has a backlog, so an
-    /// owner that withholds proofs still gets a penalty, after which that time no longer counts.
-    pub fn is_backlogged(
-        &self,
-        (analyst, task_number): (MemberId, u64),
-        start_time: Instant,
-        estimated_cost: Duration,
-    ) -> bool {
-        let (proof_count, now) = (self.proof_times.len() - 1, Instant::now());
+    /// owner serves the analysts in turn at its measured rate. Only proofs change that prediction,
+    /// so an owner that withholds them never has a backlog.
+    pub fn is_backlogged(&self, analyst: MemberId, task_number: u64, start_time: Instant) -> bool {
+        let proof_count = self.proof_times.len() - 1;
         let last_time = self.proof_times[proof_count];
-        let is_costly = estimated_cost >= MIN_PREDICTED_COST && !self.is_refused(analyst, now);
-        let measured = (last_time - self.proof_times[0]).checked_div(proof_count as u32);
-        let assumed = is_costly.then(|| estimated_cost.min(now - last_time) * COORDINATOR_COUNT);
-        let Some(interval) = measured.or(assumed) else { return false };
-        let next_proof_time = (last_time + interval).max(if is_costly { now } else { last_time });
+        let Some(interval) = (last_time - self.proof_times[0]).checked_div(proof_count as u32)
+        else {
+            return false;
+        };
         let queue_index = self.find_queue(analyst).expect("the task was added");
         let turn = self.queues[queue_index].1.partition_point(|&other| other < task_number);
         let counts = (self.queues.iter().enumerate())
             .map(|(index, (_, tasks))| tasks.len().min(turn + usize::from(index <= queue_index)));
-        let earlier_count = counts.sum::<usize>() as u32 - 1;
-        earlier_count > 0
-            && next_proof_time + interval * earlier_count > start_time + MAX_QUEUE_DELAY
+        !self.is_timed(task_number)
+            && last_time + interval * counts.sum::<usize>() as u32 > start_time + MAX_QUEUE_DELAY
     }
 
     /// Returns whether `analyst` must not wait beyond the deadline of any task.
@@ -191,7 +177,7 @@ mod tests {
         let list_backlogged = |account: &OwnerAccount| {
             Vec::from_iter(
                 (0..tasks.len())
-                    .filter(|&index| account.is_backlogged(tasks[index], start, Duration::ZERO)),
+                    .filter(|&index| account.is_backlogged(tasks[index].0, tasks[index].1, start)),
             )
         };
         tokio::time::advance(100 * SECOND).await;
@@ -201,40 +187,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn costly_tasks_have_a_backlog_before_the_first_proof_unless_the_owner_is_refused() {
+    #[should_panic(expected = "known issue: no backlog before the first proof")]
+    async fn known_issue_long_queue_has_a_backlog_before_the_first_proof() {
         let (mut account, start) = (OwnerAccount::default(), Instant::now());
-        let tasks = [0, 1, 2, 3]
-            .map(|analyst| (MemberId(analyst), account.add_task(MemberId(analyst)).unwrap()));
-        let list_backlogged = |account: &OwnerAccount, cost| {
-            tasks.map(|task| account.is_backlogged(task, start, cost))
-        };
-        // An owner that omits most chunks, or has many cores, is much faster than the estimate.
-        assert_eq!(list_backlogged(&account, 60 * SECOND), [false; 4]);
-        tokio::time::advance(4 * SECOND).await;
-        assert_eq!(list_backlogged(&account, 60 * SECOND), [false, true, true, true]);
-        assert_eq!(list_backlogged(&account, SECOND), [false, false, true, true]);
-        assert_eq!(list_backlogged(&account, SECOND / 10), [false; 4]);
-        for analyst in [0, 1].map(MemberId) {
-            account.charge_delay(analyst, 2 * TOLERATED_DELAY, Instant::now());
-        }
-        assert_eq!(list_backlogged(&account, 60 * SECOND), [false; 4]);
-    }
-
-    /// A client asks the owner's second coordinator if the first reports a backlog.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: each coordinator admits a task")]
-    async fn known_issue_both_coordinators_together_admit_at_most_ten_seconds_of_proofs() {
-        let (mut accounts, cost) = (<[OwnerAccount; 2]>::default(), 6 * SECOND);
-        let mut admitted_cost = Duration::ZERO;
-        for analyst in (0..2).map(MemberId) {
-            let is_admitted = accounts.iter_mut().any(|account| {
-                let task = (analyst, account.add_task(analyst).unwrap());
-                !account.is_backlogged(task, Instant::now(), cost)
-            });
-            admitted_cost += cost * u32::from(is_admitted);
-            tokio::time::advance(3 * SECOND).await;
-        }
-        assert!(admitted_cost <= 10 * SECOND, "known issue: each coordinator admits a task");
+        let tasks = [0; 16].map(|analyst| account.add_task(MemberId(analyst)).unwrap());
+        tokio::time::advance(10 * SECOND).await;
+        let is_backlogged = account.is_backlogged(MemberId(0), tasks[15], start);
+        assert!(is_backlogged, "known issue: no backlog before the first proof");
     }
 
     #[test]

@@ -30,7 +30,7 @@ use vfq_net::row_proofs::{
     HEARTBEAT_INTERVAL, MAX_PROVED_CELLS_BYTES, MAX_PROVED_SCAN_BYTES, PART_BYTES, Priority,
     RowProofOutcome, RowProofRequest, RowProofTask, TaskReport,
 };
-use vfq_row_proof::{bound_proving_cost_us, estimate_proving_cost_us};
+use vfq_row_proof::bound_proving_cost_us;
 
 use self::deadlines::OwnerAccount;
 use self::subscription::Subscriptions;
@@ -100,18 +100,18 @@ impl RowProofRelay {
             let task =
                 RowProofTask { analyst, version, priority, scans: scans.clone(), first_part_bytes };
             let row_count = state.get_owner(owner).map_or(0, OwnerRecord::row_count);
-            let costs = [
-                estimate_proving_cost_us(&decoded_scans, row_count),
-                bound_proving_cost_us(state.catalog().attributes(), &decoded_scans, row_count),
-            ];
-            let costs = costs.map(Duration::from_micros);
+            let cost = Duration::from_micros(bound_proving_cost_us(
+                state.catalog().attributes(),
+                &decoded_scans,
+                row_count,
+            ));
             async move {
                 if state.get_owner(owner).is_none() {
                     let outcome = RowProofOutcome::Missing(MissingReason::Offline);
                     return delivery.send_outcome(owner, outcome);
                 }
                 let subscribe_time = self.subscriptions.get_subscribe_time(owner);
-                let outcome = match self.run_timed_task(owner, task, costs, delivery).await {
+                let outcome = match self.run_timed_task(owner, task, cost, delivery).await {
                     Ok(outcome) => outcome,
                     // The client repeats the request after this outcome.
                     Err(reason) if redial_check.is_pending_since(owner, reason, subscribe_time) => {
@@ -150,31 +150,21 @@ impl RowProofRelay {
         &self,
         owner: OwnerId,
         task: RowProofTask,
-        [estimated_cost, max_cost]: [Duration; 2],
+        estimated_cost: Duration,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
         let account = self.owner_accounts.lock().entry((owner, task.priority)).or_default().clone();
-        let is_backlogged = |timer: &TaskTimer| {
-            task.priority == Priority::DefaultRule && timer.is_backlogged(estimated_cost)
+        let Some(timer) = TaskTimer::new(account, task.analyst) else {
+            return Ok(RowProofOutcome::Busy);
         };
-        let mut timer = TaskTimer::new(account.clone(), task.analyst);
-        if timer.take_if(|timer| is_backlogged(timer)).is_some() {
-            // The client usually cancels the task meanwhile. Until then, it must neither slow the
-            // admitted tasks nor count against new ones.
-            delivery.send_outcome(owner, RowProofOutcome::Backlogged);
-            sleep(HEARTBEAT_INTERVAL).await;
-            timer = TaskTimer::new(account, task.analyst);
-        }
-        let Some(timer) = timer else { return Ok(RowProofOutcome::Busy) };
-        let proof = self.run_task(owner, &task, || is_backlogged(&timer), delivery);
-        let Some(proving_time) = compute_proving_time(task.priority, max_cost) else {
-            return proof.await;
+        let Some(proving_time) = compute_proving_time(task.priority, estimated_cost) else {
+            return self.run_task(owner, &task, &timer, delivery).await;
         };
         let refusal = timer.wait_for_refusal(owner, proving_time, &delivery.progress);
         tokio::select! {
             biased;
             () = refusal => Err(MissingReason::Stalled),
-            result = proof => {
+            result = self.run_task(owner, &task, &timer, delivery) => {
                 if result.is_ok() {
                     timer.record_proof();
                     delivery.progress.record_proof();
@@ -188,9 +178,10 @@ impl RowProofRelay {
         &self,
         owner: OwnerId,
         task: &RowProofTask,
-        is_backlogged: impl Fn() -> bool,
+        timer: &TaskTimer,
         delivery: &Delivery<'_>,
     ) -> Result<RowProofOutcome, MissingReason> {
+        let is_interactive = task.priority == Priority::DefaultRule;
         let start_task = || self.subscriptions.start_task(owner, task.clone());
         let mut task = start_task()?;
         let (mut reply, mut window_share) = (Vec::new(), None);
@@ -205,7 +196,7 @@ impl RowProofRelay {
                     (task, reply, window_share) = (start_task()?, Vec::new(), None);
                     continue;
                 }
-                TaskReport::Accepted if is_backlogged() => {
+                TaskReport::Accepted if is_interactive && timer.is_backlogged() => {
                     delivery.send_outcome(owner, RowProofOutcome::Backlogged);
                     continue;
                 }

@@ -60,9 +60,8 @@ impl TaskTimer {
         self.account.lock().record_proof(Instant::now());
     }
 
-    pub fn is_backlogged(&self, estimated_cost: Duration) -> bool {
-        let task = (self.analyst, self.task_number);
-        self.account.lock().is_backlogged(task, self.start_time, estimated_cost)
+    pub fn is_backlogged(&self) -> bool {
+        self.account.lock().is_backlogged(self.analyst, self.task_number, self.start_time)
     }
 
     /// Returns once the analyst must no longer wait for `owner`. Every task gets its `proving_time`,
