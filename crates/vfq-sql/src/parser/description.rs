@@ -62,6 +62,16 @@ impl ParameterTypes {
         })
     }
 
+    /// Like [`Self::record_type`], for a value that is compared with or replaces one of `cell_type`.
+    /// An integer becomes a decimal, since a driver would truncate a fraction.
+    pub fn record_value(&self, syntax: &Expr, cell_type: CellType) -> bool {
+        let is_integer = cell_type == CellType::Integer;
+        self.record_type(
+            syntax,
+            if is_integer { CellType::Decimal { scale: 0 } } else { cell_type },
+        )
+    }
+
     /// Records that `syntax` is a list, and returns true, if it is a placeholder.
     pub fn record_list(&self, syntax: &Expr) -> bool {
         self.update_type(syntax, |known| known.is_list = true)
@@ -96,12 +106,8 @@ impl Scope<'_> {
         let (operand, value) =
             if is_placeholder(subject) { (other, subject) } else { (subject, other) };
         // A cast to a number resolves by itself, which records the cast's type.
-        let record_type = |cell_type| {
-            // A driver would truncate a fraction that is compared with an integer.
-            let is_integer = cell_type == CellType::Integer;
-            let cell_type = if is_integer { CellType::Decimal { scale: 0 } } else { cell_type };
-            find_type(value).is_ok() || types.record_type(value, cell_type)
-        };
+        let record_type =
+            |cell_type| find_type(value).is_ok() || types.record_value(value, cell_type);
         Ok(is_placeholder(value)
             && (is_placeholder(operand)
                 || Literal::parse(operand)?.is_some()

@@ -55,7 +55,7 @@ impl Scope<'_> {
                 let result = self.resolve_result(first)?;
                 let cell_type = result.get_cell_type(self.schema);
                 let default = match self.parameter_types {
-                    Some(types) if types.record_type(second, cell_type) => {
+                    Some(types) if types.record_value(second, cell_type) => {
                         GroupExpression::Constant(Value::Null, cell_type)
                     }
                     _ => self.resolve_result(second)?,

@@ -56,11 +56,11 @@ impl TextSubject<'_> {
     }
 
     /// Returns whether some release can have stored `text` as a code in exactly this spelling.
-    /// A text with `%` is taken for a misplaced `LIKE` pattern instead.
+    /// Exports end codes with `*` or `-`. Any other wildcard is taken for a misplaced pattern.
     pub fn is_storable_code(self, text: &str) -> bool {
         self.get_code_system() != CodeSystem::Plain
             && text == text.trim()
-            && !text.contains('%')
+            && !text.strip_suffix(['*', '-']).unwrap_or(text).contains(WILDCARDS)
             && (1..=self.get_max_length()).contains(&text.len())
             && self.value_type.admits(&text.into())
     }
@@ -103,7 +103,7 @@ impl TextSubject<'_> {
             }
         };
         let dotted = self.insert_icd_dot(&bound);
-        if dotted != bound && bound.as_bytes()[3].is_ascii_digit() {
+        if dotted != bound && self.is_undotted_code(bound.as_bytes()) {
             return Err(format!(
                 "the bound '{text}' is ambiguous, because codes are ordered with their dot: write \
                  '{dotted}'"
@@ -120,6 +120,14 @@ impl TextSubject<'_> {
             system @ CodeSystem::Icd10 if is_undotted => system.normalize_code(text).into(),
             _ => text.to_owned(),
         }
+    }
+
+    /// Returns whether an undotted `bound` of over three characters names an ICD code. A category
+    /// that only `Z` follows, such as `E11Z`, is the usual bound above all of its codes.
+    fn is_undotted_code(self, bound: &[u8]) -> bool {
+        let (has_category, suffix) = (bound[1].is_ascii_digit(), &bound[3..]);
+        suffix[0].is_ascii_digit()
+            || !self.is_legacy && has_category && suffix.iter().any(|&byte| byte != b'Z')
     }
 
     /// Returns whether literals lose their padding here. A list of values has its own matching.

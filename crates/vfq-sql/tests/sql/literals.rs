@@ -143,9 +143,31 @@ fn a_range_of_one_code_selects_any_spelling_that_release_0_1_0_stored() {
 
 #[test]
 fn rejects_a_range_of_one_like_pattern() {
-    let sql = format_count("WHERE diagnosis_code BETWEEN 'E1%' AND 'E1%'");
-    let error = parse_query(&sql, &build_schema()).unwrap_err();
-    assert!(error.message.contains("% has no special meaning"), "{error}");
+    for pattern in ["E1%", "E1_", "E11._", "E1?", "E1[01]", "E10-E14", "E*.9"] {
+        let sql =
+            format_count(&format!("WHERE diagnosis_code BETWEEN '{pattern}' AND '{pattern}'"));
+        let error = parse_query(&sql, &build_schema()).expect_err(&sql);
+        assert!(error.message.contains("has no special meaning"), "{error}");
+    }
+}
+
+#[test]
+fn rejects_an_undotted_bound_with_a_letter_after_the_category() {
+    for (condition, dotted) in [
+        ("BETWEEN 'I21A1' AND 'I21A9'", "'I21.A1'"),
+        ("BETWEEN 'W19XXXA' AND 'W19XXXA'", "'W19.XXXA'"),
+        ("BETWEEN 'W01' AND 'w19xxxa'", "'W19.XXXA'"),
+        (">= 'C91Z0'", "'C91.Z0'"),
+    ] {
+        let sql = format_count(&format!("WHERE diagnosis_code {condition}"));
+        let error = parse_query(&sql, &build_schema()).expect_err(&sql);
+        assert!(error.message.contains(dotted), "{error}");
+        parse_saved_query(&sql, &build_schema(), 2).expect(&sql);
+    }
+    for condition in ["BETWEEN 'E10' AND 'E14Z'", "<= 'E14ZZZ'", "BETWEEN 'AAAA' AND 'ZZZZ'"] {
+        let sql = format_count(&format!("WHERE diagnosis_code {condition}"));
+        parse_query(&sql, &build_schema()).expect(&sql);
+    }
 }
 
 #[test]

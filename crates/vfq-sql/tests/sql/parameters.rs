@@ -80,6 +80,14 @@ fn describes_outputs_and_placeholders() {
 }
 
 #[test]
+fn describes_the_default_of_an_integer_as_numeric() {
+    let sql = "SELECT COALESCE(days_supply, $a), COUNT(*) FROM records GROUP BY 1";
+    let description = describe_query(sql, &build_base_schema()).unwrap();
+    assert_eq!(description.columns[0].cell_type, CellType::Integer);
+    assert_eq!(description.parameter_types["a"].cell_type, CellType::Decimal { scale: 0 });
+}
+
+#[test]
 fn describes_placeholders_within_outputs() {
     use CellType::{Boolean, Date, Float, Integer, Text};
     let sql = "SELECT age >= $a AS is_old, QUANTILE_DISC(days_supply, $b), \
