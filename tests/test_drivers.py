@@ -134,8 +134,8 @@ def test_jdbc_binds_and_reads_dates(proxy, tmp_path, time_zone):
     assert result.stdout.splitlines() == ["1999-12-31 0.30"] * 7
 
 
-def run_jdbc_group(proxy, directory, sql):
-    """Runs `sql`, which has two date parameters, eight times. Prints results with two columns."""
+def run_jdbc_group(proxy, directory, sql, url_options=""):
+    """Runs `sql`, whose parameters are dates, eight times. Prints results with two columns."""
     source = directory / "Group.java"
     source.write_text("""
         import java.sql.*;
@@ -144,11 +144,18 @@ def run_jdbc_group(proxy, directory, sql):
             public static void main(String[] arguments) throws Exception {
                 var connection = DriverManager.getConnection(arguments[0], "analyst", arguments[1]);
                 connection.createStatement().execute("SET vfq.holders_only = on");
-                var statement = connection.prepareStatement(new String(System.in.readAllBytes()));
+                var sql = new String(System.in.readAllBytes());
+                var statement = connection.prepareStatement(sql);
+                var parameterCount = sql.chars().filter(character -> character == '?').count();
                 // From the fifth execution, the driver estimates the size of each result.
                 for (int index = 0; index < 8; index++) {
-                    statement.setDate(1, Date.valueOf("1999-01-01"));
-                    statement.setDate(2, Date.valueOf("1999-01-01"));
+                    for (int number = 1; number <= parameterCount; number++) {
+                        if (arguments[0].endsWith("simple")) {
+                            statement.setString(number, "1999-01-01");
+                        } else {
+                            statement.setDate(number, Date.valueOf("1999-01-01"));
+                        }
+                    }
                     statement.execute();
                     do {
                         var rows = statement.getResultSet();
@@ -160,7 +167,7 @@ def run_jdbc_group(proxy, directory, sql):
             }
         }
     """)
-    url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq"
+    url = f"jdbc:postgresql://127.0.0.1:{proxy.postgres_port}/vfq{url_options}"
     arguments = ["--class-path", JDBC_DRIVER, source, url, proxy.token]
     return run_program("java", *arguments, input=sql, check=False)
 
@@ -183,3 +190,26 @@ def test_jdbc_string_that_exceeds_one_group_is_refused(
     result = run_jdbc_group(proxy, tmp_path, sql)
     assert ("at most 64 queries" in result.stderr) == is_refused, result.stderr
     assert result.stdout.splitlines() == ([] if is_refused else ["clinic 2", "clinic 3"] * 8)
+
+
+@pytest.mark.parametrize(("column_count", "is_refused"), [(200, False), (1300, True)])
+def test_jdbc_never_divides_a_wide_string(proxy, tmp_path, column_count, is_refused):
+    columns = ", ".join(["COUNT(*)"] * column_count)
+    filler = f"SELECT {columns} FROM records WHERE service_date >= ?;"
+    sql = f"{COUNT_URGENT_SINCE}; {filler * 40} {COUNT_SINCE}"
+    result = run_jdbc_group(proxy, tmp_path, sql)
+    assert ("40000 columns" in result.stderr) == is_refused, result.stderr
+    assert result.stdout.splitlines() == ([] if is_refused else ["clinic 2", "clinic 3"] * 8)
+
+
+@pytest.mark.parametrize("separator", [";", "; SHOW vfq.excluded;"])
+def test_jdbc_string_in_simple_mode_is_refused_instead_of_divided(proxy, tmp_path, separator):
+    sql = COUNT_URGENT_SINCE + separator + COUNT_SINCE
+    result = run_jdbc_group(proxy, tmp_path, sql, "?preferQueryMode=simple")
+    assert (result.stdout, "preferQueryMode" in result.stderr) == ("", True), result.stderr
+
+
+def test_jdbc_string_in_simple_mode_can_have_one_query(proxy, tmp_path):
+    sql = f"{COUNT_URGENT_SINCE}; SHOW vfq.excluded"
+    result = run_jdbc_group(proxy, tmp_path, sql, "?preferQueryMode=simple")
+    assert result.stdout.splitlines() == ["clinic 2"] * 8, result.stderr

@@ -308,3 +308,22 @@ def test_divides_a_pipeline_that_exceeds_the_limits_of_a_group(connection):
     cursor.executemany(sql, [[-amount] for amount in range(59)] + [[1]], returning=True)
     rows = [cursor.set_result(index).fetchone() for index in range(60)]
     assert rows == [(2,) * 20] * 59 + [(0,) * 20]
+
+
+@pytest.mark.parametrize(("query_count", "filter_count"), [(60, 20), (65, 1)])
+def test_show_describes_no_part_of_a_divided_pipeline(connection, query_count, filter_count):
+    columns = ", ".join(f"COUNT(*) FILTER (WHERE cost > {cost})" for cost in range(filter_count))
+    sql = f"SELECT {columns} {AT_CLINIC} AND dispense_amount > %s"
+    connection.cursor().executemany(sql, [[-amount] for amount in range(query_count)])
+    for name in ["vfq.excluded", "vfq.result_1"]:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            connection.execute(f"SHOW {name}")
+    connection.cursor().executemany(sql, [[0], [1]])
+    assert connection.execute("SHOW vfq.result_2").fetchall() == [(0,) * filter_count]
+
+
+def test_overflow_fails_every_query_of_a_pipeline(connection):
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange), connection.pipeline():
+        first = connection.execute(COUNT)
+        connection.execute(f"SELECT CAST(COUNT(*) * 1000000000 AS INTEGER) {AT_CLINIC}")
+    assert first.pgresult is None

@@ -40,5 +40,6 @@ pub use session_file::FORK_EVIDENCE_FORMAT;
 pub use settings::{MAX_TIMEOUT_SECONDS, QuerySettings, SettingError};
 pub use synchronizer::SyncStats;
 pub use vfq_verify::answer::{
-    Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, PROVE_ALL, PROVE_NONE,
+    AnswerError, Assurance, Basis, Coverage, CoverageScope, Exclusion, ExclusionReason, PROVE_ALL,
+    PROVE_NONE,
 };

@@ -34,6 +34,11 @@ pub(super) struct Connection<'a> {
     pub last_results: Vec<ResultSet>,
     /// The remaining results of the string or pipeline that is running.
     pub pending_results: VecDeque<PendingResult>,
+    /// Whether the running pipeline has queries that its last group did not include.
+    pub has_deferred_queries: bool,
+    /// Whether a JDBC client has sent every message since a query without waiting for its result.
+    /// With `preferQueryMode=simple`, each statement of a prepared string is a message of that kind.
+    follows_query_in_string: bool,
     /// A transaction has no effect and so cannot fail, but drivers track it.
     transaction_status: TransactionStatus,
 }
@@ -50,6 +55,8 @@ impl<'a> Connection<'a> {
             last_reports: Vec::new(),
             last_results: Vec::new(),
             pending_results: VecDeque::new(),
+            has_deferred_queries: false,
+            follows_query_in_string: false,
             transaction_status: TransactionStatus::Idle,
         }
     }
@@ -179,6 +186,14 @@ impl<'a> Connection<'a> {
         if queries.len() > 1 && queries.iter().any(|(command, _)| *command != Command::Select) {
             return Err(report_split_group());
         }
+        if self.login.is_jdbc && !queries.is_empty() {
+            if self.follows_query_in_string {
+                let message = "the queries of a prepared string cannot share a checkpoint and \
+                    owners with preferQueryMode=simple: remove that option";
+                return Err(PostgresError::new(SqlState::NotSupported, message));
+            }
+            self.follows_query_in_string = true;
+        }
         let sqls: Vec<_> = queries.iter().map(|(_, span)| &script[span.clone()]).collect();
         for (command, span) in &statements {
             match command {
@@ -219,6 +234,9 @@ impl<'a> Connection<'a> {
 
     fn finish_exchange(&mut self) {
         self.pending_results.clear();
+        self.has_deferred_queries = false;
+        self.follows_query_in_string =
+            self.follows_query_in_string && self.transport.has_unread_input();
         if self.transaction_status == TransactionStatus::Idle {
             self.portals.clear();
         }

@@ -5,7 +5,7 @@ use std::io;
 
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::PgWireBackendMessage;
-use vfq_client::{ErrorKind, QueryError, SettingError};
+use vfq_client::{AnswerError, ErrorKind, QueryError, SettingError};
 use vfq_report::{Report, escape_for_terminal};
 use vfq_sql::{PlanningError, SqlError};
 
@@ -111,6 +111,7 @@ impl From<QueryError> for PostgresError {
     fn from(error: QueryError) -> Self {
         let state = match (&error, error.kind()) {
             (QueryError::Planning(PlanningError::Disclosure(_)), _) => SqlState::Disclosure,
+            (QueryError::InvalidRequest(AnswerError::Evaluation { .. }), _) => SqlState::OutOfRange,
             (QueryError::Planning(PlanningError::TooLarge { .. }), _)
             | (
                 QueryError::InvalidRequest(_)

@@ -31,6 +31,9 @@ const MAX_PREPARED_STATEMENTS: usize = 1_024;
 const MAX_PORTALS: usize = 64;
 /// The most queries of a pipeline that are answered together, which is the limit of one request.
 const MAX_GROUP_QUERIES: usize = 64;
+/// The most columns of all queries of a JDBC string. The driver counts 250 bytes for each query and
+/// one for each column, and divides a prepared string at 64,000.
+const MAX_JDBC_GROUP_COLUMNS: usize = 40_000;
 /// The OIDs with which a client leaves a parameter's type to the server.
 const UNSPECIFIED_OIDS: [u32; 2] = [0, 705];
 
@@ -235,10 +238,13 @@ impl Connection<'_> {
         for query in following.by_ref().take(MAX_GROUP_QUERIES - 1) {
             queries.push(query?);
         }
+        let has_more_queries = is_truncated || following.next().is_some();
+        let column_count: usize = queries.iter().map(|(query, _)| query.columns.len()).sum();
         // Only the pipelines of other drivers can be divided, since they are not one string.
-        if self.login.is_jdbc && (is_truncated || following.next().is_some()) {
+        if self.login.is_jdbc && (has_more_queries || column_count > MAX_JDBC_GROUP_COLUMNS) {
             let message = format!(
-                "a string can hold at most {MAX_GROUP_QUERIES} queries and {MAX_MESSAGE_BYTES} bytes"
+                "a string can hold at most {MAX_GROUP_QUERIES} queries, {MAX_MESSAGE_BYTES} bytes \
+                 and {MAX_JDBC_GROUP_COLUMNS} columns"
             );
             return Err(PostgresError::new(SqlState::LimitExceeded, message));
         }
@@ -255,6 +261,12 @@ impl Connection<'_> {
             let exceeds_limit =
                 result.as_ref().is_err_and(|error| error.state == SqlState::LimitExceeded);
             if !exceeds_limit || self.login.is_jdbc || query_count == 1 {
+                let is_last_group = !has_more_queries && query_count == sqls.len();
+                // `SHOW` would describe only one group of a divided pipeline.
+                if result.is_ok() && (self.has_deferred_queries || !is_last_group) {
+                    self.last_reports.clear();
+                }
+                self.has_deferred_queries = !is_last_group;
                 return result;
             }
             // The remaining queries start another group when they are executed.

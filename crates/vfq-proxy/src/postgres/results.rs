@@ -97,23 +97,21 @@ pub(super) fn convert_columns(
 
 /// Describes `columns`, which are empty for a statement that returns no rows.
 ///
-/// JDBC uses a type's size only to estimate a result's. If that is unbounded, it sends a `Sync`
-/// before each query of a prepared string, which would then not share their owners.
+/// JDBC uses a type's size only to estimate a result's. If that is unbounded or large, it sends a
+/// `Sync` between the queries of a prepared string, which would then not share their owners.
 pub(super) fn describe_columns(columns: &[Column], is_jdbc: bool) -> Reply {
-    let variable_size = if is_jdbc { 1 } else { -1 };
     if columns.is_empty() {
         return Reply::NoData(NoData::new());
     }
     let fields = columns.iter().map(|Column { name, cell_type, format }| {
         let (size, modifier) = match *cell_type {
             CellType::Integer | CellType::Float => (8, -1),
-            CellType::Decimal { scale } => {
-                (variable_size, (NUMERIC_PRECISION << 16 | i32::from(scale)) + 4)
-            }
-            CellType::Text => (variable_size, -1),
+            CellType::Decimal { scale } => (-1, (NUMERIC_PRECISION << 16 | i32::from(scale)) + 4),
+            CellType::Text => (-1, -1),
             CellType::Date => (4, -1),
             CellType::Boolean => (1, -1),
         };
+        let size = if is_jdbc { 1 } else { size };
         let oid = ScalarType::from(*cell_type) as u32;
         FieldDescription::new(name.clone(), 0, 0, oid, size, modifier, *format as i16)
     });

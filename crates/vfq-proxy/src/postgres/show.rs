@@ -45,7 +45,10 @@ impl Connection<'_> {
             "vfq.answer" => self.list_by_statement(ANSWER_COLUMNS, summarize_report),
             // An empty listing would say that no owner was excluded.
             "vfq.excluded" | "vfq.included" if self.last_reports.is_empty() => {
-                let message = format!("SHOW {name} must follow a query on the same connection");
+                let message = format!(
+                    "SHOW {name} must follow a query on the same connection, or a pipeline that \
+                     was answered as one group"
+                );
                 return Err(PostgresError::new(SqlState::NoAnswer, message));
             }
             "vfq.excluded" => {
