@@ -163,6 +163,42 @@ def test_prepared_statement_fails_after_its_column_type_changes(private_cluster,
             assert connection.pgconn.exec_prepared(b"count", [value]).get_value(0, 0) == expected
 
 
+@pytest.mark.parametrize("types", [("category", "integer"), ("integer", "category")])
+def test_prepared_statement_fails_after_its_parameter_type_changes(private_cluster, types):
+    cluster = private_cluster
+    flags = {"category": ["--type=category"], "integer": ["--type=integer", "--min=0", "--max=9"]}
+    options = "-c vfq.min_coverage=0"
+    with (
+        start_proxy(cluster.config) as proxy,
+        psycopg.connect(proxy.uri, autocommit=True, options=options) as connection,
+    ):
+        cluster.run_owner_command("clinic", "announce", "dose", *flags[types[0]])
+        # The proxy's last periodic sync precedes the announcement.
+        result = connection.pgconn.prepare(b"count", f"{COUNT} WHERE dose >= $1".encode())
+        assert result.error_message == b""
+        steward_config = cluster.directory / "steward.toml"
+        run_program(VFQ, "steward", "retire", "--config", steward_config, "dose")
+        cluster.run_owner_command("clinic", "announce", "dose", *flags[types[1]])
+        wait_until(
+            lambda: (
+                b"have changed" in connection.pgconn.exec_prepared(b"count", [b"2"]).error_message
+            )
+        )
+
+
+def test_masks_a_small_difference_of_converted_counts(connection):
+    connection.execute("SET vfq.min_cell_count = 2")
+    left, right = (f"COUNT(*) FILTER (WHERE cost > {cost})" for cost in [-1.5, 0])
+    assert connection.execute(f"SELECT {left}, {right} {AT_CLINIC}").fetchone() == (3, 2)
+    for difference in [
+        f"{left} - {right}",
+        f"CAST({left} AS DOUBLE) - {right}",
+        f"{left} - COALESCE({right}, 0)",
+        f"-{right} + ROUND({left}, 0)",
+    ]:
+        assert connection.execute(f"SELECT {difference} {AT_CLINIC}").fetchone() == (None,)
+
+
 def test_console_mask_ignores_the_wheel(page):
     mask = page.get_by_label("Mask cells below")
     mask.fill("11")

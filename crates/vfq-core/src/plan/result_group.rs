@@ -38,7 +38,7 @@ struct FormulaResult {
     /// An error counts only once the value is used, because `CASE` may guard the formula.
     cell: Result<Cell, TermError>,
     record_count: u64,
-    /// Whether the formula is a count, or a sum or difference of counts.
+    /// Whether the formula is a count, or a sum or difference of counts, in any type or sign.
     is_count: bool,
 }
 
@@ -63,11 +63,23 @@ impl<'a> ResultGroup<'a> {
                 Operation::Arithmetic(Operator::Add | Operator::Subtract, left, right) => {
                     group.is_count(left) && group.is_count(right)
                 }
+                Operation::Arithmetic(
+                    Operator::Multiply,
+                    Term::Constant { unscaled: -1, scale: 0 },
+                    operand,
+                )
+                | Operation::Cast(operand, _)
+                | Operation::Round(operand, _) => group.is_count(operand),
+                Operation::Case(ref branches) => {
+                    branches.iter().any(|&(_, result)| group.is_count(result))
+                }
                 _ => false,
             };
             // The difference of two large counts can be a small count.
-            let own_count = match cell {
-                Ok(Cell::Integer(count)) if is_count => count.unsigned_abs().try_into().ok(),
+            let own_count = match (&cell, &formula.operation) {
+                (Ok(count), Operation::Arithmetic(..)) if is_count => {
+                    count.to_float().map(|count| count.abs() as u64)
+                }
                 _ => None,
             };
             let counts = group.list_record_counts(&formula.operation).into_iter().chain(own_count);

@@ -79,7 +79,7 @@ impl<'a> Connection<'a> {
                 )),
                 Request::Flush(_) => Ok(self.transport.flush().await?),
                 Request::Query(query) => self.run_script(&query.query).await,
-                Request::Parse(parse) => self.prepare_statement(parse),
+                Request::Parse(parse) => self.prepare_statement(parse).await,
                 Request::Bind(bind) => self.bind_portal(bind),
                 Request::Describe(describe) => self.describe_target(describe),
                 Request::Execute(execute) => self.execute_portal(execute).await,

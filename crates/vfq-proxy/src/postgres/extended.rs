@@ -78,8 +78,15 @@ impl PreparedStatement {
 }
 
 impl Connection<'_> {
-    pub fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
-        let statement = self.build_statement(parse.query, parse.type_oids)?;
+    pub async fn prepare_statement(&mut self, parse: Parse) -> Result<(), PostgresError> {
+        let statement = match self.build_statement(parse.query.clone(), parse.type_oids.clone()) {
+            // The statement may name an attribute that was announced after the last sync.
+            Err(error) if error.state == SqlState::Syntax => {
+                self.server.backend.session.sync().await.map_err(|_| error)?;
+                self.build_statement(parse.query, parse.type_oids)?
+            }
+            result => result?,
+        };
         let limit = (MAX_PREPARED_STATEMENTS, "prepared statements");
         insert_within_limit(&mut self.statements, parse.name, statement, limit)?;
         self.transport.queue_message(Reply::ParseComplete(ParseComplete::new()));
@@ -192,8 +199,13 @@ impl Connection<'_> {
                 return self.copy_statement(&statement.source, statement.offset, span).await;
             }
             (None, Command::Select) => {
-                if self.pending_results.is_empty() {
-                    self.answer_pipeline((statement.clone(), bound.clone())).await?;
+                if self.pending_results.is_empty()
+                    && let Err(error) =
+                        self.answer_pipeline((statement.clone(), bound.clone())).await
+                {
+                    // A value of the parameter's earlier type can make the statement invalid.
+                    let is_stale = self.has_stale_parameter_types(statement).unwrap_or(false);
+                    return Err(if is_stale { report_changed_columns() } else { error });
                 }
                 let result = self.take_result(&bound.sql)?;
                 // The names can differ, because a default name includes the bound values.

@@ -75,8 +75,9 @@ impl QueryCommand {
         drop(options);
         match result {
             Ok(answer) if can_defer_proofs && !answer.is_proved() => {
-                // The answer is printed while its checkpoint is fresh.
-                self.output.print_reports(&build_reports(&answer, self.output.min_cell_count))?;
+                // The answer is printed while its checkpoint is fresh, and saved even if that fails.
+                let print_result =
+                    self.output.print_reports(&build_reports(&answer, self.output.min_cell_count));
                 print_diagnostic(
                     "note: owners append faster than they prove, so the answer is Committed until \
                      it is saved with the remaining row proofs",
@@ -85,7 +86,7 @@ impl QueryCommand {
                 if let Some(path) = &self.save {
                     certified.save(path)?;
                 }
-                Ok(())
+                Ok(print_result?)
             }
             Ok(answer) => {
                 if let Some(path) = &self.save {
