@@ -110,8 +110,7 @@ fn keeps_a_leader_whose_heartbeats_wait_behind_a_long_message() -> Result<(), Vi
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new leader admits a logged request again")]
-fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
+fn new_leader_puts_no_logged_request_in_another_round() {
     let mut cluster = start_cluster().unwrap();
     let submit_request = |cluster: &mut Cluster| {
         let (owners, lane) = (OwnerSet::all(), Lane::Fast);
@@ -127,7 +126,7 @@ fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
     submit_request(&mut cluster);
     let rounds = &cluster.hosts[1].latest_log.as_ref().unwrap().rounds;
     let round_count = rounds.list_from(RoundId(0)).count();
-    assert!(round_count < 2, "known issue: a new leader admits a logged request again");
+    assert_eq!(round_count, 1);
 }
 
 /// Restarts a follower that has missed `write_count` writes of 512 KiB, and stops the other one.

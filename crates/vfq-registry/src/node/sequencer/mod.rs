@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use vfq_core::entry::MAX_NONCE_ROOTS;
 use vfq_core::hash::Hash;
 use vfq_core::keys::PublicKey;
+use vfq_core::round::RoundId;
 use vfq_core::sync::{Nonce, Receipt};
 use vfq_net::protocol::RequestError;
 use vfq_replica::{Applied, Rejection, Replica};
@@ -202,8 +203,13 @@ impl Sequencer {
 
     /// Answers every write that the signed checkpoint of `log` covers.
     pub fn answer_writes(&mut self, log: &SealedLog) {
-        if self.result_roots.record_checkpoint(log.get_size()) {
-            self.state = Some(log.sealed.state.clone());
+        if self.result_roots.record_checkpoint(log.get_size())
+            && self.state.replace(log.sealed.state.clone()).is_none()
+        {
+            // No round closes without `state`, so all rounds of `log` are from earlier terms.
+            let digests =
+                log.rounds.list_from(RoundId(0)).flat_map(|round| &round.content.requests);
+            self.rounds.record_logged_requests(digests.copied().collect());
         }
         let reader = TileReader::new(&log.archive);
         while let Some(write) =

@@ -4,7 +4,7 @@
 //! cost that owners have not answered yet. When owners or coordinators fall behind, the window
 //! fills and shrinks, requests queue, and those that would wait too long are refused at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use vfq_core::hash::Hash;
@@ -149,13 +149,20 @@ impl RoundQueue {
             let reason = "the analyst's share of the next rounds is full";
             return Err(RequestError::Overloaded(reason.into()));
         }
-        self.known_requests.insert(request.digest, Ok(()));
-        let expiry_tick = self.tick_count + count_ticks(ROUND_REQUEST_LIFETIME_MS);
-        self.request_expiries.push_back((expiry_tick, request.digest));
+        let digest = request.digest;
         let timeout_ticks =
             if other_wait_us > 0 { SHARED_WAIT_TIMEOUT_TICKS } else { WAIT_TIMEOUT_TICKS };
         lane.requests.push(request.analyst, cost_us, (request, self.tick_count + timeout_ticks));
+        self.record_request(digest);
         Ok(())
+    }
+
+    /// Keeps the requests with `digests`, which earlier leaders have logged, out of later rounds.
+    pub fn record_logged_requests(&mut self, digests: BTreeSet<Hash>) {
+        for lane in &mut self.lanes {
+            lane.requests.remove_items(|(request, _)| digests.contains(&request.digest));
+        }
+        digests.into_iter().for_each(|digest| self.record_request(digest));
     }
 
     /// Returns whether [`Self::take_round`] would return a round.
@@ -223,6 +230,12 @@ impl RoundQueue {
             }
             unanswered.missing_count > 0
         });
+    }
+
+    fn record_request(&mut self, digest: Hash) {
+        self.known_requests.insert(digest, Ok(()));
+        let expiry_tick = self.tick_count + count_ticks(ROUND_REQUEST_LIFETIME_MS);
+        self.request_expiries.push_back((expiry_tick, digest));
     }
 
     fn is_ready(&self, lane: Lane) -> bool {
