@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::path::Path;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use toml_edit::DocumentMut;
 use vfq_client::ClientConfig;
 use vfq_coordinator::CoordinatorConfig;
 use vfq_core::ids::OwnerId;
-use vfq_files::{FileError, write_atomically, write_toml};
+use vfq_files::{FileError, read_toml, write_atomically, write_toml};
+use vfq_net::Endpoint;
 use vfq_owner::OwnerConfig;
 use vfq_registry::RegistryConfig;
 
@@ -40,6 +41,14 @@ const NETWORK_KEYS: [&str; 10] = [
 const DATA_DIRECTORY: &str = "data";
 const OWNER_METRICS_ADDRESS: &str = "127.0.0.1:7202";
 
+/// The keys of any role's configuration that list servers.
+#[derive(Deserialize)]
+struct ServerLists {
+    peer_addresses: Option<Vec<String>>,
+    registry_nodes: Option<Vec<Endpoint>>,
+    coordinators: Option<Vec<Endpoint>>,
+}
+
 /// The paths in these configurations are those of a [`PartyDirectory`](crate::PartyDirectory).
 impl Network {
     /// Returns the configuration of a registry node. It does not serve the log over HTTP.
@@ -48,9 +57,7 @@ impl Network {
     /// Panics if no node has `node_index`.
     pub fn build_registry_config(&self, node_index: usize) -> RegistryConfig {
         let address = &self.membership.list_registry_nodes()[node_index].address;
-        let peer_addresses: Vec<_> = (self.membership.iter())
-            .filter_map(|enrollment| Some(enrollment.party.role.get_addresses()[1]?.to_owned()))
-            .collect();
+        let peer_addresses = self.list_peer_addresses();
         RegistryConfig {
             node_index,
             secret_key_file: KEY_FILE.into(),
@@ -99,6 +106,20 @@ impl Network {
             session_file: Some("session".into()),
             coordinators: self.membership.list_coordinators(),
         }
+    }
+
+    /// Returns whether `config_file`, of any role, lists exactly the servers of this network.
+    pub(crate) fn has_configured_servers(&self, config_file: &Path) -> Result<bool, FileError> {
+        let ServerLists { peer_addresses, registry_nodes, coordinators } = read_toml(config_file)?;
+        Ok(peer_addresses.is_none_or(|list| list == self.list_peer_addresses())
+            && registry_nodes.is_none_or(|list| list == self.membership.list_registry_nodes())
+            && coordinators.is_none_or(|list| list == self.membership.list_coordinators()))
+    }
+
+    fn list_peer_addresses(&self) -> Vec<String> {
+        (self.membership.iter())
+            .filter_map(|enrollment| Some(enrollment.party.role.get_addresses()[1]?.to_owned()))
+            .collect()
     }
 }
 

@@ -35,6 +35,16 @@ pub enum AdminError {
     #[error("the file is older than the one that this directory last joined with")]
     OutdatedNetworkFile,
     #[error(
+        "the file was written before this directory's last join, and lists other servers than \
+         its configuration; ask the steward for a new one, which repeating `vfq steward enroll` writes"
+    )]
+    PossiblyOutdatedNetworkFile,
+    #[error(
+        "the file would undo the move of registry node {0:?}, so the steward wrote it from an old \
+         backup; it must run `vfq steward rotate` with the node's current row"
+    )]
+    RevertedAddress(String),
+    #[error(
         "the file would undo registry key set {0}, so the steward wrote it from an old backup; it \
          must continue from the latest network.vfq, such as this directory's"
     )]
@@ -56,6 +66,11 @@ pub enum AdminError {
     NotEnrolled(PublicKey),
     #[error("the network has no attribute {0:?}")]
     UnknownAttribute(String),
+    #[error(
+        "nothing was changed, because attribute {0:?} was retired and then announced again; pass \
+         {0}:{1} to retire the new attribute too"
+    )]
+    ReusedAttributeName(String, u32),
     #[error("the steward has revoked {0:?}")]
     Revoked(String),
     #[error("only a registry node can change without the registry, and {0:?} is not one")]

@@ -17,7 +17,7 @@ use vfq_verify::Trust;
 use crate::configuration::{
     GENESIS_FILE, KEY_FILE, KEY_SET_FILE, ROW_SECRET_FILE, TRUST_FILE, update_config_file,
 };
-use crate::network::NETWORK_FORMAT;
+use crate::network::{NETWORK_FORMAT, convert_to_unix_ms};
 use crate::{AdminError, Enrollment, NETWORK_FILE, Network, Party, PartyRole, RosterRow};
 
 /// Holds the next key from the start of a rotation until the steward has enrolled it.
@@ -106,6 +106,15 @@ impl PartyDirectory<'_> {
         if enrollment.is_revoked {
             return Err(AdminError::Revoked(enrollment.party.name.clone()));
         }
+        let role = &enrollment.party.role;
+        match previous {
+            None if trust.is_some() => self.check_file_age(network, role)?,
+            // Only servers connect to registry nodes.
+            Some(previous) if role.get_addresses()[0].is_some() => {
+                check_node_moves(previous, network)?
+            }
+            _ => {}
+        }
         let config_file = self.write_configuration(previous, network, enrollment)?;
         for name in [NETWORK_FILE, JOINED_FILE] {
             NETWORK_FORMAT.write(&self.0.join(name), &signed)?;
@@ -135,13 +144,38 @@ impl PartyDirectory<'_> {
         }
     }
 
+    /// Without the file of the last join, fails if `next` may be older and would change the
+    /// configured servers. Each join rewrites both files, and a revision is a time of writing.
+    fn check_file_age(self, next: &Network, role: &PartyRole) -> Result<(), AdminError> {
+        let config_file = self.get_config_file(role);
+        if !config_file.exists() {
+            return Ok(());
+        }
+        let is_modified_later = |path: &Path| {
+            let time = path.metadata().and_then(|metadata| metadata.modified());
+            time.map(|time| convert_to_unix_ms(time) > next.revision)
+                .map_err(FileError::with_path(path))
+        };
+        if is_modified_later(&self.0.join(TRUST_FILE))?
+            && is_modified_later(&config_file)?
+            && !next.has_configured_servers(&config_file)?
+        {
+            return Err(AdminError::PossiblyOutdatedNetworkFile);
+        }
+        Ok(())
+    }
+
+    fn get_config_file(self, role: &PartyRole) -> PathBuf {
+        self.0.join(role.name()).with_extension("toml")
+    }
+
     fn write_configuration(
         self,
         previous: Option<&Network>,
         next: &Network,
         &Enrollment { id, party: Party { ref role, .. }, .. }: &Enrollment,
     ) -> Result<PathBuf, AdminError> {
-        let path = self.0.join(role.name()).with_extension("toml");
+        let path = self.get_config_file(role);
         update_config_file(&self.0.join(TRUST_FILE), previous, next, Network::build_trust)?;
         match role {
             PartyRole::Registry { .. } => {
@@ -219,6 +253,24 @@ fn check_succession(
             || next.key_set.body.epoch < key_set.body.epoch)
     {
         return Err(AdminError::RevertedKeySet(key_set.body.sequence));
+    }
+    Ok(())
+}
+
+/// Fails if `next` moves a node with an earlier statement than that of `previous`. The log has no
+/// trace of a move that was made offline, so a steward from a backup cannot notice it.
+fn check_node_moves(previous: &Network, next: &Network) -> Result<(), AdminError> {
+    // The membership starts with the registry nodes.
+    let [known_nodes, nodes] =
+        [previous, next].map(|network| network.membership.iter().zip(&network.key_set.body.keys));
+    for ((known, known_key), (node, key)) in known_nodes.zip(nodes) {
+        // A new key name shows a later move, whatever its sequence.
+        if node.party.role != known.party.role
+            && node.sequence < known.sequence
+            && key.name == known_key.name
+        {
+            return Err(AdminError::RevertedAddress(node.party.name.clone()));
+        }
     }
     Ok(())
 }
@@ -326,7 +378,8 @@ mod tests {
     fn join_with_older_file_after_upgrade(
         change: impl FnOnce(&mut Network),
     ) -> Result<JoinOutcome, AdminError> {
-        let fixture = Fixture::new();
+        let mut fixture = Fixture::new();
+        fixture.network.revision -= 60_000;
         let mut newer = fixture.network.clone();
         change(&mut newer);
         newer.advance_revision();
@@ -350,12 +403,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: the first join in place accepts an older file")]
-    fn known_issue_first_join_in_place_refuses_an_older_file_with_the_same_key_set() {
-        assert!(
-            join_with_older_file_after_upgrade(|_| {}).is_err(),
-            "known issue: the first join in place accepts an older file"
-        );
+    fn first_join_in_place_refuses_an_older_file_with_the_same_key_set() {
+        let result = join_with_older_file_after_upgrade(|network| {
+            let mut coordinator = network.membership.iter().nth(1).unwrap().clone();
+            coordinator.party.public_key = generate_secret_key().public_key();
+            network.membership.insert(coordinator);
+        });
+        assert!(matches!(result, Err(AdminError::PossiblyOutdatedNetworkFile)));
+        // The directory cannot tell this file from that of the last join, and it changes nothing.
+        join_with_older_file_after_upgrade(|_| {}).unwrap();
     }
 
     #[test]

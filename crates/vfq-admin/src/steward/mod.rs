@@ -4,7 +4,7 @@ mod recovery;
 mod recovery_plan;
 mod registry_nodes;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +13,7 @@ use vfq_core::entry::{Action, Write};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::ids::AttributeId;
 use vfq_core::keys::SecretKey;
+use vfq_core::schema::Attribute;
 use vfq_files::{FileError, read_secret_key, read_toml, resolve_path};
 use vfq_replica::Replica;
 
@@ -119,25 +120,12 @@ impl Steward {
     }
 
     /// Retires all of the attributes with `names` or none, and returns how many were not yet retired.
+    ///
+    /// An attribute that has taken the name of a retired one must be given as `NAME:ID`.
     pub async fn retire_attributes(&self, names: &[String]) -> Result<usize, AdminError> {
         let mut session = RegistrySession::new(&self.network, &self.key);
         let state = session.fetch_state().await?;
-        // Of the attributes with one name, only the last can be in use.
-        let attributes = (0..).map(AttributeId).zip(state.catalog().attributes());
-        let mut ids_by_name: HashMap<_, _> = attributes
-            .map(|(id, attribute)| {
-                (attribute.to_announced().name, (!attribute.is_retired()).then_some(id))
-            })
-            .collect();
-        let mut ids = Vec::new();
-        for name in names {
-            ids.extend(
-                ids_by_name
-                    .get_mut(name)
-                    .ok_or_else(|| AdminError::UnknownAttribute(name.clone()))?
-                    .take(),
-            );
-        }
+        let ids = Vec::from_iter(select_attributes(state.catalog().attributes(), names)?);
         let count = ids.len();
         if count > 0 {
             let write =
@@ -172,4 +160,30 @@ impl Steward {
         self.stored_network = next.clone();
         Ok(())
     }
+}
+
+/// Returns the identifiers of the attributes that `names` select in `schema` and that are in use.
+fn select_attributes(
+    schema: &[Attribute],
+    names: &[String],
+) -> Result<BTreeSet<AttributeId>, AdminError> {
+    let mut ids_by_name = HashMap::<_, Vec<_>>::new();
+    for (id, attribute) in (0..).map(AttributeId).zip(schema) {
+        let name = attribute.to_announced().name;
+        for key in [format!("{name}:{}", id.0), name] {
+            ids_by_name.entry(key).or_default().push(id);
+        }
+    }
+    let mut selected_ids = BTreeSet::new();
+    for name in names {
+        // Of the attributes with one name, only the last can be in use.
+        match ids_by_name.get(name).and_then(|ids| ids.split_last()) {
+            None => return Err(AdminError::UnknownAttribute(name.clone())),
+            Some((id, _)) if schema[id.index()].is_retired() => {}
+            Some((&id, [])) => drop(selected_ids.insert(id)),
+            // The command may repeat the one that retired the earlier attribute.
+            Some((&id, _)) => return Err(AdminError::ReusedAttributeName(name.clone(), id.0)),
+        }
+    }
+    Ok(selected_ids)
 }

@@ -55,7 +55,8 @@ pub enum StewardCommand {
         /// The steward's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The attributes, as `vfq attributes` names them
+        /// The attributes, as `vfq attributes` names them. A name that was retired before needs
+        /// the form NAME:ID, which the error shows
         #[arg(required = true, value_name = "ATTRIBUTE")]
         names: Vec<String>,
     },

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::json;
+use vfq_core::base_schema::BASE_ATTRIBUTE_COUNT;
 use vfq_core::format_version::FormatVersion;
 
 use crate::deployment::{COORDINATORS, Deployment, NODES, STEWARD};
@@ -122,6 +123,30 @@ fn recovers_with_a_backup_that_lacks_every_coordinator() {
 }
 
 #[test]
+fn servers_refuse_a_file_that_undoes_an_offline_move() {
+    let mut deployment = Deployment::start(FormatVersion::CURRENT);
+    let restore_backup = back_up_steward(&deployment);
+    deployment.kill_server("r2");
+    deployment.forget_ports("r2");
+    deployment.initialize_party("registry", "r2");
+    deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
+    let servers = ["r0", "r2", "c0"];
+    for name in servers {
+        deployment.join_network(name).assert_success();
+    }
+    restore_backup();
+    deployment.repeat_command(&format!("steward revoke {STEWARD} alice"));
+    for name in servers {
+        deployment.join_network(name).assert_failure(2, "move of registry node \"r2\"");
+    }
+    deployment.join_network("clinic").assert_success();
+    deployment.repeat_command(&format!("steward rotate {STEWARD} r2.csv"));
+    for name in servers {
+        deployment.join_network(name).assert_success();
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: an old backup reverts an offline move")]
 fn known_issue_does_not_revert_an_offline_move_of_a_node() {
     let mut deployment = Deployment::start(FormatVersion::CURRENT);
@@ -146,22 +171,34 @@ fn known_issue_does_not_revert_an_offline_move_of_a_node() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a repeated retirement retires the new attribute")]
-fn known_issue_repeated_retirement_keeps_an_attribute_that_was_announced_again() {
+fn repeated_retirement_keeps_an_attribute_that_was_announced_again() {
     let deployment = Deployment::start(FormatVersion::CURRENT);
-    let announce_and_retire = |kind: &str, flags: &str| {
+    let wait_for_attribute = |kind: &str| {
+        wait_until("the attribute is listed", || {
+            let output = deployment.run_command("attributes --config alice/analyst.toml");
+            output.stdout.lines().any(|line| line.contains("flag") && line.contains(kind))
+        })
+    };
+    let announce_attribute = |kind: &str, flags: &str| {
         deployment.repeat_command(&format!(
             "owner announce --config clinic/owner.toml flag --type {kind} {flags}"
         ));
-        wait_until("the attribute is logged", || {
-            let output = deployment.run_command("attributes --config alice/analyst.toml");
-            output.stdout.lines().any(|line| line.contains("flag") && line.contains(kind))
-        });
-        deployment.repeat_command(&format!("steward retire {STEWARD} flag"))
+        wait_for_attribute(kind);
     };
-    announce_and_retire("integer", "--min 0 --max 9");
-    assert!(
-        announce_and_retire("boolean", "").contains("Retired 0"),
-        "known issue: a repeated retirement retires the new attribute"
-    );
+    let build_command = |name: &str| format!("steward retire {STEWARD} {name}");
+    announce_attribute("integer", "--min 0 --max 9");
+    deployment.repeat_command(&build_command("flag"));
+    announce_attribute("boolean", "");
+
+    let selector = format!("flag:{}", BASE_ATTRIBUTE_COUNT + 1);
+    wait_until("the steward refuses", || {
+        let output = deployment.run_command(&build_command("flag"));
+        assert_ne!(output.exit_code, Some(0));
+        output.exit_code == Some(2) && output.stderr.contains(&selector)
+    });
+    wait_for_attribute("boolean");
+    deployment.repeat_command(&build_command(&selector));
+    assert!(deployment.repeat_command(&build_command("flag")).contains("Retired 0"));
+    announce_attribute("integer", "--min 0 --max 99");
+    assert!(deployment.repeat_command(&build_command(&selector)).contains("Retired 0"));
 }
