@@ -131,6 +131,12 @@ impl Network {
 
     /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
     pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
+        self.membership.adopt_enrollments(state, self.key_set.body.epoch.number);
+        self.adopt_key_set(state);
+    }
+
+    /// Like [`Self::adopt_state`], without the members and the owners.
+    pub(crate) fn adopt_key_set(&mut self, state: &RegistryState) {
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
@@ -153,7 +159,6 @@ impl Network {
                 node
             });
         Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
-        self.membership.adopt_enrollments(state);
     }
 
     /// Returns whether a recovery may use `state`, which was verified without end indexes.

@@ -1,5 +1,6 @@
 //! Who belongs to a network, and the correspondence of that list with the registry's records.
 
+mod merge;
 mod planner;
 #[cfg(test)]
 mod tests;
@@ -10,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use vfq_core::entry::{MemberEnrollment, OwnerEnrollment, Role, Write};
 use vfq_core::ids::{MemberId, NetworkId, OwnerId};
 use vfq_core::keys::{PublicKey, SecretKey, Signed};
-use vfq_core::state::RegistryState;
 use vfq_net::Endpoint;
 
 use crate::{DEFAULT_MAX_ROWS, Party, PartyRole};
@@ -99,46 +99,19 @@ impl Membership {
 
     /// Adds `enrollment`, or replaces the one with its identifier.
     pub(crate) fn insert(&mut self, enrollment: Enrollment) {
-        let Enrollment { id, party: Party { public_key, ref role, .. }, .. } = enrollment;
-        if let Some(previous) = self.enrollments.insert((role.into(), id), enrollment)
+        let Enrollment { id, party: Party { name, public_key, role }, .. } = enrollment.clone();
+        // A party whose identifier another has taken can be enrolled again with its key.
+        if let Some(previous) = self.enrollments.insert(((&role).into(), id), enrollment)
             && previous.party.public_key != public_key
+            && (previous.party.name == name || previous.is_revoked)
         {
             self.retired_keys.insert(previous.party.public_key, previous.party.name);
         }
     }
 
-    /// Inserts the enrollments of `state`, except those of which it has a later one.
-    pub(crate) fn adopt_enrollments(&mut self, state: &RegistryState) {
-        let members = state.members().map(|record| record.enrollment.body.clone().into());
-        let owners = state.owners().map(|record| Enrollment::from(record.enrollment.body.clone()));
-        for mut enrollment in members.chain(owners) {
-            // A surviving node can hold an unconfirmed statement with the sequence of a lost
-            // revocation. The revocation then follows that statement.
-            let known = self.enrollments.get(&((&enrollment.party.role).into(), enrollment.id));
-            if !enrollment.is_revoked
-                && known
-                    .is_some_and(|known| known.is_revoked && known.sequence == enrollment.sequence)
-            {
-                (enrollment.sequence, enrollment.is_revoked) = (enrollment.sequence + 1, true);
-            }
-            if self.get_next_sequence(&enrollment) <= enrollment.sequence + 1 {
-                self.insert(enrollment);
-            }
-        }
-    }
-
-    /// Returns each enrollment that `state` lacks, with the first sequence that it lacks.
-    pub(crate) fn list_unlogged(&self, state: &RegistryState) -> Vec<(&Enrollment, u32)> {
-        let mut logged = Self::default();
-        logged.adopt_enrollments(state);
-        let parties = self.iter().filter(|enrollment| !enrollment.is_registry_node());
-        let sequences =
-            parties.map(|enrollment| (enrollment, logged.get_next_sequence(enrollment)));
-        sequences.filter(|(enrollment, next)| *next <= enrollment.sequence).collect()
-    }
-
-    fn get_next_sequence(&self, Enrollment { party, id, .. }: &Enrollment) -> u32 {
-        self.enrollments.get(&((&party.role).into(), *id)).map_or(0, |known| known.sequence + 1)
+    /// Returns the enrollment with the identifier of the given one.
+    fn find_same_id(&self, Enrollment { party, id, .. }: &Enrollment) -> Option<&Enrollment> {
+        self.enrollments.get(&((&party.role).into(), *id))
     }
 
     fn get_next_id(&self, role: &PartyRole) -> u32 {

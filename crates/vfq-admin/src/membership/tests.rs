@@ -156,7 +156,7 @@ fn keeps_a_revocation_whose_sequence_the_log_has_used_for_another_statement() {
     apply_changes(&mut membership, revocations);
 
     // A recovery adopts the log more than once.
-    (0..2).for_each(|_| membership.adopt_enrollments(&state));
+    (0..2).for_each(|_| membership.adopt_enrollments(&state, 0));
     let unlogged = membership.list_unlogged(&state);
     let [(enrollment, 2)] = unlogged[..] else { panic!("unexpected enrollments: {unlogged:?}") };
     assert!(enrollment.is_revoked);

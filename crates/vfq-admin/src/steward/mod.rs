@@ -64,10 +64,16 @@ impl Steward {
         if state.catalog().key_set().body.epoch.is_closed {
             return Err(AdminError::EpochClosed);
         }
-        if let Some((enrollment, _)) = self.network.membership.list_unlogged(&state).first() {
+        // A conflict with the log only becomes an unlogged enrollment here.
+        self.network.adopt_state(&state);
+        let (stored, merged) = (&self.stored_network, &self.network.membership);
+        let is_same_epoch =
+            stored.key_set.body.epoch.number == self.network.key_set.body.epoch.number;
+        let displaced = stored.membership.list_displaced(merged).filter(|_| is_same_epoch);
+        let unlogged = merged.list_unlogged(&state).into_iter().map(|(enrollment, _)| enrollment);
+        if let Some(enrollment) = unlogged.chain(displaced).next() {
             return Err(AdminError::LostEnrollment(enrollment.party.name.clone()));
         }
-        self.network.adopt_state(&state);
         self.registry = Some((session, state));
         Ok(())
     }

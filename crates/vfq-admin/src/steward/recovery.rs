@@ -18,9 +18,9 @@ use vfq_verify::{CheckpointError, Trust, VerifiedState};
 
 use super::Steward;
 use super::recovery_plan::RecoveryPlan;
-use crate::AdminError;
 use crate::network::UNBOUNDED_END_INDEX;
 use crate::registry_session::RegistrySession;
+use crate::{AdminError, Membership};
 
 /// The time that each coordinator has to send its state.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(20);
@@ -33,10 +33,12 @@ impl Steward {
         session.accept_rollback();
         // A network file from a backup can lack coordinators.
         let state = self.fetch_surviving_state(&session).await?;
-        self.network.membership.adopt_enrollments(&state);
+        let mut epoch_number = self.network.key_set.body.epoch.number;
+        let mut provisional = self.network.membership.clone();
+        provisional.adopt_enrollments(&state, epoch_number);
         // In this order, a coordinator is ahead of the registry only if entries are lost.
         let (mirrored_states, ignored_states): (Vec<_>, Vec<_>) =
-            (self.fetch_mirrored_states().await)
+            (self.fetch_mirrored_states(&provisional).await)
                 .into_iter()
                 .partition(|mirrored| self.network.admit_diverged_state(mirrored));
         let state = self.fetch_surviving_state(&session).await?;
@@ -47,11 +49,18 @@ impl Steward {
                 && !session.has_checkpoint(mirrored.checkpoint(), state.tree_size()).await?
             {
                 // The steward's directory may come from a backup.
-                self.network.membership.adopt_enrollments(mirrored);
+                self.network.membership.adopt_enrollments(mirrored, epoch_number);
+                epoch_number = epoch_number.max(key_set.epoch.number);
                 abandoned = Some(mirrored.state());
             }
         }
-        self.network.adopt_state(&state);
+        // The log comes last, because only it can hold statements that were never confirmed.
+        self.network.membership.adopt_enrollments(&state, epoch_number);
+        self.network.adopt_key_set(&state);
+        // That can have stored an end index of the shortened log.
+        for mirrored in &mirrored_states {
+            self.network.admit_diverged_state(mirrored);
+        }
         self.check_node_addresses(&[])?;
 
         // A request expires relative to the clock of the state that it is signed for.
@@ -76,9 +85,11 @@ impl Steward {
             ));
         }
         abandoned.inspect(|abandoned| plan.restore_catalog(abandoned.catalog()));
-        for (enrollment, first_sequence) in self.network.membership.list_unlogged(&state) {
-            plan.restore_enrollment(enrollment, first_sequence);
-        }
+        let mirrored = abandoned.map(Membership::from_state).unwrap_or_default();
+        plan.restore_membership(
+            &self.network.membership,
+            [&self.stored_network.membership, &mirrored],
+        );
         // A failover must not move a reset among these writes behind the restoration of its owner.
         session.submit_writes(&plan.take_writes()).await?;
         if let Some(abandoned) = abandoned {
@@ -105,7 +116,7 @@ impl Steward {
     /// Adopts a later key set from the coordinators, without the registry. A network file from a
     /// backup can lack one, and the nodes ignore a key set that does not follow theirs.
     pub async fn adopt_mirrored_key_set(&mut self) {
-        for mirrored in self.fetch_mirrored_states().await {
+        for mirrored in self.fetch_mirrored_states(&self.network.membership).await {
             if mirrored.catalog().key_set().body.sequence > self.network.key_set.body.sequence {
                 self.network.adopt_state(&mirrored);
             }
@@ -126,9 +137,9 @@ impl Steward {
         Ok(state)
     }
 
-    /// Returns the state of each coordinator that answers, by ascending epoch and size. The states
-    /// are verified without end indexes.
-    async fn fetch_mirrored_states(&self) -> Vec<VerifiedState> {
+    /// Returns the state of each coordinator of `membership` that answers, by ascending epoch and
+    /// size. The states are verified without end indexes.
+    async fn fetch_mirrored_states(&self, membership: &Membership) -> Vec<VerifiedState> {
         let trust = &Trust { key_set_end_indexes: Vec::new(), ..self.network.build_trust() };
         let fetch_state = async |endpoint| {
             let link = Link::new(endpoint, self.key.clone(), LinkOptions::default());
@@ -136,8 +147,7 @@ impl Steward {
             let (update, _) = timeout(COORDINATOR_TIMEOUT, link.sync(request)).await.ok()?.ok()?;
             VerifiedState::advance(trust, None, &update).ok()
         };
-        let results =
-            join_all(self.network.membership.list_coordinators().into_iter().map(fetch_state));
+        let results = join_all(membership.list_coordinators().into_iter().map(fetch_state));
         let mut states = Vec::from_iter(results.await.into_iter().flatten());
         states.sort_by_key(|state| (state.checkpoint().signed().epoch_number(), state.tree_size()));
         states

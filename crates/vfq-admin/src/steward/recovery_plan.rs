@@ -1,5 +1,6 @@
 //! Derives the writes that restore an abandoned history from its last state.
 
+use std::collections::HashSet;
 use std::fmt::{Display, Write as _};
 
 use vfq_core::entry::{Action, OwnerRestoration, Role, Write};
@@ -9,7 +10,7 @@ use vfq_core::keys::{SecretKey, Signed};
 use vfq_core::state::{Catalog, OwnerRecord, RegistryState, StandingView, ViewKind, ViewRecord};
 use vfq_replica::Replica;
 
-use crate::Enrollment;
+use crate::{Enrollment, Membership};
 
 /// The writes of a recovery, and its report. Each write is planned on the result of the earlier ones.
 pub(super) struct RecoveryPlan<'a> {
@@ -76,28 +77,43 @@ impl<'a> RecoveryPlan<'a> {
         }
     }
 
-    /// Gives each sequence from `first_sequence` the party's latest statement. So no revoked key is
-    /// valid in between, and no lost statement can be replayed.
-    pub fn restore_enrollment(&mut self, enrollment: &Enrollment, first_sequence: u32) {
-        for sequence in first_sequence..=enrollment.sequence {
-            let statement = Enrollment { sequence, ..enrollment.clone() };
-            if let Some(write) = statement.sign_write(self.state.network(), self.steward_key) {
-                self.restore_preconditions(&write);
-                // The registry's rejection of an enrollment must end the recovery.
-                let _ = self.state.apply_write(&write);
-                self.writes.push(write);
+    /// Makes the log state the enrollments of `merged`, and reports the parties of `sources` and of
+    /// the log that `merged` lacks.
+    pub fn restore_membership(&mut self, merged: &Membership, sources: [&Membership; 2]) {
+        let logged = Membership::from_state(&self.state);
+        // These come first, because another identifier can need their keys.
+        for displaced in logged.list_displaced(merged) {
+            self.push_enrollment(&displaced.build_placeholder());
+        }
+        for (enrollment, first_sequence) in merged.list_unlogged(&self.state) {
+            // With the latest statement in each sequence, no revoked key is valid in between, and
+            // no lost statement can be replayed.
+            for sequence in first_sequence..=enrollment.sequence {
+                self.push_enrollment(&Enrollment { sequence, ..enrollment.clone() });
+            }
+            let Enrollment { party, is_revoked, .. } = enrollment;
+            let statement = if *is_revoked { "revocation" } else { "enrollment" };
+            let (role, name) = (party.role.name(), &party.name);
+            self.add_line(format_args!("Restored: the {statement} of {role} {name:?}."));
+        }
+        let mut listed_names = HashSet::<_>::from_iter(merged.iter().map(|kept| &kept.party.name));
+        for source in sources.into_iter().chain([&logged]) {
+            for Enrollment { party, is_revoked, .. } in source.list_displaced(merged) {
+                let (role, name) = (party.role.name(), &party.name);
+                if !is_revoked && listed_names.insert(name) {
+                    self.add_line(format_args!(
+                        "Lost: the enrollment of {role} {name:?}, whose identifier another party has."
+                    ));
+                }
             }
         }
-        let Enrollment { party, is_revoked, .. } = enrollment;
-        let statement = if *is_revoked { "revocation" } else { "enrollment" };
-        let (role, name) = (party.role.name(), &party.name);
-        self.add_line(format_args!("Restored: the {statement} of {role} {name:?}."));
     }
 
     /// Restores what the record `lost` of `abandoned` has beyond the logged one, except its root.
     pub fn restore_owner(&mut self, abandoned: &RegistryState, lost: &OwnerRecord) {
-        let Some(mut kept) = self.state.get_owner(lost.id()).cloned() else { return };
         let name = &lost.enrollment.body.name;
+        let kept = self.state.get_owner(lost.id()).filter(|kept| kept.enrollment.body.name == name);
+        let Some(mut kept) = kept.cloned() else { return };
         let get_version =
             |record: &OwnerRecord| record.root.as_ref().map_or(0, |root| root.body.version);
         let (kept_version, version) = (get_version(&kept), get_version(lost));
@@ -141,6 +157,15 @@ impl<'a> RecoveryPlan<'a> {
         if !parts.is_empty() {
             let description = format!("{} of owner {name:?}", parts.join(" and "));
             self.restore_action(Action::RestoreOwner(restoration), description);
+        }
+    }
+
+    fn push_enrollment(&mut self, statement: &Enrollment) {
+        if let Some(write) = statement.sign_write(self.state.network(), self.steward_key) {
+            self.restore_preconditions(&write);
+            // The registry's rejection of an enrollment must end the recovery.
+            let _ = self.state.apply_write(&write);
+            self.writes.push(write);
         }
     }
 
@@ -198,4 +223,102 @@ fn list_missing_views<'a>(
     catalog.views().iter().filter(move |record| {
         is_standing(record) && !other.find_view(&record.view.definition).is_some_and(is_standing)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_replica::testing::derive_key;
+
+    use super::*;
+    use crate::{Change, Network, Party, PartyRole, RosterRow};
+
+    /// Builds the rows that `text` lists as NAME or NAME:KEY_INDEX. The first letter gives the role.
+    fn build_rows(text: &str) -> Vec<RosterRow> {
+        let build_row = |word: &str| {
+            let (name, key_index) = word.split_once(':').unwrap_or((word, "0"));
+            let role = match &name[..1] {
+                "r" => PartyRole::new_registry("r:7000", None).unwrap(),
+                "c" => PartyRole::Coordinator { address: format!("{name}:7100") },
+                "a" => PartyRole::Analyst,
+                _ => PartyRole::Owner {
+                    kind: "clinic".into(),
+                    region: "west".into(),
+                    max_rows: None,
+                },
+            };
+            let public_key = derive_key(name, key_index.parse().unwrap()).public_key();
+            Party { name: name.into(), public_key, role }.into()
+        };
+        text.split_whitespace().map(build_row).collect()
+    }
+
+    /// Plans to rotate the rows of `text` if it has a key index, and otherwise to enroll them.
+    fn plan_changes(membership: &Membership, text: &str) -> Vec<Change> {
+        match text.contains(':') {
+            true => membership.plan_rotations(&build_rows(text), false).unwrap(),
+            false => membership.plan_enrollments(&build_rows(text)).unwrap(),
+        }
+    }
+
+    /// Recovers a log with the `unconfirmed` rows and without the `confirmed` ones, after a first
+    /// attempt that has logged `logged_count` writes. Returns the membership and the last report.
+    fn recover_log(
+        unconfirmed: &str,
+        confirmed: &str,
+        logged_count: usize,
+    ) -> (Membership, String) {
+        let key = derive_key("steward", 0);
+        let network = Network::create("origin", &key, &build_rows("r0 c0 a0"), |_| {}).unwrap();
+        let mut state = Replica::from_genesis(&network.genesis).unwrap();
+        for Change { enrollment, .. } in plan_changes(&network.membership, unconfirmed) {
+            state.apply_write(&enrollment.sign_write(network.id(), &key).unwrap()).unwrap();
+        }
+        let mut stored = network.membership.clone();
+        for Change { enrollment, .. } in plan_changes(&network.membership, confirmed) {
+            stored.insert(enrollment);
+        }
+        let [_, (mut merged, report)] = [logged_count, usize::MAX].map(|write_count| {
+            let (mut merged, mut plan) = (stored.clone(), RecoveryPlan::new(state.clone(), &key));
+            merged.adopt_enrollments(&state, 0);
+            plan.restore_membership(&merged, [&stored, &Membership::default()]);
+            for write in plan.take_writes().iter().take(write_count) {
+                state.apply_write(write).unwrap();
+            }
+            (merged, plan.report)
+        });
+        merged.adopt_enrollments(&state, 0);
+        assert!(merged.iter().skip(1).eq(Membership::from_state(&state).iter()));
+        (merged, report)
+    }
+
+    #[test]
+    fn confirmed_enrollments_and_rotations_replace_unconfirmed_ones() {
+        // The unconfirmed rows, the confirmed rows, and the parties that must be enrolled again.
+        let cases = [
+            ("a0:1", "a0:2", ""),
+            ("south", "north", "south"),
+            ("south", "north south", ""),
+            ("south north", "north south", ""),
+            ("south north", "north", "south"),
+            ("a1 a2", "a2", "a1"),
+            ("c1", "a1", "a1"),
+            ("c1", "a1 c1", "a1"),
+        ];
+        for (unconfirmed, confirmed, lost) in cases {
+            for logged_count in 0..6 {
+                let (merged, report) = recover_log(unconfirmed, confirmed, logged_count);
+                for RosterRow { party, .. } in build_rows(confirmed) {
+                    let kept = merged.find_key(&party.public_key);
+                    let is_enrolled = kept.is_some_and(|kept| !kept.is_revoked);
+                    assert_eq!(is_enrolled, party.name != lost, "{confirmed}: {report}");
+                }
+                assert_eq!(plan_changes(&merged, lost).len(), build_rows(lost).len());
+                if logged_count == 0 {
+                    let expected = format!("{lost:?}, whose identifier");
+                    assert_eq!(report.contains("Lost"), !lost.is_empty(), "{report}");
+                    assert_eq!(report.contains(&expected), !lost.is_empty(), "{report}");
+                }
+            }
+        }
+    }
 }

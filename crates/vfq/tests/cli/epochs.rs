@@ -152,6 +152,75 @@ fn restores_lost_writes_after_the_replacement_of_a_node() {
 }
 
 #[test]
+fn verifies_a_lost_checkpoint_after_the_offline_replacement_of_a_node() {
+    let mut deployment = start_with_restored_nodes(|deployment| {
+        extend_log(deployment);
+        deployment.ingest_text("clinic", "age\n1\n");
+        deployment.query_rows("--save answer", SQL);
+    });
+    fs::rename(deployment.get_path("backup.vfq"), deployment.get_path("steward/network.vfq"))
+        .unwrap();
+    fs::remove_dir_all(deployment.get_path("r2")).unwrap();
+    deployment.initialize_party("registry", "r2");
+    deployment.run_command(&format!("steward rotate {STEWARD} --offline r2.csv")).assert_success();
+    deployment.join_and_start(&["r2"]);
+    deployment.recover_network();
+    deployment.run_command("verify --trust alice/trust.toml answer").assert_success();
+}
+
+/// Returns a network whose log has the result of `write_logged`, and whose steward's file has that
+/// of `write_lost` instead, as if only one node had received the former.
+fn start_with_conflicting_log(
+    write_lost: impl FnOnce(&mut Deployment),
+    write_logged: impl FnOnce(&mut Deployment),
+) -> Deployment {
+    let mut deployment = start_with_restored_nodes(write_lost);
+    let path = deployment.get_path("steward/network.vfq");
+    let latest = fs::read(&path).unwrap();
+    fs::rename(deployment.get_path("backup.vfq"), &path).unwrap();
+    write_logged(&mut deployment);
+    // The log must outgrow the checkpoint in the steward's file.
+    extend_log(&deployment);
+    fs::write(&path, latest).unwrap();
+    deployment
+}
+
+#[test]
+fn restores_an_owner_whose_identifier_the_log_has_given_to_another() {
+    let deployment = start_with_conflicting_log(
+        |deployment| {
+            deployment.enroll_party("owner", "north");
+            deployment.join_and_start(&["north"]);
+            deployment.ingest_text("north", "age\n1\n");
+            deployment.query_rows("", SQL);
+        },
+        |deployment| deployment.enroll_party("owner", "south"),
+    );
+    let report = deployment.recover_network();
+    assert!(report.contains("Restored: the enrollment of owner \"north\"."), "{report}");
+    assert!(report.contains("Lost: the enrollment of owner \"south\""), "{report}");
+    assert_eq!(deployment.query_rows("", SQL), json!([[1]]));
+    deployment.repeat_command(&format!("steward enroll {STEWARD} south.csv"));
+}
+
+#[test]
+fn repeated_revocation_fails_while_the_log_has_another_statement() {
+    let revocation = format!("steward revoke {STEWARD} alice");
+    let deployment = start_with_conflicting_log(
+        |deployment| drop(deployment.repeat_command(&revocation)),
+        |deployment| {
+            deployment.write_roster("alice", "party rotate-key --dir alice");
+            deployment.repeat_command(&format!("steward rotate {STEWARD} alice.csv"));
+        },
+    );
+    wait_until("the steward refuses", || {
+        let output = deployment.run_command(&revocation);
+        assert_ne!(output.exit_code, Some(0));
+        output.stderr.contains("lacks the latest enrollment of \"alice\"")
+    });
+}
+
+#[test]
 fn recovers_after_the_loss_of_a_rotation() {
     let deployment = start_with_restored_nodes(|deployment| {
         deployment.rotate_node_key("r2");
