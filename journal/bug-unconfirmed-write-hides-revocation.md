@@ -5,4 +5,4 @@
 - **Cause:** The log's statement replaced the steward's if their sequences were equal.
 - **Fix:** The steward keeps the revocation under the next sequence, so the recovery logs it again.
 - **Test:** `keeps_a_revocation_whose_sequence_the_log_has_used_for_another_statement`
-- **Cost:** None. Between two statements that are not revocations, the log's still wins.
+- **Cost:** None. [Other conflicts](bug-unconfirmed-enrollment-wins.md) were fixed later.
