@@ -41,6 +41,9 @@ const REFUSAL_PERIOD_TICKS: u64 = count_ticks(30_000);
 /// The time after which an unacknowledged snapshot is sent again.
 const SNAPSHOT_TIMEOUT_TICKS: u64 = count_ticks(2_000);
 
+/// The silence after which a leader stops keeping entries for the receiver of a snapshot.
+const CATCH_UP_TIMEOUT_TICKS: u64 = count_ticks(10_000);
+
 const MAX_UNCOMMITTED_BATCH_COUNT: u64 = 8;
 const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
 const MAX_APPEND_SIZE_BYTES: u64 = 1 << 20;
@@ -60,6 +63,8 @@ pub(super) struct Replica {
     applied_nonces: BTreeMap<usize, Nonce>,
     /// The ticks since each unacknowledged snapshot was sent, by Raft id.
     snapshot_ages: BTreeMap<u64, u64>,
+    /// The followers that were sent a snapshot and still lag, by Raft id.
+    catch_ups: BTreeMap<u64, CatchUp>,
     /// Set by each published checkpoint, and cleared by the node.
     pub has_new_checkpoint: bool,
     appends: AppendQueue,
@@ -72,6 +77,15 @@ pub(super) struct Replica {
     /// The ticks for which the next campaign has been deferred.
     deferred_tick_count: usize,
     tick_count: u64,
+}
+
+struct CatchUp {
+    /// The index of the first snapshot that was sent, or a later one that the follower has matched.
+    held_index: u64,
+    /// Whether the follower has acknowledged a snapshot.
+    has_snapshot: bool,
+    /// The tick of the follower's latest message.
+    contact_tick: u64,
 }
 
 impl Replica {
@@ -106,6 +120,7 @@ impl Replica {
             unsigned_seals: UnsignedSeals::default(),
             applied_nonces: BTreeMap::new(),
             snapshot_ages: BTreeMap::new(),
+            catch_ups: BTreeMap::new(),
             has_new_checkpoint: false,
             appends: AppendQueue::default(),
             refused_peers: BTreeMap::new(),
@@ -175,6 +190,7 @@ impl Replica {
     /// Counts the progress of a long message from or to `peer` as the heartbeat that it delays.
     /// Returns whether `peer` is this node's leader.
     pub fn record_transfer(&mut self, peer: usize) -> bool {
+        self.record_contact(peer);
         let (raft, raft_id) = (&mut self.raw_node.raft, get_raft_id(peer));
         if let Some(progress) = raft.mut_prs().get_mut(raft_id) {
             progress.recent_active = true;
@@ -222,6 +238,7 @@ impl Replica {
         message: RaftMessage,
     ) -> Result<(), IncarnationError> {
         let Some(message) = message.into_library() else { return Ok(()) };
+        self.record_contact(peer);
         let raft = &self.raw_node.raft;
         if message.msg_type == MessageType::MsgHeartbeat
             && message.term >= raft.term
@@ -308,8 +325,33 @@ impl Replica {
             self.process_ready(store, environment)?;
             self.step_appends(store, environment);
         }
-        store.trim_log_if_due(&mut self.raw_node.mut_store().log);
+        self.trim_log(store);
         Ok(store.compact_if_due(&mut self.raw_node.mut_store().log)?)
+    }
+
+    /// Keeps the entries that follow a sent snapshot until its follower has caught up. Otherwise a
+    /// transfer that outlasts the retained writes would be followed by another, without end.
+    fn trim_log(&mut self, store: &mut Store) {
+        let raft = &self.raw_node.raft;
+        self.catch_ups.retain(|&raft_id, catch_up| {
+            let matched_index = raft.prs().get(raft_id).map_or(0, |progress| progress.matched);
+            catch_up.held_index = catch_up.held_index.max(matched_index);
+            catch_up.has_snapshot |= matched_index == catch_up.held_index;
+            raft.state == StateRole::Leader
+                && self.tick_count < catch_up.contact_tick + CATCH_UP_TIMEOUT_TICKS
+        });
+        let held_indexes = self.catch_ups.values().map(|catch_up| catch_up.held_index);
+        let max_index = held_indexes.min().unwrap_or(u64::MAX);
+        if let Some(index) = store.trim_log_if_due(&mut self.raw_node.mut_store().log, max_index) {
+            self.catch_ups
+                .retain(|_, catch_up| !catch_up.has_snapshot || catch_up.held_index < index);
+        }
+    }
+
+    fn record_contact(&mut self, peer: usize) {
+        if let Some(catch_up) = self.catch_ups.get_mut(&get_raft_id(peer)) {
+            catch_up.contact_tick = self.tick_count;
+        }
     }
 
     /// Steps Raft with each append whose verification has succeeded.
@@ -439,6 +481,11 @@ impl Replica {
             if message.msg_type == MessageType::MsgSnapshot {
                 self.snapshot_ages.insert(message.to, 0);
                 let snapshot = store.signed_content.build_snapshot();
+                self.catch_ups.entry(message.to).or_insert(CatchUp {
+                    held_index: snapshot.last_id.index,
+                    has_snapshot: false,
+                    contact_tick: self.tick_count,
+                });
                 environment
                     .send_message(peer, PeerMessage::Snapshot { term: message.term, snapshot });
             } else if let Some(message) = RaftMessage::from_library(message) {

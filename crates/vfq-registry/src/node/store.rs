@@ -164,9 +164,11 @@ impl Store {
 
     /// At intervals, discards the entries of `log` that `signed_content` covers, apart from those
     /// within the latest [`MAX_RETAINED_WRITE_SIZE_BYTES`] of writes. The disk is unchanged.
-    pub fn trim_log_if_due(&mut self, log: &mut RaftLog) {
+    ///
+    /// Entries after `max_index` stay too. Returns the index that applies without that limit.
+    pub fn trim_log_if_due(&mut self, log: &mut RaftLog, max_index: u64) -> Option<u64> {
         if self.tick_count < self.next_trim_tick {
-            return;
+            return None;
         }
         self.next_trim_tick = self.tick_count + TRIM_INTERVAL_TICKS;
         let mut size_bytes = 0;
@@ -177,9 +179,9 @@ impl Store {
                 size_bytes += entry.data.len();
                 size_bytes > MAX_RETAINED_WRITE_SIZE_BYTES
             });
-        if let Some(index) = last_discarded.map(|entry| entry.id.index) {
-            log.compact(index);
-        }
+        let index = last_discarded.map_or(0, |entry| entry.id.index);
+        log.compact(index.min(max_index));
+        Some(index)
     }
 
     /// Reads the write-ahead log back at intervals, and rewrites it from memory if it is damaged.

@@ -55,13 +55,19 @@ pub(super) fn verify_entries(
     for (position, entry) in entries.filter(|(_, entry)| !entry.data.is_empty()) {
         let batch = decode_batch(&entry.data)?;
         for write in batch.writes.iter().filter_map(|bytes| decode::<Write>(bytes).ok()) {
-            let previous = (position >= stored_entries.len()).then(|| state.clone());
+            let is_new = position >= stored_entries.len();
+            // While a clone exists, each of these writes would copy a whole index of the state.
+            let lacks_evidence = matches!(
+                write,
+                Write::EnrollOwner(_) | Write::EnrollMember(_) | Write::AnnounceAttribute(_)
+            );
+            let previous = (is_new && !lacks_evidence).then(|| state.clone());
             // The leader does not verify the evidence of a retry, which never enters the log.
             let is_logged = state.apply_write(&write).is_ok_and(|write| !write.leaves.is_empty());
-            if let Some(previous) = previous.filter(|_| is_logged) {
-                let steward_key = previous.catalog().steward_key();
-                write.queue_signature(&mut signatures, previous.network(), steward_key);
-                verify_evidence(&previous, &write)?;
+            if is_new && is_logged {
+                let steward_key = state.catalog().steward_key();
+                write.queue_signature(&mut signatures, state.network(), steward_key);
+                previous.map_or(Ok(()), |previous| verify_evidence(&previous, &write))?;
             }
         }
         if position + 1 < stored_entries.len() + new_entries.len() {
@@ -102,8 +108,14 @@ pub(super) fn verify_snapshot(
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::entry::Action;
+    use std::time::Duration;
+
+    use rustix::time::{ClockId, clock_gettime};
+    use vfq_core::encoding::encode;
+    use vfq_core::entry::{Action, OwnerEnrollment};
+    use vfq_core::hash::hash_value;
     use vfq_core::ids::OwnerId;
+    use vfq_core::keys::{PublicKey, Signed};
     use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
@@ -126,6 +138,34 @@ mod tests {
         content.head = ArchiveHead::default();
         let result = verify_snapshot(registry.state(), &content.build_snapshot());
         assert!(matches!(result, Err(VerificationError::LogMismatch)));
+    }
+
+    #[test]
+    fn cost_of_verifying_an_enrollment_does_not_grow_with_the_owner_count() {
+        let key = derive_key("steward", 0);
+        let read_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let [small, large] = [0, 60_000].map(|owner_count| {
+            let mut state = TestRegistry::new(0).state().clone();
+            let network = state.network();
+            let build_enrollment = |id: u32| {
+                let public_key = PublicKey(hash_value("key", &id).0);
+                OwnerEnrollment::new(OwnerId(id), public_key, "clinic", "west", 1)
+            };
+            let signature = Signed::sign(build_enrollment(0), network, &key).signature;
+            for body in (0..owner_count).map(build_enrollment) {
+                state.apply_write(&Write::EnrollOwner(Signed { body, signature })).unwrap();
+            }
+            let writes = (owner_count..owner_count + 1_000).map(|id| {
+                encode(&Write::EnrollOwner(Signed::sign(build_enrollment(id), network, &key)))
+                    .into()
+            });
+            let data = Batch { writes: writes.collect(), ..Batch::default() }.encode().into();
+            let start_time = read_time();
+            verify_entries(state.clone(), &[], &[RaftEntry { id: LogId::default(), data }])
+                .unwrap();
+            read_time() - start_time
+        });
+        assert!(large < 8 * small, "{large:?} with many owners, and {small:?} without");
     }
 
     #[test]

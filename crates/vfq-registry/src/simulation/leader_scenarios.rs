@@ -160,3 +160,39 @@ fn restart_lagging_follower(write_count: usize) -> Result<bool, Violation> {
 fn follower_that_has_missed_many_writes_gets_a_snapshot() {
     assert_eq!([2, 6].map(restart_lagging_follower), [Ok(false), Ok(true)]);
 }
+
+#[test]
+fn follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(22, 3)?;
+    cluster.compaction_size_bytes = Some(1 << 30);
+    for index in 0..3 {
+        cluster.kill_node(index);
+        cluster.check_after_faults()?;
+    }
+    cluster.workload = None;
+    // Slow round trips lengthen the election timeout first.
+    for delay_ms in [200, 400, 800] {
+        cluster.network.min_delay_ms = delay_ms;
+        cluster.run_for(10_000)?;
+    }
+    let leader = cluster.find_leader().unwrap();
+    let follower = (leader + 1) % 3;
+    let submit_writes = |cluster: &mut Cluster, write_count| {
+        (0..write_count).try_for_each(|_| {
+            let encoded_write = vec![u8::MAX; 1 << 20].into();
+            let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+            cluster.step_node(leader, |node, _| node.submit_write(write))?;
+            cluster.run_for(300)
+        })
+    };
+    cluster.kill_node(follower);
+    submit_writes(&mut cluster, 30)?;
+    cluster.event_counts.clear();
+    cluster.start_node(follower);
+    submit_writes(&mut cluster, 70)?;
+    assert_eq!(cluster.find_leader(), Some(leader));
+    assert_eq!(cluster.event_counts.get("snapshot"), Some(&1));
+    assert!(cluster.hosts[follower].get_checkpoint_size().is_some());
+    Ok(())
+}
