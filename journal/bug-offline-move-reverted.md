@@ -1,6 +1,6 @@
 # A steward from an old backup undid an offline move of a node
 
-- **Found by:** A model tester of the registry
+- **Found by:** A model, which listed it as a known issue
 - **Symptom:** The next network file had the node's old address, and `party join` put it back into the servers' configurations.
 - **Cause:** A move with `--offline` and without a new key [leaves no trace in the log](bug-steward-backup.md).
 - **Fix:** A server refuses a file that moves a node with a lower sequence than that of its last join, unless a new key name shows

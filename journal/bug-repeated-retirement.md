@@ -1,6 +1,6 @@
 # A repeated retirement retired a new attribute
 
-- **Found by:** A model tester of the registry
+- **Found by:** A model, which listed it as a known issue
 - **Symptom:** After an owner had announced a retired name again, repeating `steward retire` retired the new attribute for good.
 - **Cause:** The command took the last attribute with the name.
 - **Fix:** It refuses a name that both a retired and a current attribute have. The error shows `NAME:ID`, which selects one

@@ -2,9 +2,13 @@
 
 - **Found by:** A model tester of the registry
 - **Symptom:** With a state of 6.5 MB, a link of 8 Mbit/s and writes of 0.3 MB/s, a restarted follower was still behind after 60 s.
-- **Cause:** [An earlier fix](bug-lagging-follower-stalls-registry.md) keeps 2 MiB of writes. More arrived during the transfer, so
-  the entries after the snapshot were gone when the follower asked for them.
+- **Cause:** [An earlier fix](bug-lagging-follower-stalls-registry.md) keeps 2 MiB of writes. If more arrive during the transfer,
+  the entries after the snapshot are gone when the follower asks for them. The simulation then sent 13 snapshots.
 - **Fix:** The leader keeps the entries after a snapshot that it has sent, until the follower is within the retained 2 MiB, or has
   been silent for 10 s.
 - **Test:** `follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer`
 - **Cost:** Meanwhile the leader holds as many entries in memory as before that fix, and the follower verifies their writes.
+- **Open:** The reproduction now has one snapshot, but its link stays saturated afterwards, and the follower is still behind after
+  60 s. One cause is that the leader repeats its probing append for each heartbeat that has queued behind the snapshot
+  (`known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses`). Dropping such repeats for 2 s let only one of two
+  runs catch up, so it was not kept. Block requests that time out behind appends were not examined.

@@ -1,6 +1,8 @@
 //! Scenarios in which a fault must, or must not, move the leadership.
 
+use raft::eraftpb::{Message, MessageType};
 use tokio::sync::oneshot;
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
@@ -9,7 +11,8 @@ use vfq_core::round::{Lane, RoundId};
 
 use super::checker::Violation;
 use super::cluster::Cluster;
-use crate::node::message::PeerMessage;
+use super::host::Effects;
+use crate::node::message::{PeerMessage, RaftMessage};
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 use crate::{NodeRole, WriteFault};
@@ -195,4 +198,34 @@ fn follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer()
     assert_eq!(cluster.event_counts.get("snapshot"), Some(&1));
     assert!(cluster.hosts[follower].get_checkpoint_size().is_some());
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: each queued heartbeat repeats an append")]
+fn known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses() {
+    let mut cluster = start_cluster().unwrap();
+    cluster.workload = None;
+    cluster.run_for(500).unwrap();
+    cluster.kill_node(1);
+    let encoded_write = vec![u8::MAX; 512 << 10].into();
+    let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+    cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
+    cluster.run_for(500).unwrap();
+
+    // After a rejection, as after a snapshot, the leader probes the follower.
+    let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
+    let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
+    let msg_type = MessageType::MsgAppendResponse;
+    let rejection = Message { msg_type, term, index, reject: true, ..Message::default() };
+    let response =
+        Message { msg_type: MessageType::MsgHeartbeatResponse, term, ..Message::default() };
+    let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
+    for message in [rejection].into_iter().chain(vec![response; 10]) {
+        let message = PeerMessage::Raft(RaftMessage::from_library(message).unwrap());
+        node.handle_message(key, message, &mut effects);
+        node.flush(&mut effects);
+    }
+    let size_bytes: usize =
+        effects.messages.iter().map(|(_, sent)| count_encoded_bytes(sent)).sum();
+    assert!(size_bytes < 2 << 20, "known issue: each queued heartbeat repeats an append");
 }
