@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
-use vfq_core::checkpoint::SignedCheckpoint;
+use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::entry::Entry;
 use vfq_core::hash::Hash;
-use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher};
+use vfq_core::merkle::{Frontier, LogHasher, MerkleError, MerkleWindow, TreeHasher, compute_root};
 use vfq_core::round::{Manifest, Round, RoundId};
 use vfq_core::sync::SealedCheckpoint;
 use vfq_net::protocol::{Request, Response};
@@ -240,6 +240,14 @@ impl Replay<'_> {
         if (verified.size(), verified.root()) != (self.log.size(), self.log.root()) {
             return Err(FollowError::LogMismatch(verified.size()));
         }
+        // A feed can start from a snapshot behind the mirror, which `check_history` accepts.
+        if let Some(latest) = self.mirror.get_latest()
+            && let Checkpoint { size, root, .. } = latest.checkpoint.signed.body
+            && (frontier.size()..verified.size()).contains(&size)
+            && compute_root(&self.log, size)? != root
+        {
+            return Err(FollowError::LogMismatch(size));
+        }
         let get_sequence = |sealed: &SealedReplica| sealed.checkpoint.signed.key_set.body.sequence;
         let sequence = get_sequence(&sealed);
         if let Some(latest) = self.mirror.get_latest()
@@ -253,5 +261,33 @@ impl Replay<'_> {
             .into());
         }
         Ok(self.mirror.publish_checkpoint(sealed, frontier, leaf_hashes, round_entries))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vfq_replica::testing::TestRegistry;
+
+    use super::*;
+
+    #[test]
+    fn feed_from_an_earlier_snapshot_advances_the_mirror_only_within_its_history() {
+        for (root_byte, expected) in [(0, Some(true)), (1, None)] {
+            let (mirror, _events) = Mirror::new();
+            let [mut known, mut followed] = [(); 2].map(|()| TestRegistry::new(1));
+            let (trust, state) =
+                (Trust::from_catalog(known.state().catalog()), followed.state().clone());
+            let log = MerkleWindow::new(&followed.log().frontier());
+            let first_index = log.size() as usize;
+            let sealed = known.seal(vec![Hash::ZERO]).clone();
+            assert!(mirror.publish_checkpoint(sealed, &known.log().frontier(), &[], Vec::new()));
+
+            followed.seal(vec![Hash([root_byte; 32])]);
+            let checkpoint = followed.seal(Vec::new()).checkpoint.signed.clone();
+            let mut replay =
+                Replay { mirror: &mirror, trust: &trust, state, log, rounds: BTreeMap::new() };
+            let result = replay.apply_leaves(&followed.leaves()[first_index..], checkpoint);
+            assert_eq!(result.ok(), expected);
+        }
     }
 }
