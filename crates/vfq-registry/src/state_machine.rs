@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vfq_core::checkpoint::{Checkpoint, SignedCheckpoint};
 use vfq_core::encoding::{DecodeError, count_encoded_bytes, decode, encode, encode_into};
-use vfq_core::entry::Genesis;
+use vfq_core::entry::{Genesis, MAX_NONCE_ROOTS};
 use vfq_core::format_version::FormatVersion;
 use vfq_core::hash::Hash;
 use vfq_core::keys::Signed;
@@ -123,6 +123,13 @@ impl From<&SealedLog> for SnapshotContent {
     }
 }
 
+/// Returns the last nonce root of the seal of `state`, from format version 3 on. By it, a checkpoint
+/// covers the parts of a snapshot that are outside the state root.
+pub(crate) fn compute_sealed_digest(state: &Replica) -> Option<Hash> {
+    (state.catalog().format_version() >= FormatVersion::V3)
+        .then(|| state.compute_admission_digest())
+}
+
 /// The effects of one batch.
 pub(crate) struct AppliedBatch {
     /// One for each write, without its leaves.
@@ -214,7 +221,12 @@ impl StateMachine {
     fn append_seal(&mut self, nonce_roots: Vec<Hash>, timestamp_ms: u64) -> io::Result<SealedLog> {
         // The siblings of a last leaf are the frontier before it, so no tile has to be read.
         let seal_proof = self.archive.head.frontier.hashes().iter().rev().copied().collect();
-        let seal = self.state.seal(nonce_roots, timestamp_ms);
+        let mut seal = self.state.seal(nonce_roots, timestamp_ms);
+        if let Some(digest) = compute_sealed_digest(&self.state) {
+            // A client submits a root again until a seal has it.
+            seal.nonce_roots.truncate(MAX_NONCE_ROOTS - 1);
+            seal.nonce_roots.push(digest);
+        }
         self.rounds.expire_rounds(&self.state);
         self.archive.append_entries(&seal.to_leaves())?;
 

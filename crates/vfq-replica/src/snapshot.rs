@@ -5,9 +5,18 @@ use std::fmt;
 use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use vfq_core::format_version::read_field;
+use vfq_core::hash::{Hash, hash_value};
 use vfq_core::state::RegistryState;
 
 use crate::{Replica, require_rounds};
+
+impl Replica {
+    /// Returns the digest of what a snapshot holds outside the state root: the recent requests and
+    /// the open rounds.
+    pub fn compute_admission_digest(&self) -> Hash {
+        hash_value("vfq/admission-state/v1", &(&self.recent_requests, &self.open_rounds))
+    }
+}
 
 /// A snapshot for a registry node: the whole state, with the recent requests and, from format
 /// version 2 on, the open rounds.

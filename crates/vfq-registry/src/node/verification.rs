@@ -10,7 +10,7 @@ use vfq_core::keys::SignatureBatch;
 use vfq_replica::{Rejection, Replica, verify_evidence};
 use vfq_verify::{SyncError, Trust, verify_sealed_state};
 
-use crate::state_machine::{Batch, SnapshotContent};
+use crate::state_machine::{Batch, SnapshotContent, compute_sealed_digest};
 use crate::storage::raft_log::{RaftEntry, Snapshot};
 
 /// Why a node refuses a peer's entries or snapshot.
@@ -30,6 +30,8 @@ pub(super) enum VerificationError {
     InvalidCheckpoint(#[from] SyncError),
     #[error("the snapshot's log does not match its checkpoint")]
     LogMismatch,
+    #[error("the snapshot's recent requests or open rounds do not match its seal")]
+    AdmissionStateMismatch,
     #[error("the snapshot's checkpoint has the replaced key set {0}")]
     ReplacedKeySet(u32),
 }
@@ -103,6 +105,10 @@ pub(super) fn verify_snapshot(
     if (verified.size(), verified.root()) != (frontier.size(), frontier.root()) {
         return Err(VerificationError::LogMismatch);
     }
+    let sealed_digest = sealed.checkpoint.seal.nonce_roots.last();
+    if compute_sealed_digest(&sealed.state).is_some_and(|digest| Some(&digest) != sealed_digest) {
+        return Err(VerificationError::AdmissionStateMismatch);
+    }
     Ok(sealed.state)
 }
 
@@ -130,9 +136,15 @@ mod tests {
         SnapshotContent { last_id: LogId::default(), state, head, checkpoint }
     }
 
+    /// Appends a seal as a node does. It must expire no request.
+    fn append_seal(registry: &mut TestRegistry) {
+        registry.seal(Vec::from_iter(compute_sealed_digest(registry.state())));
+    }
+
     #[test]
     fn rejects_a_signed_state_with_another_log() {
-        let registry = TestRegistry::new(1);
+        let mut registry = TestRegistry::new(1);
+        append_seal(&mut registry);
         let mut content = build_content(&registry, registry.state().clone());
         assert!(verify_snapshot(registry.state(), &content.build_snapshot()).is_ok());
         content.head = ArchiveHead::default();
@@ -184,17 +196,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a snapshot can omit recent requests")]
-    fn known_issue_snapshot_lets_no_request_repeat() {
+    fn snapshot_lets_no_request_repeat() {
         let (mut registry, key) = (TestRegistry::new(1), derive_key("steward", 0));
         let initial = registry.state().clone();
         let reset = Write::sign_request(Action::ResetOwner(OwnerId(0)), initial.catalog(), &key);
         registry.submit(&reset).unwrap();
-        let content = build_content(&registry, Replica::from((**registry.state()).clone()));
-        let is_repeated =
-            verify_snapshot(&initial, &content.build_snapshot()).is_ok_and(|mut state| {
-                state.apply_write(&reset).is_ok_and(|applied| !applied.leaves.is_empty())
-            });
-        assert!(!is_repeated, "known issue: a snapshot can omit recent requests");
+        append_seal(&mut registry);
+        let verify_state =
+            |state| verify_snapshot(&initial, &build_content(&registry, state).build_snapshot());
+        let mut state = verify_state(registry.state().clone()).unwrap();
+        assert!(state.apply_write(&reset).unwrap().leaves.is_empty());
+        let result = verify_state(Replica::from((**registry.state()).clone()));
+        assert!(matches!(result, Err(VerificationError::AdmissionStateMismatch)));
     }
 }
