@@ -131,6 +131,12 @@ impl Network {
 
     /// Adopts what the verified `state` holds. The log lacks only the registry's addresses.
     pub(crate) fn adopt_state(&mut self, state: &RegistryState) {
+        self.membership.adopt_enrollments(state, self.key_set.body.epoch.number);
+        self.adopt_key_set(state);
+    }
+
+    /// Like [`Self::adopt_state`], without the members and the owners.
+    pub(crate) fn adopt_key_set(&mut self, state: &RegistryState) {
         self.checkpoint_size = state.tree_size();
         let logged_set = state.catalog().key_set();
         // A set whose end the steward has missed ended no later than the current one began.
@@ -153,7 +159,6 @@ impl Network {
                 node
             });
         Vec::from_iter(nodes).into_iter().for_each(|node| self.membership.insert(node));
-        self.membership.adopt_enrollments(state);
     }
 
     /// Returns whether a recovery may use `state`, which was verified without end indexes.
@@ -189,6 +194,11 @@ impl Network {
     }
 }
 
+/// Returns `time` in the unit of a revision.
+pub(crate) fn convert_to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
 fn read_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    convert_to_unix_ms(SystemTime::now())
 }

@@ -10,7 +10,7 @@ use vfq_core::keys::SignatureBatch;
 use vfq_replica::{Rejection, Replica, verify_evidence};
 use vfq_verify::{SyncError, Trust, verify_sealed_state};
 
-use crate::state_machine::{Batch, SnapshotContent};
+use crate::state_machine::{Batch, SnapshotContent, compute_sealed_digest};
 use crate::storage::raft_log::{RaftEntry, Snapshot};
 
 /// Why a node refuses a peer's entries or snapshot.
@@ -30,6 +30,8 @@ pub(super) enum VerificationError {
     InvalidCheckpoint(#[from] SyncError),
     #[error("the snapshot's log does not match its checkpoint")]
     LogMismatch,
+    #[error("the snapshot's recent requests or open rounds do not match its seal")]
+    AdmissionStateMismatch,
     #[error("the snapshot's checkpoint has the replaced key set {0}")]
     ReplacedKeySet(u32),
 }
@@ -55,13 +57,19 @@ pub(super) fn verify_entries(
     for (position, entry) in entries.filter(|(_, entry)| !entry.data.is_empty()) {
         let batch = decode_batch(&entry.data)?;
         for write in batch.writes.iter().filter_map(|bytes| decode::<Write>(bytes).ok()) {
-            let previous = (position >= stored_entries.len()).then(|| state.clone());
+            let is_new = position >= stored_entries.len();
+            // While a clone exists, each of these writes would copy a whole index of the state.
+            let lacks_evidence = matches!(
+                write,
+                Write::EnrollOwner(_) | Write::EnrollMember(_) | Write::AnnounceAttribute(_)
+            );
+            let previous = (is_new && !lacks_evidence).then(|| state.clone());
             // The leader does not verify the evidence of a retry, which never enters the log.
             let is_logged = state.apply_write(&write).is_ok_and(|write| !write.leaves.is_empty());
-            if let Some(previous) = previous.filter(|_| is_logged) {
-                let steward_key = previous.catalog().steward_key();
-                write.queue_signature(&mut signatures, previous.network(), steward_key);
-                verify_evidence(&previous, &write)?;
+            if is_new && is_logged {
+                let steward_key = state.catalog().steward_key();
+                write.queue_signature(&mut signatures, state.network(), steward_key);
+                previous.map_or(Ok(()), |previous| verify_evidence(&previous, &write))?;
             }
         }
         if position + 1 < stored_entries.len() + new_entries.len() {
@@ -97,13 +105,23 @@ pub(super) fn verify_snapshot(
     if (verified.size(), verified.root()) != (frontier.size(), frontier.root()) {
         return Err(VerificationError::LogMismatch);
     }
+    let sealed_digest = sealed.checkpoint.seal.nonce_roots.last();
+    if compute_sealed_digest(&sealed.state).is_some_and(|digest| Some(&digest) != sealed_digest) {
+        return Err(VerificationError::AdmissionStateMismatch);
+    }
     Ok(sealed.state)
 }
 
 #[cfg(test)]
 mod tests {
-    use vfq_core::entry::Action;
+    use std::time::Duration;
+
+    use rustix::time::{ClockId, clock_gettime};
+    use vfq_core::encoding::encode;
+    use vfq_core::entry::{Action, OwnerEnrollment};
+    use vfq_core::hash::hash_value;
     use vfq_core::ids::OwnerId;
+    use vfq_core::keys::{PublicKey, Signed};
     use vfq_replica::testing::{TestRegistry, derive_key};
 
     use super::*;
@@ -118,14 +136,48 @@ mod tests {
         SnapshotContent { last_id: LogId::default(), state, head, checkpoint }
     }
 
+    /// Appends a seal as a node does. It must expire no request.
+    fn append_seal(registry: &mut TestRegistry) {
+        registry.seal(Vec::from_iter(compute_sealed_digest(registry.state())));
+    }
+
     #[test]
     fn rejects_a_signed_state_with_another_log() {
-        let registry = TestRegistry::new(1);
+        let mut registry = TestRegistry::new(1);
+        append_seal(&mut registry);
         let mut content = build_content(&registry, registry.state().clone());
         assert!(verify_snapshot(registry.state(), &content.build_snapshot()).is_ok());
         content.head = ArchiveHead::default();
         let result = verify_snapshot(registry.state(), &content.build_snapshot());
         assert!(matches!(result, Err(VerificationError::LogMismatch)));
+    }
+
+    #[test]
+    fn cost_of_verifying_an_enrollment_does_not_grow_with_the_owner_count() {
+        let key = derive_key("steward", 0);
+        let read_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let [small, large] = [0, 60_000].map(|owner_count| {
+            let mut state = TestRegistry::new(0).state().clone();
+            let network = state.network();
+            let build_enrollment = |id: u32| {
+                let public_key = PublicKey(hash_value("key", &id).0);
+                OwnerEnrollment::new(OwnerId(id), public_key, "clinic", "west", 1)
+            };
+            let signature = Signed::sign(build_enrollment(0), network, &key).signature;
+            for body in (0..owner_count).map(build_enrollment) {
+                state.apply_write(&Write::EnrollOwner(Signed { body, signature })).unwrap();
+            }
+            let writes = (owner_count..owner_count + 1_000).map(|id| {
+                encode(&Write::EnrollOwner(Signed::sign(build_enrollment(id), network, &key)))
+                    .into()
+            });
+            let data = Batch { writes: writes.collect(), ..Batch::default() }.encode().into();
+            let start_time = read_time();
+            verify_entries(state.clone(), &[], &[RaftEntry { id: LogId::default(), data }])
+                .unwrap();
+            read_time() - start_time
+        });
+        assert!(large < 8 * small, "{large:?} with many owners, and {small:?} without");
     }
 
     #[test]
@@ -144,17 +196,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a snapshot can omit recent requests")]
-    fn known_issue_snapshot_lets_no_request_repeat() {
+    fn snapshot_lets_no_request_repeat() {
         let (mut registry, key) = (TestRegistry::new(1), derive_key("steward", 0));
         let initial = registry.state().clone();
         let reset = Write::sign_request(Action::ResetOwner(OwnerId(0)), initial.catalog(), &key);
         registry.submit(&reset).unwrap();
-        let content = build_content(&registry, Replica::from((**registry.state()).clone()));
-        let is_repeated =
-            verify_snapshot(&initial, &content.build_snapshot()).is_ok_and(|mut state| {
-                state.apply_write(&reset).is_ok_and(|applied| !applied.leaves.is_empty())
-            });
-        assert!(!is_repeated, "known issue: a snapshot can omit recent requests");
+        append_seal(&mut registry);
+        let verify_state =
+            |state| verify_snapshot(&initial, &build_content(&registry, state).build_snapshot());
+        let mut state = verify_state(registry.state().clone()).unwrap();
+        assert!(state.apply_write(&reset).unwrap().leaves.is_empty());
+        let result = verify_state(Replica::from((**registry.state()).clone()));
+        assert!(matches!(result, Err(VerificationError::AdmissionStateMismatch)));
     }
 }

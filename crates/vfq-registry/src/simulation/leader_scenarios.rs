@@ -1,6 +1,8 @@
 //! Scenarios in which a fault must, or must not, move the leadership.
 
+use raft::eraftpb::{Message, MessageType};
 use tokio::sync::oneshot;
+use vfq_core::encoding::count_encoded_bytes;
 use vfq_core::hash::Hash;
 use vfq_core::ids::MemberId;
 use vfq_core::keys::PublicKey;
@@ -9,7 +11,8 @@ use vfq_core::round::{Lane, RoundId};
 
 use super::checker::Violation;
 use super::cluster::Cluster;
-use crate::node::message::PeerMessage;
+use super::host::Effects;
+use crate::node::message::{PeerMessage, RaftMessage};
 use crate::node::sequencer::AuthenticatedWrite;
 use crate::rounds::{AuthenticatedRequest, ClassifiedScan};
 use crate::{NodeRole, WriteFault};
@@ -110,8 +113,7 @@ fn keeps_a_leader_whose_heartbeats_wait_behind_a_long_message() -> Result<(), Vi
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new leader admits a logged request again")]
-fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
+fn new_leader_puts_no_logged_request_in_another_round() {
     let mut cluster = start_cluster().unwrap();
     let submit_request = |cluster: &mut Cluster| {
         let (owners, lane) = (OwnerSet::all(), Lane::Fast);
@@ -127,7 +129,7 @@ fn known_issue_new_leader_puts_no_logged_request_in_another_round() {
     submit_request(&mut cluster);
     let rounds = &cluster.hosts[1].latest_log.as_ref().unwrap().rounds;
     let round_count = rounds.list_from(RoundId(0)).count();
-    assert!(round_count < 2, "known issue: a new leader admits a logged request again");
+    assert_eq!(round_count, 1);
 }
 
 /// Restarts a follower that has missed `write_count` writes of 512 KiB, and stops the other one.
@@ -160,4 +162,70 @@ fn restart_lagging_follower(write_count: usize) -> Result<bool, Violation> {
 #[test]
 fn follower_that_has_missed_many_writes_gets_a_snapshot() {
     assert_eq!([2, 6].map(restart_lagging_follower), [Ok(false), Ok(true)]);
+}
+
+#[test]
+fn follower_catches_up_if_writes_exceed_the_retained_size_during_a_transfer()
+-> Result<(), Violation> {
+    let mut cluster = Cluster::start(22, 3)?;
+    cluster.compaction_size_bytes = Some(1 << 30);
+    for index in 0..3 {
+        cluster.kill_node(index);
+        cluster.check_after_faults()?;
+    }
+    cluster.workload = None;
+    // Slow round trips lengthen the election timeout first.
+    for delay_ms in [200, 400, 800] {
+        cluster.network.min_delay_ms = delay_ms;
+        cluster.run_for(10_000)?;
+    }
+    let leader = cluster.find_leader().unwrap();
+    let follower = (leader + 1) % 3;
+    let submit_writes = |cluster: &mut Cluster, write_count| {
+        (0..write_count).try_for_each(|_| {
+            let encoded_write = vec![u8::MAX; 1 << 20].into();
+            let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+            cluster.step_node(leader, |node, _| node.submit_write(write))?;
+            cluster.run_for(300)
+        })
+    };
+    cluster.kill_node(follower);
+    submit_writes(&mut cluster, 30)?;
+    cluster.event_counts.clear();
+    cluster.start_node(follower);
+    submit_writes(&mut cluster, 70)?;
+    assert_eq!(cluster.find_leader(), Some(leader));
+    assert_eq!(cluster.event_counts.get("snapshot"), Some(&1));
+    assert!(cluster.hosts[follower].get_checkpoint_size().is_some());
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: each queued heartbeat repeats an append")]
+fn known_issue_leader_sends_entries_once_for_a_burst_of_heartbeat_responses() {
+    let mut cluster = start_cluster().unwrap();
+    cluster.workload = None;
+    cluster.run_for(500).unwrap();
+    cluster.kill_node(1);
+    let encoded_write = vec![u8::MAX; 512 << 10].into();
+    let write = AuthenticatedWrite { encoded_write, reply: oneshot::channel().0 };
+    cluster.step_node(0, |node, _| node.submit_write(write)).unwrap();
+    cluster.run_for(500).unwrap();
+
+    // After a rejection, as after a snapshot, the leader probes the follower.
+    let (term, key) = (get_term(&cluster), cluster.hosts[1].key.public_key());
+    let index = cluster.hosts[0].latest_log.as_ref().unwrap().last_id.index;
+    let msg_type = MessageType::MsgAppendResponse;
+    let rejection = Message { msg_type, term, index, reject: true, ..Message::default() };
+    let response =
+        Message { msg_type: MessageType::MsgHeartbeatResponse, term, ..Message::default() };
+    let (node, mut effects) = (cluster.hosts[0].node.as_mut().unwrap(), Effects::default());
+    for message in [rejection].into_iter().chain(vec![response; 10]) {
+        let message = PeerMessage::Raft(RaftMessage::from_library(message).unwrap());
+        node.handle_message(key, message, &mut effects);
+        node.flush(&mut effects);
+    }
+    let size_bytes: usize =
+        effects.messages.iter().map(|(_, sent)| count_encoded_bytes(sent)).sum();
+    assert!(size_bytes < 2 << 20, "known issue: each queued heartbeat repeats an append");
 }
